@@ -1,0 +1,1 @@
+//! Separate, team-fair budgets for store reads, memory and CPU.

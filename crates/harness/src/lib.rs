@@ -1,0 +1,1 @@
+//! Trace generator, brute-force oracle and benchmarks, through the public API only.

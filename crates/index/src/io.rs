@@ -1,0 +1,88 @@
+//! How index code meets the outside.
+//!
+//! This crate does no I/O and knows no runtime. Its operations are futures, which makes each a state machine of
+//! synchronous steps: a step names the byte ranges it needs, or [`pause`]s, and whoever polls it decides when it goes on.
+
+use std::{future::poll_fn, ops::Range, task::Poll};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// An immutable stored object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Object {
+    /// Its name, which is never used twice.
+    pub id: u128,
+    /// Its length in bytes.
+    pub len: u64,
+}
+
+/// Why an operation stopped.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// Stored bytes do not follow their format.
+    #[error("corrupt data: {0}")]
+    Corrupt(String),
+    /// The object no longer exists.
+    #[error("object {0:032x} is gone")]
+    Gone(u128),
+    /// The store did not answer.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The operation needs this many bytes in all, which is more than was reserved for it.
+    #[error("needs {0} bytes of memory")]
+    Outgrown(usize),
+}
+
+/// The result of an index operation.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// How likely a range is to be read again, which decides how it is cached.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reuse {
+    /// Footers and tables, which every search of the segment needs.
+    Always,
+    /// Postings, text and directory pages.
+    Maybe,
+    /// A merge's pass over its inputs.
+    Never,
+}
+
+/// The reads and the memory of one operation.
+pub trait Io: Send + Sync {
+    /// Reads the ranges in one round trip, and returns them in the order asked, with checksums verified.
+    fn read(
+        &self,
+        object: Object,
+        ranges: &[Range<u64>],
+        reuse: Reuse,
+    ) -> impl Future<Output = Result<Vec<Bytes>>> + Send;
+
+    /// Claims memory ahead of allocating or reading it. It never waits: past the reservation it is [`Error::Outgrown`].
+    fn claim(&self, bytes: usize) -> Result<()>;
+
+    /// Gives claimed memory back early. What is left goes back when the operation ends.
+    fn release(&self, bytes: usize);
+}
+
+/// Where new objects go, one after another.
+pub trait Output: Send {
+    /// Appends to the current object, starting one if there is none.
+    fn write(&mut self, bytes: Bytes) -> impl Future<Output = Result<()>> + Send;
+
+    /// Ends the current object. It may still be uploading: the caller of the operation waits for that.
+    fn finish(&mut self) -> impl Future<Output = Result<Object>> + Send;
+}
+
+/// Ends the current step, so that the scheduler can run other work. Long loops call it about once a millisecond.
+pub async fn pause() {
+    let mut paused = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut paused, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

@@ -1,0 +1,1 @@
+//! What joins machines into a cluster: disks, calls between nodes, and Raft groups.

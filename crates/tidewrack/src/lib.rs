@@ -1,0 +1,1 @@
+//! A trace store with exact phrase search.
