@@ -1,0 +1,56 @@
+//! A node's local storage, as little of it as logs need, so that a simulation can stand in for it.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// The result of a disk operation. Dropping it doesn't call the operation off: it may still take effect.
+pub type DiskFuture<T> = BoxFuture<'static, io::Result<T>>;
+
+/// A file in a [`Disk::list`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FileInfo {
+    /// Its name within the folder.
+    pub name: String,
+    /// Its length in bytes.
+    pub len: u64,
+}
+
+/// A flat folder of append-only files.
+///
+/// Each file has one writer, who waits for one change to finish before starting the next; reads may run beside it.
+/// A missing file gives [`io::ErrorKind::NotFound`], and a full disk [`io::ErrorKind::StorageFull`].
+pub trait Disk: Send + Sync {
+    /// The files of this folder, sorted by name.
+    fn list(&self) -> DiskFuture<Vec<FileInfo>>;
+
+    /// Reads the part of `range` that the file has, so `0..u64::MAX` reads all of it.
+    fn read(&self, name: &str, range: Range<u64>) -> DiskFuture<Bytes>;
+
+    /// Adds `parts` to the end of a file, creating it if needed. After an error, any prefix of them may be there.
+    fn append(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()>;
+
+    /// Makes the file's content and name survive a power loss.
+    ///
+    /// After an error, the bytes appended since the last success may be lost even though they still read back and a
+    /// later call succeeds: that is how Linux behaves. Cut them off, or carry on in another file.
+    fn sync(&self, name: &str) -> DiskFuture<()>;
+
+    /// Shortens a file, durably.
+    fn truncate(&self, name: &str, len: u64) -> DiskFuture<()>;
+
+    /// Creates or replaces a whole file, durably. After an error or a power loss it has the old or the new content.
+    fn write_atomic(&self, name: &str, content: Bytes) -> DiskFuture<()>;
+
+    /// Deletes a file, durably. It is no error if there is none.
+    fn remove(&self, name: &str) -> DiskFuture<()>;
+
+    /// The space left on the device.
+    fn free_bytes(&self) -> DiskFuture<u64>;
+
+    /// A folder inside this one, which is created when it is first written to.
+    fn folder(&self, name: &str) -> Arc<dyn Disk>;
+}

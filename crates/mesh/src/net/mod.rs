@@ -1,0 +1,87 @@
+//! Calls between nodes: bytes go to a numbered service, and bytes come back.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+/// A node's peer address, `host:port`, which is also its identity.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Addr(Arc<str>);
+
+impl Addr {
+    /// The address as `host:port`.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<&str> for Addr {
+    fn from(text: &str) -> Addr {
+        Addr(text.into())
+    }
+}
+
+impl From<String> for Addr {
+    fn from(text: String) -> Addr {
+        Addr(text.into())
+    }
+}
+
+impl fmt::Display for Addr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for Addr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+/// Each lane has its own connections and its own memory, so that Raft never queues behind spans.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Votes, heartbeats and ledger records.
+    Control,
+    /// Small requests that a user is waiting for.
+    Call,
+    /// Spans, log records and snapshots.
+    Bulk,
+}
+
+/// Why a call has no answer.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum NetError {
+    /// The peer is down, silent or cut off. Its handler may or may not have run.
+    #[error("{0}")]
+    Unreachable(String),
+    /// The peer is there but didn't take the call. Its handler has not run.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// Answers the calls to one service. Each call runs as a task of its own.
+pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+
+/// One node's view of the network.
+pub trait Network: Send + Sync {
+    /// The address at which others reach this node.
+    fn local(&self) -> &Addr;
+
+    /// Starts answering calls to `service`. Until then they are [`NetError::Refused`].
+    fn serve(&self, service: u16, handler: Handler);
+
+    /// Calls a service. A call to this node itself runs the handler directly.
+    ///
+    /// It fails within about half a second of the peer falling silent, and otherwise waits as long as the handler
+    /// takes. Dropping it cancels the handler, at any await. Calls may overtake each other.
+    fn call(&self, to: &Addr, service: u16, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>>;
+
+    /// Whether a recent call to `peer` failed and nothing has got through since. It is a hint for choosing among
+    /// peers: calls to a suspect are still tried.
+    fn suspect(&self, peer: &Addr) -> bool;
+}
