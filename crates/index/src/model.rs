@@ -1,0 +1,174 @@
+//! What callers ask of a tail or segment, and what they get back.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidewrack_spans::{SpanId, SpanKey, Status, TraceId};
+
+/// Says that one copy of a span was replaced. A mark that matches no copy is ignored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    /// The span.
+    pub key: SpanKey,
+    /// The sequence number that saved the copy.
+    pub saved: u64,
+    /// The copy is invisible to this snapshot and later ones. If it equals `saved`, the copy never stood.
+    pub replaced: u64,
+}
+
+/// Which copies a search may see.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Visible {
+    /// Copies saved after this sequence number are hidden.
+    pub snapshot: u64,
+    /// Replacements that the source may not know of, sorted.
+    pub marks: Vec<Mark>,
+    /// Traces hidden at any snapshot, sorted.
+    pub deleted: Vec<TraceId>,
+}
+
+/// The order of hits, by [`SpanKey`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    /// Descending.
+    #[default]
+    Newest,
+    /// Ascending.
+    Oldest,
+}
+
+impl Order {
+    /// Compares two keys, so that the one that is listed first is the lesser.
+    pub fn compare(self, a: &SpanKey, b: &SpanKey) -> std::cmp::Ordering {
+        match self {
+            Order::Newest => b.cmp(a),
+            Order::Oldest => a.cmp(b),
+        }
+    }
+}
+
+/// Conditions on a span apart from its text. The default lets every span through.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter {
+    /// The earliest start time.
+    pub start: u64,
+    /// The start time that is the first too late.
+    pub end: Option<u64>,
+    /// Only this trace.
+    pub trace: Option<TraceId>,
+    /// Only this span id.
+    pub span: Option<SpanId>,
+    /// Only this status.
+    pub status: Option<Status>,
+    /// The least end time minus start time.
+    pub min_duration_ns: u64,
+}
+
+/// Where a hit is in the source that found it, and where in its text the query matched.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub(crate) row: u32,
+}
+
+/// A matching span.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hit {
+    /// Its identity.
+    pub key: SpanKey,
+    /// End time in Unix nanoseconds.
+    pub end: u64,
+    /// Its parent, unless it is a root.
+    pub parent: Option<SpanId>,
+    /// Its name.
+    pub name: String,
+    /// Its resource's `service.name`.
+    pub service: String,
+    /// Its status code.
+    pub status: Status,
+    /// Its length as protobuf, without resource and scope.
+    pub size: u64,
+    /// What to hand back to the same source for snippets or the span itself.
+    pub place: Place,
+}
+
+/// Counts of matching spans, broken down four ways.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facets {
+    /// By the start of the interval that holds the span's start time.
+    pub time: BTreeMap<u64, u64>,
+    /// By service.
+    pub service: BTreeMap<String, u64>,
+    /// By span name.
+    pub name: BTreeMap<String, u64>,
+    /// By status.
+    pub status: BTreeMap<Status, u64>,
+}
+
+impl Facets {
+    /// Adds the counts of another source.
+    pub fn add(&mut self, other: Facets) {
+        fn add<K: Ord>(sums: &mut BTreeMap<K, u64>, counts: BTreeMap<K, u64>) {
+            for (key, count) in counts {
+                *sums.entry(key).or_default() += count;
+            }
+        }
+        add(&mut self.time, other.time);
+        add(&mut self.service, other.service);
+        add(&mut self.name, other.name);
+        add(&mut self.status, other.status);
+    }
+}
+
+/// One source's answer to a search.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// The first matches, in the order asked.
+    pub hits: Vec<Hit>,
+    /// How many spans match, if a count was asked for.
+    pub total: u64,
+    /// Their breakdown, if it was asked for.
+    pub facets: Facets,
+}
+
+/// Decoded text around a match.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snippet {
+    /// The field whose value holds it.
+    pub field: String,
+    /// The text.
+    pub text: String,
+}
+
+/// What decides whether a resent span replaces a stored copy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// The copy's end time.
+    pub end: u64,
+    /// The sequence number that saved it.
+    pub saved: u64,
+    /// Its [`digest`](tidewrack_spans::otlp::Span::digest).
+    pub digest: u128,
+}
+
+/// What a seal or merge keeps. A dropped copy takes with it all text that only it used.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keep {
+    /// Replacements to write into the output. Copies that never stood are dropped.
+    pub marks: Vec<Mark>,
+    /// Traces to drop.
+    pub deleted: Vec<TraceId>,
+    /// Copies replaced at or below this sequence number are dropped.
+    pub horizon: u64,
+    /// Spans that start before this time are dropped.
+    pub retain_from: u64,
+    /// The most copies in one sealed segment.
+    pub max_spans: u32,
+}
+
+impl Default for Keep {
+    /// Keeps everything, in one segment.
+    fn default() -> Keep {
+        Keep { marks: Vec::new(), deleted: Vec::new(), horizon: 0, retain_from: 0, max_spans: u32::MAX }
+    }
+}
