@@ -2,6 +2,8 @@
 
 mod disk;
 mod net;
+#[cfg(feature = "sim")]
+pub mod sim;
 
 pub use disk::{Disk, DiskFuture, FileInfo};
 pub use net::{Addr, Handler, Lane, NetError, Network};

@@ -64,6 +64,13 @@ pub enum NetError {
     Refused(String),
 }
 
+impl NetError {
+    #[allow(dead_code)]
+    pub(crate) fn not_served(peer: &Addr, service: u16) -> NetError {
+        NetError::Refused(format!("{peer} is not ready for calls to service {service}"))
+    }
+}
+
 /// Answers the calls to one service. Each call runs as a task of its own.
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
