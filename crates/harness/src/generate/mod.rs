@@ -1,0 +1,55 @@
+//! A seeded generator of agent traces.
+//!
+//! A [`Trace`] follows from (seed, team, number) alone, so an oracle can regenerate any part of a corpus on any core
+//! and nothing needs storing. A [`Stream`] interleaves a team's traces in the order that their spans end, which is
+//! when an SDK exports them; a root span therefore arrives last, long after it started. A corpus is, for each team,
+//! the spans that end before some time.
+
+mod stream;
+mod style;
+#[cfg(test)]
+mod tests;
+mod text;
+mod trace;
+mod words;
+
+pub use stream::{Batch, Stream};
+pub use text::{Kind, Writer};
+pub use trace::Trace;
+
+/// When every team's first trace starts: 2026-01-01, in Unix nanoseconds.
+pub const EPOCH: u64 = 1_767_225_600_000_000_000;
+
+/// About how long a trace lasts on average.
+const MEAN_TRACE_NS: u64 = 200_000_000_000;
+
+/// What kind of traces to generate.
+#[derive(Debug, Clone, Copy, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
+pub struct Model {
+    /// Names the corpus: the same seed gives the same traces.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The share of model calls that send the conversation again, not fresh text: 1 is typical, 0 repeats nothing.
+    #[arg(long, default_value_t = 1.0)]
+    pub repetition: f64,
+    /// How many traces a team has in progress at once, on average.
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..))]
+    pub agents: u32,
+}
+
+impl Model {
+    /// Typical traces from a seed.
+    pub fn typical(seed: u64) -> Model {
+        Model { seed, repetition: 1.0, agents: 32 }
+    }
+
+    /// The time between the starts of a team's traces.
+    fn gap(&self) -> u64 {
+        MEAN_TRACE_NS / u64::from(self.agents)
+    }
+
+    /// A number above that of every trace that starts before `time`.
+    pub fn traces_before(&self, time: u64) -> u64 {
+        time.saturating_sub(EPOCH).div_ceil(self.gap())
+    }
+}
