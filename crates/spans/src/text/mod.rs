@@ -1,1 +1,68 @@
-//! How a value becomes tokens.
+//! How a value becomes pieces, and a piece becomes tokens.
+//!
+//! Agents send the whole conversation again with every model call, so the index stores and tokenizes each distinct
+//! piece of text once. [`cut`] therefore sees every ingested byte and only looks for places to cut, while the
+//! [`Tokenizer`] sees new pieces alone. One law ties them together:
+//!
+//! > The tokens of a value's pieces, concatenated, are the tokens of the whole value.
+//!
+//! The matching rules themselves are in `docs/query-language.md`. Tokens, [`Mode`] and [`token_hash`] are part of the
+//! stored format. Where the cuts fall is not: changing that costs only some sharing between old and new segments.
+
+mod block;
+mod cut;
+mod decode;
+mod escape;
+mod mode;
+mod seam;
+mod snippet;
+mod split;
+mod unicode;
+
+use std::ops::ControlFlow;
+
+pub use cut::cut;
+pub(crate) use escape::unescape;
+pub use mode::Mode;
+pub use snippet::snippet;
+
+/// Turns pieces into tokens or display text. It holds only buffers, so keep one and use it again.
+#[derive(Debug, Default)]
+pub struct Tokenizer {
+    decoder: decode::Decoder,
+    splitter: split::Splitter,
+    decoded: String,
+}
+
+impl Tokenizer {
+    /// A tokenizer with empty buffers.
+    pub fn new() -> Tokenizer {
+        Tokenizer::default()
+    }
+
+    /// Calls `each` with every token of the piece, in order, as case-folded UTF-8.
+    pub fn tokens(&mut self, piece: &str, mode: Mode, mut each: impl FnMut(&[u8])) {
+        let text = if decode::is_verbatim(piece, mode) {
+            piece
+        } else {
+            self.decoded.clear();
+            self.decoder.decode(piece, mode, &mut self.decoded);
+            &self.decoded
+        };
+        let _ = self.splitter.split(text, |token, _| {
+            each(token);
+            ControlFlow::Continue(())
+        });
+    }
+
+    /// Appends the piece as a person reads it: escapes decoded and colour codes dropped.
+    pub fn decode(&mut self, piece: &str, mode: Mode, out: &mut String) {
+        self.decoder.decode(piece, mode, out);
+    }
+}
+
+/// The stable hash of a token. Stored filters depend on it.
+#[inline]
+pub fn token_hash(token: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(token)
+}

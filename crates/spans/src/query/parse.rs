@@ -1,0 +1,59 @@
+//! Builds a query from its lexemes. `NOT` binds tightest, then `AND`, written or implied, then `OR`.
+
+use std::iter::Peekable;
+use std::vec::IntoIter;
+
+use super::lex::Lexeme;
+use super::{MAX_DEPTH, Query, QueryError};
+
+type Lexemes = Peekable<IntoIter<Lexeme>>;
+
+pub(super) fn parse(lexemes: Vec<Lexeme>) -> Result<Query, QueryError> {
+    if lexemes.is_empty() {
+        return Ok(Query::And(Vec::new()));
+    }
+    let mut rest = lexemes.into_iter().peekable();
+    let query = either(&mut rest, 0)?;
+    rest.next().map_or(Ok(query), |_| Err(QueryError::UnopenedBracket))
+}
+
+/// `parts` joined by `join`, unless there is only one.
+pub(super) fn group(parts: Vec<Query>, join: fn(Vec<Query>) -> Query) -> Query {
+    <[Query; 1]>::try_from(parts).map_or_else(join, |[only]| only)
+}
+
+fn either(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
+    let mut parts = vec![both(rest, depth)?];
+    while rest.next_if_eq(&Lexeme::Or).is_some() {
+        parts.push(both(rest, depth)?);
+    }
+    Ok(group(parts, Query::Or))
+}
+
+fn both(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
+    let mut parts = vec![one(rest, depth)?];
+    while rest.next_if_eq(&Lexeme::And).is_some()
+        || matches!(rest.peek(), Some(Lexeme::Text(_) | Lexeme::Not | Lexeme::Open))
+    {
+        parts.push(one(rest, depth)?);
+    }
+    Ok(group(parts, Query::And))
+}
+
+fn one(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
+    if depth > MAX_DEPTH {
+        return Err(QueryError::TooDeep);
+    }
+    match rest.next() {
+        Some(Lexeme::Text(query)) => Ok(query),
+        Some(Lexeme::Not) => Ok(Query::Not(Box::new(one(rest, depth + 1)?))),
+        Some(Lexeme::Open) => {
+            let inner = either(rest, depth + 1)?;
+            rest.next_if_eq(&Lexeme::Close).map(|_| inner).ok_or(QueryError::UnclosedBracket)
+        }
+        Some(Lexeme::Close) => Err(QueryError::MissingOperand(")")),
+        Some(Lexeme::And) => Err(QueryError::MissingOperand("AND")),
+        Some(Lexeme::Or) => Err(QueryError::MissingOperand("OR")),
+        None => Err(QueryError::MissingOperand("the end")),
+    }
+}

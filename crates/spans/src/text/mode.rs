@@ -1,0 +1,60 @@
+//! What a piece must know of its surroundings to be decoded alone.
+//!
+//! Layout of a [`Mode`], low bits first:
+//!
+//! | bits | meaning |
+//! |---|---|
+//! | 0-2 | JSON levels open at the piece's start, 0 to 4 |
+//! | 3 | the piece starts inside a string, of the innermost level, that does not start like JSON |
+//! | 4-6 | JSON levels open at the piece's end, if it ends inside a string that goes on; otherwise 0 |
+
+use serde::{Deserialize, Serialize};
+
+/// How many times JSON inside JSON is decoded.
+pub(super) const MAX_LEVELS: u8 = 4;
+
+/// The decoding context of a piece. The same bytes give other tokens inside JSON than outside it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Mode(pub u16);
+
+/// Where a position stands among the JSON levels of its value.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct State {
+    /// How many times the text here is unescaped. All levels but the innermost are inside a string.
+    pub levels: u8,
+    /// Whether the innermost level is inside a string too.
+    pub quoted: bool,
+}
+
+impl State {
+    pub const PLAIN: State = State::bare(0);
+
+    pub const fn bare(levels: u8) -> State {
+        State { levels, quoted: false }
+    }
+}
+
+impl Mode {
+    /// Text that is not JSON.
+    pub const PLAIN: Mode = Mode(0);
+
+    /// The mode that decodes `value` as one piece.
+    pub fn of_whole(value: &str) -> Mode {
+        Mode(super::escape::starts_like_json(value.as_bytes(), 0).into())
+    }
+
+    /// `end` is `None` for the last piece of a value.
+    pub(super) fn between(start: State, end: Option<State>) -> Mode {
+        let open = end.filter(|end| end.quoted || end.levels > 1).map_or(0, |end| end.levels);
+        Mode(u16::from(start.levels) | u16::from(start.quoted) << 3 | u16::from(open) << 4)
+    }
+
+    pub(super) fn start(self) -> State {
+        State { levels: ((self.0 & 7) as u8).min(MAX_LEVELS), quoted: self.0 & 8 != 0 }
+    }
+
+    /// Whether a string starts like JSON can hang on its last byte, so a piece that ends inside a string is told.
+    pub(super) fn levels_at_end(self) -> Option<u8> {
+        Some((self.0 >> 4 & 7) as u8).filter(|&levels| levels > 0)
+    }
+}

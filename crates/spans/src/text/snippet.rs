@@ -1,0 +1,57 @@
+//! The text around a phrase.
+
+use std::ops::{ControlFlow, Range};
+
+use super::split::Splitter;
+
+const MAX_CHARS: usize = 400;
+/// A snippet gives up this many bytes at each edge, at most, to start and end with a whole word.
+const TRIM: usize = 24;
+
+/// The part of `decoded` around the first match of the phrase `tokens`: at most 400 characters, unless the match
+/// alone is longer. `None` if the phrase is empty or does not occur.
+pub fn snippet(decoded: &str, tokens: &[String]) -> Option<String> {
+    let found = first_match(decoded, tokens)?;
+    let (before, after) = (&decoded[..found.start], &decoded[found.end..]);
+    let spare = MAX_CHARS.saturating_sub(decoded[found.clone()].chars().count());
+    // What one side cannot use goes to the other.
+    let left = before.chars().rev().take(spare - after.chars().take(spare - spare / 2).count()).count();
+    let mut start = before.char_indices().rev().take(left).last().map_or(found.start, |(at, _)| at);
+    let mut end = found.end + after.char_indices().nth(spare - left).map_or(after.len(), |(at, _)| at);
+    let bytes = decoded.as_bytes();
+    if start > 0 {
+        start += bytes[start..found.start].iter().take(TRIM).position(u8::is_ascii_whitespace).map_or(0, |n| n + 1);
+    }
+    if end < bytes.len() {
+        end -= bytes[found.end..end].iter().rev().take(TRIM).position(u8::is_ascii_whitespace).map_or(0, |n| n + 1);
+    }
+    Some(decoded[start..end].to_owned())
+}
+
+/// Knuth-Morris-Pratt over tokens, since both the text and the phrase may be long and periodic.
+fn first_match(text: &str, phrase: &[String]) -> Option<Range<usize>> {
+    if phrase.is_empty() {
+        return None;
+    }
+    let advance = |fallback: &[usize], mut matched: usize, token: &[u8]| {
+        while matched > 0 && phrase[matched].as_bytes() != token {
+            matched = fallback[matched - 1];
+        }
+        matched + usize::from(phrase[matched].as_bytes() == token)
+    };
+    let mut fallback = vec![0; phrase.len()];
+    for i in 1..phrase.len() {
+        fallback[i] = advance(&fallback, fallback[i - 1], phrase[i].as_bytes());
+    }
+    // The starts of the latest tokens, as a ring.
+    let mut starts = vec![0; phrase.len()];
+    let (mut slot, mut matched, mut end) = (0, 0, 0);
+    let outcome = Splitter::default().split(text, |token, place| {
+        starts[slot] = place.start;
+        slot = if slot + 1 == starts.len() { 0 } else { slot + 1 };
+        end = place.end;
+        matched = advance(&fallback, matched, token);
+        if matched == phrase.len() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    outcome.is_break().then(|| starts[slot]..end)
+}

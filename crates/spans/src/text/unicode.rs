@@ -1,0 +1,59 @@
+//! Character classes, normalisation and case folding, all from one pinned release of the ICU data.
+
+use icu_casemap::CaseMapperBorrowed;
+use icu_normalizer::ComposingNormalizerBorrowed;
+use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
+use icu_properties::{CodePointMapData, CodePointMapDataBorrowed};
+
+pub(super) static NFC: ComposingNormalizerBorrowed<'static> = ComposingNormalizerBorrowed::new_nfc();
+pub(super) static CASE: CaseMapperBorrowed<'static> = CaseMapperBorrowed::new();
+static CATEGORY: CodePointMapDataBorrowed<'static, GeneralCategory> = CodePointMapData::new();
+
+const IN_TOKENS: GeneralCategoryGroup =
+    GeneralCategoryGroup::Letter.union(GeneralCategoryGroup::Number).union(GeneralCategoryGroup::Mark);
+
+/// A character's part in a token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    Separator,
+    /// Joins its neighbours of the same class.
+    Word,
+    /// A token by itself.
+    Alone,
+}
+
+#[inline]
+pub(super) fn class(c: char) -> Class {
+    // Variation selectors and the keycap are marks, but they belong to an emoji and not to the word after it.
+    if !IN_TOKENS.contains(CATEGORY.get(c)) || matches!(c, '\u{FE00}'..='\u{FE0F}' | '\u{20E3}') {
+        Class::Separator
+    } else if in_unspaced_script(c) {
+        Class::Alone
+    } else {
+        Class::Word
+    }
+}
+
+/// Whether the text before `c` has no bearing on the tokens from `c` on. The letters of these scripts are tokens by
+/// themselves, and normalisation never joins one to, or moves it past, what stands before it.
+#[inline]
+pub(super) fn starts_afresh(c: char) -> bool {
+    in_unspaced_script(c) && CATEGORY.get(c) == GeneralCategory::OtherLetter
+}
+
+#[inline]
+fn in_unspaced_script(c: char) -> bool {
+    matches!(
+        u32::from(c),
+        0x0E00..=0x0EFF // Thai and Lao
+        | 0x1000..=0x109F // Myanmar
+        | 0x1780..=0x17FF // Khmer
+        | 0x3005..=0x3007 // CJK marks
+        | 0x3040..=0x30FF // kana
+        | 0x3400..=0x9FFF // Han
+        | 0xAC00..=0xD7AF // Hangul syllables
+        | 0xF900..=0xFAFF // Han compatibility
+        | 0xFF66..=0xFF9F // half-width kana
+        | 0x20000..=0x3FFFF // more Han
+    )
+}
