@@ -1,0 +1,89 @@
+//! The query language: what it accepts, what it refuses, and that no input breaks it.
+
+use tidewrack_spans::query::{Fields, Query, QueryError};
+
+fn understood(text: &str) -> String {
+    Query::parse(text).map_or_else(|error| format!("error: {error}"), |query| query.to_string())
+}
+
+#[test]
+fn queries_parse_as_documented() {
+    let check = |text: &str, expected: &str| assert_eq!(understood(text), expected, "{text}");
+    check(" \u{3000}\x1c", "");
+    check("Timeout", "timeout");
+    check("std::io::Error http://a/b -1 a~b c:", r#""std io error" AND "http a b" AND 1 AND "a b" AND c"#);
+    check(r#"a"b c"(d)"#, r#"a AND "b c" AND d"#);
+    check("a OR b c NOT d AND e", "a OR (b AND c AND NOT d AND e)");
+    check("NOT (a OR b) not or", "NOT (a OR b) AND not AND or");
+    check(r#""say \"hi\"""#, r#""say hi""#);
+    check(r#"@out.value:"C:\new""#, r#"@out.value:"c new" OR @out.value:"c ew""#);
+    check(r#""\n""#, "n");
+    check(r#"@name:AND @:x "time*""#, "@name:and AND x AND time");
+}
+
+#[test]
+fn queries_that_would_mislead_are_refused_with_their_cause() {
+    let check = |text: &str, cause: &str| assert!(understood(text).contains(cause), "{text}: {}", understood(text));
+    ["\"a", r#""a\""#, "@f:\"a"].iter().for_each(|text| check(text, "unclosed quote"));
+    check("(a", "unclosed bracket");
+    check("a)", "closing bracket");
+    ["a AND", "OR a", "NOT", "()", "a AND OR b"].iter().for_each(|text| check(text, "dangling operator"));
+    ["\"\"", "a ::", "@f:\"?\""].iter().for_each(|text| check(text, "nothing to search for"));
+    ["time*", "@f:*"].iter().for_each(|text| check(text, "wildcards"));
+    ["foo~2", "foo~", "(foo~)", "\"a b\"~3"].iter().for_each(|text| check(text, "fuzzy"));
+    ["-foo", "!foo", "a - b"].iter().for_each(|text| check(text, "use NOT"));
+    ["status:error", "code:500", "a.b:\"c\"", "a:(b)"].iter().for_each(|text| check(text, "use @field:word"));
+    ["@f:", "@f: a", "@f:(a)", "@f:@g:a"].iter().for_each(|text| check(text, "right after its colon"));
+}
+
+#[test]
+fn limits_hold_exactly() {
+    let check = |make: fn(usize) -> String, limit: usize, error: QueryError| {
+        assert!(Query::parse(&make(limit)).is_ok());
+        assert_eq!(Query::parse(&make(limit + 1)), Err(error));
+    };
+    check(|n| "a".repeat(n), 16 * 1024, QueryError::TooLong);
+    check(|n| "字".repeat(n), 1024, QueryError::TooManyTokens);
+    check(|n| "NOT ".repeat(n) + "a", 64, QueryError::TooDeep);
+    check(|n| "(".repeat(n) + "a" + &")".repeat(n), 64, QueryError::TooDeep);
+}
+
+#[test]
+fn snippets_come_only_from_phrases_outside_not() {
+    let query = Query::parse("a (b OR NOT c) NOT NOT d").unwrap();
+    assert_eq!(Vec::from_iter(query.positive_phrases().iter().map(ToString::to_string)), ["a", "b"]);
+    assert_eq!(query.phrases().len(), 4);
+}
+
+#[test]
+fn an_alias_selects_its_keys_and_its_own_name() {
+    let selects = |name: &str, field: &str| Fields::new(name).contains(field);
+    assert!(selects("input", "input") && selects("input", "input.value") && !selects("input", "input.mime_type"));
+    assert!(selects("input", "llm.input_messages.12.message.content") && !selects("input", "gen_ai.prompt_version"));
+    assert!(selects("output", "gen_ai.output.messages.parts.content") && !selects("output", "input.value"));
+    assert!(
+        selects("tool", "gen_ai.completion.0.tool_calls.3.name") && !selects("tool", "gen_ai.completion.0.content")
+    );
+    assert!(selects("model", "llm.model_name") && selects("session", "session.id"));
+    assert!(selects("input.value", "input.value") && !selects("input.value", "input.value.x"));
+    assert!(Fields::new("tool").is_alias() && !Fields::new("Tool").is_alias());
+}
+
+#[test]
+fn random_queries_are_refused_or_mean_what_their_echo_says() {
+    let fragments = [
+        "a", "B", "7", "字", "é", " ", " ", " ", " AND ", " OR ", "NOT ", "(", ")", "\"", "\"x y\"", "\\", "\\n",
+        "@f:", "@", ":", "-", "~", "*", ".", "\u{a0}", "\u{301}", "\x1b[1m", "\\u4f60",
+    ];
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut accepted = 0;
+    for _ in 0..100_000 {
+        let text = String::from_iter((0..rng.usize(..10)).map(|_| fragments[rng.usize(..fragments.len())]));
+        if let Ok(query) = Query::parse(&text) {
+            accepted += 1;
+            assert!(query.phrases().iter().all(|phrase| !phrase.tokens.is_empty()), "{text:?}");
+            assert_eq!(Query::parse(&query.to_string()), Ok(query), "{text:?}");
+        }
+    }
+    assert!(accepted > 20_000, "{accepted}");
+}
