@@ -1,1 +1,58 @@
-//! OTLP trace requests, in protobuf and JSON.
+//! OTLP trace requests: read without copying, checked once, and written back as protobuf or JSON.
+//!
+//! A [`Span`] is the bytes that the client sent. Generated protobuf types would copy every string and forget unknown
+//! fields, so this module walks the wire format itself, guided by one table of the OTLP messages (`schema`).
+//!
+//! Checking puts a message in *normal form*: its strings are UTF-8, no singular field occurs twice, and a oneof has
+//! one member at most. Nearly every message arrives that way and is not touched. Everything that reads a span later
+//! relies on that form, and stays free of panics if it is given something else.
+
+mod check;
+mod repair;
+mod request;
+mod schema;
+mod span;
+mod values;
+mod wire;
+
+pub use request::{Parser, Request, count_spans, encode, parse};
+pub use span::{Origin, Span};
+pub use values::Value;
+
+/// The largest request, after decompression.
+pub const MAX_REQUEST_BYTES: usize = 256 << 20;
+/// The largest span, as protobuf.
+pub const MAX_SPAN_BYTES: usize = 64 << 20;
+/// How many arrays or lists may surround an attribute value.
+pub const MAX_NESTING: u32 = 24;
+
+/// Why a whole request, or bytes that should be a span, can't be used.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    /// The wire format is broken.
+    #[error("not OTLP protobuf: {0}")]
+    Protobuf(&'static str),
+    /// The JSON is broken, or has a value of the wrong type.
+    #[error("not OTLP JSON: {problem} at byte {at}")]
+    Json {
+        /// What is wrong.
+        problem: String,
+        /// Its offset in the document.
+        at: usize,
+    },
+    /// Over [`MAX_NESTING`].
+    #[error("an attribute value is nested inside more than {MAX_NESTING} arrays or lists")]
+    TooDeep,
+    /// Over [`MAX_REQUEST_BYTES`].
+    #[error("the request is over the limit of 256 MiB after decompression")]
+    TooLarge,
+    /// Long keys or resources are shared so widely that indexing would cost far more than the request's size.
+    #[error(
+        "the request's field names (outer.inner for each nested value) and resources (once for each scope) come to \
+         more than 16 MiB plus 4 times its size"
+    )]
+    TooRepetitive,
+    /// A span that OTLP partial success would count.
+    #[error("{0}")]
+    Span(&'static str),
+}

@@ -1,0 +1,79 @@
+//! The one pass that validates a message and finds out whether it is in normal form.
+
+use super::{
+    Invalid, MAX_NESTING,
+    schema::{Kind, Message},
+    wire::Fields,
+};
+
+/// What checking found out about a well-formed message.
+#[derive(Default)]
+pub struct Report {
+    /// It is not in normal form.
+    pub needs_repair: bool,
+    /// How many bytes longer its strings get when invalid UTF-8 is replaced.
+    pub growth: usize,
+    /// Roughly how many bytes of field names its nested values have beyond those that were sent.
+    pub expansion: u64,
+}
+
+pub fn check(message: Message, bytes: &[u8]) -> Result<Report, Invalid> {
+    let mut report = Report::default();
+    report.message(message, bytes, 0)?;
+    Ok(report)
+}
+
+/// An entry of a list has a field name of its own, which the index stores. An element of an array shares its name,
+/// which is only compared, so it weighs far less.
+const ENTRY_WEIGHT: u64 = 64;
+
+impl Report {
+    /// Returns the weight of the values in the message: how often a key above it gets repeated.
+    fn message(&mut self, message: Message, bytes: &[u8], depth: u32) -> Result<u64, Invalid> {
+        if message == Message::AnyValue && depth > MAX_NESTING {
+            return Err(Invalid::TooDeep);
+        }
+        let depth = depth + u32::from(message.nests());
+        let (mut seen, mut weight, mut key_len) = (0u32, 0, 0);
+        let mut fields = Fields(bytes);
+        while let Some(field) = fields.try_next()? {
+            let Some(spec) = message.field(field.number) else { continue };
+            if field.wire != spec.kind.wire() {
+                return Err(Invalid::Protobuf("a field has the wrong wire type"));
+            }
+            if !spec.repeated {
+                let bit = if message == Message::AnyValue { 1 } else { 1 << field.number };
+                self.needs_repair |= seen & bit != 0;
+                seen |= bit;
+            }
+            match spec.kind {
+                Kind::Message(inner) => weight += self.message(inner, field.bytes, depth)?,
+                Kind::Text => {
+                    self.text(field.bytes);
+                    key_len = field.bytes.len() as u64;
+                }
+                _ => {}
+            }
+            match message {
+                Message::Array => weight += 1,
+                Message::KeyValueList => weight += ENTRY_WEIGHT,
+                _ => {}
+            }
+        }
+        if message == Message::KeyValue {
+            self.expansion = self.expansion.saturating_add(key_len.saturating_mul(weight) / ENTRY_WEIGHT);
+        }
+        Ok(weight)
+    }
+
+    #[inline]
+    fn text(&mut self, bytes: &[u8]) {
+        // Keys and most values are too short for SIMD to pay.
+        if (bytes.len() < 64 && bytes.is_ascii()) || simdutf8::basic::from_utf8(bytes).is_ok() {
+            return;
+        }
+        self.needs_repair = true;
+        let repaired: usize = super::repair::lossy(bytes).map(str::len).sum();
+        self.growth += repaired.saturating_sub(bytes.len());
+    }
+}

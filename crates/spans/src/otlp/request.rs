@@ -1,0 +1,251 @@
+//! ExportTraceServiceRequest, to spans and back.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{
+    Invalid, MAX_REQUEST_BYTES, MAX_SPAN_BYTES, Origin, Span,
+    check::check,
+    repair::repair,
+    schema::Message,
+    span::{by_resource, by_scope},
+    wire::{BYTES, Fields, field_len, put_header},
+};
+
+/// The number of `resource_spans` in a request.
+const GROUPS: u32 = 1;
+/// The number of `scope_spans` in ResourceSpans, and of `spans` in ScopeSpans.
+const CHILDREN: u32 = 2;
+/// Two ids with their tags and lengths.
+const MIN_SPAN_BYTES: usize = 28;
+/// About a millisecond of work, counting each message as [`MESSAGE_COST`] more bytes.
+const STEP_BYTES: usize = 1 << 20;
+const MESSAGE_COST: usize = 128;
+/// A resource up to this size may be shared by any number of scopes.
+const FREE_RESOURCE_BYTES: usize = 1024;
+
+/// The outcome of reading a request.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Request {
+    /// The valid spans, in order.
+    pub spans: Vec<Span>,
+    /// How many were invalid.
+    pub rejected: u64,
+    /// Why the first of those was.
+    pub cause: Option<String>,
+}
+
+/// How many spans [`parse`] can return at most. It looks at no span's content.
+pub fn count_spans(protobuf: &[u8]) -> Result<usize, Invalid> {
+    let mut count = 0;
+    let mut groups = Fields(protobuf);
+    while let Some(group) = next_child(&mut groups, GROUPS)? {
+        let mut scopes = Fields(group);
+        while let Some(scope) = next_child(&mut scopes, CHILDREN)? {
+            let mut spans = Fields(scope);
+            while let Some(span) = next_child(&mut spans, CHILDREN)? {
+                count += usize::from(span.len() >= MIN_SPAN_BYTES);
+            }
+        }
+    }
+    Ok(count)
+}
+
+/// Reads a whole request at once. A server should use [`Parser`].
+pub fn parse(protobuf: Bytes) -> Result<Request, Invalid> {
+    let mut parser = Parser::new(protobuf)?;
+    loop {
+        if let Some(request) = parser.step()? {
+            return Ok(request);
+        }
+    }
+}
+
+/// Reads a request in short steps, so that its caller can share the CPU and account for memory in between.
+pub struct Parser {
+    /// What is left of the request, of its current ResourceSpans, and of that one's current ScopeSpans.
+    groups: Bytes,
+    scopes: Bytes,
+    spans: Bytes,
+    /// `None` if it is too large.
+    resource: Option<Bytes>,
+    origin: Option<Arc<Origin>>,
+    request: Request,
+    /// The request's size, had its UTF-8 been valid.
+    size: usize,
+    expansion_left: u64,
+    allocated: usize,
+}
+
+impl Parser {
+    /// Starts on a request.
+    pub fn new(protobuf: Bytes) -> Result<Parser, Invalid> {
+        let size = protobuf.len();
+        if size > MAX_REQUEST_BYTES {
+            return Err(Invalid::TooLarge);
+        }
+        Ok(Parser {
+            groups: protobuf,
+            scopes: Bytes::new(),
+            spans: Bytes::new(),
+            resource: None,
+            origin: None,
+            request: Request::default(),
+            size,
+            expansion_left: (16 << 20) + 4 * size as u64,
+            allocated: 0,
+        })
+    }
+
+    /// The bytes that the spans read so far take beside the request itself.
+    pub fn memory(&self) -> usize {
+        self.allocated
+    }
+
+    /// Reads about a megabyte, or one larger span. Returns the request once it is all read.
+    pub fn step(&mut self) -> Result<Option<Request>, Invalid> {
+        let mut work = 0;
+        while work < STEP_BYTES {
+            work += MESSAGE_COST;
+            if let Some(body) = take_child(&mut self.spans, CHILDREN)? {
+                work += body.len();
+                self.span(body)?;
+            } else if let Some(scope) = take_child(&mut self.scopes, CHILDREN)? {
+                work += self.scope(scope)?;
+            } else if let Some(group) = take_child(&mut self.groups, GROUPS)? {
+                self.resource = self.header(Message::ResourceSpans, &group)?;
+                work += self.resource.as_ref().map_or(0, Bytes::len);
+                self.scopes = group;
+            } else {
+                return Ok(Some(std::mem::take(&mut self.request)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns how many bytes it read.
+    fn scope(&mut self, scope_spans: Bytes) -> Result<usize, Invalid> {
+        let parts = self.resource.clone().zip(self.header(Message::ScopeSpans, &scope_spans)?);
+        self.spans = scope_spans;
+        self.origin = None;
+        let Some((resource, scope)) = parts else { return Ok(0) };
+        self.expand(resource.len().saturating_sub(FREE_RESOURCE_BYTES) as u64)?;
+        let work = resource.len() + scope.len();
+        // The origin, its reference counts, and those of its two buffers.
+        self.allocated += size_of::<Origin>() + 64;
+        self.origin = Some(Arc::new(Origin::checked(resource, scope)));
+        Ok(work)
+    }
+
+    fn span(&mut self, body: Bytes) -> Result<(), Invalid> {
+        let span = match (self.normal(Message::Span, body)?, &self.origin) {
+            (None, _) => Err("a span is over the limit of 64 MiB as protobuf"),
+            (_, None) => Err("a span's resource or scope is over the limit of 64 MiB as protobuf"),
+            (Some(body), Some(origin)) => Span::checked(origin.clone(), body),
+        };
+        match span {
+            Ok(span) => {
+                self.allocated += size_of::<Span>();
+                self.request.spans.push(span);
+            }
+            Err(cause) => {
+                self.request.rejected += 1;
+                self.request.cause.get_or_insert_with(|| cause.to_owned());
+            }
+        }
+        Ok(())
+    }
+
+    /// A message without its children, in normal form; `None` if that is too large.
+    fn header(&mut self, message: Message, bytes: &Bytes) -> Result<Option<Bytes>, Invalid> {
+        let (mut fields, mut len, mut leading) = (Fields(bytes), 0, None);
+        while let Some(field) = fields.try_next()? {
+            match field.number {
+                CHILDREN => leading = leading.or(Some(len)),
+                _ => len += field.raw.len(),
+            }
+        }
+        if len > MAX_SPAN_BYTES {
+            return Ok(None);
+        }
+        if leading.is_none_or(|leading| leading == len) {
+            return self.normal(message, bytes.slice(..len));
+        }
+        let mut copy = Vec::with_capacity(len);
+        Fields(bytes).filter(|field| field.number != CHILDREN).for_each(|field| copy.extend_from_slice(field.raw));
+        self.allocated += len;
+        self.normal(message, copy.into())
+    }
+
+    /// A message in normal form; `None` if it is too large.
+    fn normal(&mut self, message: Message, bytes: Bytes) -> Result<Option<Bytes>, Invalid> {
+        if bytes.len() > MAX_SPAN_BYTES {
+            return Ok(None);
+        }
+        let report = check(message, &bytes)?;
+        if bytes.len() + report.growth > MAX_SPAN_BYTES {
+            return Ok(None);
+        }
+        self.expand(report.expansion)?;
+        if !report.needs_repair {
+            return Ok(Some(bytes));
+        }
+        self.size += report.growth;
+        if self.size > MAX_REQUEST_BYTES {
+            return Err(Invalid::TooLarge);
+        }
+        let repaired = repair(message, &bytes, report.growth);
+        self.allocated += repaired.capacity();
+        Ok((repaired.len() <= MAX_SPAN_BYTES).then(|| repaired.into()))
+    }
+
+    fn expand(&mut self, bytes: u64) -> Result<(), Invalid> {
+        self.expansion_left = self.expansion_left.checked_sub(bytes).ok_or(Invalid::TooRepetitive)?;
+        Ok(())
+    }
+}
+
+#[inline]
+fn next_child<'a>(fields: &mut Fields<'a>, number: u32) -> Result<Option<&'a [u8]>, Invalid> {
+    while let Some(field) = fields.try_next()? {
+        match field.wire {
+            _ if field.number != number => {}
+            BYTES => return Ok(Some(field.bytes)),
+            _ => return Err(Invalid::Protobuf("a field has the wrong wire type")),
+        }
+    }
+    Ok(None)
+}
+
+/// Splits the next child off `rest`.
+fn take_child(rest: &mut Bytes, number: u32) -> Result<Option<Bytes>, Invalid> {
+    let mut fields = Fields(rest);
+    let child = next_child(&mut fields, number)?.map(|child| rest.slice_ref(child));
+    let used = rest.len() - fields.0.len();
+    bytes::Buf::advance(rest, used);
+    Ok(child)
+}
+
+/// Writes spans as an ExportTraceServiceRequest, in which neighbours share their resource and scope. Several outputs,
+/// one after another, are a request too.
+pub fn encode(spans: &[Span]) -> Vec<u8> {
+    let scope_len =
+        |run: &[Span]| run[0].origin.scope.len() + run.iter().map(|s| field_len(s.body.len())).sum::<usize>();
+    let group_len =
+        |run: &[Span]| run[0].origin.resource.len() + by_scope(run).map(scope_len).map(field_len).sum::<usize>();
+    let mut out = Vec::with_capacity(by_resource(spans).map(group_len).map(field_len).sum());
+    for group in by_resource(spans) {
+        put_header(&mut out, GROUPS, group_len(group));
+        out.extend_from_slice(&group[0].origin.resource);
+        for scope in by_scope(group) {
+            put_header(&mut out, CHILDREN, scope_len(scope));
+            out.extend_from_slice(&scope[0].origin.scope);
+            for span in scope {
+                put_header(&mut out, CHILDREN, span.body.len());
+                out.extend_from_slice(&span.body);
+            }
+        }
+    }
+    out
+}

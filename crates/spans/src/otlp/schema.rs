@@ -1,0 +1,190 @@
+//! The OTLP trace messages as tables, from which checking, repair and both directions of JSON all work.
+
+use super::wire;
+
+/// A message type.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Message {
+    Request,
+    ResourceSpans,
+    Resource,
+    EntityRef,
+    ScopeSpans,
+    Scope,
+    Span,
+    Event,
+    Link,
+    Status,
+    KeyValue,
+    /// Its fields are all members of one oneof.
+    AnyValue,
+    Array,
+    KeyValueList,
+}
+
+/// A field's type.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Text,
+    /// Base64 in JSON.
+    Bytes,
+    /// Bytes of this usual length, hex in JSON.
+    Id(usize),
+    Bool,
+    Int64,
+    Uint32,
+    /// With the names of its values, from 0.
+    Enum(&'static [&'static str]),
+    Fixed32,
+    Fixed64,
+    Double,
+    Message(Message),
+}
+
+/// A field of a message.
+#[derive(Debug)]
+pub struct Spec {
+    pub number: u32,
+    /// Its name in JSON.
+    pub name: &'static str,
+    pub kind: Kind,
+    pub repeated: bool,
+}
+
+/// The highest field number in any of the messages.
+pub const MAX_NUMBER: usize = 16;
+
+const SPAN_KINDS: &[&str] = &[
+    "SPAN_KIND_UNSPECIFIED",
+    "SPAN_KIND_INTERNAL",
+    "SPAN_KIND_SERVER",
+    "SPAN_KIND_CLIENT",
+    "SPAN_KIND_PRODUCER",
+    "SPAN_KIND_CONSUMER",
+];
+const STATUS_CODES: &[&str] = &["STATUS_CODE_UNSET", "STATUS_CODE_OK", "STATUS_CODE_ERROR"];
+
+const fn one(number: u32, name: &'static str, kind: Kind) -> Spec {
+    Spec { number, name, kind, repeated: false }
+}
+
+const fn many(number: u32, name: &'static str, message: Message) -> Spec {
+    Spec { number, name, kind: Kind::Message(message), repeated: true }
+}
+
+const REQUEST: &[Spec] = &[many(1, "resourceSpans", Message::ResourceSpans)];
+const RESOURCE_SPANS: &[Spec] = &[
+    one(1, "resource", Kind::Message(Message::Resource)),
+    many(2, "scopeSpans", Message::ScopeSpans),
+    one(3, "schemaUrl", Kind::Text),
+];
+const RESOURCE: &[Spec] = &[
+    many(1, "attributes", Message::KeyValue),
+    one(2, "droppedAttributesCount", Kind::Uint32),
+    many(3, "entityRefs", Message::EntityRef),
+];
+const ENTITY_REF: &[Spec] = &[
+    one(1, "schemaUrl", Kind::Text),
+    one(2, "type", Kind::Text),
+    Spec { repeated: true, ..one(3, "idKeys", Kind::Text) },
+    Spec { repeated: true, ..one(4, "descriptionKeys", Kind::Text) },
+];
+const SCOPE_SPANS: &[Spec] =
+    &[one(1, "scope", Kind::Message(Message::Scope)), many(2, "spans", Message::Span), one(3, "schemaUrl", Kind::Text)];
+const SCOPE: &[Spec] = &[
+    one(1, "name", Kind::Text),
+    one(2, "version", Kind::Text),
+    many(3, "attributes", Message::KeyValue),
+    one(4, "droppedAttributesCount", Kind::Uint32),
+];
+const SPAN: &[Spec] = &[
+    one(1, "traceId", Kind::Id(16)),
+    one(2, "spanId", Kind::Id(8)),
+    one(3, "traceState", Kind::Text),
+    one(4, "parentSpanId", Kind::Id(8)),
+    one(5, "name", Kind::Text),
+    one(6, "kind", Kind::Enum(SPAN_KINDS)),
+    one(7, "startTimeUnixNano", Kind::Fixed64),
+    one(8, "endTimeUnixNano", Kind::Fixed64),
+    many(9, "attributes", Message::KeyValue),
+    one(10, "droppedAttributesCount", Kind::Uint32),
+    many(11, "events", Message::Event),
+    one(12, "droppedEventsCount", Kind::Uint32),
+    many(13, "links", Message::Link),
+    one(14, "droppedLinksCount", Kind::Uint32),
+    one(15, "status", Kind::Message(Message::Status)),
+    one(16, "flags", Kind::Fixed32),
+];
+const EVENT: &[Spec] = &[
+    one(1, "timeUnixNano", Kind::Fixed64),
+    one(2, "name", Kind::Text),
+    many(3, "attributes", Message::KeyValue),
+    one(4, "droppedAttributesCount", Kind::Uint32),
+];
+const LINK: &[Spec] = &[
+    one(1, "traceId", Kind::Id(16)),
+    one(2, "spanId", Kind::Id(8)),
+    one(3, "traceState", Kind::Text),
+    many(4, "attributes", Message::KeyValue),
+    one(5, "droppedAttributesCount", Kind::Uint32),
+    one(6, "flags", Kind::Fixed32),
+];
+const STATUS: &[Spec] = &[one(2, "message", Kind::Text), one(3, "code", Kind::Enum(STATUS_CODES))];
+const KEY_VALUE: &[Spec] = &[one(1, "key", Kind::Text), one(2, "value", Kind::Message(Message::AnyValue))];
+const ANY_VALUE: &[Spec] = &[
+    one(1, "stringValue", Kind::Text),
+    one(2, "boolValue", Kind::Bool),
+    one(3, "intValue", Kind::Int64),
+    one(4, "doubleValue", Kind::Double),
+    one(5, "arrayValue", Kind::Message(Message::Array)),
+    one(6, "kvlistValue", Kind::Message(Message::KeyValueList)),
+    one(7, "bytesValue", Kind::Bytes),
+];
+const ARRAY: &[Spec] = &[many(1, "values", Message::AnyValue)];
+const KEY_VALUE_LIST: &[Spec] = &[many(1, "values", Message::KeyValue)];
+
+impl Message {
+    /// Its fields, whose numbers are consecutive.
+    #[inline]
+    pub fn fields(self) -> &'static [Spec] {
+        match self {
+            Message::Request => REQUEST,
+            Message::ResourceSpans => RESOURCE_SPANS,
+            Message::Resource => RESOURCE,
+            Message::EntityRef => ENTITY_REF,
+            Message::ScopeSpans => SCOPE_SPANS,
+            Message::Scope => SCOPE,
+            Message::Span => SPAN,
+            Message::Event => EVENT,
+            Message::Link => LINK,
+            Message::Status => STATUS,
+            Message::KeyValue => KEY_VALUE,
+            Message::AnyValue => ANY_VALUE,
+            Message::Array => ARRAY,
+            Message::KeyValueList => KEY_VALUE_LIST,
+        }
+    }
+
+    #[inline]
+    pub fn field(self, number: u32) -> Option<&'static Spec> {
+        let fields = self.fields();
+        fields.get(number.wrapping_sub(fields[0].number) as usize)
+    }
+
+    /// Whether the values inside it are one level deeper.
+    pub fn nests(self) -> bool {
+        matches!(self, Message::Array | Message::KeyValueList)
+    }
+}
+
+impl Kind {
+    #[inline]
+    pub fn wire(self) -> u8 {
+        match self {
+            Kind::Text | Kind::Bytes | Kind::Id(_) | Kind::Message(_) => wire::BYTES,
+            Kind::Bool | Kind::Int64 | Kind::Uint32 | Kind::Enum(_) => wire::VARINT,
+            Kind::Fixed32 => wire::FIXED32,
+            Kind::Fixed64 | Kind::Double => wire::FIXED64,
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! A span, and the resource and scope that it came with.
+
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{
+    Invalid,
+    check::check,
+    repair::repair,
+    schema::Message,
+    values::{self, Value, key_value},
+    wire::{Fields, child, children, offset, text},
+};
+use crate::{SpanId, SpanKey, Status, TraceId};
+
+/// What a request says once for many spans. Don't change the fields: parts derived from them are cached.
+#[derive(Debug, Clone, Default)]
+pub struct Origin {
+    /// The ResourceSpans message without its `scope_spans`.
+    pub resource: Bytes,
+    /// The ScopeSpans message without its `spans`.
+    pub scope: Bytes,
+    service: Range<usize>,
+    digest: OnceLock<u128>,
+}
+
+impl Origin {
+    /// Checks both messages, and puts them in normal form if they aren't.
+    pub fn new(resource: Bytes, scope: Bytes) -> Result<Origin, Invalid> {
+        let resource = normal(Message::ResourceSpans, resource)?;
+        Ok(Origin::checked(resource, normal(Message::ScopeSpans, scope)?))
+    }
+
+    pub(super) fn checked(resource: Bytes, scope: Bytes) -> Origin {
+        let names = children(child(&resource, 1), 1).map(key_value).filter(|(key, _)| *key == "service.name");
+        let name = names.filter_map(|(_, value)| children(value, 1).next()).next();
+        let service = name.map_or(0..0, |name| offset(&resource, name)..offset(&resource, name) + name.len());
+        Origin { resource, scope, service, digest: OnceLock::new() }
+    }
+
+    /// The resource's first `service.name` that is a string; empty without one.
+    pub fn service(&self) -> &str {
+        text(self.resource.get(self.service.clone()).unwrap_or_default())
+    }
+
+    /// Calls `each` with the field and value of every resource attribute, in order of offset.
+    pub fn values<'a>(&'a self, each: impl FnMut(&str, Value<'a>)) {
+        values::of_resource(&self.resource, each);
+    }
+
+    /// A stable hash of both messages, computed once.
+    pub fn digest(&self) -> u128 {
+        *self.digest.get_or_init(|| combine(xxh3_128(&self.resource), xxh3_128(&self.scope)))
+    }
+}
+
+impl PartialEq for Origin {
+    fn eq(&self, other: &Origin) -> bool {
+        same(&self.resource, &other.resource) && same(&self.scope, &other.scope)
+    }
+}
+
+impl Eq for Origin {}
+
+/// One span as it was sent, with the few fields that everything needs read out.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Span {
+    /// Its identity.
+    pub key: SpanKey,
+    /// End time in Unix nanoseconds.
+    pub end: u64,
+    /// `None` if the parent id is empty or all zero.
+    pub parent: Option<SpanId>,
+    /// Its status code.
+    pub status: Status,
+    /// Its resource and scope.
+    pub origin: Arc<Origin>,
+    /// The Span message in normal form: a slice of the request, unless that needed repair.
+    pub body: Bytes,
+}
+
+impl Span {
+    /// Checks a Span message, and puts it in normal form if it isn't.
+    pub fn new(origin: Arc<Origin>, body: Bytes) -> Result<Span, Invalid> {
+        Span::checked(origin, normal(Message::Span, body)?).map_err(Invalid::Span)
+    }
+
+    /// The error is the cause for OTLP partial success.
+    pub(super) fn checked(origin: Arc<Origin>, body: Bytes) -> Result<Span, &'static str> {
+        let (mut trace, mut span, mut parent): (&[u8], &[u8], &[u8]) = (&[], &[], &[]);
+        let (mut start, mut end, mut code) = (0, 0, 0);
+        for field in Fields(&body) {
+            match field.number {
+                1 => trace = field.bytes,
+                2 => span = field.bytes,
+                4 => parent = field.bytes,
+                7 => start = field.int,
+                8 => end = field.int,
+                15 => code = Fields(field.bytes).find(|part| part.number == 3).map_or(0, |part| part.int as i32),
+                _ => {}
+            }
+        }
+        let trace = TraceId(trace.try_into().map_err(|_| "a trace id is not 16 bytes long")?);
+        let span = SpanId(span.try_into().map_err(|_| "a span id is not 8 bytes long")?);
+        if trace == TraceId::default() {
+            return Err("a trace id is all zero");
+        }
+        if span == SpanId::default() {
+            return Err("a span id is all zero");
+        }
+        let parent = match parent {
+            [] | [0, 0, 0, 0, 0, 0, 0, 0] => None,
+            id => Some(SpanId(id.try_into().map_err(|_| "a parent span id is not 8 bytes long")?)),
+        };
+        let status = match code {
+            1 => Status::Ok,
+            2 => Status::Error,
+            _ => Status::Unset,
+        };
+        Ok(Span { key: SpanKey { start, trace, span }, end, parent, status, origin, body })
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &str {
+        text(child(&self.body, 5))
+    }
+
+    /// A stable hash of the body and the origin. It is part of the stored format.
+    pub fn digest(&self) -> u128 {
+        combine(xxh3_128(&self.body), self.origin.digest())
+    }
+
+    /// Calls `each` with every field and value of the span itself, in order of offset. The resource's are in
+    /// [`Origin::values`].
+    pub fn values<'a>(&'a self, each: impl FnMut(&str, Value<'a>)) {
+        values::of_span(&self.body, each);
+    }
+}
+
+fn normal(message: Message, bytes: Bytes) -> Result<Bytes, Invalid> {
+    let report = check(message, &bytes)?;
+    Ok(if report.needs_repair { repair(message, &bytes, report.growth).into() } else { bytes })
+}
+
+fn combine(first: u128, second: u128) -> u128 {
+    xxh3_128([first.to_le_bytes(), second.to_le_bytes()].as_flattened())
+}
+
+/// Equality that doesn't read shared bytes, which may be many.
+pub(super) fn same(a: &[u8], b: &[u8]) -> bool {
+    std::ptr::eq(a, b) || a == b
+}
+
+/// Runs of neighbouring spans with one resource.
+pub(super) fn by_resource(spans: &[Span]) -> impl Iterator<Item = &[Span]> {
+    spans.chunk_by(|a, b| same(&a.origin.resource, &b.origin.resource))
+}
+
+/// Runs of neighbouring spans with one scope.
+pub(super) fn by_scope(spans: &[Span]) -> impl Iterator<Item = &[Span]> {
+    spans.chunk_by(|a, b| same(&a.origin.scope, &b.origin.scope))
+}
