@@ -8,6 +8,7 @@
 //! relies on that form, and stays free of panics if it is given something else.
 
 mod check;
+mod json;
 mod repair;
 mod request;
 mod schema;
@@ -15,6 +16,7 @@ mod span;
 mod values;
 mod wire;
 
+pub use json::{JsonReader, json_to_protobuf, write_json};
 pub use request::{Parser, Request, count_spans, encode, parse};
 pub use span::{Origin, Span};
 pub use values::Value;

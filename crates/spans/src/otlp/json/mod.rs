@@ -1,0 +1,9 @@
+//! OTLP/JSON, to and from protobuf.
+
+mod buffer;
+mod read;
+mod scalar;
+mod write;
+
+pub use read::{JsonReader, json_to_protobuf};
+pub use write::write_json;
