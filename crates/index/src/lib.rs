@@ -1,5 +1,6 @@
 //! Tails, segments and directories: the formats, and the searches over them.
 
+pub mod directory;
 mod io;
 mod model;
 mod segment;

@@ -1,0 +1,167 @@
+//! Rice coding of a strictly rising list of positions, in frames that can be decoded alone.
+//!
+//! ```text
+//! frame = first position (u56), number of further positions (u16), chunks, zeros up to 1,024 bytes
+//! chunk = k (6 bits), the low k bits of each of up to 32 gaps, then the rest of each gap in unary (zeros, then a one)
+//! ```
+//!
+//! Everything is little-endian, and a gap is the number of positions skipped. Each chunk has its own `k`, so the dense
+//! row of a key that every segment holds costs two or three bits a segment where a lone key costs ten.
+
+use super::corrupt;
+use crate::Result;
+
+/// The length of every frame but the last.
+pub const FRAME: usize = 1024;
+/// Positions are below two to this power, so that the low bits of any gap can be fetched with one load.
+pub const POSITION_BITS: u32 = 56;
+
+const HEADER: usize = 9;
+const CHUNK: usize = 32;
+const K_BITS: usize = 6;
+/// A frame with room after it, so that whole words can be loaded and stored near its end.
+type Padded = [u8; FRAME + 16];
+
+/// Turns positions into frames.
+pub struct Encoder {
+    frame: Padded,
+    /// Bits used in `frame`, or 0 if none is open.
+    used: usize,
+    count: u16,
+    last: u64,
+}
+
+impl Encoder {
+    pub fn new() -> Encoder {
+        Encoder { frame: [0; _], used: 0, count: 0, last: 0 }
+    }
+
+    /// Codes positions, which must rise strictly from call to call too, and appends the frames that fill up to `out`.
+    ///
+    /// A chunk never spans calls. So unless these are the `last`, it may leave a few at the end, for the caller to
+    /// pass again. It returns how many it took.
+    pub fn encode(&mut self, positions: &[u64], last: bool, out: &mut Vec<u8>) -> usize {
+        let mut rest = positions;
+        while let Some(&first) = rest.first().filter(|_| last || rest.len() >= CHUNK) {
+            if self.used == 0 {
+                self.frame[..8].copy_from_slice(&first.to_le_bytes());
+                (self.used, self.count, self.last) = (8 * HEADER, 0, first);
+                rest = &rest[1..];
+                continue;
+            }
+            let taken = self.chunk(&rest[..rest.len().min(CHUNK)]);
+            rest = &rest[taken..];
+            if taken < CHUNK && !rest.is_empty() {
+                self.close(FRAME, out);
+            }
+        }
+        if last && self.used > 0 {
+            self.close(self.used.div_ceil(8), out);
+        }
+        positions.len() - rest.len()
+    }
+
+    fn close(&mut self, len: usize, out: &mut Vec<u8>) {
+        self.frame[7..HEADER].copy_from_slice(&self.count.to_le_bytes());
+        out.extend_from_slice(&self.frame[..len]);
+        self.frame.fill(0);
+        self.used = 0;
+    }
+
+    /// Writes as many of the positions as the frame has room for, and returns their number.
+    fn chunk(&mut self, mut positions: &[u64]) -> usize {
+        let k = loop {
+            let Some(&end) = positions.last() else { return 0 };
+            let count = positions.len() as u64;
+            let skipped = end - self.last - count;
+            // With this k the unary parts total under three bits a gap, so they fit one `u128`.
+            let k = (skipped / count).max(1).ilog2();
+            let at_most = K_BITS as u64 + count * u64::from(k + 1) + (skipped >> k);
+            if self.used + at_most as usize <= 8 * FRAME {
+                break k;
+            }
+            positions = &positions[..positions.len() - 1];
+        };
+        let mut bits = BitWriter::resume(&mut self.frame, self.used);
+        bits.put(k.into(), K_BITS as u32);
+        let (mut unary, mut unary_bits) = (0u128, 0);
+        for &position in positions {
+            let gap = position - self.last - 1;
+            self.last = position;
+            bits.put(gap & ((1 << k) - 1), k);
+            unary_bits += (gap >> k) as u32 + 1;
+            unary |= 1 << (unary_bits - 1);
+        }
+        bits.put(unary as u64 & ((1 << 48) - 1), unary_bits.min(48));
+        bits.put((unary >> 48) as u64, unary_bits.saturating_sub(48));
+        self.used = 8 * bits.at + bits.held as usize;
+        self.count += positions.len() as u16;
+        positions.len()
+    }
+}
+
+struct BitWriter<'a> {
+    frame: &'a mut Padded,
+    at: usize,
+    word: u64,
+    held: u32,
+}
+
+impl BitWriter<'_> {
+    fn resume(frame: &mut Padded, used: usize) -> BitWriter<'_> {
+        BitWriter { at: used / 8, word: frame[used / 8].into(), held: used as u32 % 8, frame }
+    }
+
+    /// Appends up to 56 bits.
+    fn put(&mut self, value: u64, bits: u32) {
+        self.word |= value << self.held;
+        self.held += bits;
+        self.frame[self.at..self.at + 8].copy_from_slice(&self.word.to_le_bytes());
+        self.at += self.held as usize / 8;
+        self.word >>= self.held & !7;
+        self.held %= 8;
+    }
+}
+
+/// The first position in a frame, or past every position if the frame is too short to have one.
+pub fn first(frame: &[u8]) -> u64 {
+    frame.first_chunk().map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes) & ((1 << POSITION_BITS) - 1))
+}
+
+/// Appends the positions in one frame to `out`. They rise strictly, whatever the bytes.
+pub fn decode(frame: &[u8], out: &mut Vec<u64>) -> Result<()> {
+    if !(HEADER..=FRAME).contains(&frame.len()) {
+        return Err(corrupt("a frame is cut short"));
+    }
+    let mut padded: Padded = [0; _];
+    padded[..frame.len()].copy_from_slice(frame);
+    let word = |bit: usize| padded[bit / 8..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes)) >> (bit % 8);
+    let mut position = first(frame);
+    out.push(position);
+    let mut left = usize::from(u16::from_le_bytes([frame[7], frame[8]]));
+    let mut at = 8 * HEADER;
+    while left > 0 {
+        let count = left.min(CHUNK);
+        let k = word(at) as usize % (1 << K_BITS);
+        let (lows, highs) = (at + K_BITS, at + K_BITS + count * k);
+        if k >= POSITION_BITS as usize || highs >= 8 * frame.len() {
+            return Err(corrupt("a chunk overruns its frame"));
+        }
+        let mut unary = u128::from(word(highs) & ((1 << 48) - 1)) | u128::from(word(highs + 48)) << 48;
+        let mut unary_bits = 0;
+        out.extend((0..count).map(|index| {
+            let end = unary.trailing_zeros() + 1;
+            unary &= unary.wrapping_sub(1);
+            let high = u64::from(end.saturating_sub(unary_bits + 1));
+            unary_bits = end;
+            position += (high << k | word(lows + index * k) & ((1 << k) - 1)) + 1;
+            position
+        }));
+        if unary_bits > 128 || position >> POSITION_BITS != 0 {
+            return Err(corrupt("a gap has no end"));
+        }
+        at = highs + unary_bits as usize;
+        left -= count;
+    }
+    Ok(())
+}

@@ -1,0 +1,151 @@
+//! A set of hashes that stays within a memory budget, however many it is given.
+//!
+//! Hashes are dealt into buckets by their top byte, so each bucket is sorted within the CPU's cache and no step is
+//! long. A full bucket becomes a Rice-coded run. When a bucket's runs outgrow its share of the budget they are joined,
+//! and if that is not enough its hashes lose their lowest bits: the filter gets more false positives, never a miss.
+
+use super::{
+    ROW_BITS,
+    frame::{self, Encoder, FRAME},
+    section::{Section, Writer},
+};
+use crate::{Output, Result, pause};
+
+const BUCKET_BITS: u32 = 8;
+const BUCKETS: usize = 1 << BUCKET_BITS;
+/// How many bits of a hash are kept at first.
+const PRECISION: u32 = BUCKET_BITS + u32::BITS;
+/// The most hashes that a bucket holds uncoded.
+const PENDING: usize = 8192;
+/// About a millisecond of sorting or coding.
+const HASHES_PER_STEP: usize = 64 << 10;
+
+pub struct KeySet {
+    buckets: Box<[Bucket; BUCKETS]>,
+    /// The bytes that each bucket's runs may take.
+    share: usize,
+}
+
+struct Bucket {
+    pending: Vec<u32>,
+    /// It differs from bucket to bucket, or all would fill at once and hold up one unlucky caller.
+    pending_limit: usize,
+    runs: Vec<Vec<u8>>,
+    /// How many low bits its runs have lost.
+    dropped: u32,
+}
+
+impl KeySet {
+    /// A set whose coded runs take at most `budget` bytes.
+    pub fn new(budget: usize) -> KeySet {
+        let bucket = |index| Bucket {
+            pending: Vec::new(),
+            pending_limit: PENDING - index * PENDING / 2 / BUCKETS,
+            runs: Vec::new(),
+            dropped: 0,
+        };
+        KeySet { buckets: Box::new(std::array::from_fn(bucket)), share: budget / BUCKETS }
+    }
+
+    /// The most memory that a set with this budget takes for this many insertions.
+    pub fn memory(budget: usize, insertions: u64) -> usize {
+        let insertions = usize::try_from(insertions).unwrap_or(usize::MAX);
+        let pending = insertions.saturating_mul(8).min(4 * PENDING * BUCKETS);
+        let runs = if insertions < PENDING / 4 * BUCKETS { 0 } else { insertions.saturating_mul(3).min(budget) };
+        // One bucket at a time is decoded, sorted and coded again, with some 24 bytes a hash.
+        pending + runs + insertions.min(2 * budget) / BUCKETS * 24 + (64 << 10)
+    }
+
+    #[inline]
+    pub fn insert(&mut self, hash: u64) {
+        let bucket = &mut self.buckets[(hash >> (64 - BUCKET_BITS)) as usize];
+        bucket.pending.push((hash >> (64 - PRECISION)) as u32);
+        if bucket.pending.len() == bucket.pending_limit {
+            bucket.spill(self.share);
+        }
+    }
+
+    /// Writes the set as a section of one column, in which about one absent key in `2^rarity` seems present.
+    pub async fn write(self, rarity: u32, offset: u64, out: &mut impl Output) -> Result<(Section, u64)> {
+        // Hashes are uniform, so a sixteenth of the buckets tells the number of distinct ones well enough.
+        let mut distinct = 0;
+        for bucket in self.buckets.iter().step_by(16) {
+            let hashes = bucket.sorted()?.len();
+            distinct += 16 * hashes as u64;
+            if hashes > HASHES_PER_STEP / 16 {
+                pause().await;
+            }
+        }
+        // The factor is the root of two, which rounds to the nearest power.
+        let wanted = (distinct * 181 / 128).max(1).ilog2() + rarity;
+        let kept = PRECISION - self.buckets.iter().map(|bucket| bucket.dropped).max().unwrap_or(0);
+        let precision = wanted.clamp(ROW_BITS, kept);
+
+        let mut writer = Writer::new(offset, distinct);
+        let mut since_pause = 0;
+        for (index, bucket) in (0u64..).zip((self.buckets as Box<[Bucket]>).into_vec()) {
+            let shift = PRECISION - precision;
+            let mut hashes = bucket.sorted()?;
+            hashes.dedup_by_key(|hash| *hash >> shift);
+            writer.queue.extend(hashes.iter().map(|&hash| (index << u32::BITS | u64::from(hash)) >> shift));
+            writer.drain(out).await?;
+            since_pause += hashes.len();
+            if since_pause >= HASHES_PER_STEP {
+                since_pause = 0;
+                pause().await;
+            }
+        }
+        writer.finish(vec![(precision - ROW_BITS) as u8], out).await
+    }
+}
+
+impl Bucket {
+    #[cold]
+    fn spill(&mut self, share: usize) {
+        let mut hashes = std::mem::take(&mut self.pending);
+        sort(&mut hashes);
+        self.runs.push(encode(&hashes, self.dropped));
+        hashes.clear();
+        self.pending = hashes;
+        if self.runs.iter().map(Vec::len).sum::<usize>() <= share {
+            return;
+        }
+        // The runs are this process's own, so decoding can't fail; if it did, `write` would report it.
+        let Ok(hashes) = self.sorted() else { return };
+        let mut run = encode(&hashes, self.dropped);
+        let target = share - share / 8;
+        while run.len() > target && self.dropped < PRECISION - ROW_BITS {
+            let bits_too_many = (8 * (run.len() - target)).div_ceil(hashes.len()) as u32;
+            self.dropped = (self.dropped + bits_too_many).min(PRECISION - ROW_BITS);
+            run = encode(&hashes, self.dropped);
+        }
+        self.runs = vec![run];
+    }
+
+    /// All its distinct hashes, in order.
+    fn sorted(&self) -> Result<Vec<u32>> {
+        let mut hashes: Vec<u32> = self.pending.iter().map(|hash| hash >> self.dropped << self.dropped).collect();
+        let mut decoded = Vec::new();
+        for frame in self.runs.iter().flat_map(|run| run.chunks(FRAME)) {
+            decoded.clear();
+            frame::decode(frame, &mut decoded)?;
+            hashes.extend(decoded.iter().map(|&hash| (hash << self.dropped) as u32));
+        }
+        sort(&mut hashes);
+        Ok(hashes)
+    }
+}
+
+fn sort(hashes: &mut Vec<u32>) {
+    radsort::sort(hashes);
+    hashes.dedup();
+}
+
+fn encode(sorted: &[u32], dropped: u32) -> Vec<u8> {
+    let mut positions: Vec<u64> = sorted.iter().map(|&hash| u64::from(hash >> dropped)).collect();
+    positions.dedup();
+    let mut run = Vec::new();
+    Encoder::new().encode(&positions, true, &mut run);
+    run.shrink_to_fit();
+    run
+}

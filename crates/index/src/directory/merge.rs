@@ -1,0 +1,162 @@
+//! Puts directories side by side, dropping the columns of segments that are gone.
+//!
+//! All directories have the same rows, so a row of the output is the inputs' rows one after another. The merge reads a
+//! window of rows from every input at once, and works through it in steps that fit the CPU's cache.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+
+use super::{
+    Directory, HEADER, ROW_BITS, VERSION, corrupt,
+    frame::FRAME,
+    key::Kind,
+    section::{self, MAX_WIDTH, Reader, Section, WRITE_BYTES, Writer},
+};
+use crate::{Io, Object, Output, Result, Reuse, pause};
+
+const ROWS: u64 = 1 << ROW_BITS;
+/// About how much is read at once, from all inputs together.
+const WINDOW_BYTES: u64 = 8 << 20;
+/// About how many positions one step handles.
+const STEP_POSITIONS: u64 = 32 << 10;
+/// What a step's buffers and the writer take, with room for steps of twice the usual size.
+const STEP_MEMORY: usize = 64 * STEP_POSITIONS as usize + 3 * WRITE_BYTES;
+/// A frame decodes to at most a position a bit.
+const READER_MEMORY: usize = 8 * 8 * FRAME;
+
+impl Directory {
+    /// Writes a new directory that has the inputs' columns that are marked true, in order.
+    pub async fn merge(io: &impl Io, inputs: &[(Directory, Vec<bool>)], out: &mut impl Output) -> Result<Directory> {
+        for (directory, keep) in inputs {
+            directory.check()?;
+            if keep.len() != directory.columns() {
+                return Err(corrupt("its columns are not those of the ledger"));
+            }
+        }
+        let memory = Directory::merge_memory(inputs);
+        io.claim(memory)?;
+        out.write(HEADER).await?;
+        let (words, offset) = Merge::new(inputs, Kind::Word).write(io, HEADER.len() as u64, out).await?;
+        let (pairs, offset) = Merge::new(inputs, Kind::Pair).write(io, offset, out).await?;
+        let (triples, _) = Merge::new(inputs, Kind::Triple).write(io, offset, out).await?;
+        io.release(memory);
+        Ok(Directory { object: out.finish().await?, version: VERSION, sections: [words, pairs, triples] })
+    }
+
+    /// The memory that [`Directory::merge`] claims for these inputs.
+    pub fn merge_memory(inputs: &[(Directory, Vec<bool>)]) -> usize {
+        let stored = inputs.iter().map(|(directory, _)| directory.object.len).fold(0, u64::saturating_add);
+        // Each read is wider than its rows by the spline's reach, which grows with the root of the length.
+        let margins: u64 = inputs.iter().map(|(directory, _)| 2 * directory.object.len.isqrt()).sum();
+        (stored.min(WINDOW_BYTES + WINDOW_BYTES / 4) + margins) as usize + inputs.len() * READER_MEMORY + STEP_MEMORY
+    }
+}
+
+/// The merge of one section.
+struct Merge<'a> {
+    inputs: Vec<Input<'a>>,
+    slot_bits: Vec<u8>,
+}
+
+struct Input<'a> {
+    object: Object,
+    section: &'a Section,
+    width: u64,
+    /// The stretches of slots that are kept, in order, each with where it starts in the output's rows.
+    kept: Vec<(Range<u64>, u64)>,
+}
+
+/// A set bit of the output: its row, counted from the step's first, above its slot.
+type Bit = u64;
+const SLOT_BITS: u32 = MAX_WIDTH.ilog2();
+
+impl<'a> Merge<'a> {
+    fn new(directories: &'a [(Directory, Vec<bool>)], kind: Kind) -> Merge<'a> {
+        let mut merge = Merge { inputs: Vec::new(), slot_bits: Vec::new() };
+        let mut output_width = 0;
+        for (directory, keep) in directories.iter().filter(|(_, keep)| keep.contains(&true)) {
+            let section = &directory.sections[kind as usize];
+            let mut input = Input { object: directory.object, section, width: 0, kept: Vec::new() };
+            for (&bits, &keep) in section.slot_bits.iter().zip(keep) {
+                let slots = input.width..input.width + (1 << bits);
+                input.width = slots.end;
+                if !keep {
+                    continue;
+                }
+                match input.kept.last_mut() {
+                    Some((last, _)) if last.end == slots.start => last.end = slots.end,
+                    _ => input.kept.push((slots, output_width)),
+                }
+                output_width += 1 << bits;
+                merge.slot_bits.push(bits);
+            }
+            merge.inputs.push(input);
+        }
+        merge
+    }
+
+    async fn write(self, io: &impl Io, offset: u64, out: &mut impl Output) -> Result<(Section, u64)> {
+        let width = section::width(&self.slot_bits);
+        if width > MAX_WIDTH {
+            return Err(corrupt("too many columns for one directory"));
+        }
+        let total = |size: fn(&Section) -> u64| self.inputs.iter().map(|input| size(input.section)).sum::<u64>();
+        let positions = total(|section| section.positions);
+        let window_rows = ROWS.div_ceil(total(Section::len).div_ceil(WINDOW_BYTES).max(1));
+        let step_rows = ROWS.div_ceil(positions.div_ceil(STEP_POSITIONS).max(1));
+        let mut writer = Writer::new(offset, positions);
+        let mut bits = Vec::new();
+        for window in split(0..ROWS, window_rows) {
+            let mut readers = try_join_all(self.inputs.iter().map(|input| input.read(io, window.clone()))).await?;
+            for rows in split(window, step_rows) {
+                bits.clear();
+                for (input, reader) in self.inputs.iter().zip(&mut readers) {
+                    input.take(reader, rows.clone(), &mut bits)?;
+                }
+                sort_by_row(&mut bits, rows.end - rows.start, self.inputs.len());
+                let position = |bit: &Bit| (rows.start + (bit >> SLOT_BITS)) * width + bit % MAX_WIDTH;
+                writer.queue.extend(bits.iter().map(position));
+                writer.drain(out).await?;
+                pause().await;
+            }
+        }
+        writer.finish(self.slot_bits, out).await
+    }
+}
+
+impl Input<'_> {
+    async fn read(&self, io: &impl Io, rows: Range<u64>) -> Result<Reader> {
+        let range = self.section.locate(rows.clone());
+        let frames = if range.is_empty() { None } else { io.read(self.object, &[range], Reuse::Never).await?.pop() };
+        Reader::new(frames.unwrap_or_default(), rows.start * self.width)
+    }
+
+    /// Appends its kept bits in `rows`, in order.
+    fn take(&self, reader: &mut Reader, rows: Range<u64>, bits: &mut Vec<Bit>) -> Result<()> {
+        let origin = rows.start * self.width;
+        reader.take_below(rows.end * self.width, |positions| {
+            bits.extend(positions.iter().filter_map(|position| {
+                let (row, slot) = ((position - origin) / self.width, (position - origin) % self.width);
+                let (slots, moved_to) = self.kept.get(self.kept.partition_point(|(slots, _)| slots.end <= slot))?;
+                Some(row << SLOT_BITS | (moved_to + slot.checked_sub(slots.start)?))
+            }));
+        })
+    }
+}
+
+fn split(rows: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    rows.clone().step_by(size as usize).map(move |start| start..rows.end.min(start + size))
+}
+
+/// The sort is stable and the inputs' slots follow one another, so it puts the slots of each row in order too.
+fn sort_by_row(bits: &mut [Bit], rows: u64, inputs: usize) {
+    if inputs < 2 {
+        return;
+    }
+    if rows <= 1 << u16::BITS {
+        radsort::sort_by_key(bits, |bit| (bit >> SLOT_BITS) as u16);
+    } else {
+        radsort::sort_by_key(bits, |bit| (bit >> SLOT_BITS) as u32);
+    }
+}

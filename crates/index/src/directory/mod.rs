@@ -1,0 +1,123 @@
+//! Directories: which segments may match a query, in one round of reads.
+//!
+//! A directory has one column for each of its segments, and a new segment's filter is a directory of one column. It
+//! never rules out a segment that matches; it sometimes keeps one that doesn't.
+//!
+//! # Format, version 1
+//!
+//! ```text
+//! object  = "TWDIR" 0 0 version, then three sections: words (with trace ids and field names), pairs, triples
+//! section = frames of 1,024 bytes (the last may be shorter), which list the set bits of one very sparse bitmap
+//! ```
+//!
+//! A section's bitmap has 2^[`ROW_BITS`] rows. Each column owns a run of slots in every row, a power of two that grows
+//! with its number of keys, so segments of any sizes can share a directory and keep their own error rates. A key's
+//! hash picks the row with its top bits and a slot in each column with the next ones. The bit's *position* is
+//! `row * width + slot`, so everything about one key lies together, and merging needs no keys, only positions.
+//!
+//! The object has no index. The [`Directory`] value, which the ledger holds, has each column's number of slots and a
+//! [`spline`] that predicts a position's frame to within a stated reach. [`frame`] gives the coding of positions, and
+//! [`key`] what is hashed.
+
+mod frame;
+mod key;
+mod key_set;
+mod keys;
+mod merge;
+mod plan;
+mod section;
+mod spline;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewrack_spans::{TraceId, query::Query};
+
+pub use self::keys::Keys;
+use self::{key::Key, plan::Plan, section::Section};
+use crate::{Error, Io, Object, Result, Reuse, pause};
+
+const VERSION: u8 = 1;
+const HEADER: Bytes = Bytes::from_static(&[b'T', b'W', b'D', b'I', b'R', 0, 0, VERSION]);
+
+/// Every section has two to this power of rows.
+const ROW_BITS: u32 = 23;
+
+/// How many keys are looked up in one round of reads. No query has more.
+const KEYS_PER_ROUND: usize = 256;
+
+/// The filters of some segments, transposed so that one range read answers for a key across all of them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    /// Where it is stored.
+    pub object: Object,
+    version: u8,
+    /// Indexed by [`key::Kind`].
+    sections: [Section; 3],
+}
+
+/// Whether a directory could rule out any segment for this search. If not, there is no point in reading one.
+pub fn can_prune(query: &Query, trace: Option<TraceId>) -> bool {
+    Plan::new(query, trace) != Plan::ANYTHING
+}
+
+impl Directory {
+    /// The number of segments that it describes.
+    pub fn columns(&self) -> usize {
+        self.sections[0].columns()
+    }
+
+    /// For each column, whether its segment may hold a span that matches `query` and belongs to `trace`.
+    pub async fn candidates(&self, io: &impl Io, query: &Query, trace: Option<TraceId>) -> Result<Vec<bool>> {
+        self.evaluate(io, &Plan::new(query, trace)).await
+    }
+
+    /// For each column, whether its segment may hold a span of any of the traces.
+    pub async fn with_traces(&self, io: &impl Io, traces: &[TraceId]) -> Result<Vec<bool>> {
+        let mut found = vec![false; self.columns()];
+        for traces in traces.chunks(KEYS_PER_ROUND) {
+            let plan = Plan::Any(traces.iter().map(|&trace| Plan::Has(Key::trace(trace))).collect());
+            let more = self.evaluate(io, &plan).await?;
+            found.iter_mut().zip(more).for_each(|(found, more)| *found |= more);
+        }
+        Ok(found)
+    }
+
+    async fn evaluate(&self, io: &impl Io, plan: &Plan) -> Result<Vec<bool>> {
+        self.check()?;
+        let keys = plan.keys();
+        let section = |key: &Key| &self.sections[key.kind as usize];
+        let ranges: Vec<_> = keys.iter().map(|key| section(key).locate(key.row()..key.row() + 1)).collect();
+        let wanted: Vec<_> = ranges.iter().filter(|range| !range.is_empty()).cloned().collect();
+        let memory =
+            wanted.iter().map(|range| (range.end - range.start) as usize).sum::<usize>() + keys.len() * self.columns();
+        io.claim(memory)?;
+        let read = if wanted.is_empty() { Vec::new() } else { io.read(self.object, &wanted, Reuse::Maybe).await? };
+        let mut read = read.into_iter();
+        let mut answers = Vec::with_capacity(keys.len());
+        for (key, range) in keys.iter().zip(ranges) {
+            let frames = if range.is_empty() { Bytes::new() } else { read.next().unwrap_or_default() };
+            answers.push(section(key).holders(*key, frames)?);
+            if answers.len() % 16 == 0 {
+                pause().await;
+            }
+        }
+        let found = plan.evaluate(&keys, &answers, self.columns());
+        io.release(memory);
+        Ok(found)
+    }
+
+    /// Makes sure that arithmetic on the layout can neither overflow nor leave the object.
+    fn check(&self) -> Result<()> {
+        if self.version != VERSION {
+            return Err(Error::Corrupt(format!("directory of unknown version {}", self.version)));
+        }
+        let sound = |section: &Section| section.columns() == self.columns() && section.is_sound(self.object.len);
+        if self.sections.iter().all(sound) { Ok(()) } else { Err(corrupt("its layout is impossible")) }
+    }
+}
+
+fn corrupt(cause: &str) -> Error {
+    Error::Corrupt(format!("directory: {cause}"))
+}

@@ -1,0 +1,166 @@
+//! One section's layout, and the reading and writing of its positions.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ROW_BITS, corrupt,
+    frame::{self, Encoder, FRAME, POSITION_BITS},
+    key::Key,
+    spline::{Fitter, Spline},
+};
+use crate::{Output, Result};
+
+/// The most slots that a row can have.
+pub const MAX_WIDTH: u64 = 1 << (POSITION_BITS - ROW_BITS);
+/// Frames go to the output once there are this many bytes of them.
+pub const WRITE_BYTES: usize = 256 << 10;
+
+/// Where a section lies in its object, and how its rows are divided.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    bytes: Range<u64>,
+    /// How many bits are set.
+    pub positions: u64,
+    /// Each column has two to this power of slots in every row.
+    pub slot_bits: Vec<u8>,
+    spline: Spline,
+}
+
+/// The number of slots in a row.
+pub fn width(slot_bits: &[u8]) -> u64 {
+    slot_bits.iter().map(|&bits| 1 << bits).sum()
+}
+
+impl Section {
+    pub fn columns(&self) -> usize {
+        self.slot_bits.len()
+    }
+
+    pub fn len(&self) -> u64 {
+        self.bytes.end.saturating_sub(self.bytes.start)
+    }
+
+    pub fn is_sound(&self, object_len: u64) -> bool {
+        self.bytes.start <= self.bytes.end
+            && self.bytes.end <= object_len
+            && self.positions / 8 <= self.len()
+            && self.slot_bits.iter().all(|&bits| u32::from(bits) <= MAX_WIDTH.ilog2())
+            && width(&self.slot_bits) <= MAX_WIDTH
+    }
+
+    /// The whole frames that hold the rows, as a range of the object.
+    pub fn locate(&self, rows: Range<u64>) -> Range<u64> {
+        let width = width(&self.slot_bits);
+        let frames = self.spline.frames(rows.start * width..rows.end * width);
+        let offset = |frame: u64| self.bytes.start + frame.saturating_mul(FRAME as u64).min(self.len());
+        offset(frames.start)..offset(frames.end)
+    }
+
+    /// For each column, whether it has the key's bit set. `frames` are those located for the key's row.
+    pub fn holders(&self, key: Key, frames: Bytes) -> Result<Vec<bool>> {
+        let width = width(&self.slot_bits);
+        let mut run = key.row() * width;
+        let mut row = Vec::new();
+        Reader::new(frames, run)?.take_below(run + width, |positions| row.extend_from_slice(positions))?;
+        let mut row = row.into_iter().peekable();
+        let holds = |&bits: &u8| {
+            let wanted = run + key.slot(bits);
+            run += 1 << bits;
+            while row.next_if(|&position| position < wanted).is_some() {}
+            row.peek() == Some(&wanted)
+        };
+        Ok(self.slot_bits.iter().map(holds).collect())
+    }
+}
+
+/// Goes through the positions in consecutive frames.
+pub struct Reader {
+    frames: Bytes,
+    decoded: Vec<u64>,
+    taken: usize,
+}
+
+impl Reader {
+    /// Starts at the first position that is at least `from`.
+    pub fn new(mut frames: Bytes, from: u64) -> Result<Reader> {
+        let before = frames.chunks(FRAME).skip(1).take_while(|frame| frame::first(frame) <= from).count();
+        let mut reader = Reader { frames: frames.split_off(before * FRAME), decoded: Vec::new(), taken: 0 };
+        reader.take_below(from, |_| ())?;
+        Ok(reader)
+    }
+
+    /// Hands over the next positions, up to `end`. They rise strictly, whatever the bytes.
+    pub fn take_below(&mut self, end: u64, mut each: impl FnMut(&[u64])) -> Result<()> {
+        loop {
+            let rest = &self.decoded[self.taken..];
+            let below = rest.partition_point(|&position| position < end);
+            each(&rest[..below]);
+            self.taken += below;
+            if below < rest.len() || frame::first(&self.frames) >= end {
+                return Ok(());
+            }
+            if self.decoded.last().is_some_and(|&last| last >= frame::first(&self.frames)) {
+                return Err(corrupt("frames are out of order"));
+            }
+            self.decoded.clear();
+            self.taken = 0;
+            frame::decode(&self.frames.split_to(self.frames.len().min(FRAME)), &mut self.decoded)?;
+        }
+    }
+}
+
+/// Streams one section to the output.
+pub struct Writer {
+    /// Positions that are not coded yet. The caller appends to it, in strictly rising order, and then calls `drain`.
+    pub queue: Vec<u64>,
+    encoder: Encoder,
+    fitter: Fitter,
+    frames: Vec<u8>,
+    bytes: Range<u64>,
+    positions: u64,
+}
+
+impl Writer {
+    /// A section that starts at `offset` in its object and will have about `positions` bits set.
+    pub fn new(offset: u64, positions: u64) -> Writer {
+        // Frame numbers stray from a line as a random walk does. A reach that grows with the root of the length keeps
+        // the number of knots, which the ledger has to hold, in proportion to the number of columns.
+        let reach = (positions.isqrt() / (4 * FRAME as u64)).max(2) as u32;
+        Writer {
+            queue: Vec::new(),
+            encoder: Encoder::new(),
+            fitter: Fitter::new(reach),
+            frames: Vec::new(),
+            bytes: offset..offset,
+            positions: 0,
+        }
+    }
+
+    /// Codes what is queued.
+    pub async fn drain(&mut self, out: &mut impl Output) -> Result<()> {
+        self.encode(false, out).await
+    }
+
+    /// Ends the section, and returns its layout and the offset after it.
+    pub async fn finish(mut self, slot_bits: Vec<u8>, out: &mut impl Output) -> Result<(Section, u64)> {
+        self.encode(true, out).await?;
+        let end = self.bytes.end;
+        Ok((Section { bytes: self.bytes, positions: self.positions, slot_bits, spline: self.fitter.finish() }, end))
+    }
+
+    async fn encode(&mut self, last: bool, out: &mut impl Output) -> Result<()> {
+        let taken = self.encoder.encode(&self.queue, last, &mut self.frames);
+        self.queue.drain(..taken);
+        self.positions += taken as u64;
+        if self.frames.len() >= WRITE_BYTES || (last && !self.frames.is_empty()) {
+            self.frames.chunks(FRAME).for_each(|frame| self.fitter.push(frame::first(frame)));
+            self.bytes.end += self.frames.len() as u64;
+            out.write(Bytes::copy_from_slice(&self.frames)).await?;
+            self.frames.clear();
+        }
+        Ok(())
+    }
+}

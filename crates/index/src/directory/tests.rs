@@ -1,0 +1,328 @@
+//! Directories against plain lists of each segment's tokens.
+
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use proptest::{collection::vec, prelude::*};
+use tidewrack_spans::{
+    TraceId,
+    query::{Phrase, Query},
+};
+
+use super::{
+    Directory, Keys, can_prune,
+    frame::{self, Encoder, FRAME},
+    key::{Key, Kind},
+    key_set::KeySet,
+    spline::Fitter,
+};
+use crate::{Error, Io, Object, Output, Result, Reuse};
+
+/// Finished objects, numbered from 0.
+#[derive(Default)]
+struct Shelf {
+    objects: Vec<Bytes>,
+    reads: AtomicUsize,
+    bytes_read: AtomicUsize,
+}
+
+impl Io for Shelf {
+    async fn read(&self, object: Object, ranges: &[Range<u64>], _: Reuse) -> Result<Vec<Bytes>> {
+        self.reads.fetch_add(ranges.len(), Relaxed);
+        let read = |range: &Range<u64>| {
+            self.bytes_read.fetch_add((range.end - range.start) as usize, Relaxed);
+            self.objects[object.id as usize].slice(range.start as usize..range.end as usize)
+        };
+        Ok(ranges.iter().map(read).collect())
+    }
+
+    fn claim(&self, _: usize) -> Result<()> {
+        Ok(())
+    }
+
+    fn release(&self, _: usize) {}
+}
+
+/// The shelf's next object.
+struct Draft(u128, Vec<u8>);
+
+impl Output for Draft {
+    async fn write(&mut self, bytes: Bytes) -> Result<()> {
+        self.1.extend(bytes);
+        Ok(())
+    }
+
+    async fn finish(&mut self) -> Result<Object> {
+        Ok(Object { id: self.0, len: self.1.len() as u64 })
+    }
+}
+
+impl Shelf {
+    fn add<T>(&mut self, write: impl AsyncFnOnce(&Shelf, &mut Draft) -> T) -> T {
+        let mut draft = Draft(self.objects.len() as u128, Vec::new());
+        let written = block_on(write(self, &mut draft));
+        self.objects.push(draft.1.into());
+        written
+    }
+
+    fn filter(&mut self, segment: &Content) -> Directory {
+        let mut keys = Keys::new(segment.values.iter().map(|value| value.len() as u64).sum());
+        for value in &segment.values {
+            keys.add_run(&value.iter().map(|token| Keys::digest(token.as_bytes())).collect::<Vec<_>>());
+        }
+        keys.add_trace(trace(segment.number));
+        keys.add_field(&field(segment.number));
+        self.add(async |_, out| keys.write(out).await).unwrap()
+    }
+
+    fn merge(&mut self, inputs: &[(Directory, Vec<bool>)]) -> Result<Directory> {
+        self.add(async |io, out| Directory::merge(io, inputs, out).await)
+    }
+
+    fn directory(&mut self, segments: &[Content]) -> Directory {
+        let filters: Vec<_> = segments.iter().map(|segment| (self.filter(segment), vec![true])).collect();
+        self.merge(&filters).unwrap()
+    }
+
+    fn candidates(&self, directory: &Directory, query: &Query) -> Vec<bool> {
+        block_on(directory.candidates(self, query, None)).unwrap()
+    }
+}
+
+/// A segment of one span, whose trace and only field follow from its number.
+#[derive(Debug, Clone)]
+struct Content {
+    number: u8,
+    values: Vec<Vec<String>>,
+}
+
+impl Content {
+    fn matches(&self, query: &Query) -> bool {
+        match query {
+            Query::Phrase(Phrase { tokens, .. }) => {
+                self.values.iter().any(|value| value.windows(tokens.len()).any(|window| window == tokens))
+            }
+            Query::HasField(name) => *name == field(self.number),
+            Query::Not(inner) => !self.matches(inner),
+            Query::And(parts) => parts.iter().all(|part| self.matches(part)),
+            Query::Or(parts) => parts.iter().any(|part| self.matches(part)),
+        }
+    }
+}
+
+fn trace(number: u8) -> TraceId {
+    TraceId([number; 16])
+}
+
+fn field(number: u8) -> String {
+    format!("field.{number}")
+}
+
+fn phrase(tokens: &[String]) -> Query {
+    Query::Phrase(Phrase { fields: None, tokens: tokens.to_vec() })
+}
+
+fn random(seed: u64, index: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&index.to_le_bytes(), seed)
+}
+
+fn word(rank: u64) -> String {
+    (0..4).map(|place| char::from(b'a' + (rank >> (4 * place) & 15) as u8)).collect()
+}
+
+/// Text in which a few words are in every segment and most are in few.
+fn prose(number: u8, tokens: u64) -> Content {
+    let token = |index| word((random(number.into(), index) % 65_536) >> (random(!0, index) % 16));
+    Content { number, values: vec![(0..tokens).map(token).collect()] }
+}
+
+fn token() -> impl Strategy<Value = String> {
+    prop_oneof![4 => "[a-d]", 1 => "id0[0-2]"]
+}
+
+fn query() -> impl Strategy<Value = Query> {
+    let leaf = prop_oneof![
+        5 => vec(token(), 1..6).prop_map(|tokens| phrase(&tokens)),
+        1 => (0..4u8).prop_map(|number| Query::HasField(field(number))),
+    ];
+    leaf.prop_recursive(4, 24, 5, |inner| {
+        prop_oneof![
+            inner.clone().prop_map(|query| Query::Not(Box::new(query))),
+            vec(inner.clone(), 0..5).prop_map(Query::And),
+            vec(inner, 0..5).prop_map(Query::Or),
+        ]
+    })
+}
+
+fn rising() -> impl Strategy<Value = Vec<u64>> {
+    vec((0..44u32, any::<u64>(), 1..200u64), 0..40).prop_map(|stretches| {
+        let gaps = stretches
+            .into_iter()
+            .flat_map(|(bits, seed, len)| (0..len).map(move |index| random(seed, index) % (1 << bits) + 1));
+        let add = |position: &mut u64, gap| Some(std::mem::replace(position, *position + gap));
+        gaps.scan(0, add).collect()
+    })
+}
+
+proptest! {
+    #[test]
+    fn frames_give_back_their_positions(positions in rising(), batch in 1..300usize) {
+        let (mut encoder, mut queue, mut frames) = (Encoder::new(), Vec::new(), Vec::new());
+        for batch in positions.chunks(batch) {
+            queue.extend(batch);
+            let taken = encoder.encode(&queue, false, &mut frames);
+            queue.drain(..taken);
+        }
+        prop_assert_eq!(encoder.encode(&queue, true, &mut frames), queue.len());
+        let mut decoded = Vec::new();
+        frames.chunks(FRAME).for_each(|frame| frame::decode(frame, &mut decoded).unwrap());
+        prop_assert_eq!(decoded, positions);
+    }
+
+    #[test]
+    fn the_spline_reaches_both_ends_of_every_frame(firsts in rising(), reach in 0..4u32) {
+        let mut fitter = Fitter::new(reach);
+        firsts.iter().for_each(|&first| fitter.push(first));
+        let spline = fitter.finish();
+        for (frame, &first) in firsts.iter().enumerate() {
+            for position in [first, firsts.get(frame + 1).map_or(first + 1000, |next| next - 1)] {
+                let frames = spline.frames(position..position + 1);
+                prop_assert!(frames.contains(&(frame as u64)));
+                prop_assert!(frames.end - frames.start <= 2 * u64::from(reach) + 2);
+            }
+        }
+    }
+
+    #[test]
+    fn no_match_is_pruned_through_merges_and_dropped_columns(
+        groups in vec(vec((vec(vec(token(), 0..40), 0..3), any::<bool>()), 1..4), 1..4),
+        queries in vec(query(), 8),
+    ) {
+        let mut shelf = Shelf::default();
+        let (mut inputs, mut kept) = (Vec::new(), Vec::new());
+        for group in groups {
+            let (values, keep): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+            let segments: Vec<_> = (0..).zip(values).map(|(number, values)| Content { number, values }).collect();
+            inputs.push((shelf.directory(&segments), keep.clone()));
+            kept.extend(segments.into_iter().zip(keep).filter(|(_, keep)| *keep).map(|(segment, _)| segment));
+        }
+        let directory = shelf.merge(&inputs).unwrap();
+        prop_assert_eq!(directory.columns(), kept.len());
+        for query in &queries {
+            let candidates = shelf.candidates(&directory, query);
+            prop_assert!(kept.iter().zip(&candidates).all(|(segment, &found)| found || !segment.matches(query)));
+            prop_assert!(can_prune(query, None) || candidates.iter().all(|&found| found));
+        }
+        let holders = block_on(directory.with_traces(&shelf, &[trace(1), trace(9)])).unwrap();
+        prop_assert_eq!(holders, kept.iter().map(|segment| segment.number == 1).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_merge_keeps_every_answer_of_segments_of_mixed_sizes() {
+    let mut shelf = Shelf::default();
+    let segments: Vec<_> = (0..).zip([0, 400_000, 30, 50_000, 3_000]).map(|(number, len)| prose(number, len)).collect();
+    let filters: Vec<_> = segments.iter().map(|segment| shelf.filter(segment)).collect();
+    let whole = shelf.directory(&segments);
+    let part = shelf.merge(&[(whole.clone(), vec![true, true, false, false, true])]).unwrap();
+    for (column, segment) in segments.iter().enumerate() {
+        for (index, tokens) in segment.values[0].chunks(5).take(300).enumerate() {
+            let query = phrase(&tokens[..1 + index % 5]);
+            let alone: Vec<_> = filters.iter().map(|filter| shelf.candidates(filter, &query)[0]).collect();
+            assert!(alone[column]);
+            assert_eq!(shelf.candidates(&whole, &query), alone);
+            assert_eq!(shelf.candidates(&part, &query), [alone[0], alone[1], alone[4]]);
+        }
+    }
+}
+
+#[test]
+fn absent_keys_cost_one_short_read_and_leave_few_candidates() {
+    let mut shelf = Shelf::default();
+    let directory = shelf.directory(&(0..40).map(|number| prose(number, 30_000)).collect::<Vec<_>>());
+    let count = |query: Query| shelf.candidates(&directory, &query).into_iter().filter(|&found| found).count();
+    shelf.reads.store(0, Relaxed);
+    shelf.bytes_read.store(0, Relaxed);
+    // A collision with a common word counts for many columns at once, so the rate needs many queries to settle.
+    let for_words: usize = (0..30_000).map(|index| count(phrase(&[format!("absent{index}")]))).sum();
+    assert!(for_words <= 40 * 30_000 / 2048, "{for_words}");
+    assert_eq!(shelf.reads.load(Relaxed), 30_000);
+    assert!(shelf.bytes_read.load(Relaxed) <= 30_000 * 8 * FRAME);
+}
+
+#[test]
+fn a_long_or_wide_query_reads_a_bounded_number_of_keys() {
+    let mut shelf = Shelf::default();
+    let segment = prose(0, 1000);
+    let filter = shelf.filter(&segment);
+    let tokens = &segment.values[0];
+    let reads = |query: Query| {
+        assert_eq!(shelf.candidates(&filter, &query), [true]);
+        shelf.reads.swap(0, Relaxed)
+    };
+    assert!((1..=4).contains(&reads(phrase(tokens))));
+    assert!((1..=12).contains(&reads(Query::And(tokens.chunks(3).map(phrase).collect()))));
+    assert_eq!(reads(Query::Or(tokens.chunks(3).map(phrase).collect())), 0);
+    assert_eq!(reads(Query::Not(Box::new(phrase(&tokens[..1])))), 0);
+}
+
+#[test]
+fn a_trace_id_prunes_even_when_the_query_cannot() {
+    let mut shelf = Shelf::default();
+    let directory = shelf.directory(&[prose(0, 10), prose(1, 10)]);
+    let anything = Query::And(Vec::new());
+    assert!(!can_prune(&anything, None) && can_prune(&anything, Some(trace(1))));
+    assert_eq!(block_on(directory.candidates(&shelf, &anything, Some(trace(1)))).unwrap(), [false, true]);
+}
+
+#[test]
+fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
+    const BUDGET: usize = 3 << 20;
+    let mut set = KeySet::new(BUDGET);
+    (0..4_000_000).for_each(|index| set.insert(random(1, index)));
+    let mut shelf = Shelf::default();
+    let (section, len) = shelf.add(async |_, out| set.write(12, 0, out).await).unwrap();
+    assert!(len < 5 * BUDGET as u64 / 4, "at full precision it would take 6.7 MB, and it took {len}");
+    let holds = |hash| {
+        let key = Key { kind: Kind::Word, hash };
+        let range = section.locate(key.row()..key.row() + 1);
+        section.holders(key, shelf.objects[0].slice(range.start as usize..range.end as usize)).unwrap()[0]
+    };
+    assert!((0..4_000_000).step_by(997).all(|index| holds(random(1, index))));
+    assert!((0..1000).filter(|&index| holds(random(2, index))).count() < 300);
+}
+
+#[test]
+fn damaged_bytes_and_layouts_never_panic() {
+    let mut shelf = Shelf::default();
+    let segments = [prose(0, 2000), prose(1, 300)];
+    let directory = shelf.directory(&segments);
+    let (id, layout) = (directory.object.id as usize, postcard::to_stdvec(&directory).unwrap());
+    let intact = shelf.objects[id].clone();
+    let mut causes = BTreeSet::new();
+    for seed in 0..1500 {
+        let damage = |bytes: &[u8], times| {
+            let mut bytes = bytes.to_vec();
+            for index in 0..times {
+                let (at, len) = (random(seed, index) as usize, bytes.len());
+                bytes[at % len] = (at >> 56) as u8;
+            }
+            bytes
+        };
+        let (of_bytes, of_layout) = if seed % 2 == 0 { (1 + seed % 40, 0) } else { (0, 1 + seed % 3) };
+        shelf.objects[id] = damage(&intact, of_bytes).into();
+        let Ok(mut damaged) = postcard::from_bytes::<Directory>(&damage(&layout, of_layout)) else { continue };
+        damaged.object = directory.object;
+        let found = block_on(damaged.candidates(&shelf, &phrase(&segments[0].values[0][..4]), Some(trace(0))));
+        for error in [found.err(), shelf.merge(&[(damaged, vec![true, seed % 3 == 0])]).err()].into_iter().flatten() {
+            let Error::Corrupt(cause) = error else { panic!("{error}") };
+            causes.insert(cause);
+        }
+    }
+    assert!(causes.len() >= 4, "{causes:?}");
+}
