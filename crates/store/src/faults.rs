@@ -1,0 +1,123 @@
+//! What the store does wrong on purpose.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+/// How long a stalled request gets no answer before its connection is closed.
+pub const STALL: Duration = Duration::from_secs(3);
+
+/// The latency and failures to inject. It is also the JSON of `/_faults`.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Faults {
+    /// Delay of every request: a number, or a range such as 30-100 to draw from
+    #[arg(long, default_value = "0")]
+    pub latency_ms: Latency,
+    /// Share of requests that fail, from 0 to 1
+    #[arg(long, default_value = "0", value_parser = parse_rate)]
+    pub fail_rate: f64,
+    /// Fail only in these ways, separated by commas [default: in all]
+    #[arg(long, value_delimiter = ',')]
+    pub fail_with: Vec<Fault>,
+    /// Whether every request gets a 503.
+    #[arg(skip)]
+    pub outage: bool,
+}
+
+/// A way in which a request fails.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// A 503 SlowDown, with nothing done
+    SlowDown,
+    /// No answer for 3 s, then a closed connection, with nothing done
+    Stall,
+    /// The request is carried out, but the connection closes before the whole reply is sent
+    Cut,
+    /// The request is carried out, but the reply is a 500
+    FalseError,
+}
+
+/// Real stores mostly fail by asking their clients to slow down.
+const USUAL_MIX: [Fault; 8] = {
+    use Fault::{Cut, FalseError, SlowDown, Stall};
+    [SlowDown, SlowDown, SlowDown, SlowDown, SlowDown, Stall, Cut, FalseError]
+};
+
+/// What happens to one request.
+pub struct Fate {
+    pub delay: Duration,
+    pub fault: Option<Fault>,
+    pub outage: bool,
+}
+
+impl Faults {
+    pub(crate) fn draw(&self, random: &mut fastrand::Rng) -> Fate {
+        let Latency { least, most } = self.latency_ms;
+        let mix = if self.fail_with.is_empty() { &USUAL_MIX[..] } else { &self.fail_with };
+        Fate {
+            delay: Duration::from_millis(random.u32(least..=most).into()),
+            fault: (random.f64() < self.fail_rate).then(|| mix[random.usize(..mix.len())]),
+            outage: self.outage,
+        }
+    }
+
+    /// These settings, with the members of a JSON object laid over them.
+    pub(crate) fn changed(&self, json: &[u8]) -> anyhow::Result<Faults> {
+        let mut members: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(self)?)?;
+        members.append(&mut serde_json::from_slice(json)?);
+        let faults: Faults = serde_json::from_value(members.into())?;
+        check_rate(faults.fail_rate)?;
+        Ok(faults)
+    }
+}
+
+fn parse_rate(text: &str) -> anyhow::Result<f64> {
+    check_rate(text.parse()?)
+}
+
+fn check_rate(rate: f64) -> anyhow::Result<f64> {
+    anyhow::ensure!((0.0..=1.0).contains(&rate), "a fail rate is between 0 and 1");
+    Ok(rate)
+}
+
+/// A range of milliseconds, written as `30-100`, or as `50` when it is one number.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Latency {
+    least: u32,
+    most: u32,
+}
+
+impl FromStr for Latency {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Latency, Self::Err> {
+        let (least, most) = text.split_once('-').unwrap_or((text, text));
+        match (least.parse(), most.parse()) {
+            (Ok(least), Ok(most)) if least <= most => Ok(Latency { least, most }),
+            _ => Err("a latency is a number of milliseconds, or a range such as 30-100"),
+        }
+    }
+}
+
+impl fmt::Display for Latency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.least, self.most)
+    }
+}
+
+impl TryFrom<String> for Latency {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Latency, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Latency> for String {
+    fn from(latency: Latency) -> String {
+        latency.to_string()
+    }
+}

@@ -1,0 +1,236 @@
+//! Accepts connections, routes requests, and plays out each one's delay and fault.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Context;
+use futures::{StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::{
+    Method, Request, StatusCode,
+    body::{Frame, Incoming},
+    header::CONTENT_TYPE,
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::Serialize;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    task::{JoinHandle, JoinSet},
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    Args,
+    error::{Error, Result},
+    faults::{Fault, Faults, STALL},
+    files::Files,
+    read,
+    request::{Head, Payload, Reply, reply, with_header},
+    signature::Account,
+    write::Change,
+    xml,
+};
+
+/// A cold cluster opens thousands of connections at once, and one that is dropped from the queue waits a second.
+const BACKLOG: u32 = 65_535;
+/// Query parameters that leave a request about the object itself. Any other names a part of S3 that is not served.
+const OBJECT_PARAMETERS: [&str; 4] = ["x-id", "uploads", "uploadId", "partNumber"];
+
+/// A running store. Dropping it closes its port and its connections.
+pub struct Server {
+    address: SocketAddr,
+    store: Arc<Store>,
+    accepting: JoinHandle<()>,
+}
+
+struct Store {
+    files: Arc<Files>,
+    account: Option<Account>,
+    faults: Mutex<(Faults, fastrand::Rng)>,
+    stats: Stats,
+}
+
+#[derive(Default, Serialize)]
+struct Stats {
+    get: AtomicU64,
+    put: AtomicU64,
+    bytes_read: AtomicU64,
+    bytes_written: AtomicU64,
+}
+
+impl Server {
+    /// Opens the folder and starts serving in the background.
+    pub async fn start(args: Args) -> anyhow::Result<Server> {
+        let files = Files::open(&args.dir).with_context(|| format!("can't use the folder {}", args.dir.display()))?;
+        let listener = listen(args.listen).with_context(|| format!("can't listen on {}", args.listen))?;
+        let allowed = getrlimit(Resource::Nofile).maximum;
+        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: allowed, maximum: allowed }) {
+            tracing::warn!(%error, "can't raise the limit on open files, which caps the number of connections");
+        }
+        let store = Arc::new(Store {
+            files: Arc::new(files),
+            account: args.access_key.zip(args.secret_key).map(|(access, secret)| Account::new(access, secret)),
+            faults: Mutex::new((args.faults, fastrand::Rng::with_seed(args.seed))),
+            stats: Stats::default(),
+        });
+        Ok(Server { address: listener.local_addr()?, accepting: tokio::spawn(accept(listener, store.clone())), store })
+    }
+
+    /// Its endpoint, without a bucket.
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    /// Changes what it injects from the next request on.
+    pub fn set_faults(&self, faults: Faults) {
+        self.store.faults.lock().0 = faults;
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.accepting.abort();
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+async fn accept(listener: TcpListener, store: Arc<Store>) {
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let store = store.clone();
+                let service = service_fn(move |request| store.clone().serve(request));
+                connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), service));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a connection");
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+    }
+}
+
+impl Store {
+    /// An error closes the connection without a reply.
+    async fn serve(self: Arc<Self>, request: Request<Incoming>) -> io::Result<Reply> {
+        let (parts, body) = request.into_parts();
+        let head = Head::new(parts);
+        if head.parts.uri.path().starts_with("/_") {
+            return Ok(self.control(&head, body).await.unwrap_or_else(refusal));
+        }
+        let reads = matches!(head.parts.method, Method::GET | Method::HEAD);
+        (if reads { &self.stats.get } else { &self.stats.put }).fetch_add(1, Relaxed);
+        let fate = {
+            let (faults, random) = &mut *self.faults.lock();
+            faults.draw(random)
+        };
+        // A write takes effect midway, so that others can see it before its own client hears of it.
+        let (due, before) = (Instant::now() + fate.delay, if reads { fate.delay } else { fate.delay / 2 });
+        if !before.is_zero() {
+            sleep(before).await;
+        }
+        let answer = if fate.outage || matches!(fate.fault, Some(Fault::SlowDown | Fault::Stall)) {
+            Payload::new(&head, body).discard().await;
+            refusal(if fate.outage { Error::OUTAGE } else { Error::SLOW_DOWN })
+        } else {
+            self.route(&head, body).await.unwrap_or_else(refusal)
+        };
+        if Instant::now() < due {
+            sleep_until(due).await;
+        }
+        match fate.fault.filter(|_| !fate.outage) {
+            None | Some(Fault::SlowDown) => Ok(answer),
+            Some(Fault::FalseError) => Ok(refusal(Error::INTERNAL)),
+            Some(Fault::Cut) => cut(answer).await,
+            Some(Fault::Stall) => {
+                sleep(STALL).await;
+                Err(io::ErrorKind::TimedOut.into())
+            }
+        }
+    }
+
+    async fn route(&self, head: &Head, body: Incoming) -> Result<Reply> {
+        self.account.as_ref().map_or(Ok(()), |account| account.check(head))?;
+        let (bucket, key) = head.target()?;
+        let has = |name| head.parameter(name).is_some();
+        let count = |counter: &AtomicU64, (reply, bytes)| {
+            counter.fetch_add(bytes, Relaxed);
+            reply
+        };
+        let of_object = !key.is_empty();
+        if of_object && head.query.iter().any(|(name, _)| !OBJECT_PARAMETERS.contains(&name.as_str())) {
+            return Err(Error::UNSUPPORTED);
+        }
+        let upload = head.parameter("uploadId").map(str::to_owned);
+        let change = |bucket, key| Change { files: self.files.clone(), head, bucket, key };
+        match (head.parts.method.as_str(), of_object, upload) {
+            ("GET" | "HEAD", true, None) => {
+                Ok(count(&self.stats.bytes_read, read::get(&self.files, head, &bucket, &key).await?))
+            }
+            ("GET", false, None) if has("list-type") => read::list(self.files.clone(), head, bucket).await,
+            ("HEAD" | "PUT", false, None) if head.query.is_empty() => Ok(reply(StatusCode::OK, "")),
+            ("PUT", true, _) => {
+                Ok(count(&self.stats.bytes_written, change(bucket, key).put(Payload::new(head, body)).await?))
+            }
+            ("POST", true, None) if has("uploads") => change(bucket, key).begin_upload().await,
+            ("POST", true, Some(upload)) => change(bucket, key).complete_upload(upload, Payload::new(head, body)).await,
+            ("POST", false, None) if has("delete") => change(bucket, key).delete_many(Payload::new(head, body)).await,
+            ("DELETE", true, Some(upload)) => change(bucket, key).abort_upload(upload).await,
+            ("DELETE", true, None) => change(bucket, key).delete().await,
+            _ => Err(Error::UNSUPPORTED),
+        }
+    }
+
+    /// `/_stats` and `/_faults`, which are never delayed, failed or counted.
+    async fn control(&self, head: &Head, body: Incoming) -> Result<Reply> {
+        let json = match (head.parts.method.as_str(), head.parts.uri.path()) {
+            ("GET", "/_stats") => serde_json::to_vec(&self.stats),
+            ("GET", "/_faults") => serde_json::to_vec(&self.faults.lock().0),
+            ("PUT", "/_faults") => {
+                let change = Payload::new(head, body).document().await?;
+                let (faults, _) = &mut *self.faults.lock();
+                *faults = faults.changed(&change).map_err(|cause| Error::bad("InvalidArgument", cause))?;
+                serde_json::to_vec(faults)
+            }
+            _ => return Err(Error::UNSUPPORTED),
+        };
+        Ok(with_header(reply(StatusCode::OK, json.map_err(io::Error::from)?), CONTENT_TYPE, "application/json"))
+    }
+}
+
+fn refusal(error: Error) -> Reply {
+    xml::send(error.status, &error)
+}
+
+/// The reply's headers and the start of its body, or nothing at all if it has no body.
+async fn cut(mut whole: Reply) -> io::Result<Reply> {
+    let broken = || io::Error::from(io::ErrorKind::ConnectionAborted);
+    let first = whole.body_mut().frame().await.ok_or_else(broken)??.into_data().unwrap_or_default();
+    let start = stream::iter([Ok(Frame::data(first.slice(..first.len() / 2)))]);
+    let end = stream::once(async move {
+        // This lets hyper send what it has before the error closes the connection.
+        tokio::task::yield_now().await;
+        Err(broken())
+    });
+    Ok(whole.map(|_| StreamBody::new(start.chain(end)).boxed_unsync()))
+}

@@ -1,0 +1,98 @@
+//! PutObject, multipart uploads and deletion.
+
+use std::sync::Arc;
+
+use hyper::{StatusCode, header::ETAG};
+
+use crate::{
+    error::{Error, Result},
+    files::{Condition, Files, blocking},
+    request::{Head, Payload, Reply, reply, with_header},
+    xml,
+};
+
+const MAX_PARTS: u16 = 10_000;
+const MAX_DELETES: usize = 1000;
+
+/// A request that changes something.
+pub struct Change<'a> {
+    pub files: Arc<Files>,
+    pub head: &'a Head,
+    pub bucket: String,
+    pub key: String,
+}
+
+impl Change<'_> {
+    /// Saves an object, or a part of an upload. Also returns its length.
+    pub async fn put(self, payload: Payload) -> Result<(Reply, u64)> {
+        if self.head.header("x-amz-copy-source").is_some() {
+            return Err(Error::UNSUPPORTED);
+        }
+        let (path, condition, part) = (self.files.path(&self.bucket, &self.key)?, self.condition()?, self.part()?);
+        let files = self.files.clone();
+        let draft = payload.save(blocking(move || files.draft()).await?).await?;
+        let version = blocking(move || match part {
+            Some((upload, number)) => self.files.add_part(&upload, number, draft),
+            None => self.files.commit(draft, &path, &condition),
+        })
+        .await?;
+        Ok((with_header(reply(StatusCode::OK, ""), ETAG, version.etag), version.len))
+    }
+
+    pub async fn begin_upload(self) -> Result<Reply> {
+        let upload_id = blocking(move || self.files.begin_upload()).await?;
+        let begun = xml::InitiateMultipartUploadResult { bucket: self.bucket, key: self.key, upload_id };
+        Ok(xml::send(StatusCode::OK, &begun))
+    }
+
+    pub async fn complete_upload(self, upload: String, payload: Payload) -> Result<Reply> {
+        let (path, condition) = (self.files.path(&self.bucket, &self.key)?, self.condition()?);
+        let listed: xml::CompleteMultipartUpload = xml::receive(payload).await?;
+        let parts: Vec<_> = listed.part.into_iter().map(|part| (part.part_number, part.e_tag)).collect();
+        let version = blocking(move || {
+            let version = self.files.commit(self.files.join_parts(&upload, &parts)?, &path, &condition)?;
+            self.files.end_upload(&upload).map(|()| version)
+        })
+        .await?;
+        let completed = xml::CompleteMultipartUploadResult { bucket: self.bucket, key: self.key, e_tag: version.etag };
+        Ok(xml::send(StatusCode::OK, &completed))
+    }
+
+    pub async fn abort_upload(self, upload: String) -> Result<Reply> {
+        blocking(move || self.files.end_upload(&upload)).await?;
+        Ok(reply(StatusCode::NO_CONTENT, ""))
+    }
+
+    pub async fn delete(self) -> Result<Reply> {
+        blocking(move || self.files.delete(&self.bucket, &[self.key])).await?;
+        Ok(reply(StatusCode::NO_CONTENT, ""))
+    }
+
+    pub async fn delete_many(self, payload: Payload) -> Result<Reply> {
+        let xml::Delete { object, quiet } = xml::receive(payload).await?;
+        if object.len() > MAX_DELETES {
+            return Err(Error::bad("MalformedXML", "one request deletes at most 1,000 objects"));
+        }
+        let keys: Vec<_> = object.iter().map(|named| named.key.clone()).collect();
+        blocking(move || self.files.delete(&self.bucket, &keys)).await?;
+        Ok(xml::send(StatusCode::OK, &xml::DeleteResult { deleted: if quiet { Vec::new() } else { object } }))
+    }
+
+    fn condition(&self) -> Result<Condition> {
+        match (self.head.header("if-none-match"), self.head.header("if-match")) {
+            (None, None) => Ok(Condition::None),
+            (Some("*"), None) => Ok(Condition::Absent),
+            (None, Some(etag)) => Ok(Condition::Matches(format!("\"{}\"", etag.trim_matches('"')))),
+            _ => Err(Error::UNSUPPORTED),
+        }
+    }
+
+    /// The upload and the part number, if the request is for a part.
+    fn part(&self) -> Result<Option<(String, u16)>> {
+        let Some(upload) = self.head.parameter("uploadId") else { return Ok(None) };
+        match self.head.parameter("partNumber").and_then(|number| number.parse().ok()) {
+            Some(number @ 1..=MAX_PARTS) => Ok(Some((upload.to_owned(), number))),
+            _ => Err(Error::bad("InvalidArgument", "a part number is between 1 and 10,000")),
+        }
+    }
+}
