@@ -1,9 +1,11 @@
 //! What joins machines into a cluster: disks, calls between nodes, and Raft groups.
 
 mod disk;
+mod journal;
 mod net;
 #[cfg(feature = "sim")]
 pub mod sim;
 
-pub use disk::{Disk, DiskFuture, FileInfo};
-pub use net::{Addr, Handler, Lane, NetError, Network};
+pub use disk::{Disk, DiskFuture, FileInfo, LocalDisk};
+pub use journal::{Journal, JournalError};
+pub use net::{Addr, Handler, Lane, MAX_BODY, NetConfig, NetError, Network, TcpNetwork};

@@ -1,11 +1,15 @@
 //! A node's local storage, as little of it as logs need, so that a simulation can stand in for it.
 
+mod local;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+
+pub use local::LocalDisk;
 
 /// The result of a disk operation. Dropping it doesn't call the operation off: it may still take effect.
 pub type DiskFuture<T> = BoxFuture<'static, io::Result<T>>;

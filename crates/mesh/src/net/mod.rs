@@ -1,11 +1,22 @@
 //! Calls between nodes: bytes go to a numbered service, and bytes come back.
 
+mod frame;
+mod handshake;
+mod link;
+mod peer;
+mod server;
+mod tcp;
+mod tls;
+
 use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+
+pub use frame::MAX_BODY;
+pub use tcp::{NetConfig, TcpNetwork};
 
 /// A node's peer address, `host:port`, which is also its identity.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +64,10 @@ pub enum Lane {
     Bulk,
 }
 
+impl Lane {
+    const ALL: [Lane; 3] = [Lane::Control, Lane::Call, Lane::Bulk];
+}
+
 /// Why a call has no answer.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum NetError {
@@ -65,7 +80,14 @@ pub enum NetError {
 }
 
 impl NetError {
-    #[allow(dead_code)]
+    pub(crate) fn unreachable(peer: &Addr, why: impl fmt::Display) -> NetError {
+        NetError::Unreachable(format!("{peer} is unreachable: {why}"))
+    }
+
+    fn overloaded(peer: &Addr) -> NetError {
+        NetError::Refused(format!("{peer} has too many calls in progress"))
+    }
+
     pub(crate) fn not_served(peer: &Addr, service: u16) -> NetError {
         NetError::Refused(format!("{peer} is not ready for calls to service {service}"))
     }
@@ -80,6 +102,9 @@ pub trait Network: Send + Sync {
     fn local(&self) -> &Addr;
 
     /// Starts answering calls to `service`. Until then they are [`NetError::Refused`].
+    ///
+    /// The requests that a service is working on take a bounded amount of memory on each lane. Others wait, and are
+    /// refused after two seconds. So what a handler waits for should be another service, or on another lane.
     fn serve(&self, service: u16, handler: Handler);
 
     /// Calls a service. A call to this node itself runs the handler directly.

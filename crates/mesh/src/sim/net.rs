@@ -200,7 +200,7 @@ impl Wires {
 
     fn fail(&mut self, id: u64, why: &str) {
         let Some(Call { from, to, caller, .. }) = self.end_call(id) else { return };
-        let _ = caller.send(Err(NetError::Unreachable(format!("{to} is unreachable: {why}"))));
+        let _ = caller.send(Err(NetError::unreachable(&to, why)));
         if self.endpoints.get_mut(&from).is_some_and(|endpoint| endpoint.suspects.insert(to.clone())) {
             self.schedule(CHECK_MS, Event::Probe(from, to));
         }

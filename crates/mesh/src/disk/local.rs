@@ -1,0 +1,198 @@
+//! A [`Disk`] on the local file system.
+
+use std::collections::HashSet;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+use super::{Disk, DiskFuture, FileInfo};
+
+/// Names that start with a dot are this module's own, and are not listed.
+const LOCK: &str = ".lock";
+const DRAFT_PREFIX: &str = ".draft-";
+
+/// A folder on the local file system. Its calls run on Tokio's blocking threads.
+#[derive(Clone)]
+pub struct LocalDisk {
+    folder: PathBuf,
+    root: Arc<Root>,
+}
+
+struct Root {
+    path: PathBuf,
+    /// Files whose names this process has made durable, which saves a folder sync on each later sync.
+    named: Mutex<HashSet<PathBuf>>,
+    _lock: File,
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+impl LocalDisk {
+    /// Opens a folder, creating it if needed, and locks it against other processes until the last handle is dropped.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Arc<dyn Disk>> {
+        let path = path.as_ref();
+        let root = Root::open(path).map_err(at(path))?;
+        Ok(Arc::new(LocalDisk { folder: root.path.clone(), root: Arc::new(root) }))
+    }
+
+    fn blocking<T: Send + 'static>(
+        &self,
+        name: &str,
+        act: impl FnOnce(&LocalDisk, &Path) -> io::Result<T> + Send + 'static,
+    ) -> DiskFuture<T> {
+        let (disk, path) = (self.clone(), self.folder.join(name));
+        let task = tokio::task::spawn_blocking(move || act(&disk, &path).map_err(at(&path)));
+        async move { task.await? }.boxed()
+    }
+
+    fn create(&self, path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
+        match options.create(true).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                fs::create_dir_all(&self.folder)?;
+                options.open(path)
+            }
+            result => result,
+        }
+    }
+
+    /// Syncs this folder, and those that lead to it in case they are new.
+    fn sync_folders(&self) -> io::Result<()> {
+        let mut folders = self.folder.ancestors().take_while(|folder| folder.starts_with(&self.root.path));
+        folders.try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    fn sync_file(&self, path: &Path, file: &File) -> io::Result<()> {
+        file.sync_data().inspect_err(|_| {
+            // Linux keeps the unwritten pages, marked clean. Dropping them lets reads show the truth.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        })?;
+        if !self.root.named.lock().contains(path) {
+            self.sync_folders()?;
+            self.root.named.lock().insert(path.to_owned());
+        }
+        Ok(())
+    }
+}
+
+impl Root {
+    fn open(path: &Path) -> io::Result<Root> {
+        let path = std::path::absolute(path)?;
+        let new_folders = path.ancestors().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(new_folders) {
+            File::open(parent)?.sync_all()?;
+        }
+        let lock = File::create(path.join(LOCK))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                io::Error::new(io::ErrorKind::ResourceBusy, "another node is using this folder")
+            }
+            TryLockError::Error(error) => error,
+        })?;
+        Ok(Root { path, named: Mutex::default(), _lock: lock })
+    }
+}
+
+fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Disk for LocalDisk {
+    fn list(&self) -> DiskFuture<Vec<FileInfo>> {
+        self.blocking("", |_, folder| {
+            let mut files = Vec::new();
+            for entry in or_missing(fs::read_dir(folder))?.into_iter().flatten() {
+                let entry = entry?;
+                let name = entry.file_name().into_string().ok().filter(|name| !name.starts_with('.'));
+                if let (Some(name), Some(file)) = (name, or_missing(entry.metadata())?.filter(fs::Metadata::is_file)) {
+                    files.push(FileInfo { name, len: file.len() });
+                }
+            }
+            files.sort_by(|a, b| a.name.cmp(&b.name));
+            Ok(files)
+        })
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> DiskFuture<Bytes> {
+        self.blocking(name, move |_, path| {
+            let mut file = File::open(path)?;
+            let end = range.end.min(file.metadata()?.len());
+            let start = range.start.min(end);
+            let mut bytes = Vec::with_capacity((end - start) as usize);
+            file.seek(SeekFrom::Start(start))?;
+            file.take(end - start).read_to_end(&mut bytes)?;
+            Ok(bytes.into())
+        })
+    }
+
+    fn append(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()> {
+        self.blocking(name, move |disk, path| {
+            let mut file = disk.create(path, File::options().append(true))?;
+            let mut slices: Vec<_> =
+                parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+            let mut unwritten = &mut slices[..];
+            while !unwritten.is_empty() {
+                match file.write_vectored(unwritten) {
+                    Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                    Ok(written) => IoSlice::advance_slices(&mut unwritten, written),
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn sync(&self, name: &str) -> DiskFuture<()> {
+        self.blocking(name, |disk, path| disk.sync_file(path, &File::options().write(true).open(path)?))
+    }
+
+    fn truncate(&self, name: &str, len: u64) -> DiskFuture<()> {
+        self.blocking(name, move |disk, path| {
+            let file = File::options().write(true).open(path)?;
+            file.set_len(len.min(file.metadata()?.len()))?;
+            disk.sync_file(path, &file)
+        })
+    }
+
+    fn write_atomic(&self, name: &str, content: Bytes) -> DiskFuture<()> {
+        let draft = self.folder.join(format!("{DRAFT_PREFIX}{name}"));
+        self.blocking(name, move |disk, path| {
+            let mut file = disk.create(&draft, File::options().write(true).truncate(true))?;
+            let written = file.write_all(&content).and_then(|()| file.sync_data());
+            written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+            disk.sync_folders()
+        })
+    }
+
+    fn remove(&self, name: &str) -> DiskFuture<()> {
+        self.blocking(name, |disk, path| {
+            disk.root.named.lock().remove(path);
+            or_missing(fs::remove_file(path))?;
+            or_missing(File::open(&disk.folder))?.map_or(Ok(()), |folder| folder.sync_all())
+        })
+    }
+
+    fn free_bytes(&self) -> DiskFuture<u64> {
+        self.blocking("", |disk, _| {
+            let device = rustix::fs::statvfs(&disk.root.path)?;
+            Ok(device.f_bavail.saturating_mul(device.f_frsize))
+        })
+    }
+
+    fn folder(&self, name: &str) -> Arc<dyn Disk> {
+        Arc::new(LocalDisk { folder: self.folder.join(name), root: self.root.clone() })
+    }
+}

@@ -1,0 +1,191 @@
+//! A node's one log of numbered records in many streams.
+//!
+//! The streams share files, so that one sync saves whatever all of them have waiting. A file is deleted once every
+//! stream with a record in it has been removed. The layout is in `format`.
+
+mod format;
+mod recover;
+mod state;
+mod writer;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Disk;
+use format::{Fragment, Place};
+use state::{Position, State};
+use writer::Writer;
+
+/// Records that wait for the disk. A larger record takes all of it but the share kept for small ones.
+const QUEUE_BYTES: usize = 96 << 20;
+const LARGEST_SHARE: usize = 80 << 20;
+const RECORD_OVERHEAD: usize = 256;
+/// Long enough for a large predecessor to finish arriving.
+const GAP_WAIT: Duration = Duration::from_secs(1);
+/// Fragments this close are read at once, up to a limit.
+const READ_GAP: u64 = 64 << 10;
+const READ_SPAN: u64 = 4 << 20;
+
+/// Why a record was not saved or read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum JournalError {
+    /// An earlier record of the stream is missing, or the stream was removed.
+    #[error("an earlier record of the log is missing")]
+    Gap,
+    /// The disk is nearly full.
+    #[error("the disk is nearly full")]
+    Full,
+    /// The record on disk fails its checksum.
+    #[error("a record in the journal is corrupt")]
+    Corrupt,
+    /// The disk failed.
+    #[error("the journal's disk failed: {0}")]
+    Io(String),
+}
+
+impl From<io::Error> for JournalError {
+    fn from(error: io::Error) -> JournalError {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => JournalError::Full,
+            _ => JournalError::Io(error.to_string()),
+        }
+    }
+}
+
+/// A group-committed, checksummed log. A stream and an index must always name the same bytes.
+#[derive(Clone)]
+pub struct Journal {
+    shared: Arc<Shared>,
+    _writer: Arc<WriterTask>,
+}
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    state: Mutex<State>,
+    room: Arc<Semaphore>,
+    /// Wakes the writer.
+    work: Notify,
+    /// Wakes records that wait for their predecessors.
+    enqueued: Notify,
+}
+
+impl Shared {
+    fn bytes(&self) -> u64 {
+        self.state.lock().files.values().map(|file| file.len).sum()
+    }
+}
+
+struct WriterTask(AbortHandle);
+
+impl Drop for WriterTask {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Journal {
+    /// Opens the journal in a folder, keeping each stream's longest valid prefix whatever is torn or corrupt.
+    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Journal> {
+        let (state, next_file) = recover::recover(&*disk).await?;
+        let room = Arc::new(Semaphore::new(QUEUE_BYTES));
+        let shared = Arc::new(Shared { disk, state: state.into(), room, work: Notify::new(), enqueued: Notify::new() });
+        let writer = tokio::spawn(Writer::new(shared.clone(), next_file).await?.run());
+        Ok(Journal { shared, _writer: Arc::new(WriterTask(writer.abort_handle())) })
+    }
+
+    /// Saves record `index` of a stream, and returns once it and all before it are synced.
+    ///
+    /// A repeat succeeds. A record that comes before its predecessors waits a second for them. If the call is dropped
+    /// or fails, the record may or may not be saved.
+    pub async fn append(&self, stream: u128, index: u32, record: Bytes) -> Result<(), JournalError> {
+        u32::try_from(record.len()).map_err(|_| JournalError::Io("a record is over 4 GiB".into()))?;
+        let deadline = Instant::now() + GAP_WAIT;
+        let mut room = None;
+        let saved = loop {
+            let enqueued = self.shared.enqueued.notified();
+            let early = {
+                let mut state = self.shared.state.lock();
+                match (state.position(stream, index), room.take()) {
+                    (Position::Saved, _) => return Ok(()),
+                    (Position::Queued(saved), _) => break saved,
+                    (Position::Next, Some(room)) => break state.enqueue(stream, record, room),
+                    (Position::Next, None) => false,
+                    (Position::Early, _) => true,
+                }
+            };
+            if early {
+                // It holds no room meanwhile, since its predecessor may need that.
+                timeout_at(deadline, enqueued).await.map_err(|_| JournalError::Gap)?;
+            } else {
+                let bytes = (record.len() + RECORD_OVERHEAD).min(LARGEST_SHARE) as u32;
+                room = self.shared.room.clone().acquire_many_owned(bytes).await.ok();
+            }
+        };
+        self.shared.work.notify_one();
+        self.shared.enqueued.notify_waiters();
+        saved.await.unwrap_or(Err(JournalError::Gap))
+    }
+
+    /// Reads saved records from `from` on: at least one if there is one, and more while they fit in `max_bytes`.
+    pub async fn read(&self, stream: u128, from: u32, max_bytes: usize) -> Result<Vec<Bytes>, JournalError> {
+        let mut places: Vec<Place> = Vec::new();
+        let mut bytes = 0;
+        for record in self.shared.state.lock().records(stream, from) {
+            bytes += record.iter().map(Place::part_len).sum::<usize>();
+            if bytes > max_bytes && !places.is_empty() {
+                break;
+            }
+            places.extend(record);
+        }
+        let (mut records, mut record) = (Vec::new(), Vec::new());
+        let near = |a: &Place, b: &Place| {
+            a.file == b.file
+                && (a.end()..a.end() + READ_GAP).contains(&b.offset)
+                && a.offset / READ_SPAN == b.offset / READ_SPAN
+        };
+        for run in places.chunk_by(near) {
+            let (file, start) = (run[0].file, run[0].offset);
+            let stored = self.shared.disk.read(&format::file_name(file), start..run[run.len() - 1].end()).await?;
+            for place in run {
+                let (fragment, part) = (stored.get((place.offset - start) as usize..))
+                    .and_then(|stored| Fragment::parse(stored, file, place.offset))
+                    .filter(|(fragment, _)| (fragment.stream, fragment.index) == (stream, from + records.len() as u32))
+                    .ok_or(JournalError::Corrupt)?;
+                record.reserve_exact((fragment.record_len as usize).saturating_sub(record.len()));
+                record.extend_from_slice(part);
+                if record.len() == fragment.record_len as usize {
+                    records.push(std::mem::take(&mut record).into());
+                }
+            }
+        }
+        Ok(records)
+    }
+
+    /// How many records of a stream are saved.
+    pub fn len(&self, stream: u128) -> u32 {
+        self.shared.state.lock().len(stream)
+    }
+
+    /// The streams with records saved or queued, in order.
+    pub fn streams(&self) -> Vec<u128> {
+        self.shared.state.lock().streams()
+    }
+
+    /// Forgets a stream. While other streams keep its files, some of it may be back after a restart.
+    pub fn remove(&self, stream: u128) {
+        self.shared.state.lock().remove(stream);
+        self.shared.work.notify_one();
+    }
+
+    /// The size of its files.
+    pub fn bytes(&self) -> u64 {
+        self.shared.bytes()
+    }
+}

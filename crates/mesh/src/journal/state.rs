@@ -1,0 +1,199 @@
+//! What the journal knows in memory: where each saved record is, and what waits to be written.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::JournalError;
+use super::format::{Fragment, Place, parts};
+
+/// One stream's share of a write, so that a huge record holds others up for a few milliseconds at a time.
+const STREAM_TURN: usize = 2 << 20;
+const BATCH: usize = 8 << 20;
+
+pub(super) type Saved = oneshot::Receiver<Result<(), JournalError>>;
+
+#[derive(Default)]
+pub(super) struct State {
+    streams: BTreeMap<u128, Stream>,
+    /// Streams with something to write, in the order of their turns.
+    ready: VecDeque<u128>,
+    pub files: BTreeMap<u64, FileUse>,
+}
+
+#[derive(Default)]
+pub(super) struct FileUse {
+    pub len: u64,
+    /// Fragments in it that belong to a stream.
+    pub live: usize,
+}
+
+#[derive(Default)]
+struct Stream {
+    /// The fragments of the saved records, then those already written of the first queued one.
+    places: Vec<Place>,
+    /// For each saved record, where its fragments end in `places`.
+    ends: Vec<usize>,
+    queue: VecDeque<Queued>,
+    /// Whether the write in progress has some of its fragments. It is false for a stream that was removed and started
+    /// again meanwhile.
+    writing: bool,
+}
+
+struct Queued {
+    record: Bytes,
+    waiters: Vec<oneshot::Sender<Result<(), JournalError>>>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Queued {
+    fn finish(self, result: &Result<(), JournalError>) {
+        self.waiters.into_iter().for_each(|waiter| drop(waiter.send(result.clone())));
+    }
+}
+
+/// How a record stands to its stream.
+pub(super) enum Position {
+    Saved,
+    Queued(Saved),
+    Next,
+    Early,
+}
+
+impl Stream {
+    fn start_of(&self, index: usize) -> usize {
+        index.checked_sub(1).map_or(0, |previous| self.ends[previous])
+    }
+
+    /// The fragments still to write, in order.
+    fn unwritten(&self, stream: u128) -> impl Iterator<Item = (Fragment, Bytes)> {
+        let all = self.queue.iter().zip(self.ends.len() as u32..).flat_map(move |(queued, index)| {
+            let record_len = queued.record.len() as u32;
+            (0..parts(record_len)).map(move |part| (Fragment { stream, index, record_len, part }, queued))
+        });
+        let written = self.places.len() - self.start_of(self.ends.len());
+        all.skip(written).map(|(fragment, queued)| (fragment, queued.record.slice(fragment.range())))
+    }
+}
+
+impl State {
+    pub fn len(&self, stream: u128) -> u32 {
+        self.streams.get(&stream).map_or(0, |stream| stream.ends.len() as u32)
+    }
+
+    pub fn streams(&self) -> Vec<u128> {
+        self.streams.keys().copied().collect()
+    }
+
+    /// The fragments of each saved record from `from` on.
+    pub fn records(&self, stream: u128, from: u32) -> impl Iterator<Item = &[Place]> {
+        self.streams.get(&stream).into_iter().flat_map(move |stream| {
+            (from as usize..stream.ends.len()).map(|index| &stream.places[stream.start_of(index)..stream.ends[index]])
+        })
+    }
+
+    pub fn position(&mut self, stream: u128, index: u32) -> Position {
+        let Some(stream) = self.streams.get_mut(&stream) else {
+            return if index == 0 { Position::Next } else { Position::Early };
+        };
+        let Some(ahead) = (index as usize).checked_sub(stream.ends.len()) else { return Position::Saved };
+        if ahead == stream.queue.len() {
+            return Position::Next;
+        }
+        let Some(queued) = stream.queue.get_mut(ahead) else { return Position::Early };
+        let (waiter, saved) = oneshot::channel();
+        queued.waiters.retain(|waiter| !waiter.is_closed());
+        queued.waiters.push(waiter);
+        Position::Queued(saved)
+    }
+
+    /// Queues a stream's next record.
+    pub fn enqueue(&mut self, id: u128, record: Bytes, room: OwnedSemaphorePermit) -> Saved {
+        let stream = self.streams.entry(id).or_default();
+        if stream.queue.is_empty() {
+            self.ready.push_back(id);
+        }
+        let (waiter, saved) = oneshot::channel();
+        stream.queue.push_back(Queued { record, waiters: vec![waiter], _room: room });
+        saved
+    }
+
+    /// Takes the fragments for one write. [`State::written`] or [`State::failed`] must follow before the next.
+    pub fn next_batch(&mut self) -> Vec<(Fragment, Bytes)> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH {
+            let Some(id) = self.ready.pop_front() else { break };
+            let Some(stream) = self.streams.get_mut(&id) else { continue };
+            stream.writing = true;
+            let turn_ends = bytes + STREAM_TURN;
+            for (fragment, part) in stream.unwritten(id) {
+                bytes += fragment.stored_len();
+                batch.push((fragment, part));
+                if bytes >= turn_ends {
+                    break;
+                }
+            }
+        }
+        batch
+    }
+
+    /// Notes that fragments are on disk for good. Those of one stream are together, and in order.
+    pub fn written(&mut self, batch: &[(Fragment, Place)]) {
+        for turn in batch.chunk_by(|a, b| a.0.stream == b.0.stream) {
+            let id = turn[0].0.stream;
+            let Some(stream) = self.streams.get_mut(&id).filter(|stream| stream.writing) else { continue };
+            stream.writing = false;
+            for (fragment, place) in turn {
+                stream.places.push(*place);
+                self.files.entry(place.file).or_default().live += 1;
+                if fragment.part + 1 == parts(fragment.record_len) {
+                    stream.ends.push(stream.places.len());
+                    stream.queue.pop_front().into_iter().for_each(|queued| queued.finish(&Ok(())));
+                }
+            }
+            if !stream.queue.is_empty() {
+                self.ready.push_back(id);
+            }
+        }
+    }
+
+    /// Fails all that is queued in the streams of a write, since none of it can be saved without that write.
+    pub fn failed(&mut self, batch: &[(Fragment, Bytes)], error: &JournalError) {
+        for (fragment, _) in batch {
+            let Some(stream) = self.streams.get_mut(&fragment.stream).filter(|stream| stream.writing) else { continue };
+            stream.writing = false;
+            stream.queue.drain(..).for_each(|queued| queued.finish(&Err(error.clone())));
+            let half_written = stream.places.split_off(stream.start_of(stream.ends.len()));
+            if stream.ends.is_empty() {
+                self.streams.remove(&fragment.stream);
+            }
+            self.release(&half_written);
+        }
+    }
+
+    /// Adds a stream's next record, found on disk.
+    pub fn recovered(&mut self, id: u128, places: impl Iterator<Item = Place>) {
+        let stream = self.streams.entry(id).or_default();
+        for place in places {
+            stream.places.push(place);
+            self.files.entry(place.file).or_default().live += 1;
+        }
+        stream.ends.push(stream.places.len());
+    }
+
+    pub fn remove(&mut self, id: u128) {
+        let Some(stream) = self.streams.remove(&id) else { return };
+        if !stream.queue.is_empty() {
+            self.ready.retain(|&other| other != id);
+        }
+        stream.queue.into_iter().for_each(|queued| queued.finish(&Err(JournalError::Gap)));
+        self.release(&stream.places);
+    }
+
+    fn release(&mut self, places: &[Place]) {
+        for place in places {
+            self.files.entry(place.file).and_modify(|file| file.live -= 1);
+        }
+    }
+}

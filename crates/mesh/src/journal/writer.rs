@@ -1,0 +1,127 @@
+//! The one task that changes the journal's files.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use super::format::{self, Fragment, Place};
+use super::{JournalError, Shared};
+
+const FILE_BYTES: u64 = 32 << 20;
+/// On a quiet node a file would otherwise stay in use for days, and keep the text of removed streams.
+const FILE_AGE: Duration = Duration::from_secs(60);
+/// Raft needs room to commit the very records that let streams be removed. It gets a tenth of the disk, within these.
+const RESERVE: (u64, u64) = (4 << 20, 512 << 20);
+/// Others write to the disk too, so the estimate of its free space doesn't last.
+const FREE_CHECK: Duration = Duration::from_millis(250);
+
+pub(super) struct Writer {
+    shared: Arc<Shared>,
+    open: Option<OpenFile>,
+    next_file: u64,
+    reserve: u64,
+    free: u64,
+    free_checked: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct OpenFile {
+    number: u64,
+    len: u64,
+    created: Instant,
+}
+
+impl Writer {
+    pub async fn new(shared: Arc<Shared>, next_file: u64) -> io::Result<Writer> {
+        let free = shared.disk.free_bytes().await?;
+        let reserve = (free.saturating_add(shared.bytes()) / 10).clamp(RESERVE.0, RESERVE.1);
+        Ok(Writer { shared, open: None, next_file, reserve, free, free_checked: Instant::now() })
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let batch = self.shared.state.lock().next_batch();
+            if !batch.is_empty() {
+                match self.write(&batch).await {
+                    Ok(places) => self.shared.state.lock().written(&places),
+                    Err(error) => self.shared.state.lock().failed(&batch, &error),
+                }
+            }
+            self.delete_unused(batch.is_empty());
+            if batch.is_empty() {
+                self.shared.work.notified().await;
+            }
+        }
+    }
+
+    async fn write(&mut self, batch: &[(Fragment, Bytes)]) -> Result<Vec<(Fragment, Place)>, JournalError> {
+        self.claim(batch.iter().map(|(fragment, _)| fragment.stored_len() as u64).sum()).await?;
+        let mut file = self.take_file();
+        let (name, synced_len) = (format::file_name(file.number), file.len);
+        let mut parts = Vec::from_iter((file.len == 0).then(format::file_header));
+        file.len += parts.first().map_or(0, |header| header.len() as u64);
+        let mut places = Vec::with_capacity(batch.len());
+        for (fragment, bytes) in batch {
+            let place = Place { file: file.number, offset: file.len, len: fragment.stored_len() as u32 };
+            parts.extend([fragment.header(bytes, place.file, place.offset), bytes.clone()]);
+            places.push((*fragment, place));
+            file.len = place.end();
+        }
+        self.shared.state.lock().files.entry(file.number).or_default().len = file.len;
+
+        let disk = &self.shared.disk;
+        let saved = async {
+            disk.append(&name, parts).await?;
+            disk.sync(&name).await
+        };
+        if let Err(error) = saved.await {
+            // A later sync of this file could succeed without these bytes, so it takes no more.
+            tracing::error!(%error, "a write to the journal failed; carrying on in a new file");
+            let _ = disk.truncate(&name, synced_len).await;
+            return Err(error.into());
+        }
+        self.open = Some(file);
+        Ok(places)
+    }
+
+    fn take_file(&mut self) -> OpenFile {
+        self.open.take().filter(|file| file.len < FILE_BYTES && file.created.elapsed() < FILE_AGE).unwrap_or_else(
+            || {
+                let number = self.next_file;
+                self.next_file = number.wrapping_add(1);
+                OpenFile { number, len: 0, created: Instant::now() }
+            },
+        )
+    }
+
+    async fn claim(&mut self, bytes: u64) -> Result<(), JournalError> {
+        if self.free < self.reserve + bytes || self.free_checked.elapsed() >= FREE_CHECK {
+            self.free = self.shared.disk.free_bytes().await?;
+            self.free_checked = Instant::now();
+        }
+        if self.free < self.reserve + bytes {
+            return Err(JournalError::Full);
+        }
+        self.free -= bytes;
+        Ok(())
+    }
+
+    /// Deleting a large file can take long, so writes don't wait for it.
+    fn delete_unused(&mut self, idle: bool) {
+        let open = self.open.map(|file| file.number);
+        let mut state = self.shared.state.lock();
+        for (number, _) in state.files.extract_if(.., |&number, file| file.live == 0 && (idle || Some(number) != open))
+        {
+            self.open.take_if(|file| file.number == number);
+            let removal = self.shared.disk.remove(&format::file_name(number));
+            tokio::spawn(async move {
+                if let Err(error) = removal.await {
+                    tracing::warn!(%error, "can't delete a journal file; the next start will try again");
+                }
+            });
+        }
+    }
+}

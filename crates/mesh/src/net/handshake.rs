@@ -1,0 +1,119 @@
+//! How a connection starts: both sides prove that they know the cluster secret, without sending it.
+//!
+//! ```text
+//! listener: "tidewrk" | version u8 | tls u8 | nonce [32]
+//!           (TLS starts here, if it is on)
+//! dialer:   lane u8 | nonce [32] | proof [32]
+//! listener: accepted u8 | proof [32]
+//! ```
+//!
+//! A proof is a BLAKE3 hash, keyed by the secret, of its sender's role, the greeting and the dialer's nonce.
+
+use std::io;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::Lane;
+use super::frame::{ReadHalf, WriteHalf};
+use super::tls::{self, Tls};
+
+const MAGIC: &[u8; 7] = b"tidewrk";
+const VERSION: u8 = 1;
+const NONCE: usize = 32;
+const GREETING: usize = MAGIC.len() + 2 + NONCE;
+
+/// What a node needs to be let in, and to let others in.
+pub(super) struct Credentials {
+    key: [u8; 32],
+    tls: Option<Tls>,
+}
+
+/// The peer is there, but can't be talked to until an operator changes something.
+fn mismatch(why: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why.into())
+}
+
+pub(super) fn other_secret() -> io::Error {
+    mismatch("it has a different cluster secret")
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    // Otherwise the kernel takes megabytes of a large body, and small messages queue behind them there.
+    // Some sandboxes lack the option, which costs only latency.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(512 << 10);
+    stream.set_nodelay(true)
+}
+
+fn plain(stream: TcpStream) -> (ReadHalf, WriteHalf) {
+    let (input, output) = stream.into_split();
+    (Box::new(input), Box::new(output))
+}
+
+async fn send(output: &mut WriteHalf, parts: &[&[u8]]) -> io::Result<()> {
+    output.write_all(&parts.concat()).await?;
+    output.flush().await
+}
+
+async fn receive<const N: usize>(input: &mut (impl AsyncReadExt + Unpin)) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    input.read_exact(&mut bytes).await?;
+    Ok(bytes)
+}
+
+impl Credentials {
+    pub fn new(secret: &str, tls: bool) -> io::Result<Credentials> {
+        let key = blake3::derive_key("tidewrack 1 peer handshake", secret.as_bytes());
+        Ok(Credentials { key, tls: tls.then(|| Tls::new(secret)).transpose()? })
+    }
+
+    /// `blake3::Hash` compares in constant time.
+    fn proof(&self, role: &[u8], greeting: &[u8], nonce: &[u8]) -> blake3::Hash {
+        blake3::Hasher::new_keyed(&self.key).update(role).update(greeting).update(nonce).finalize()
+    }
+
+    pub async fn dial(&self, mut stream: TcpStream, lane: Lane) -> io::Result<(ReadHalf, WriteHalf)> {
+        tune(&stream)?;
+        let greeting: [u8; GREETING] = receive(&mut stream).await?;
+        match greeting.strip_prefix(MAGIC) {
+            Some([VERSION, tls, ..]) if *tls == u8::from(self.tls.is_some()) => {}
+            Some([VERSION, ..]) => return Err(mismatch("TLS between nodes is on for only one of the two")),
+            Some([version, ..]) => return Err(mismatch(format!("it speaks protocol {version}, not {VERSION}"))),
+            _ => return Err(mismatch("that is not the peer port of a Tidewrack node")),
+        }
+        let (mut input, mut output) = match &self.tls {
+            Some(tls) => tls.dial(stream).await?,
+            None => plain(stream),
+        };
+        let nonce: [u8; NONCE] = tls::random()?;
+        send(&mut output, &[&[lane as u8], &nonce, self.proof(b"dial", &greeting, &nonce).as_bytes()]).await?;
+        let [accepted, proof @ ..] = receive::<33>(&mut input).await?;
+        if accepted != 1 || self.proof(b"take", &greeting, &nonce) != proof {
+            return Err(other_secret());
+        }
+        Ok((input, output))
+    }
+
+    pub async fn accept(&self, mut stream: TcpStream) -> io::Result<(Lane, ReadHalf, WriteHalf)> {
+        tune(&stream)?;
+        let greeting = [&MAGIC[..], &[VERSION, self.tls.is_some().into()], &tls::random::<NONCE>()?].concat();
+        stream.write_all(&greeting).await?;
+        let (mut input, mut output) = match &self.tls {
+            Some(tls) => tls.accept(stream).await?,
+            None => plain(stream),
+        };
+        let [lane, hello @ ..] = receive::<{ 1 + NONCE + 32 }>(&mut input).await?;
+        let (nonce, proof) = hello.split_at(NONCE);
+        match Lane::ALL.get(usize::from(lane)) {
+            Some(&lane) if self.proof(b"dial", &greeting, nonce) == *proof => {
+                send(&mut output, &[&[1], self.proof(b"take", &greeting, nonce).as_bytes()]).await?;
+                Ok((lane, input, output))
+            }
+            _ => {
+                send(&mut output, &[&[0; 33]]).await?;
+                Err(other_secret())
+            }
+        }
+    }
+}

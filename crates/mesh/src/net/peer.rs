@@ -1,0 +1,213 @@
+//! One peer that this node calls: its connections, and the watchdog that notices when it falls silent.
+//!
+//! A peer is alive as long as any byte arrives from it on any lane, so neither a slow handler nor a full link looks
+//! like a failure. Silence is counted in the watchdog's own ticks rather than by the clock: if this process stalls, so
+//! does the count, and the sockets are read again before the next tick.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::frame::{Kind, exchange};
+use super::handshake::Credentials;
+use super::link::{Link, Ticket};
+use super::{Addr, Lane, NetError};
+
+const TICK: Duration = Duration::from_millis(50);
+const TICKS_PER_PING: u32 = 2;
+/// With the tick in which it was last heard, 450 to 500 ms.
+const SILENT_TICKS: u32 = 9;
+/// For one connection that is dead while the peer answers on others, as when a firewall has forgotten it.
+const DEAD_LINK_TICKS: u32 = 200;
+/// A suspect that nobody calls is probed at the full rate for a minute, then once a second, and in the end forgotten.
+const EAGER_PROBE_TICKS: u32 = 1_200;
+const SLOW_PROBE_TICKS: u32 = 20;
+const FORGET_TICKS: u32 = 12_000;
+/// The kernel repeats a lost SYN only after a second, so attempts overlap.
+const REDIAL: Duration = Duration::from_millis(100);
+pub(super) const IDLE: Duration = Duration::from_secs(120);
+
+pub(super) struct Peer {
+    addr: Addr,
+    credentials: Arc<Credentials>,
+    state: Mutex<State>,
+    called: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    links: [Option<Arc<Link>>; 3],
+    /// Ticks for which each busy link has been silent.
+    link_silence: [u32; 3],
+    suspect: bool,
+    /// A call went out and nothing has come back since, even if its caller has stopped waiting.
+    owed: bool,
+    silence: u32,
+    ticks: u32,
+    ticks_since_call: u32,
+}
+
+impl State {
+    fn close_links(&mut self, error: &NetError) {
+        self.links.iter_mut().filter_map(Option::take).for_each(|link| link.close(error.clone()));
+    }
+}
+
+async fn connect(addr: &Addr) -> io::Result<TcpStream> {
+    let targets: Vec<SocketAddr> = tokio::net::lookup_host(addr.as_str()).await?.collect();
+    let mut attempts = FuturesUnordered::new();
+    for _ in 0..SILENT_TICKS {
+        attempts.push(TcpStream::connect(&targets[..]));
+        if let Ok(Some(result)) = timeout(REDIAL, attempts.next()).await {
+            let stream = result?;
+            // Dialling a free local port in the ephemeral range can connect the socket to itself, and keep the port.
+            let looped = stream.local_addr()? == stream.peer_addr()?;
+            return if looped { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(stream) };
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+impl Peer {
+    pub fn new(addr: Addr, credentials: Arc<Credentials>) -> Peer {
+        Peer { addr, credentials, state: Mutex::default(), called: Notify::new() }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.state.lock().suspect
+    }
+
+    pub fn call(self: &Arc<Self>, service: u16, lane: Lane, body: Bytes) -> Result<Ticket, NetError> {
+        let mut state = self.state.lock();
+        state.ticks_since_call = 0;
+        if !std::mem::replace(&mut state.owed, true) {
+            self.called.notify_one();
+        }
+        self.link(&mut state, lane).start(service, body)
+    }
+
+    pub fn close(&self) {
+        self.state.lock().close_links(&NetError::unreachable(&self.addr, "the connection was closed"));
+    }
+
+    /// Whether nothing has been asked of it since [`Peer::watch`] returned.
+    pub fn is_unused(&self) -> bool {
+        !self.state.lock().owed
+    }
+
+    fn link(self: &Arc<Self>, state: &mut State, lane: Lane) -> Arc<Link> {
+        if let Some(link) = state.links[lane as usize].as_ref().filter(|link| !link.is_closed()) {
+            return link.clone();
+        }
+        let link = Arc::new(Link::new(self.addr.clone()));
+        state.links[lane as usize] = Some(link.clone());
+        state.link_silence[lane as usize] = 0;
+        tokio::spawn(self.clone().run_link(link.clone(), lane));
+        link
+    }
+
+    async fn run_link(self: Arc<Self>, link: Arc<Link>, lane: Lane) {
+        let mut connected = false;
+        let talk = async {
+            let (input, output) = self.credentials.dial(connect(&self.addr).await?, lane).await?;
+            connected = true;
+            link.heard.store(true, Ordering::Relaxed);
+            if std::mem::take(&mut self.state.lock().suspect) {
+                tracing::info!(peer = %self.addr, "a peer is reachable again");
+            }
+            exchange(&link.outbox, output, link.listen(input)).await
+        };
+        let error = tokio::select! {
+            biased;
+            () = link.closing.notified() => return,
+            Err(error) = talk => error,
+        };
+        let error = match error.kind() {
+            io::ErrorKind::PermissionDenied => NetError::Refused(format!("can't talk to {}: {error}", self.addr)),
+            _ => NetError::unreachable(&self.addr, error),
+        };
+        let mut state = self.state.lock();
+        if !connected || link.is_busy() {
+            self.blame(&mut state, &error);
+        }
+        link.close(error);
+    }
+
+    fn blame(&self, state: &mut State, error: &NetError) {
+        if !std::mem::replace(&mut state.suspect, true) {
+            tracing::info!("{error}");
+            self.called.notify_one();
+        }
+    }
+
+    /// Watches over the peer's calls, and returns when there have long been none.
+    pub async fn watch(self: &Arc<Self>) {
+        loop {
+            sleep(TICK).await;
+            if !self.tick() && timeout(IDLE, self.called.notified()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether there is still something to watch.
+    fn tick(self: &Arc<Self>) -> bool {
+        let state = &mut *self.state.lock();
+        state.ticks = state.ticks.wrapping_add(1);
+        state.ticks_since_call = state.ticks_since_call.saturating_add(1);
+        let (heard, busy) = self.check_links(state);
+        if heard || (!busy && state.ticks_since_call > FORGET_TICKS) {
+            state.silence = 0;
+            state.owed = busy;
+            state.suspect &= heard;
+            return busy || state.suspect;
+        }
+        if !state.owed && !state.suspect {
+            return false;
+        }
+        let dialling = state.links.iter().flatten().any(|link| !link.is_closed());
+        state.silence = if dialling || !state.suspect { state.silence + 1 } else { 0 };
+        if state.silence >= SILENT_TICKS {
+            let error = NetError::unreachable(&self.addr, "it has gone silent");
+            self.blame(state, &error);
+            state.close_links(&error);
+            state.silence = 0;
+        }
+        let slow = state.ticks_since_call > EAGER_PROBE_TICKS;
+        if !state.suspect || state.ticks.is_multiple_of(if slow { SLOW_PROBE_TICKS } else { TICKS_PER_PING }) {
+            // The control lane is never full, so its answer is the quickest. Opening it is also the probe.
+            self.link(state, Lane::Control).outbox.signal(Kind::Ping);
+        }
+        true
+    }
+
+    /// Returns whether anything arrived since the last tick, and whether calls are waiting.
+    fn check_links(&self, state: &mut State) -> (bool, bool) {
+        let (mut any_heard, mut any_busy) = (false, false);
+        for (link, silence) in state.links.iter().zip(&mut state.link_silence) {
+            let Some(link) = link else { continue };
+            let (heard, busy) = (link.heard.swap(false, Ordering::Relaxed), link.is_busy());
+            *silence = if heard || !busy { 0 } else { *silence + 1 };
+            if *silence >= DEAD_LINK_TICKS {
+                link.close(NetError::unreachable(&self.addr, "the connection has gone silent"));
+            } else if busy && state.ticks.is_multiple_of(TICKS_PER_PING) {
+                // This also tells the peer that its callers are still there.
+                link.outbox.signal(Kind::Ping);
+            }
+            state.suspect &= !heard || link.is_closed();
+            any_heard |= heard;
+            any_busy |= busy;
+        }
+        (any_heard, any_busy)
+    }
+}

@@ -1,0 +1,248 @@
+//! The answering end of connections, and the limit on the memory that requests take.
+//!
+//! A connection is always read, so that pings, cancellations and other services' calls get through. A request is sent
+//! without asking first. If there is no room for it, it is thrown away, and asked for again once there is.
+
+use std::collections::HashMap;
+use std::io;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::{Mutex, RwLock};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::frame::{FrameReader, Header, Kind, MAX_BODY, Outbox, Partial, ReadHalf, bad_frame, exchange};
+use super::handshake::Credentials;
+use super::link::MAX_CALLS;
+use super::peer::IDLE;
+use super::{Addr, Handler, Lane, NetError};
+
+/// Requests up to this size have room of their own, so that they never wait for a huge one.
+const SMALL_REQUEST: usize = 2 << 20;
+const SMALL_ROOM: usize = 24 << 20;
+/// A request larger than this takes all of it.
+const LARGE_ROOM: usize = 48 << 20;
+/// Roughly what a call costs besides its body.
+const CALL_OVERHEAD: usize = 1 << 10;
+/// Should handlers that wait for each other ever fill the room, this breaks the cycle.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// A waiting caller pings ten times a second. One that stops must not keep its room for long.
+const SILENT_CALLER: Duration = Duration::from_secs(5);
+/// While a long request arrives, its sender is told so, since its pings may be stuck behind it.
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+const HANDSHAKE: Duration = Duration::from_secs(3);
+const MAX_HANDSHAKES: usize = 1_024;
+
+/// The services of this node.
+pub(super) struct Services {
+    pub local: Addr,
+    by_number: RwLock<HashMap<u16, Arc<Service>>>,
+}
+
+pub(super) struct Service {
+    pub handler: Handler,
+    /// Bytes for small and for large requests on each lane, held until their handlers return.
+    room: [[Arc<Semaphore>; 2]; 3],
+}
+
+impl Services {
+    pub fn new(local: Addr) -> Services {
+        Services { local, by_number: RwLock::default() }
+    }
+
+    pub fn add(&self, number: u16, handler: Handler) {
+        let room = Lane::ALL.map(|_| [SMALL_ROOM, LARGE_ROOM].map(|bytes| Arc::new(Semaphore::new(bytes))));
+        self.by_number.write().insert(number, Arc::new(Service { handler, room }));
+    }
+
+    pub fn get(&self, number: u16) -> Result<Arc<Service>, NetError> {
+        self.by_number.read().get(&number).cloned().ok_or_else(|| NetError::not_served(&self.local, number))
+    }
+}
+
+/// Answers connections until it is dropped, which ends them all.
+pub(super) async fn accept(listener: TcpListener, credentials: Arc<Credentials>, services: Arc<Services>) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let mut connections = JoinSet::new();
+    while let Ok(turn) = handshakes.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, from)) => {
+                let served = serve(stream, turn, credentials.clone(), services.clone());
+                connections.spawn(served.map(move |end| tracing::debug!(%from, ?end, "a peer's connection ended")));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a peer's connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+async fn serve(
+    stream: TcpStream,
+    turn: OwnedSemaphorePermit,
+    credentials: Arc<Credentials>,
+    services: Arc<Services>,
+) -> io::Result<()> {
+    let (lane, input, output) = timeout(HANDSHAKE, Box::pin(credentials.accept(stream))).await??;
+    drop(turn);
+    let session = Session(Arc::new(Connection { lane, services, outbox: Outbox::default(), calls: Mutex::default() }));
+    exchange(&session.0.outbox, output, session.0.listen(input)).await
+}
+
+struct Connection {
+    lane: Lane,
+    services: Arc<Services>,
+    outbox: Outbox,
+    calls: Mutex<HashMap<u64, Stage>>,
+}
+
+enum Stage {
+    /// Its task waits for room, or runs its handler.
+    Task(AbortHandle),
+    /// It has room, and has been asked for again.
+    Invited(OwnedSemaphorePermit),
+    Arriving(Request),
+}
+
+struct Request {
+    service: Arc<Service>,
+    room: OwnedSemaphorePermit,
+    body: Partial,
+}
+
+impl Stage {
+    fn cancel(self) {
+        if let Stage::Task(task) = self {
+            task.abort();
+        }
+    }
+}
+
+/// Cancels a connection's calls when it ends.
+struct Session(Arc<Connection>);
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        let calls = std::mem::take(&mut *self.0.calls.lock());
+        calls.into_values().for_each(Stage::cancel);
+    }
+}
+
+impl Connection {
+    async fn listen(self: &Arc<Self>, input: ReadHalf) -> io::Result<()> {
+        let mut told = Instant::now();
+        let mut reader = FrameReader::new(input, |mid_frame| {
+            if mid_frame && told.elapsed() >= PROGRESS_EVERY {
+                told = Instant::now();
+                self.outbox.signal(Kind::Pong);
+            }
+        });
+        loop {
+            // The dialer closes an idle connection. The limit here is for one that has vanished.
+            if let Ok(ready) = timeout(SILENT_CALLER, reader.readable()).await {
+                ready?;
+            } else if self.calls.lock().is_empty() {
+                timeout(IDLE * 3, reader.readable()).await??;
+            } else {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            timeout(SILENT_CALLER, self.take_frame(&mut reader)).await??;
+        }
+    }
+
+    async fn take_frame(self: &Arc<Self>, reader: &mut FrameReader<impl FnMut(bool)>) -> io::Result<()> {
+        let header = reader.header().await?;
+        let request = match header.kind {
+            Kind::Call => self.admit(&header),
+            Kind::More => self.resume(header.call),
+            Kind::Cancel => {
+                self.calls.lock().remove(&header.call).into_iter().for_each(Stage::cancel);
+                self.outbox.withdraw(header.call);
+                None
+            }
+            Kind::Ping => {
+                self.outbox.signal(Kind::Pong);
+                None
+            }
+            _ => return Err(bad_frame()),
+        };
+        let Some(mut request) = request else { return reader.skip(&header).await };
+        reader.chunk(&header, &mut request.body).await?;
+        let mut calls = self.calls.lock();
+        let stage = match request.body.is_whole() {
+            true => Stage::Task(tokio::spawn(self.clone().answer(header.call, request)).abort_handle()),
+            false => Stage::Arriving(request),
+        };
+        calls.insert(header.call, stage);
+        Ok(())
+    }
+
+    fn resume(&self, call: u64) -> Option<Request> {
+        let mut calls = self.calls.lock();
+        match calls.remove(&call)? {
+            Stage::Arriving(request) => Some(request),
+            other => {
+                calls.insert(call, other);
+                None
+            }
+        }
+    }
+
+    /// Finds room for a request that has started to arrive, or tells its sender why not.
+    fn admit(self: &Arc<Self>, header: &Header) -> Option<Request> {
+        let service = self.services.get(header.service).inspect_err(|error| self.refuse(header.call, error)).ok()?;
+        let mut calls = self.calls.lock();
+        let space = &service.room[self.lane as usize][usize::from(header.body_len > SMALL_REQUEST)];
+        let needed = (header.body_len + CALL_OVERHEAD).min(LARGE_ROOM) as u32;
+        let room = match calls.remove(&header.call) {
+            Some(Stage::Invited(room)) => Some(room),
+            _ => space.clone().try_acquire_many_owned(needed).ok(),
+        };
+        if let Some(room) = room {
+            return Some(Request { service, room, body: Partial::new(header.body_len) });
+        }
+        if calls.len() >= MAX_CALLS {
+            self.refuse(header.call, &NetError::overloaded(&self.services.local));
+        } else {
+            self.outbox.tell(Kind::Wait, header.call);
+            let task = tokio::spawn(self.clone().invite(header.call, space.clone(), needed));
+            calls.insert(header.call, Stage::Task(task.abort_handle()));
+        }
+        None
+    }
+
+    async fn invite(self: Arc<Self>, call: u64, space: Arc<Semaphore>, needed: u32) {
+        let room = timeout(LONGEST_WAIT, space.acquire_many_owned(needed)).await;
+        let mut calls = self.calls.lock();
+        match (calls.remove(&call), room) {
+            (None, _) => {}
+            (Some(_), Ok(Ok(room))) => {
+                calls.insert(call, Stage::Invited(room));
+                self.outbox.tell(Kind::Go, call);
+            }
+            (Some(_), _) => self.refuse(call, &NetError::overloaded(&self.services.local)),
+        }
+    }
+
+    async fn answer(self: Arc<Self>, call: u64, Request { service, room, body }: Request) {
+        let reply = AssertUnwindSafe(async { (service.handler)(body.finish()).await }).catch_unwind().await;
+        drop(room);
+        if self.calls.lock().remove(&call).is_some() {
+            match reply {
+                Ok(reply) if reply.len() <= MAX_BODY => self.outbox.send(Kind::Reply, 0, call, reply),
+                _ => self.outbox.tell(Kind::Crashed, call),
+            }
+        }
+    }
+
+    fn refuse(&self, call: u64, why: &NetError) {
+        self.outbox.send(Kind::Refuse, 0, call, why.to_string().into());
+    }
+}

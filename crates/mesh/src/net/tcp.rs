@@ -1,0 +1,141 @@
+//! The real network: calls multiplexed on TCP connections, opened when first needed and closed when long idle.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::AbortHandle;
+
+use super::handshake::Credentials;
+use super::link::Ticket;
+use super::peer::Peer;
+use super::server::{self, Services};
+use super::{Addr, Handler, Lane, MAX_BODY, NetError, Network};
+
+/// When a large cluster starts, every node dials the seeds at once.
+const BACKLOG: u32 = 4_096;
+
+/// How a node listens to its peers.
+#[derive(Clone)]
+pub struct NetConfig {
+    /// The socket to listen on.
+    pub listen: SocketAddr,
+    /// The address at which others reach that socket.
+    pub advertise: Addr,
+    /// The cluster secret. Only nodes with the same one can call each other.
+    pub secret: String,
+    /// Whether to encrypt calls, with a key derived from the secret. It must be the same on every node.
+    pub tls: bool,
+}
+
+/// A [`Network`] over TCP. Dropping it closes its port and its connections.
+pub struct TcpNetwork {
+    shared: Arc<Shared>,
+    acceptor: AbortHandle,
+}
+
+struct Shared {
+    services: Arc<Services>,
+    credentials: Arc<Credentials>,
+    /// The peers called lately, each with its watchdog.
+    peers: RwLock<HashMap<Addr, (Arc<Peer>, AbortHandle)>>,
+}
+
+impl TcpNetwork {
+    /// Starts listening.
+    pub async fn bind(config: NetConfig) -> io::Result<Arc<dyn Network>> {
+        let socket = if config.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        let listener = socket.bind(config.listen).and_then(|()| socket.listen(BACKLOG)).map_err(|error| {
+            io::Error::new(error.kind(), format!("can't listen for peers on {}: {error}", config.listen))
+        })?;
+        TcpNetwork::with_listener(listener, config)
+    }
+
+    /// Like [`TcpNetwork::bind`], on a socket that is already listening in place of `config.listen`.
+    pub fn with_listener(listener: TcpListener, config: NetConfig) -> io::Result<Arc<dyn Network>> {
+        let credentials = Arc::new(Credentials::new(&config.secret, config.tls)?);
+        let services = Arc::new(Services::new(config.advertise));
+        let acceptor = tokio::spawn(server::accept(listener, credentials.clone(), services.clone())).abort_handle();
+        Ok(Arc::new(TcpNetwork {
+            shared: Arc::new(Shared { services, credentials, peers: RwLock::default() }),
+            acceptor,
+        }))
+    }
+}
+
+impl Drop for TcpNetwork {
+    fn drop(&mut self) {
+        self.acceptor.abort();
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        for (peer, watchdog) in self.peers.get_mut().values() {
+            watchdog.abort();
+            peer.close();
+        }
+    }
+}
+
+impl Shared {
+    /// The map stays locked during the call, so that its peer can't be retired meanwhile.
+    fn start_call(self: &Arc<Self>, to: &Addr, service: u16, lane: Lane, body: Bytes) -> Result<Ticket, NetError> {
+        if body.len() > MAX_BODY {
+            return Err(NetError::Refused(format!("a request of {} bytes is over the limit", body.len())));
+        }
+        if let Some((peer, _)) = self.peers.read().get(to) {
+            return peer.call(service, lane, body);
+        }
+        let mut peers = self.peers.write();
+        let (peer, _) = peers.entry(to.clone()).or_insert_with(|| {
+            let peer = Arc::new(Peer::new(to.clone(), self.credentials.clone()));
+            (peer.clone(), tokio::spawn(watch_until_unused(Arc::downgrade(self), to.clone(), peer)).abort_handle())
+        });
+        peer.call(service, lane, body)
+    }
+}
+
+async fn watch_until_unused(shared: Weak<Shared>, addr: Addr, peer: Arc<Peer>) {
+    loop {
+        peer.watch().await;
+        let Some(shared) = shared.upgrade() else { return };
+        let mut peers = shared.peers.write();
+        if peer.is_unused() {
+            peers.remove(&addr);
+            return peer.close();
+        }
+    }
+}
+
+impl Network for TcpNetwork {
+    fn local(&self) -> &Addr {
+        &self.shared.services.local
+    }
+
+    fn serve(&self, service: u16, handler: Handler) {
+        self.shared.services.add(service, handler);
+    }
+
+    fn call(&self, to: &Addr, service: u16, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>> {
+        let (shared, to) = (self.shared.clone(), to.clone());
+        async move {
+            if to == shared.services.local {
+                return Ok((shared.services.get(service)?.handler)(body).await);
+            }
+            shared.start_call(&to, service, lane, body)?.answer().await
+        }
+        .boxed()
+    }
+
+    fn suspect(&self, peer: &Addr) -> bool {
+        self.shared.peers.read().get(peer).is_some_and(|(peer, _)| peer.is_suspect())
+    }
+}

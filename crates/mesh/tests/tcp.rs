@@ -1,0 +1,337 @@
+//! The TCP network on real loopback sockets.
+#![allow(clippy::unwrap_used)]
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, pending};
+use tidewrack_mesh::sim::Rng;
+use tidewrack_mesh::{Addr, Handler, Lane, NetConfig, NetError, Network, TcpNetwork};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::sleep;
+
+const ECHO: u16 = 1;
+const OTHER: u16 = 2;
+const MB: usize = 1 << 20;
+
+fn handler<F: Future<Output = Bytes> + Send + 'static>(answer: impl Fn(Bytes) -> F + Send + Sync + 'static) -> Handler {
+    Arc::new(move |body| Box::pin(answer(body)))
+}
+
+fn node_on(listener: TcpListener, secret: &str, tls: bool) -> Arc<dyn Network> {
+    let listen = listener.local_addr().unwrap();
+    let config = NetConfig { listen, advertise: listen.to_string().into(), secret: secret.into(), tls };
+    let net = TcpNetwork::with_listener(listener, config).unwrap();
+    net.serve(ECHO, handler(async |body| body));
+    net
+}
+
+async fn node_with(secret: &str, tls: bool) -> Arc<dyn Network> {
+    node_on(TcpListener::bind("127.0.0.1:0").await.unwrap(), secret, tls)
+}
+
+async fn node() -> Arc<dyn Network> {
+    node_with("the secret", false).await
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn noise(seed: u64, len: usize) -> Bytes {
+    let mut rng = Rng::new(seed);
+    let block: Vec<u8> = (0..len.min(65_521)).map(|_| rng.bits() as u8).collect();
+    block.iter().copied().cycle().take(len).collect()
+}
+
+/// How a [`Proxy`] treats the bytes going one way.
+#[derive(Clone, Copy, PartialEq)]
+enum Flow {
+    Free,
+    Slow,
+    Stuck,
+}
+
+/// Stands between two nodes, and keeps a copy of what passes.
+struct Proxy {
+    addr: Addr,
+    requests: watch::Sender<Flow>,
+    replies: watch::Sender<Flow>,
+    seen: Arc<parking_lot::Mutex<Vec<u8>>>,
+}
+
+impl Proxy {
+    async fn to(target: &Addr) -> Proxy {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addr = listener.local_addr().unwrap().to_string().into();
+        let (requests, replies) = (watch::Sender::new(Flow::Free), watch::Sender::new(Flow::Free));
+        let proxy = Proxy { addr, requests: requests.clone(), replies: replies.clone(), seen: Arc::default() };
+        let (target, seen) = (target.clone(), proxy.seen.clone());
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                let far = TcpStream::connect(target.as_str()).await.unwrap();
+                let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
+                tokio::spawn(forward(near_in, far_out, requests.subscribe(), seen.clone()));
+                tokio::spawn(forward(far_in, near_out, replies.subscribe(), seen.clone()));
+            }
+        });
+        proxy
+    }
+}
+
+async fn forward(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    mut flow: watch::Receiver<Flow>,
+    seen: Arc<parking_lot::Mutex<Vec<u8>>>,
+) -> Option<()> {
+    let mut buffer = vec![0; 16 << 10];
+    to.as_ref().set_nodelay(true).ok()?;
+    loop {
+        let len = from.read(&mut buffer).await.ok().filter(|&len| len > 0)?;
+        if *flow.wait_for(|&flow| flow != Flow::Stuck).await.ok()? == Flow::Slow {
+            sleep(Duration::from_millis(10)).await;
+        }
+        seen.lock().extend_from_slice(&buffer[..len]);
+        to.write_all(&buffer[..len]).await.ok()?;
+    }
+}
+
+#[tokio::test]
+async fn bodies_of_every_size_cross_together() {
+    for tls in [false, true] {
+        let (a, b) = (node_with("s", tls).await, node_with("s", tls).await);
+        let sizes = [0, 1, 8 << 10, (256 << 10) - 1, 256 << 10, (256 << 10) + 1, 3 * MB, 5 * MB];
+        let bodies: Vec<Bytes> = sizes.into_iter().chain(0..500).map(|len| noise(len as u64, len)).collect();
+        let replies = join_all(bodies.iter().map(|body| a.call(b.local(), ECHO, Lane::Bulk, body.clone()))).await;
+        assert!(replies.into_iter().map(Result::unwrap).eq(bodies));
+    }
+}
+
+#[tokio::test]
+async fn a_small_call_overtakes_a_huge_one() {
+    let (a, b) = (node().await, node().await);
+    let body = Bytes::from(vec![7; 80 * MB]);
+    let mut huge = a.call(b.local(), ECHO, Lane::Bulk, body.clone());
+    tokio::select! {
+        biased;
+        _ = &mut huge => panic!("the small call waited"),
+        small = a.call(b.local(), ECHO, Lane::Bulk, "small".into()) => assert_eq!(small.unwrap(), "small"),
+    }
+    assert!(huge.await.unwrap() == body);
+}
+
+#[tokio::test]
+async fn an_unserved_service_is_refused_here_and_there() {
+    let (a, b) = (node().await, node().await);
+    for to in [a.local(), b.local()] {
+        let refused = a.call(to, OTHER, Lane::Bulk, noise(0, 3 * MB)).await;
+        assert!(matches!(refused, Err(NetError::Refused(_))));
+        assert_eq!(a.call(to, ECHO, Lane::Bulk, "next".into()).await.unwrap(), "next");
+        assert!(!a.suspect(to));
+    }
+}
+
+#[tokio::test]
+async fn mismatched_settings_are_named() {
+    for (ours, theirs, cause) in [
+        (("one", false), ("two", false), "different cluster secret"),
+        (("one", true), ("two", true), "different cluster secret"),
+        (("one", true), ("one", false), "TLS"),
+        (("one", false), ("one", true), "TLS"),
+    ] {
+        let (a, b) = (node_with(ours.0, ours.1).await, node_with(theirs.0, theirs.1).await);
+        let result = a.call(b.local(), ECHO, Lane::Call, Bytes::new()).await;
+        assert!(matches!(&result, Err(NetError::Refused(why)) if why.contains(cause)), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_secret_never_crosses_and_tls_hides_the_bodies() {
+    for tls in [false, true] {
+        let (a, b) = (node_with("swordfish", tls).await, node_with("swordfish", tls).await);
+        let proxy = Proxy::to(b.local()).await;
+        a.call(&proxy.addr, ECHO, Lane::Call, "a private prompt".into()).await.unwrap();
+        let crossed = |text: &str| memchr::memmem::find(&proxy.seen.lock(), text.as_bytes()).is_some();
+        assert!(!crossed("swordfish"));
+        assert_eq!(crossed("private prompt"), !tls);
+    }
+}
+
+#[tokio::test]
+async fn a_client_without_the_secret_reaches_no_handler() {
+    let b = node().await;
+    for seed in 0..50 {
+        let mut stranger = TcpStream::connect(b.local().as_str()).await.unwrap();
+        stranger.write_all(&[&[0], &noise(seed, 64)[..]].concat()).await.unwrap();
+        let mut answer = Vec::new();
+        stranger.read_to_end(&mut answer).await.unwrap();
+        assert_eq!(answer[41..], [0; 33], "the greeting, a refusal, and the end");
+    }
+    assert!(node().await.call(b.local(), ECHO, Lane::Call, Bytes::new()).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_closed_port_fails_the_call_and_is_probed_until_it_opens() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+    let (a, addr) = (node().await, Addr::from(socket.local_addr().unwrap().to_string()));
+    assert!(matches!(a.call(&addr, ECHO, Lane::Call, Bytes::new()).await, Err(NetError::Unreachable(_))));
+    sleep(Duration::from_millis(300)).await;
+    assert!(a.suspect(&addr));
+    let _b = node_on(socket.listen(16).unwrap(), "the secret", false);
+    until(|| !a.suspect(&addr)).await;
+    assert!(a.call(&addr, ECHO, Lane::Call, Bytes::new()).await.is_ok());
+}
+
+#[tokio::test]
+async fn silence_in_either_direction_fails_waiting_calls() {
+    let (a, b) = (node().await, node().await);
+    b.serve(OTHER, handler(|_| pending()));
+    let proxy = Proxy::to(b.local()).await;
+    for direction in [&proxy.requests, &proxy.replies] {
+        a.call(&proxy.addr, ECHO, Lane::Call, Bytes::new()).await.unwrap();
+        let waiting = tokio::spawn(a.call(&proxy.addr, OTHER, Lane::Call, Bytes::new()));
+        direction.send_replace(Flow::Stuck);
+        assert!(matches!(waiting.await.unwrap(), Err(NetError::Unreachable(why)) if why.contains("silent")));
+        assert!(a.suspect(&proxy.addr));
+        direction.send_replace(Flow::Free);
+        until(|| !a.suspect(&proxy.addr)).await;
+    }
+}
+
+#[tokio::test]
+async fn silence_is_noticed_even_if_every_caller_gives_up_early() {
+    let (a, b) = (node().await, node().await);
+    let proxy = Proxy::to(b.local()).await;
+    proxy.replies.send_replace(Flow::Stuck);
+    let call = a.call(&proxy.addr, ECHO, Lane::Call, Bytes::new());
+    assert!(futures::FutureExt::now_or_never(call).is_none());
+    until(|| a.suspect(&proxy.addr)).await;
+}
+
+#[tokio::test]
+async fn a_slow_handler_a_slow_link_and_our_own_stall_are_not_failures() {
+    let (a, b) = (node().await, node().await);
+    b.serve(
+        OTHER,
+        handler(async |body| {
+            sleep(Duration::from_millis(1_500)).await;
+            body
+        }),
+    );
+    let proxy = Proxy::to(b.local()).await;
+    proxy.requests.send_replace(Flow::Slow);
+    let stall = async {
+        sleep(Duration::from_millis(300)).await;
+        std::thread::sleep(Duration::from_millis(800));
+    };
+    let (slow_handler, slow_link, ()) = tokio::join!(
+        a.call(b.local(), OTHER, Lane::Call, "slow".into()),
+        a.call(&proxy.addr, ECHO, Lane::Bulk, noise(1, 2 * MB)),
+        stall
+    );
+    assert_eq!(slow_handler.unwrap(), "slow");
+    assert!(slow_link.unwrap() == noise(1, 2 * MB));
+}
+
+#[tokio::test]
+async fn a_handler_is_cancelled_when_its_caller_leaves() {
+    let (a, b) = (node().await, node().await);
+    let (started, mut handlers) = mpsc::unbounded_channel();
+    b.serve(
+        OTHER,
+        handler(move |_| {
+            let (alive, ended) = tokio::sync::oneshot::channel::<()>();
+            started.send(ended).unwrap();
+            async move {
+                let _alive = alive;
+                pending().await
+            }
+        }),
+    );
+    let call = tokio::spawn(a.call(b.local(), OTHER, Lane::Call, Bytes::new()));
+    let ended = handlers.recv().await.unwrap();
+    call.abort();
+    assert!(ended.await.is_err());
+}
+
+#[tokio::test]
+async fn a_panicking_handler_fails_only_its_call() {
+    let (a, b) = (node().await, node().await);
+    b.serve(OTHER, handler(async |_| panic!("a bug")));
+    let (broken, fine) = tokio::join!(
+        a.call(b.local(), OTHER, Lane::Call, Bytes::new()),
+        a.call(b.local(), ECHO, Lane::Call, "fine".into())
+    );
+    assert!(broken.is_err());
+    assert_eq!(fine.unwrap(), "fine");
+}
+
+/// Serves `OTHER` with a handler that counts its calls and then waits at the gate.
+fn serve_gated(net: &dyn Network) -> (Arc<AtomicUsize>, Arc<Semaphore>) {
+    let (entered, gate) = (Arc::new(AtomicUsize::new(0)), Arc::new(Semaphore::new(0)));
+    let shared = (entered.clone(), gate.clone());
+    let gated = move |body: Bytes| {
+        let (entered, gate) = shared.clone();
+        async move {
+            entered.fetch_add(1, Ordering::Relaxed);
+            drop(gate.acquire().await);
+            body.slice(body.len() - 8..)
+        }
+    };
+    net.serve(OTHER, handler(gated));
+    (entered, gate)
+}
+
+#[tokio::test]
+async fn requests_wait_for_room_without_blocking_other_services() {
+    let (a, b) = (node().await, node().await);
+    let (entered, gate) = serve_gated(&*b);
+    let body = noise(3, 20 * MB);
+    let calls: Vec<_> = (0..4).map(|_| tokio::spawn(a.call(b.local(), OTHER, Lane::Bulk, body.clone()))).collect();
+    until(|| entered.load(Ordering::Relaxed) == 2).await;
+    assert!(a.call(b.local(), ECHO, Lane::Bulk, body.clone()).await.is_ok());
+    assert_eq!(entered.load(Ordering::Relaxed), 2, "only two fit");
+    gate.add_permits(1);
+    for call in calls {
+        assert_eq!(call.await.unwrap().unwrap(), body.slice(body.len() - 8..));
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_never_finds_room_is_refused() {
+    let (a, b) = (node().await, node().await);
+    let (entered, _gate) = serve_gated(&*b);
+    let body = Bytes::from(vec![0; 50 * MB]);
+    let hog = tokio::spawn(a.call(b.local(), OTHER, Lane::Bulk, body.clone()));
+    until(|| entered.load(Ordering::Relaxed) == 1).await;
+    assert!(matches!(a.call(b.local(), OTHER, Lane::Bulk, body.clone()).await, Err(NetError::Refused(_))));
+    hog.abort();
+    let _next = tokio::spawn(a.call(b.local(), OTHER, Lane::Bulk, body));
+    until(|| entered.load(Ordering::Relaxed) == 2).await;
+}
+
+#[tokio::test]
+async fn nested_calls_between_two_full_nodes_finish() {
+    let nodes = [node().await, node().await];
+    for (me, other) in [(&nodes[0], &nodes[1]), (&nodes[1], &nodes[0])] {
+        let (net, other) = (me.clone(), other.local().clone());
+        let relay = move |body| {
+            let call = net.call(&other, ECHO, Lane::Bulk, body);
+            async { call.await.unwrap().slice(..1) }
+        };
+        me.serve(OTHER, handler(relay));
+    }
+    let body = noise(4, MB);
+    let calls = (0..80).map(|n| nodes[n % 2].call(nodes[1 - n % 2].local(), OTHER, Lane::Bulk, body.clone()));
+    assert!(join_all(calls).await.into_iter().all(|reply| reply == Ok(body.slice(..1))));
+}
