@@ -1,0 +1,273 @@
+//! A resource that is held and given back: bytes of memory, requests to the store, places at the door.
+//!
+//! What is held can't be taken back, so fair order alone would leave a quiet team waiting for a flood to finish
+//! something. A budget therefore has two parts. The main part is granted strictly in fair order, so a large request is
+//! never starved by small ones. The headroom is granted out of turn, but only to teams that hold little.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::Instant};
+
+use crate::{
+    Map,
+    account::{Account, InPhase, Phase},
+    cache::MemoryCache,
+    fair::{Class, FairQueue, Ticket},
+};
+
+/// Teams are charged for amount times time. This much time is charged at the grant, so that turns rotate at once.
+const DOWN_PAYMENT: Duration = Duration::from_millis(10);
+/// How far a grant moves a request down its team's order.
+const GRANT_SERVICE: Duration = Duration::from_micros(50);
+/// How many of the most deserving teams are considered for headroom that has come free.
+const HEADROOM_CANDIDATES: usize = 16;
+
+/// The size of a budget.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Size {
+    pub main: usize,
+    pub headroom: usize,
+    /// A team may use headroom while it holds no more than this in all.
+    pub light: usize,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Grant {
+    main: usize,
+    headroom: usize,
+}
+
+impl Grant {
+    fn total(self) -> usize {
+        self.main + self.headroom
+    }
+}
+
+struct Waiter {
+    waiting: InPhase,
+    amount: usize,
+    reply: oneshot::Sender<Permit>,
+}
+
+/// A budget's state at one moment, for metrics.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Usage {
+    pub limit: usize,
+    pub used: usize,
+    pub waiting: usize,
+    pub waited: Duration,
+}
+
+struct State {
+    size: Size,
+    used: Grant,
+    held: Map<(Class, u32), usize>,
+    queue: FairQueue<Waiter>,
+    waited: Duration,
+}
+
+impl State {
+    fn in_main(&self, amount: usize) -> Option<Grant> {
+        (amount <= self.size.main.saturating_sub(self.used.main)).then_some(Grant { main: amount, headroom: 0 })
+    }
+
+    fn in_headroom(&self, account: &Account, amount: usize) -> Option<Grant> {
+        let held = self.held.get(&(account.class, account.team)).copied().unwrap_or(0);
+        let room = self.size.light.saturating_sub(held).min(self.size.headroom.saturating_sub(self.used.headroom));
+        (amount <= room).then_some(Grant { main: 0, headroom: amount })
+    }
+
+    /// What can be granted without passing anyone who waits for the main part.
+    fn at_once(&self, account: &Account, amount: usize) -> Option<Grant> {
+        let unclaimed = self.queue.len() == 0 || amount == 0;
+        self.in_main(amount).filter(|_| unclaimed).or_else(|| self.in_headroom(account, amount))
+    }
+
+    fn hold(&mut self, account: &Account, grant: Grant) {
+        self.used.main += grant.main;
+        self.used.headroom += grant.headroom;
+        *self.held.entry((account.class, account.team)).or_default() += grant.total();
+    }
+
+    fn let_go(&mut self, account: &Account, grant: Grant, held_for: Duration) {
+        self.used.main -= grant.main;
+        self.used.headroom -= grant.headroom;
+        let key = (account.class, account.team);
+        match self.held.get_mut(&key) {
+            Some(held) if *held > grant.total() => *held -= grant.total(),
+            _ => _ = self.held.remove(&key),
+        }
+        // Use that delayed nobody is free, or a team would pay later for having been alone.
+        if self.queue.len() > 0 {
+            self.queue.charge(account.flow(), grant.total() as u128 * held_for.as_micros());
+        }
+    }
+
+    fn next_grant(&self) -> Option<(Ticket, Grant)> {
+        let (ticket, first) = self.queue.heads().next()?;
+        if let Some(grant) = self.in_main(first.amount.min(self.size.main)) {
+            return Some((ticket, grant));
+        }
+        let mut candidates = self.queue.heads().take(HEADROOM_CANDIDATES);
+        candidates
+            .find_map(|(ticket, waiter)| Some((ticket, self.in_headroom(&waiter.waiting.account, waiter.amount)?)))
+    }
+
+    fn dispatch(&mut self) -> Vec<(Waiter, Grant)> {
+        let mut granted = Vec::new();
+        while let Some((ticket, grant)) = self.next_grant() {
+            let Some(waiter) = self.queue.take(ticket) else { break };
+            let account = &waiter.waiting.account;
+            self.hold(account, grant);
+            account.attain(GRANT_SERVICE);
+            self.queue.charge(account.flow(), grant.total() as u128 * DOWN_PAYMENT.as_micros());
+            granted.push((waiter, grant));
+        }
+        granted
+    }
+}
+
+pub(crate) struct Budget {
+    state: Mutex<State>,
+    /// For budgets of memory: the cache, which uses what they don't.
+    borrower: Option<Arc<MemoryCache>>,
+}
+
+impl Budget {
+    pub fn new(size: Size, borrower: Option<Arc<MemoryCache>>) -> Arc<Self> {
+        let queue = FairQueue::new(0);
+        let state = State { size, used: Grant::default(), held: Map::default(), queue, waited: Duration::ZERO };
+        Arc::new(Self { state: Mutex::new(state), borrower })
+    }
+
+    pub fn usage(&self) -> Usage {
+        let state = self.state.lock();
+        let limit = state.size.main + state.size.headroom;
+        Usage { limit, used: state.used.total(), waiting: state.queue.len(), waited: state.waited }
+    }
+
+    /// How many of a team's requests wait, and how many grants would come up to and including its next one.
+    pub fn backlog(&self, class: Class, team: u32) -> (usize, usize) {
+        let state = self.state.lock();
+        (state.queue.len_of(class, team), state.queue.turns_until(class, team))
+    }
+
+    pub fn resize(self: &Arc<Self>, size: Size) {
+        self.change(|state| state.size = size);
+    }
+
+    /// Grants `amount`, clamped to the main part, if that takes no waiting.
+    pub fn try_acquire(self: &Arc<Self>, account: &Arc<Account>, amount: usize) -> Option<Permit> {
+        let mut state = self.state.lock();
+        let grant = state.at_once(account, amount.min(state.size.main))?;
+        state.hold(account, grant);
+        drop(state);
+        account.attain(GRANT_SERVICE);
+        Some(self.permit(account.clone(), grant))
+    }
+
+    /// Waits for `amount`, clamped to the main part. Dropping the future leaves the queue.
+    pub async fn acquire(self: &Arc<Self>, account: &Arc<Account>, amount: usize) -> Permit {
+        if let Some(permit) = self.try_acquire(account, amount) {
+            return permit;
+        }
+        let (reply, granted) = oneshot::channel();
+        let waiter = Waiter { waiting: account.enter(Phase::Waiting), amount, reply };
+        let ticket = self.change(|state| state.queue.push(account.flow(), waiter));
+        let _queued = Queued { budget: self, ticket, since: Instant::now() };
+        granted.await.expect("a waiter leaves the queue only with a permit, or when this future is dropped")
+    }
+
+    /// Changes the state, then grants what has become possible.
+    fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        let granted = state.dispatch();
+        drop(state);
+        for (waiter, grant) in granted {
+            // If the waiter has just left, the permit comes back and is dropped, which needs the lock.
+            _ = waiter.reply.send(self.permit(waiter.waiting.account.clone(), grant));
+        }
+        result
+    }
+
+    fn permit(self: &Arc<Self>, account: Arc<Account>, grant: Grant) -> Permit {
+        self.take_back(grant.total());
+        Permit { budget: self.clone(), account, grant, since: Instant::now() }
+    }
+
+    fn take_back(&self, bytes: usize) {
+        if let Some(cache) = &self.borrower {
+            cache.give_way(bytes);
+        }
+    }
+}
+
+struct Queued<'a> {
+    budget: &'a Arc<Budget>,
+    ticket: Ticket,
+    since: Instant,
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.budget.change(|state| {
+            state.waited += self.since.elapsed();
+            state.queue.withdraw(self.ticket)
+        });
+    }
+}
+
+/// Reserved memory, which is freed on drop.
+pub struct Permit {
+    budget: Arc<Budget>,
+    account: Arc<Account>,
+    grant: Grant,
+    since: Instant,
+}
+
+impl Permit {
+    /// How much is reserved.
+    pub fn bytes(&self) -> usize {
+        self.grant.total()
+    }
+
+    /// Reserves `more` if it is free now. It never waits, since waiting while holding memory can deadlock.
+    pub fn try_grow(&mut self, more: usize) -> bool {
+        let mut state = self.budget.state.lock();
+        // Growth passes the queue: refusing it would waste what the holder has already done.
+        let Some(grant) = state.in_main(more).or_else(|| state.in_headroom(&self.account, more)) else { return false };
+        state.hold(&self.account, grant);
+        drop(state);
+        self.grant.main += grant.main;
+        self.grant.headroom += grant.headroom;
+        self.budget.take_back(more);
+        true
+    }
+
+    /// Gives back all but `bytes`.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let excess = self.bytes().saturating_sub(bytes);
+        let headroom = excess.min(self.grant.headroom);
+        let freed = Grant { main: excess - headroom, headroom };
+        self.grant.main -= freed.main;
+        self.grant.headroom -= freed.headroom;
+        if let Some(cache) = &self.budget.borrower {
+            cache.lend(excess);
+        }
+        self.budget.change(|state| state.let_go(&self.account, freed, self.since.elapsed()));
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}
+
+impl std::fmt::Debug for Permit {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Permit").field(&self.bytes()).finish()
+    }
+}

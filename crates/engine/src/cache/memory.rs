@@ -1,0 +1,207 @@
+//! Pages in memory.
+//!
+//! A page read once waits in a probation queue, and moves to the protected queue only if it is read again, so a scan
+//! displaces little but itself. Pages that every search needs start out protected. The cache grows into memory that
+//! the budgets are not using, and gives it back before a reservation returns.
+
+use std::{
+    collections::VecDeque,
+    hash::BuildHasher,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{HOG_SHARE, STALE_AFTER};
+use crate::{Map, PAGE, Reuse};
+
+const SHARDS: usize = 16;
+/// What a page takes, with its entries in the map and a queue.
+const PAGE_COST: usize = PAGE + 192;
+const PROBATION: usize = 0;
+const PROTECTED: usize = 1;
+
+type Key = (u128, u64);
+
+struct Entry {
+    payload: Box<[u8]>,
+    team: u32,
+    queue: usize,
+    /// How many more times it is passed over for eviction.
+    chances: u8,
+    used: Instant,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Oldest first. It may also hold keys of pages that were forgotten.
+    keys: VecDeque<Key>,
+    len: usize,
+    by_team: Map<u32, usize>,
+}
+
+impl Queue {
+    fn add(&mut self, key: Key, team: u32) {
+        self.keys.push_back(key);
+        self.len += 1;
+        *self.by_team.entry(team).or_default() += 1;
+    }
+
+    fn subtract(&mut self, team: u32) {
+        self.len -= 1;
+        match self.by_team.get_mut(&team) {
+            Some(pages) if *pages > 1 => *pages -= 1,
+            _ => _ = self.by_team.remove(&team),
+        }
+    }
+
+    fn is_hog(&self, team: u32) -> bool {
+        self.by_team.get(&team).is_some_and(|pages| pages * HOG_SHARE > self.len)
+    }
+}
+
+#[derive(Default)]
+struct Shard {
+    entries: Map<Key, Entry>,
+    queues: [Queue; 2],
+}
+
+impl Shard {
+    /// Drops one page, to make room for `team` if there is one. Each pass uses up a chance, or passes over a page
+    /// while a hog has others in the same queue, so it ends.
+    fn evict(&mut self, team: Option<u32>, now: Instant) {
+        while !self.entries.is_empty() {
+            let from = if self.queues[PROBATION].len * 4 >= self.entries.len() { PROBATION } else { PROTECTED };
+            let queue = &mut self.queues[from];
+            let Some(key) = queue.keys.pop_front() else { return };
+            let Some(entry) = self.entries.get_mut(&key).filter(|entry| entry.queue == from) else { continue };
+            if entry.chances > 0 {
+                entry.chances -= 1;
+                entry.queue = PROTECTED;
+                queue.subtract(entry.team);
+                self.queues[PROTECTED].add(key, entry.team);
+            } else if team.is_some_and(|team| queue.is_hog(team))
+                && !queue.is_hog(entry.team)
+                && now.saturating_duration_since(entry.used) < STALE_AFTER
+            {
+                queue.keys.push_back(key);
+            } else {
+                queue.subtract(entry.team);
+                self.entries.remove(&key);
+                return;
+            }
+        }
+    }
+
+    fn remove(&mut self, key: &Key) {
+        let Some(entry) = self.entries.remove(key) else { return };
+        let queue = &mut self.queues[entry.queue];
+        queue.subtract(entry.team);
+        if queue.keys.len() > 2 * queue.len + 64 {
+            queue.keys.retain(|key| self.entries.contains_key(key));
+        }
+    }
+}
+
+pub(crate) struct MemoryCache {
+    shards: [Mutex<Shard>; SHARDS],
+    own: usize,
+    lendable: usize,
+    most: usize,
+    /// What the budgets of memory have granted.
+    reserved: AtomicUsize,
+    pages: AtomicUsize,
+}
+
+impl MemoryCache {
+    /// A cache of `own` bytes, and as much of `lendable` as is not reserved, up to `most` in all.
+    pub fn new(own: usize, lendable: usize, most: usize) -> Self {
+        Self {
+            shards: Default::default(),
+            own,
+            lendable,
+            most,
+            reserved: AtomicUsize::new(0),
+            pages: AtomicUsize::new(0),
+        }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.most.min(self.own + self.lendable.saturating_sub(self.reserved.load(Relaxed)))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pages.load(Relaxed) * PAGE_COST
+    }
+
+    fn shard_pages(&self) -> usize {
+        self.capacity() / PAGE_COST / SHARDS
+    }
+
+    fn shard(&self, key: &Key) -> &Mutex<Shard> {
+        // The maps use this hasher's lowest and highest bits.
+        &self.shards[(foldhash::fast::FixedState::default().hash_one(key) >> 32) as usize % SHARDS]
+    }
+
+    fn change(&self, shard: &Mutex<Shard>, change: impl FnOnce(&mut Shard)) {
+        let mut shard = shard.lock();
+        let before = shard.entries.len();
+        change(&mut shard);
+        self.pages.fetch_add(shard.entries.len().wrapping_sub(before), Relaxed);
+    }
+
+    /// Shows the page to `read`, if it is here.
+    pub fn with(&self, key: Key, reuse: Reuse, now: Instant, read: impl FnOnce(&[u8])) -> bool {
+        let mut shard = self.shard(&key).lock();
+        let Some(entry) = shard.entries.get_mut(&key) else { return false };
+        match reuse {
+            Reuse::Always => (entry.chances, entry.used) = (3, now),
+            Reuse::Maybe => (entry.chances, entry.used) = (entry.chances.max(1), now),
+            Reuse::Never => {}
+        }
+        read(&entry.payload);
+        true
+    }
+
+    pub fn insert(&self, key: Key, payload: &[u8], team: u32, reuse: Reuse, now: Instant) {
+        let room = self.shard_pages();
+        let (queue, chances) = match reuse {
+            Reuse::Always if room > 0 => (PROTECTED, 2),
+            Reuse::Maybe if room > 0 => (PROBATION, 0),
+            _ => return,
+        };
+        let entry = Entry { payload: payload.into(), team, queue, chances, used: now };
+        self.change(self.shard(&key), |shard| {
+            if shard.entries.contains_key(&key) {
+                return;
+            }
+            for _ in room..=shard.entries.len() {
+                shard.evict(Some(team), now);
+            }
+            shard.queues[queue].add(key, team);
+            shard.entries.insert(key, entry);
+        });
+    }
+
+    pub fn remove(&self, key: Key) {
+        self.change(self.shard(&key), |shard| shard.remove(&key));
+    }
+
+    /// Notes a reservation, and frees what the cache had borrowed of it.
+    pub fn give_way(&self, bytes: usize) {
+        self.reserved.fetch_add(bytes, Relaxed);
+        if self.bytes() <= self.capacity() {
+            return;
+        }
+        let (room, now) = (self.shard_pages(), Instant::now());
+        for shard in &self.shards {
+            self.change(shard, |shard| (room..shard.entries.len()).for_each(|_| shard.evict(None, now)));
+        }
+    }
+
+    /// Notes the end of a reservation.
+    pub fn lend(&self, bytes: usize) {
+        self.reserved.fetch_sub(bytes, Relaxed);
+    }
+}

@@ -1,0 +1,15 @@
+//! Caches of stored pages. Objects never change, so nothing here is ever stale.
+
+mod disk;
+mod memory;
+mod ring;
+
+use std::time::Duration;
+
+pub(crate) use disk::DiskCache;
+pub(crate) use memory::MemoryCache;
+
+/// A team with more than one part in this many of a cache makes room from its own pages or those of other such teams.
+const HOG_SHARE: usize = 4;
+/// Pages unused for this long are anyone's to evict, so that a team which is alone gets the whole cache.
+const STALE_AFTER: Duration = Duration::from_secs(300);

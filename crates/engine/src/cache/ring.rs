@@ -1,0 +1,137 @@
+//! Where the disk cache keeps each run of pages. Its file is a ring of page-sized slots, written in order, except that
+//! the cursor steps over runs worth keeping.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use tokio::time::Instant;
+
+use super::{HOG_SHARE, STALE_AFTER};
+use crate::{Map, Reuse};
+
+/// How many runs one write may step over before it is dropped instead.
+const MOST_STEPS: usize = 256;
+
+struct Entry {
+    id: u128,
+    pages: Range<u64>,
+    team: u32,
+    always: bool,
+    read_again: bool,
+    used: Instant,
+}
+
+impl Entry {
+    fn len(&self) -> u64 {
+        self.pages.end - self.pages.start
+    }
+}
+
+pub(super) struct Ring {
+    slots: u64,
+    /// Bounds the memory that this index takes.
+    most_runs: usize,
+    cursor: u64,
+    by_slot: BTreeMap<u64, Entry>,
+    /// From an object and a run's first page to its slot. One object's runs never overlap.
+    by_page: BTreeMap<(u128, u64), u64>,
+    by_team: Map<u32, u64>,
+    always: u64,
+    used: u64,
+}
+
+impl Ring {
+    pub fn new(slots: u64, most_runs: usize) -> Self {
+        let (by_slot, by_page, by_team) = Default::default();
+        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, always: 0, used: 0 }
+    }
+
+    pub fn used_slots(&self) -> u64 {
+        self.used
+    }
+
+    fn holding(&self, id: u128, page: u64) -> Option<(u64, &Entry)> {
+        let (_, &slot) = self.by_page.range((id, 0)..=(id, page)).next_back()?;
+        self.by_slot.get(&slot).filter(|entry| entry.pages.contains(&page)).map(|entry| (slot, entry))
+    }
+
+    /// The slot of a page, and the end of the pages that follow it there.
+    pub fn find(&mut self, id: u128, page: u64, now: Instant) -> Option<(u64, u64)> {
+        let (slot, _) = self.holding(id, page)?;
+        let entry = self.by_slot.get_mut(&slot)?;
+        (entry.read_again, entry.used) = (true, now);
+        Some((slot + page - entry.pages.start, entry.pages.end))
+    }
+
+    /// The first stretch of `pages` that is not here.
+    pub fn first_absent(&self, id: u128, mut pages: Range<u64>) -> Option<Range<u64>> {
+        while let Some((_, entry)) = self.holding(id, pages.start) {
+            pages.start = entry.pages.end;
+        }
+        if pages.is_empty() {
+            return None;
+        }
+        let next = self.by_page.range((id, pages.start)..(id, pages.end)).next();
+        Some(pages.start..next.map_or(pages.end, |(&(_, page), _)| page))
+    }
+
+    fn is_hog(&self, team: u32) -> bool {
+        self.by_team.get(&team).is_some_and(|slots| slots * HOG_SHARE as u64 > self.used)
+    }
+
+    fn is_kept(&self, entry: &Entry, team: u32, reuse: Reuse, now: Instant) -> bool {
+        let has_priority = entry.always && reuse != Reuse::Always && self.always * 4 < self.slots * 3;
+        let is_fresh = now.saturating_duration_since(entry.used) < STALE_AFTER;
+        entry.read_again || has_priority || (is_fresh && self.is_hog(team) && !self.is_hog(entry.team))
+    }
+
+    /// Clears `len` consecutive slots for a team's new run.
+    pub fn make_room(&mut self, len: u64, team: u32, reuse: Reuse, now: Instant) -> Option<u64> {
+        let mut steps = 0;
+        while steps < MOST_STEPS && len <= self.slots {
+            // With a full index a run has to go even if there is space, so the cursor moves on to the next one.
+            let end = if self.by_slot.len() >= self.most_runs { u64::MAX } else { self.cursor + len };
+            let in_the_way = self.by_slot.range(self.cursor..end).next();
+            match in_the_way.map(|(&slot, entry)| (slot, self.is_kept(entry, team, reuse, now))) {
+                None if end <= self.slots => return Some(std::mem::replace(&mut self.cursor, end)),
+                None => (self.cursor, steps) = (0, steps + 1),
+                Some((slot, false)) => self.remove(slot),
+                Some((slot, true)) => {
+                    let entry = self.by_slot.get_mut(&slot)?;
+                    entry.read_again = false;
+                    (self.cursor, steps) = (slot + entry.len(), steps + 1);
+                }
+            }
+        }
+        None
+    }
+
+    /// Records absent pages as written to slots from [`Self::make_room`].
+    pub fn insert(&mut self, slot: u64, id: u128, pages: Range<u64>, team: u32, reuse: Reuse, now: Instant) {
+        let entry = Entry { id, pages, team, always: reuse == Reuse::Always, read_again: false, used: now };
+        self.used += entry.len();
+        self.always += if entry.always { entry.len() } else { 0 };
+        *self.by_team.entry(team).or_default() += entry.len();
+        self.by_page.insert((id, entry.pages.start), slot);
+        self.by_slot.insert(slot, entry);
+    }
+
+    fn remove(&mut self, slot: u64) {
+        let Some(entry) = self.by_slot.remove(&slot) else { return };
+        self.by_page.remove(&(entry.id, entry.pages.start));
+        self.used -= entry.len();
+        self.always -= if entry.always { entry.len() } else { 0 };
+        match self.by_team.get_mut(&entry.team) {
+            Some(slots) if *slots > entry.len() => *slots -= entry.len(),
+            _ => _ = self.by_team.remove(&entry.team),
+        }
+    }
+
+    /// Drops every run that holds any of these pages.
+    pub fn forget(&mut self, id: u128, pages: Range<u64>) {
+        let first = self.holding(id, pages.start).map(|(slot, _)| slot);
+        let rest = self.by_page.range((id, pages.start)..(id, pages.end)).map(|(_, &slot)| slot);
+        for slot in first.into_iter().chain(rest).collect::<Vec<_>>() {
+            self.remove(slot);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The door: how many requests are let in at once, who waits for a place, and who is refused.
+//!
+//! A request's cost is unknown when it arrives, and its bottleneck may be on another node. So the door measures the
+//! effect instead: the number of places follows the time that admitted requests spent queued inside, here or elsewhere.
+//! The rest wait outside in fair order, holding nothing. One whose wait would be too long is refused at once.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    Map,
+    account::Account,
+    budget::{Budget, Permit, Size},
+};
+
+/// A request is refused if its wait for a place is expected to be longer than this.
+const EXPECTED_WAIT_LIMIT: Duration = Duration::from_millis(600);
+/// It is refused after all if it has waited this long, which leaves time for the queues inside.
+const WAIT_LIMIT: Duration = Duration::from_millis(1300);
+/// Bounds on those waiting, since each has a connection and its buffers. A team's first is exempt from the total.
+const MOST_WAITING: usize = 1024;
+const MOST_WAITING_OF_A_TEAM: usize = 256;
+/// After this long without crowding, what an overload taught no longer applies.
+const FORGET_AFTER: Duration = Duration::from_secs(1);
+const SHORTEST_HINT: Duration = Duration::from_millis(50);
+const LONGEST_HINT: Duration = Duration::from_secs(8);
+
+/// The node is too busy for this request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[error("overloaded; retry in {} ms", retry_after.as_millis())]
+pub struct Overloaded {
+    /// When there is likely to be room.
+    pub retry_after: Duration,
+}
+
+/// What a door expects of its requests.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Shape {
+    /// Places before anything is known. They must hold a normal burst.
+    pub usual: usize,
+    pub least: usize,
+    pub most: usize,
+    /// The least that a team may have inside, whatever the others do.
+    pub light: usize,
+    /// The queueing inside to aim for: enough to keep every budget busy.
+    pub target: Duration,
+}
+
+impl Shape {
+    fn size(&self, places: f64) -> Size {
+        let main = places as usize;
+        let light = self.light.max(main / 16);
+        Size { main, headroom: 4 * light, light }
+    }
+}
+
+/// The door's arithmetic, with no clock of its own.
+struct Control {
+    shape: Shape,
+    places: f64,
+    /// The mean time that a place is held.
+    stay: Duration,
+    last_crowded: Instant,
+    /// For each team that was refused, when the last of those refused is due back.
+    due_back: Map<u32, Instant>,
+    seed: u64,
+}
+
+impl Control {
+    /// The time between two places coming free.
+    fn gap(&self) -> Duration {
+        self.stay.div_f64(self.places)
+    }
+
+    /// Learns from a request that found `inside` there, itself included, and then spent `queued` of its `stay` waiting.
+    fn left(&mut self, inside: usize, stay: Duration, queued: Duration, now: Instant) {
+        self.stay = (self.stay * 15 + stay) / 16;
+        if queued > self.shape.target {
+            // Queueing is proportional to the number inside, so this many would have met the target.
+            let fitting = inside as f64 * self.shape.target.div_duration_f64(queued);
+            self.places -= (self.places - fitting).max(0.0) / 4.0;
+            self.last_crowded = now;
+        } else if inside as f64 >= self.places * 0.75 {
+            self.places += 0.5 * (1.0 - queued.div_duration_f64(self.shape.target));
+        }
+        self.places = self.places.clamp(self.shape.least as f64, self.shape.most as f64);
+    }
+
+    /// Books a refused request a time to come back: after the queue has drained, and after its team's earlier refusals.
+    fn hint(&mut self, team: u32, wait: Duration, spacing: Duration, now: Instant) -> Overloaded {
+        if self.due_back.len() >= 4096 {
+            self.due_back.retain(|_, due| *due > now);
+        }
+        let due = self.due_back.entry(team).or_insert(now);
+        *due = (*due + spacing).clamp(now + wait.clamp(SHORTEST_HINT, LONGEST_HINT), now + LONGEST_HINT);
+        self.seed = xxhash_rust::xxh3::xxh3_64(&self.seed.to_le_bytes());
+        let spread = 0.5 + 0.75 * (self.seed as f64 / u64::MAX as f64);
+        Overloaded { retry_after: (*due - now).mul_f64(spread) }
+    }
+}
+
+pub(crate) struct Door {
+    pub places: Arc<Budget>,
+    pub refused: AtomicU64,
+    control: Mutex<Control>,
+}
+
+impl Door {
+    pub fn new(shape: Shape, seed: u64) -> Arc<Self> {
+        let places = shape.usual as f64;
+        let (stay, last_crowded) = (shape.target, Instant::now());
+        let control = Control { shape, places, stay, last_crowded, due_back: Map::default(), seed };
+        let places = Budget::new(shape.size(places), None);
+        Arc::new(Self { places, refused: AtomicU64::new(0), control: Mutex::new(control) })
+    }
+
+    pub async fn admit(self: &Arc<Self>, account: &Arc<Account>) -> Result<Place, Overloaded> {
+        self.adjust(|control, now| {
+            if now - control.last_crowded > FORGET_AFTER + control.stay {
+                control.places = control.places.max(control.shape.usual as f64);
+            }
+        });
+        let permit = match self.places.try_acquire(account, 1) {
+            Some(permit) => Some(permit),
+            None if self.has_room_to_wait(account) => timeout(WAIT_LIMIT, self.places.acquire(account, 1)).await.ok(),
+            None => None,
+        };
+        let Some(permit) = permit else {
+            self.refused.fetch_add(1, Relaxed);
+            return Err(self.hint(account, Duration::ZERO));
+        };
+        let (inside, queued_outside) = (self.places.usage().used, account.local().queued);
+        let (door, account) = (self.clone(), account.clone());
+        Ok(Place { door, account, inside, queued_outside, since: Instant::now(), _permit: permit })
+    }
+
+    fn has_room_to_wait(&self, account: &Account) -> bool {
+        let (own, turns) = self.places.backlog(account.class, account.team);
+        let bounded = own == 0 || (own < MOST_WAITING_OF_A_TEAM && self.places.usage().waiting < MOST_WAITING);
+        let mut control = self.control.lock();
+        control.last_crowded = Instant::now();
+        bounded && control.gap() * turns as u32 <= EXPECTED_WAIT_LIMIT
+    }
+
+    /// When the team should come back, given that the wait is known to be `at_least` so long.
+    pub fn hint(&self, account: &Account, at_least: Duration) -> Overloaded {
+        let (own, turns) = self.places.backlog(account.class, account.team);
+        let mut control = self.control.lock();
+        let wait = control.gap() * turns as u32;
+        control.hint(account.team, wait.max(at_least), wait / (own as u32 + 1), Instant::now())
+    }
+
+    fn adjust(&self, change: impl FnOnce(&mut Control, Instant)) {
+        let mut control = self.control.lock();
+        let before = control.places as usize;
+        change(&mut control, Instant::now());
+        if control.places as usize != before {
+            self.places.resize(control.shape.size(control.places));
+        }
+    }
+}
+
+/// An admitted request's place. Giving it up tells the door how the request fared.
+pub(crate) struct Place {
+    door: Arc<Door>,
+    account: Arc<Account>,
+    inside: usize,
+    queued_outside: Duration,
+    since: Instant,
+    _permit: Permit,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let here = self.account.local().queued.saturating_sub(self.queued_outside);
+        let queued = here.max(self.account.remote().queued);
+        self.door.adjust(|control, now| control.left(self.inside, now - self.since, queued, now));
+    }
+}

@@ -1,0 +1,158 @@
+//! A node's budgets, put together.
+
+use std::{
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use prometheus_client::registry::Registry;
+use tokio::runtime::Handle;
+
+use crate::{
+    Class, Overloaded, Shares, Store, Work,
+    account::Account,
+    budget::Budget,
+    cache::{DiskCache, MemoryCache},
+    door::{Door, Shape},
+    metrics::Metrics,
+    pool::Pool,
+    read::{Flights, Prefetch, Reader, Wanted},
+    shares::read_slots,
+};
+
+/// What a node may use.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Limits {
+    /// The limit on the process's resident memory, in bytes.
+    pub memory: usize,
+    /// How many cores to compute on.
+    pub cores: usize,
+    /// A folder for the disk cache, and its size in bytes.
+    pub disk_cache: Option<(PathBuf, u64)>,
+    /// Holds the memory cache to this many bytes, if that is less than it would have.
+    pub memory_cache: Option<usize>,
+    /// For simulations: no threads and no disk cache. Futures run on their caller, and cost is counted in polls.
+    pub inline: bool,
+    /// Spreads retry hints.
+    pub seed: u64,
+}
+
+/// A node's door, memory, CPU pool, caches and store.
+#[derive(Clone)]
+pub struct Engine(pub(crate) Arc<Parts>);
+
+pub(crate) struct Parts {
+    store: Store,
+    shares: Shares,
+    pub searches: Arc<Door>,
+    pub scans: Arc<Door>,
+    pub ingest: Arc<Door>,
+    /// By class.
+    pub memory: [Arc<Budget>; 3],
+    pub overdue: [AtomicU64; 3],
+    pub pool: Option<Arc<Pool>>,
+    pub reader: Arc<Reader>,
+    prefetch: Arc<Prefetch>,
+    runtime: Handle,
+    works: AtomicU64,
+}
+
+impl Engine {
+    /// Starts the pool's threads. It must be called inside the runtime that is to do the network I/O.
+    pub fn new(limits: Limits, store: Store) -> io::Result<Engine> {
+        let runtime = Handle::try_current().map_err(io::Error::other)?;
+        let (shares, cores) = (Shares::of(limits.memory), limits.cores.max(1));
+        let pool = if limits.inline { None } else { Some(Arc::new(Pool::new(cores, &runtime)?)) };
+        let most_cached = limits.memory_cache.unwrap_or(usize::MAX);
+        let cache = Arc::new(MemoryCache::new(shares.cache, shares.lendable(), most_cached));
+        let disk = limits.disk_cache.filter(|(_, size)| *size > 0 && !limits.inline).and_then(|(folder, size)| {
+            let opened = DiskCache::open(&folder, size, limits.memory >> 14);
+            opened.inspect_err(|error| tracing::warn!(%error, ?folder, "running without a disk cache")).ok()
+        });
+        let flights = Flights::new(store.clone(), read_slots(limits.memory));
+        let reader =
+            Arc::new(Reader { memory: cache.clone(), disk, flights, pool: pool.clone(), sources: Default::default() });
+        let quick = Shape { usual: 256, least: 2 * cores, most: 1024, light: 4, target: Duration::from_millis(200) };
+        let long = Shape { usual: 12 + 2 * cores, least: 2, most: 256, light: 1, target: Duration::from_millis(400) };
+        Ok(Engine(Arc::new(Parts {
+            store,
+            shares,
+            searches: Door::new(quick, limits.seed),
+            scans: Door::new(long, limits.seed ^ 1),
+            ingest: Door::new(quick, limits.seed ^ 2),
+            memory: Class::ALL.map(|class| Budget::new(shares.size(class), Some(cache.clone()))),
+            overdue: Default::default(),
+            pool,
+            prefetch: Prefetch::new(reader.clone()),
+            reader,
+            runtime,
+            works: AtomicU64::new(0),
+        })))
+    }
+
+    /// The object store.
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    /// How the memory limit is divided.
+    pub fn shares(&self) -> Shares {
+        self.0.shares
+    }
+
+    /// Adds metrics of each budget's use, queueing and refusals.
+    pub fn register(&self, registry: &mut Registry) {
+        registry.register_collector(Box::new(Metrics(Arc::downgrade(&self.0))));
+    }
+
+    pub(crate) fn door(&self, class: Class) -> &Arc<Door> {
+        if class == Class::Search { &self.0.searches } else { &self.0.ingest }
+    }
+
+    fn account(&self, team: u32, class: Class) -> Arc<Account> {
+        Account::new(class, team, self.0.works.fetch_add(1, Relaxed))
+    }
+
+    async fn pass(&self, door: &Arc<Door>, team: u32, class: Class) -> Result<Work, Overloaded> {
+        let account = self.account(team, class);
+        let place = door.admit(&account).await?;
+        Ok(Work::new(self.clone(), account, Some(place)))
+    }
+
+    /// Lets a new request in, or refuses it. Its place is held until the last clone of the [`Work`] is dropped.
+    pub async fn admit(&self, team: u32, class: Class) -> Result<Work, Overloaded> {
+        match class {
+            Class::Upkeep => Ok(self.work(team, class)),
+            class => self.pass(self.door(class), team, class).await,
+        }
+    }
+
+    /// The same for a search that can't stop early, such as a count. These have a door of their own, so that a
+    /// backlog of them gets no quick search refused.
+    pub async fn admit_scan(&self, team: u32) -> Result<Work, Overloaded> {
+        self.pass(&self.0.scans, team, Class::Search).await
+    }
+
+    /// An account that passes no door: for upkeep, and for parts of a request that another node admitted.
+    pub fn work(&self, team: u32, class: Class) -> Work {
+        Work::new(self.clone(), self.account(team, class), None)
+    }
+
+    /// Brings a range that every search will need into the caches, in the background and as upkeep.
+    pub fn prefetch(&self, team: u32, id: u128, len: u64, range: Range<u64>) {
+        if range.end <= len && self.0.reader.lacks(id, &range) {
+            self.0.prefetch.add(&self.0.runtime, Wanted { account: self.account(team, Class::Upkeep), id, len, range });
+        }
+    }
+
+    /// Drops a deleted object from the caches.
+    pub fn forget(&self, id: u128, len: u64) {
+        self.0.reader.forget(id, len);
+    }
+}

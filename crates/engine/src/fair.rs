@@ -1,0 +1,246 @@
+//! The queue in front of every budget: fair by class, then by team, then by request.
+//!
+//! Classes and teams take turns by start-time fair queueing. Each has a total of the service it was charged for, and
+//! the least served goes next. One that was idle resumes just short of the clock, so idleness can't be saved up.
+//!
+//! Within a team the request that has had least goes first, so its counts don't delay its top-20s. Service is compared
+//! in coarse levels, oldest first within a level: long requests then finish one after another instead of all together
+//! at the end, and one that gives up has wasted little. Every few turns go to the oldest request, whatever it has had.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Map;
+
+/// What a request is for. Each class has its own memory, and a share of the CPU and of the store's requests.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Class {
+    /// Searches and reads of traces.
+    Search,
+    /// Saving spans.
+    Ingest,
+    /// Sealing, compaction and prefetch.
+    Upkeep,
+}
+
+impl Class {
+    pub(crate) const ALL: [Class; 3] = [Class::Search, Class::Ingest, Class::Upkeep];
+
+    /// What a unit of service counts for. When all three are busy they get 2/5, 2/5 and 1/5.
+    fn price(self) -> u128 {
+        match self {
+            Class::Search | Class::Ingest => 1,
+            Class::Upkeep => 2,
+        }
+    }
+}
+
+/// One turn in this many goes to a team's oldest request.
+const OLDEST_EVERY: u32 = 4;
+
+/// Whose an item is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Flow {
+    pub class: Class,
+    pub team: u32,
+    /// The request. Older ones have lower numbers.
+    pub work: u64,
+    /// How much service the request has had, coarsely.
+    pub level: u8,
+}
+
+/// Names a queued item.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Ticket {
+    class: Class,
+    team: u32,
+    work: u64,
+    number: u64,
+}
+
+struct Team<T> {
+    served: u128,
+    turns: u32,
+    /// By request, then in order of arrival.
+    items: BTreeMap<(u64, u64), T>,
+    /// The level of each request with items.
+    levels: Map<u64, u8>,
+    ranking: BTreeSet<(u8, u64)>,
+}
+
+impl<T> Team<T> {
+    fn new(served: u128) -> Self {
+        Self { served, turns: 0, items: BTreeMap::new(), levels: Map::default(), ranking: BTreeSet::new() }
+    }
+
+    fn rank(&mut self, work: u64, level: u8) {
+        match self.levels.insert(work, level) {
+            Some(old) if old == level => return,
+            Some(old) => _ = self.ranking.remove(&(old, work)),
+            None => {}
+        }
+        self.ranking.insert((level, work));
+    }
+
+    fn first_of(&self, work: u64) -> Option<(&(u64, u64), &T)> {
+        self.items.range((work, 0)..=(work, u64::MAX)).next()
+    }
+
+    fn head(&self) -> Option<(&(u64, u64), &T)> {
+        if self.turns % OLDEST_EVERY == OLDEST_EVERY - 1 {
+            return self.items.first_key_value();
+        }
+        self.first_of(self.ranking.first()?.1)
+    }
+}
+
+struct Lane<T> {
+    served: u128,
+    clock: u128,
+    teams: Map<u32, Team<T>>,
+    /// Teams with items, least served first.
+    waiting: BTreeSet<(u128, u32)>,
+    sweep_at: usize,
+}
+
+impl<T> Lane<T> {
+    /// Idle teams are remembered only while they are ahead of where a newcomer starts.
+    fn team(&mut self, team: u32, credit: u128) -> &mut Team<T> {
+        let start = self.clock.saturating_sub(credit);
+        if self.teams.len() >= self.sweep_at {
+            self.teams.retain(|_, team| !team.items.is_empty() || team.served > start);
+            self.sweep_at = 2 * self.teams.len() + 64;
+        }
+        let team = self.teams.entry(team).or_insert_with(|| Team::new(start));
+        if team.items.is_empty() {
+            team.served = team.served.max(start);
+        }
+        team
+    }
+}
+
+/// Items waiting for one resource. It has no clock and no lock: its owner takes items and says what they cost.
+pub(crate) struct FairQueue<T> {
+    lanes: [Lane<T>; 3],
+    clock: u128,
+    /// How far behind the busy ones a newcomer starts.
+    credit: u128,
+    next: u64,
+    len: usize,
+}
+
+impl<T> FairQueue<T> {
+    pub fn new(credit: u128) -> Self {
+        let lane = |_| Lane { served: 0, clock: credit, teams: Map::default(), waiting: BTreeSet::new(), sweep_at: 64 };
+        Self { lanes: Class::ALL.map(lane), clock: credit, credit, next: 0, len: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// How many items one team has waiting.
+    pub fn len_of(&self, class: Class, team: u32) -> usize {
+        self.lanes[class as usize].teams.get(&team).map_or(0, |team| team.items.len())
+    }
+
+    /// How many items would be served up to and including one more of this team's, if all cost the same.
+    pub fn turns_until(&self, class: Class, team: u32) -> usize {
+        let lane = &self.lanes[class as usize];
+        let own = self.len_of(class, team) + 1;
+        let others = lane.waiting.iter().filter(|(_, other)| *other != team);
+        own + others.map(|&(_, other)| self.len_of(class, other).min(own)).sum::<usize>()
+    }
+
+    pub fn push(&mut self, flow: Flow, item: T) -> Ticket {
+        let lane = &mut self.lanes[flow.class as usize];
+        if lane.waiting.is_empty() {
+            lane.served = lane.served.max(self.clock.saturating_sub(self.credit));
+        }
+        self.next += 1;
+        self.len += 1;
+        let team = lane.team(flow.team, self.credit);
+        team.items.insert((flow.work, self.next), item);
+        team.rank(flow.work, flow.level);
+        let served = team.served;
+        lane.waiting.insert((served, flow.team));
+        Ticket { class: flow.class, team: flow.team, work: flow.work, number: self.next }
+    }
+
+    fn classes(&self) -> [Class; 3] {
+        let mut classes = Class::ALL;
+        classes.sort_by_key(|class| self.lanes[*class as usize].served);
+        classes
+    }
+
+    fn head(&self, class: Class, team: u32) -> Option<(Ticket, &T)> {
+        let (&(work, number), item) = self.lanes[class as usize].teams.get(&team)?.head()?;
+        Some((Ticket { class, team, work, number }, item))
+    }
+
+    /// Each waiting team's next item, the most deserving first.
+    pub fn heads(&self) -> impl Iterator<Item = (Ticket, &T)> {
+        self.classes().into_iter().flat_map(move |class| {
+            self.lanes[class as usize].waiting.iter().filter_map(move |&(_, team)| self.head(class, team))
+        })
+    }
+
+    /// Whether the team, or its whole class, has lately had less than those that keep the resource busy.
+    pub fn is_behind(&self, class: Class, team: u32) -> bool {
+        let lane = &self.lanes[class as usize];
+        lane.served < self.clock || lane.teams.get(&team).is_none_or(|team| team.served < lane.clock)
+    }
+
+    /// The next item of a team that [is behind](Self::is_behind).
+    pub fn head_behind(&self) -> Option<Ticket> {
+        self.classes().into_iter().find_map(|class| {
+            let &(_, team) = self.lanes[class as usize].waiting.first()?;
+            self.is_behind(class, team).then(|| self.head(class, team))?.map(|(ticket, _)| ticket)
+        })
+    }
+
+    /// Takes an item in order to serve it.
+    pub fn take(&mut self, ticket: Ticket) -> Option<T> {
+        let least_served_class =
+            self.lanes.iter().filter(|lane| !lane.waiting.is_empty()).map(|lane| lane.served).min();
+        self.clock = self.clock.max(least_served_class?);
+        let lane = &mut self.lanes[ticket.class as usize];
+        lane.clock = lane.clock.max(lane.waiting.first()?.0);
+        let team = lane.teams.get_mut(&ticket.team)?;
+        team.turns = team.turns.wrapping_add(1);
+        self.withdraw(ticket)
+    }
+
+    /// Takes an item out unserved, if it is still there.
+    pub fn withdraw(&mut self, ticket: Ticket) -> Option<T> {
+        let lane = &mut self.lanes[ticket.class as usize];
+        let team = lane.teams.get_mut(&ticket.team)?;
+        let item = team.items.remove(&(ticket.work, ticket.number))?;
+        self.len -= 1;
+        if team.first_of(ticket.work).is_none()
+            && let Some(level) = team.levels.remove(&ticket.work)
+        {
+            team.ranking.remove(&(level, ticket.work));
+        }
+        if team.items.is_empty() {
+            lane.waiting.remove(&(team.served, ticket.team));
+        }
+        Some(item)
+    }
+
+    /// Records service given, and the request's new level.
+    pub fn charge(&mut self, flow: Flow, cost: u128) {
+        let lane = &mut self.lanes[flow.class as usize];
+        lane.served += cost * flow.class.price();
+        let team = lane.team(flow.team, self.credit);
+        let before = team.served;
+        team.served += cost;
+        if team.levels.contains_key(&flow.work) {
+            team.rank(flow.work, flow.level);
+        }
+        if lane.waiting.remove(&(before, flow.team)) {
+            lane.waiting.insert((before + cost, flow.team));
+        }
+    }
+}

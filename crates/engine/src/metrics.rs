@@ -1,0 +1,112 @@
+//! Each budget's use, queueing and refusals, read when they are scraped. No metric names a team.
+
+use std::{
+    fmt,
+    sync::{
+        Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
+
+use crate::{budget::Usage, engine::Parts};
+
+const CLASSES: [&str; 3] = ["search", "ingest", "upkeep"];
+
+#[derive(Debug)]
+pub(crate) struct Metrics(pub Weak<Parts>);
+
+struct Writer<'a>(DescriptorEncoder<'a>);
+
+impl Writer<'_> {
+    fn family<'v>(
+        &mut self,
+        kind: MetricType,
+        (name, help): (&str, &str),
+        label: &str,
+        values: impl IntoIterator<Item = (&'v str, f64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, kind)?;
+        for (value, number) in values {
+            let labels = [(label, value)];
+            let mut metric = family.encode_family(&labels)?;
+            match kind {
+                MetricType::Counter => metric.encode_counter::<[(&str, &str); 0], _, f64>(&number, None)?,
+                _ => metric.encode_gauge(&number)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn counters(&mut self, about: (&str, &str), label: &str, values: &[(&str, &AtomicU64)]) -> fmt::Result {
+        let values = values.iter().map(|(value, counter)| (*value, counter.load(Relaxed) as f64));
+        self.family(MetricType::Counter, about, label, values)
+    }
+
+    fn budgets(&mut self, parts: &Parts) -> fmt::Result {
+        let (cpu, spent) = parts.pool.as_ref().map(|pool| pool.usage()).unwrap_or_default();
+        let budgets = [
+            ("search_places", parts.searches.places.usage()),
+            ("scan_places", parts.scans.places.usage()),
+            ("ingest_places", parts.ingest.places.usage()),
+            ("search_bytes", parts.memory[0].usage()),
+            ("ingest_bytes", parts.memory[1].usage()),
+            ("upkeep_bytes", parts.memory[2].usage()),
+            ("read_slots", parts.reader.flights.slots.usage()),
+            ("cpu_threads", cpu),
+        ];
+        let mut family = |kind, about, value: fn(&Usage) -> f64| {
+            self.family(kind, about, "budget", budgets.iter().map(|(name, usage)| (*name, value(usage))))
+        };
+        family(MetricType::Gauge, ("budget_limit", "The size of each budget."), |usage| usage.limit as f64)?;
+        family(MetricType::Gauge, ("budget_used", "How much of it is in use."), |usage| usage.used as f64)?;
+        family(MetricType::Gauge, ("budget_waiting", "How many wait for it."), |usage| usage.waiting as f64)?;
+        let about = ("budget_wait_seconds", "The sum of all waits for it.");
+        family(MetricType::Counter, about, |usage| usage.waited.as_secs_f64())?;
+        let spent = CLASSES.into_iter().zip(spent.map(|spent| spent.as_secs_f64()));
+        self.family(MetricType::Counter, ("pool_cpu_seconds", "CPU time on the pool."), "class", spent)?;
+        let doors =
+            [("search", &parts.searches.refused), ("scan", &parts.scans.refused), ("ingest", &parts.ingest.refused)];
+        self.counters(("door_refusals", "Requests refused at the door."), "door", &doors)?;
+        let overdue = [(CLASSES[0], &parts.overdue[0]), (CLASSES[1], &parts.overdue[1])];
+        self.counters(
+            ("overdue_refusals", "Steps refused because their request had waited too long."),
+            "class",
+            &overdue,
+        )
+    }
+
+    fn reads(&mut self, parts: &Parts) -> fmt::Result {
+        let (reader, store) = (&parts.reader, &parts.reader.flights.counters);
+        let pages =
+            [("memory", &reader.sources.memory), ("disk", &reader.sources.disk), ("store", &reader.sources.store)];
+        self.counters(("pages_read", "Stored pages read, by where they were found."), "source", &pages)?;
+        let reads = [
+            ("sent", &store.requests),
+            ("hedged", &store.hedges),
+            ("failed", &store.failures),
+            ("shared", &store.shared),
+        ];
+        self.counters(
+            ("store_reads", "Reads sent to the store, and those that joined one in flight."),
+            "event",
+            &reads,
+        )?;
+        self.counters(("store_bytes", "Bytes of pages moved."), "direction", &[("read", &store.bytes)])?;
+        let (disk, disk_limit) = reader.disk.as_ref().map_or((0, 0), |disk| (disk.bytes(), disk.capacity));
+        let used = [("memory", reader.memory.bytes() as f64), ("disk", disk as f64)];
+        self.family(MetricType::Gauge, ("cache_bytes", "What each cache holds."), "cache", used)?;
+        let limits = [("memory", reader.memory.capacity() as f64), ("disk", disk_limit as f64)];
+        self.family(MetricType::Gauge, ("cache_limit_bytes", "What each cache may hold now."), "cache", limits)
+    }
+}
+
+impl Collector for Metrics {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let Some(parts) = self.0.upgrade() else { return Ok(()) };
+        let mut writer = Writer(encoder);
+        writer.budgets(&parts)?;
+        writer.reads(&parts)
+    }
+}

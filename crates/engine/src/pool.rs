@@ -1,0 +1,216 @@
+//! The CPU pool: an executor that polls futures in fair order, a slice at a time, and charges for the CPU they used.
+//!
+//! A slice can't be interrupted, and a cached search is shorter than one, so fair order alone would double a quiet
+//! team's latency. The operating system can interrupt, though. The threads that do the bulk of the work run at a low
+//! priority, below the runtime that carries Raft and the sockets. Express threads keep the normal priority, and serve
+//! only teams that are behind the others, which a busy team stops being within milliseconds.
+
+use std::{cell::Cell, io, sync::Arc, time::Duration};
+
+use async_task::{Runnable, ScheduleInfo, WithInfo};
+use parking_lot::{Condvar, Mutex};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::{runtime::Handle, time::Instant};
+
+use crate::{
+    account::{Account, InPhase, Phase},
+    budget::Usage,
+    fair::{Class, FairQueue},
+};
+
+/// A task that keeps waking itself is polled again for this long before it goes back to the queue.
+const SLICE: Duration = Duration::from_micros(500);
+/// How much CPU a quiet team gets ahead of all busy ones.
+const HEAD_START: Duration = Duration::from_millis(10);
+/// A team with this many runnable tasks for each core has a long queue.
+const LONG_QUEUE: usize = 32;
+
+thread_local! {
+    /// Where a task that woke during its own poll is handed back to the thread that polled it.
+    static AWAKE: Cell<Option<Runnable>> = const { Cell::new(None) };
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Bulk,
+    Express,
+}
+
+struct Job {
+    task: Runnable,
+    waiting: InPhase,
+    since: Instant,
+}
+
+struct State {
+    queue: FairQueue<Job>,
+    running: usize,
+    waited: Duration,
+    spent: [Duration; 3],
+    closed: bool,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    /// Where each kind of thread sleeps.
+    idle: [Condvar; 2],
+}
+
+/// The threads stop once this is dropped and the queue is empty.
+pub(crate) struct Pool {
+    shared: Arc<Shared>,
+    cores: usize,
+}
+
+impl Pool {
+    pub fn new(cores: usize, runtime: &Handle) -> io::Result<Self> {
+        let queue = FairQueue::new(HEAD_START.as_nanos());
+        let state = State { queue, running: 0, waited: Duration::ZERO, spent: Default::default(), closed: false };
+        let pool = Self { shared: Arc::new(Shared { state: Mutex::new(state), idle: Default::default() }), cores };
+        for (kind, name, threads) in [(Kind::Bulk, "pool", cores), (Kind::Express, "express", cores.div_ceil(2))] {
+            for _ in 0..threads {
+                let (shared, runtime) = (pool.shared.clone(), runtime.clone());
+                std::thread::Builder::new().name(name.into()).stack_size(8 << 20).spawn(move || {
+                    let _context = runtime.enter();
+                    shared.serve(kind);
+                })?;
+            }
+        }
+        Ok(pool)
+    }
+
+    /// Runs the future on the pool. Dropping the result cancels it, and its panic reaches whoever awaits the result.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        account: Arc<Account>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> async_task::Task<T> {
+        let shared = self.shared.clone();
+        let schedule = move |task, info: ScheduleInfo| match info.woken_while_running {
+            true => AWAKE.set(Some(task)),
+            false => shared.enqueue(task, &account),
+        };
+        let (task, result) = async_task::Builder::new().propagate_panic(true).spawn(|()| future, WithInfo(schedule));
+        task.schedule();
+        result
+    }
+
+    /// Whether the team already has more to compute than the pool will get through soon.
+    pub fn is_backed_up(&self, class: Class, team: u32) -> bool {
+        self.shared.state.lock().queue.len_of(class, team) > LONG_QUEUE * self.cores
+    }
+
+    /// The pool's use now, and the CPU time that each class has had.
+    pub fn usage(&self) -> (Usage, [Duration; 3]) {
+        let state = self.shared.state.lock();
+        (
+            Usage { limit: self.cores, used: state.running, waiting: state.queue.len(), waited: state.waited },
+            state.spent,
+        )
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.shared.state.lock().closed = true;
+        self.shared.idle.iter().for_each(|idle| _ = idle.notify_all());
+    }
+}
+
+impl Job {
+    fn new(task: Runnable, account: &Arc<Account>) -> Self {
+        Self { task, waiting: account.enter(Phase::Waiting), since: Instant::now() }
+    }
+}
+
+impl Shared {
+    fn enqueue(&self, task: Runnable, account: &Arc<Account>) {
+        let job = Job::new(task, account);
+        let mut state = self.state.lock();
+        if state.closed {
+            // Only cancelled tasks outlive the pool. Dropping one may schedule another, so the lock goes first.
+            drop(state);
+            return;
+        }
+        state.queue.push(account.flow(), job);
+        let behind = state.queue.is_behind(account.class, account.team);
+        drop(state);
+        if !(behind && self.idle[Kind::Express as usize].notify_one()) {
+            self.idle[Kind::Bulk as usize].notify_one();
+        }
+    }
+
+    fn serve(&self, kind: Kind) {
+        if kind == Kind::Bulk {
+            lower_priority();
+        }
+        while let Some(job) = self.next(kind) {
+            let account = job.waiting.account.clone();
+            let served = account.enter(Phase::Served);
+            drop(job.waiting);
+            let before = thread_cpu();
+            let awake = run_slice(job.task).map(|task| Job::new(task, &account));
+            let cpu = thread_cpu().saturating_sub(before);
+            account.spend_cpu(cpu);
+            drop(served);
+
+            let mut state = self.state.lock();
+            state.running -= 1;
+            state.spent[account.class as usize] += cpu;
+            state.queue.charge(account.flow(), cpu.as_nanos());
+            if let Some(job) = awake {
+                state.queue.push(account.flow(), job);
+            }
+        }
+    }
+
+    fn next(&self, kind: Kind) -> Option<Job> {
+        let mut state = self.state.lock();
+        loop {
+            let ticket = match kind {
+                Kind::Bulk => state.queue.heads().next().map(|(ticket, _)| ticket),
+                Kind::Express => state.queue.head_behind(),
+            };
+            let job = ticket.and_then(|ticket| state.queue.take(ticket));
+            // An express thread may leave behind the task that it was woken for, or that it has just put back.
+            if kind == Kind::Express && state.queue.len() > 0 {
+                self.idle[Kind::Bulk as usize].notify_one();
+            }
+            if let Some(job) = job {
+                state.running += 1;
+                state.waited += job.since.elapsed();
+                return Some(job);
+            }
+            if state.closed {
+                return None;
+            }
+            self.idle[kind as usize].wait(&mut state);
+        }
+    }
+}
+
+/// Polls the task until it waits, ends or has had its slice. Returns it if it can go on.
+fn run_slice(mut task: Runnable) -> Option<Runnable> {
+    let start = std::time::Instant::now();
+    loop {
+        task.run();
+        task = AWAKE.take()?;
+        if start.elapsed() >= SLICE {
+            return Some(task);
+        }
+    }
+}
+
+fn thread_cpu() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// Only Linux gives each thread a priority of its own. Elsewhere, or if refused, quiet teams wait for a slice to end.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::{process, thread::gettid};
+        let now = process::getpriority_process(Some(gettid())).unwrap_or(0);
+        _ = process::setpriority_process(Some(gettid()), (now + 10).min(19));
+    }
+}

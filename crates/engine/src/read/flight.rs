@@ -1,0 +1,193 @@
+//! Reads from the store: one flight for each run of pages, which everyone who needs those pages may join.
+//!
+//! A flight can be joined only once it has its slots, so nobody waits in another team's queue. It keeps trying for as
+//! long as anyone waits for it, and each waiter has its own patience.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until},
+};
+
+use super::hedge::{Hedging, transfer};
+use crate::{
+    Store, StoreError,
+    account::{Account, Phase},
+    budget::{Budget, Permit, Size},
+    page::Run,
+    store::backoff,
+};
+
+/// A request takes one slot, and one more for each so many bytes, which bounds the bytes in flight too.
+const BYTES_PER_SLOT: usize = 48 << 10;
+/// The most copies of one request in flight.
+const MOST_COPIES: usize = 3;
+/// A request this slow is sent again even if no hedge is allowed, and one twice as slow is given up.
+const STALLED: Duration = Duration::from_secs(1);
+/// How often pages must come back damaged before the object is taken to be.
+const MOST_DAMAGED: u32 = 3;
+/// Dropping a request closes its connection, so a flight that nobody awaits gets this long to land.
+const GRACE: Duration = Duration::from_millis(200);
+
+/// Verified pages as stored, and the number of the first.
+pub(super) type Landed = (u64, Bytes);
+type Outcome = Option<Result<Landed, StoreError>>;
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub requests: AtomicU64,
+    pub bytes: AtomicU64,
+    pub hedges: AtomicU64,
+    pub failures: AtomicU64,
+    pub shared: AtomicU64,
+}
+
+pub(crate) struct Flights {
+    store: Store,
+    pub slots: Arc<Budget>,
+    pub counters: Counters,
+    /// By object, first page and end.
+    airborne: Mutex<BTreeMap<(u128, u64, u64), watch::Sender<Outcome>>>,
+    hedging: Mutex<Hedging>,
+    last_failure: Mutex<Option<(Instant, String)>>,
+}
+
+impl Flights {
+    pub fn new(store: Store, slots: Size) -> Arc<Self> {
+        let (counters, airborne, last_failure) = Default::default();
+        let (slots, hedging) = (Budget::new(slots, None), Mutex::new(Hedging::new()));
+        Arc::new(Self { store, slots, counters, airborne, hedging, last_failure })
+    }
+
+    /// Why reads begun at `since` may have got no answer.
+    pub fn trouble(&self, since: Instant) -> StoreError {
+        match &*self.last_failure.lock() {
+            Some((at, cause)) if *at >= since => StoreError::Unavailable(cause.clone()),
+            _ => StoreError::Unavailable("the object store did not answer in time".into()),
+        }
+    }
+
+    /// Gets at least the pages of `run`. It waits until they come, or until the store says that they never will.
+    pub async fn fetch(self: &Arc<Self>, account: &Arc<Account>, run: Run) -> Result<Landed, StoreError> {
+        let mut flight = match self.join(&run) {
+            Some(flight) => flight,
+            None => {
+                let slots = self.slots.acquire(account, 1 + run.stored_len() / BYTES_PER_SLOT).await;
+                self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, slots))
+            }
+        };
+        let _served = account.enter(Phase::Served);
+        let outcome = flight.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
+        outcome.unwrap_or_else(|| Err(StoreError::stopping()))
+    }
+
+    fn join(&self, run: &Run) -> Option<watch::Receiver<Outcome>> {
+        let airborne = self.airborne.lock();
+        let mut nearest = airborne.range((run.id, 0, 0)..=(run.id, run.pages.start, u64::MAX)).rev().take(4);
+        let (_, flight) = nearest.find(|((_, _, end), _)| *end >= run.pages.end)?;
+        self.counters.shared.fetch_add(1, Relaxed);
+        Some(flight.subscribe())
+    }
+
+    fn launch(self: &Arc<Self>, account: Arc<Account>, run: Run, slots: Permit) -> watch::Receiver<Outcome> {
+        let key = (run.id, run.pages.start, run.pages.end);
+        let (sender, receiver) = watch::channel(None);
+        match self.airborne.lock().entry(key) {
+            Entry::Occupied(rival) => return rival.get().subscribe(),
+            Entry::Vacant(place) => _ = place.insert(sender.clone()),
+        }
+        let flights = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                outcome = flights.race(&account, &run) => {
+                    flights.airborne.lock().remove(&key);
+                    sender.send_replace(Some(outcome.map(|stored| (run.pages.start, stored))));
+                }
+                () = flights.abandoned(key, &sender) => {}
+            }
+            drop(slots);
+        });
+        receiver
+    }
+
+    /// Ends once nobody waits for the flight, and nobody can start to.
+    async fn abandoned(&self, key: (u128, u64, u64), sender: &watch::Sender<Outcome>) {
+        loop {
+            sender.closed().await;
+            sleep(GRACE).await;
+            let mut airborne = self.airborne.lock();
+            if sender.is_closed() {
+                airborne.remove(&key);
+                return;
+            }
+        }
+    }
+
+    /// Sends the request, and again whenever it fails or is slow, until one copy brings undamaged pages.
+    async fn race(&self, account: &Account, run: &Run) -> Result<Bytes, StoreError> {
+        let delay = self.hedging.lock().start(run.stored_len());
+        let stalled = (STALLED + transfer(run.stored_len())).max(2 * delay);
+        let (mut failures, mut damaged) = (0, 0);
+        let mut copies = FuturesUnordered::new();
+        copies.push(self.attempt(account, run, 2 * stalled));
+        let mut sent = Instant::now();
+        let mut next = sent + delay;
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = copies.next() => {
+                    match result {
+                        Ok(stored) => return Ok(stored),
+                        Err(StoreError::Corrupt(_)) if damaged + 1 < MOST_DAMAGED => damaged += 1,
+                        Err(StoreError::Unavailable(cause)) => *self.last_failure.lock() = Some((Instant::now(), cause)),
+                        Err(error) => return Err(error),
+                    }
+                    self.counters.failures.fetch_add(1, Relaxed);
+                    failures += 1;
+                    next = Instant::now() + backoff(failures);
+                    if next > Instant::now() || copies.len() + 1 >= MOST_COPIES {
+                        continue;
+                    }
+                }
+                () = sleep_until(next) => if !copies.is_empty() {
+                    if copies.len() >= MOST_COPIES || !(sent.elapsed() >= stalled || self.hedging.lock().spend()) {
+                        next = Instant::now() + delay;
+                        continue;
+                    }
+                    self.counters.hedges.fetch_add(1, Relaxed);
+                }
+            }
+            copies.push(self.attempt(account, run, stalled * (2 + failures.min(8))));
+            sent = Instant::now();
+            next = sent + delay;
+        }
+    }
+
+    async fn attempt(&self, account: &Account, run: &Run, patience: Duration) -> Result<Bytes, StoreError> {
+        self.counters.requests.fetch_add(1, Relaxed);
+        account.record(|stats| stats.store_requests += 1);
+        let start = Instant::now();
+        let reply = tokio::time::timeout(patience, self.store.get(run.id, run.stored())).await;
+        let stored = reply.map_err(|_| self.trouble(start))??;
+        self.hedging.lock().observe(stored.len(), start.elapsed());
+        self.counters.bytes.fetch_add(stored.len() as u64, Relaxed);
+        account.record(|stats| stats.store_bytes += stored.len() as u64);
+        account.attain(Duration::from_nanos(stored.len() as u64));
+        if !run.verify(&stored) {
+            return Err(StoreError::Corrupt(format!("object {:032x} is damaged in pages {:?}", run.id, run.pages)));
+        }
+        Ok(stored)
+    }
+}

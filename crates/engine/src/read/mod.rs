@@ -1,0 +1,235 @@
+//! Reading ranges of stored objects: from memory, else from the disk cache, else from the store.
+
+mod flight;
+mod gather;
+mod hedge;
+mod prefetch;
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+pub(crate) use flight::Flights;
+use futures::{StreamExt, stream};
+use gather::{Gather, coalesce};
+pub(crate) use prefetch::{Prefetch, Wanted};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Class, PAGE, Spawned, StoreError,
+    account::{Account, Phase},
+    cache::{DiskCache, MemoryCache},
+    page::{Run, pages_of, payloads},
+    pool::Pool,
+};
+
+/// Pages this close together are fetched in one request, with those between them. See `journal/read-coalescing.md`.
+const GAP: u64 = 4;
+/// The most pages in one request. Longer ranges come faster in parallel parts.
+const LONGEST_RUN: u64 = 128;
+/// The most requests in flight for one read.
+const WIDEST_READ: usize = 256;
+/// The most pages that one read takes from the disk cache without yielding.
+const MOST_INLINE_PAGES: u64 = 128;
+/// How long a read waits for the store to deliver anything. A search must fail within 5 s, retries elsewhere included.
+const PATIENCE: Duration = Duration::from_secs(3);
+const UPKEEP_PATIENCE: Duration = Duration::from_secs(30);
+/// Requests below this level of service are not held back for the CPU's sake: they add little to its queue.
+const PAUSED_LEVEL: u8 = 3;
+const PAUSE: Duration = Duration::from_millis(20);
+const MOST_PAUSES: usize = 10;
+
+/// How likely a range is to be read again, which decides how it is cached.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reuse {
+    /// Every search of the object needs it. It is the last to be evicted.
+    Always,
+    /// It is kept for a while, and longer if it is read again.
+    Maybe,
+    /// It is not cached.
+    Never,
+}
+
+/// Where the pages that were asked for came from.
+#[derive(Default)]
+pub(crate) struct Sources {
+    pub memory: AtomicU64,
+    pub disk: AtomicU64,
+    pub store: AtomicU64,
+}
+
+pub(crate) struct Reader {
+    pub memory: Arc<MemoryCache>,
+    pub disk: Option<DiskCache>,
+    pub flights: Arc<Flights>,
+    pub pool: Option<Arc<Pool>>,
+    pub sources: Sources,
+}
+
+/// One call's read of one object.
+struct Read {
+    reader: Arc<Reader>,
+    account: Arc<Account>,
+    id: u128,
+    len: u64,
+    reuse: Reuse,
+}
+
+impl Reader {
+    pub async fn read(
+        self: &Arc<Self>,
+        account: &Arc<Account>,
+        (id, len): (u128, u64),
+        ranges: &[Range<u64>],
+        reuse: Reuse,
+    ) -> Result<Vec<Bytes>, StoreError> {
+        if let Some(range) = ranges.iter().find(|range| range.start > range.end || range.end > len) {
+            return Err(StoreError::Corrupt(format!("object {id:032x} has {len} bytes, so no range {range:?}")));
+        }
+        let (now, mut hits) = (Instant::now(), 0);
+        let mut gather = Gather::new(ranges, |page, copy| {
+            let hit = self.memory.with((id, page), reuse, now, copy);
+            hits += u64::from(hit);
+            hit
+        });
+        self.sources.memory.fetch_add(hits, Relaxed);
+        let missing = gather.missing();
+        if missing.is_empty() {
+            return Ok(gather.finish());
+        }
+        let read = Read { reader: self.clone(), account: account.clone(), id, len, reuse };
+        let (on_disk, absent) = read.search_disk(&missing, &mut gather);
+        if on_disk.is_empty() && absent.is_empty() {
+            return Ok(gather.finish());
+        }
+        // The waiting is done on the runtime, so that the caller is woken once and not for every request.
+        let rest = Spawned::new(async move { read.complete(on_disk, absent, &mut gather).await.map(|()| gather) });
+        Ok(rest.join().await.ok_or_else(StoreError::stopping)??.finish())
+    }
+
+    /// Whether reading the range would need the store.
+    pub fn lacks(&self, id: u128, range: &Range<u64>) -> bool {
+        let now = Instant::now();
+        !self.disk.as_ref().is_some_and(|disk| disk.holds(id, pages_of(range)))
+            && !pages_of(range).all(|page| self.memory.with((id, page), Reuse::Never, now, |_| ()))
+    }
+
+    pub fn forget(&self, id: u128, len: u64) {
+        let pages = 0..len.div_ceil(PAGE as u64);
+        pages.clone().for_each(|page| self.memory.remove((id, page)));
+        if let Some(disk) = &self.disk {
+            disk.forget(id, pages);
+        }
+    }
+}
+
+impl Read {
+    fn run(&self, pages: Range<u64>) -> Run {
+        Run { id: self.id, len: self.len, pages }
+    }
+
+    /// Hands verified pages to the ranges that need them, and keeps those in memory.
+    fn deliver(&self, gather: &mut Gather, pages: Range<u64>, (first, stored): (u64, &[u8]), source: &AtomicU64) {
+        let now = Instant::now();
+        for (page, payload) in (first..).zip(payloads(stored)).filter(|(page, _)| pages.contains(page)) {
+            if gather.fill(page, payload) {
+                self.reader.memory.insert((self.id, page), payload, self.account.team, self.reuse, now);
+                source.fetch_add(1, Relaxed);
+            }
+        }
+    }
+
+    /// Takes what the disk cache has ready. Returns the runs it has to wait for, with their slots, and the pages it lacks.
+    fn search_disk(&self, mut pages: &[u64], gather: &mut Gather) -> (Vec<(Run, u64)>, Vec<u64>) {
+        let Some(disk) = &self.reader.disk else { return (Vec::new(), pages.to_vec()) };
+        let (mut on_disk, mut absent) = (Vec::new(), Vec::new());
+        let (now, mut inline) = (Instant::now(), 0);
+        while let Some(&first) = pages.first() {
+            let Some((slot, end)) = disk.find(self.id, first, now) else {
+                absent.push(first);
+                pages = &pages[1..];
+                continue;
+            };
+            let count = pages.iter().zip(first..end).take_while(|(page, next)| *page == next).count();
+            pages = &pages[count..];
+            let run = self.run(first..first + count as u64);
+            inline += count as u64;
+            match (inline <= MOST_INLINE_PAGES).then(|| disk.read_now(&run, slot)).flatten() {
+                Some(stored) => self.deliver(gather, run.pages, (first, &stored), &self.reader.sources.disk),
+                None => on_disk.push((run, slot)),
+            }
+        }
+        (on_disk, absent)
+    }
+
+    async fn complete(
+        &self,
+        on_disk: Vec<(Run, u64)>,
+        absent: Vec<u64>,
+        gather: &mut Gather,
+    ) -> Result<(), StoreError> {
+        self.wait_for_cpu().await;
+        let (start, round) = (Instant::now(), self.account.local().read_rounds + 1);
+        let patience = if self.account.class == Class::Upkeep { UPKEEP_PATIENCE } else { PATIENCE };
+        let from_store = coalesce(&absent, GAP, LONGEST_RUN).into_iter().map(|pages| (self.run(pages), None));
+        let runs: Vec<_> = from_store.chain(on_disk.into_iter().map(|(run, slot)| (run, Some(slot)))).collect();
+        let mut arrivals = stream::iter(runs).map(|(run, slot)| self.obtain(run, slot)).buffer_unordered(WIDEST_READ);
+        let mut used_store = false;
+        while let Some(arrival) =
+            timeout(patience, arrivals.next()).await.map_err(|_| self.reader.flights.trouble(start))?
+        {
+            let Arrival { pages, first, stored, from_store } = arrival?;
+            let source = if from_store { &self.reader.sources.store } else { &self.reader.sources.disk };
+            self.deliver(gather, pages, (first, &stored), source);
+            used_store |= from_store;
+        }
+        if used_store {
+            self.account.record(|stats| stats.read_rounds = stats.read_rounds.max(round));
+        }
+        Ok(())
+    }
+
+    /// Holds back a long request's reads while its team has more to compute than the pool can get through. What they
+    /// would bring could only wait, and meanwhile their slots and the CPU that they cost serve others.
+    async fn wait_for_cpu(&self) {
+        let Some(pool) = self.reader.pool.as_ref().filter(|_| self.account.flow().level >= PAUSED_LEVEL) else {
+            return;
+        };
+        for _ in 0..MOST_PAUSES {
+            if !pool.is_backed_up(self.account.class, self.account.team) {
+                return;
+            }
+            let _waiting = self.account.enter(Phase::Waiting);
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn obtain(&self, run: Run, slot: Option<u64>) -> Result<Arrival, StoreError> {
+        let pages = run.pages.clone();
+        if let Some((disk, slot)) = self.reader.disk.as_ref().zip(slot)
+            && let Some(stored) = disk.read(&self.account, &run, slot).await
+        {
+            return Ok(Arrival { first: pages.start, pages, stored: stored.into(), from_store: false });
+        }
+        let (first, stored) = self.reader.flights.fetch(&self.account, run).await?;
+        if let Some(disk) = self.reader.disk.as_ref().filter(|_| self.reuse != Reuse::Never) {
+            let landed = self.run(first..first + payloads(&stored).count() as u64);
+            disk.offer(landed, stored.clone(), self.account.team, self.reuse);
+        }
+        Ok(Arrival { pages, first, stored, from_store: true })
+    }
+}
+
+/// Stored pages from `first` on, which include the `pages` that were asked for.
+struct Arrival {
+    pages: Range<u64>,
+    first: u64,
+    stored: Bytes,
+    from_store: bool,
+}

@@ -1,0 +1,61 @@
+//! How a node's memory limit is divided.
+
+use crate::{Class, budget::Size};
+
+const MIB: usize = 1 << 20;
+const GIB: usize = 1 << 30;
+
+/// The parts of a node's memory, in bytes. They leave an eighth of the limit for code, stacks, sockets, replies on
+/// their way from the store, and the allocator's waste.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Shares {
+    /// The most that searches can reserve, apart from the headroom kept for quiet teams.
+    pub search: usize,
+    /// The same for ingest. The largest request fits with 30% to spare.
+    pub ingest: usize,
+    /// The same for sealing and compaction. Only they free tails, so nothing else may take their memory.
+    pub upkeep: usize,
+    /// Unsealed spans. The engine leaves this alone.
+    pub tails: usize,
+    /// The ledger and what is cached of it. The engine leaves this alone.
+    pub ledger: usize,
+    /// What the cache of stored pages always has. It also borrows what searches, ingest and upkeep are not using.
+    pub cache: usize,
+}
+
+impl Shares {
+    pub(crate) fn of(limit: usize) -> Self {
+        // Each has so many MiB of the first GiB, and so many hundredths of the rest.
+        let part = |mib: usize, percent: usize| limit.min(GIB) / 1024 * mib + limit.saturating_sub(GIB) / 100 * percent;
+        Self {
+            search: part(160, 19),
+            ingest: part(333, 13),
+            upkeep: part(144, 12),
+            tails: part(124, 14),
+            ledger: part(80, 6),
+            cache: part(16, 20),
+        }
+    }
+
+    pub(crate) fn size(&self, class: Class) -> Size {
+        let (main, headroom) = match class {
+            Class::Search => (self.search, self.search / 7),
+            Class::Ingest => (self.ingest, self.ingest / 21),
+            Class::Upkeep => (self.upkeep, 0),
+        };
+        Size { main, headroom, light: headroom / 2 }
+    }
+
+    /// What the cache may borrow while nothing is reserved. Freed pages don't come back as whole buffers at once, so
+    /// it is less than all.
+    pub(crate) fn lendable(&self) -> usize {
+        (self.search + self.ingest + self.upkeep) / 3 * 2
+    }
+}
+
+/// How many requests to the store may be in flight. Each has a socket and its buffers.
+pub(crate) fn read_slots(limit: usize) -> Size {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    let slots = (limit / MIB).min(4096).min(usize::try_from(files / 2).unwrap_or(usize::MAX)).max(128);
+    Size { main: slots - slots / 8, headroom: slots / 8, light: slots / 16 }
+}

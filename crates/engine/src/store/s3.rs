@@ -1,0 +1,97 @@
+//! Connecting to S3.
+
+use std::{sync::Arc, time::Duration};
+
+use object_store::{
+    ClientOptions, RetryConfig,
+    aws::AmazonS3Builder,
+    client::{HttpClient, HttpConnector},
+    path::Path,
+};
+use reqwest::Url;
+use serde::{Deserialize, Serialize};
+
+use super::{Endpoint, Store, StoreError};
+
+/// Where the store is, and the keys to it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreConfig {
+    /// Each is `http(s)://host[:port]/bucket[/prefix]`. Objects are spread over them by id, so the list can never
+    /// change. Named objects are on the first.
+    pub urls: Vec<String>,
+    /// The access key's id. Keys are never looked for anywhere else.
+    pub access_key: String,
+    /// Its secret.
+    pub secret_key: String,
+    /// The token that goes with temporary keys.
+    pub session_token: Option<String>,
+    /// The region that requests are signed for.
+    pub region: String,
+}
+
+impl std::fmt::Debug for StoreConfig {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("StoreConfig")
+            .field("urls", &self.urls)
+            .field("region", &self.region)
+            .finish_non_exhaustive()
+    }
+}
+
+/// Talks to the endpoint itself, whatever proxy the environment names, and leaves timeouts to the caller.
+#[derive(Debug)]
+struct Direct {
+    tls: bool,
+}
+
+impl HttpConnector for Direct {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        let mut builder =
+            reqwest::Client::builder().no_proxy().http1_only().redirect(reqwest::redirect::Policy::none());
+        if !self.tls {
+            // Loading the system's certificates takes time, and fails on a machine without any.
+            builder = builder.tls_certs_only([]);
+        }
+        let client = builder.pool_idle_timeout(Duration::from_secs(15)).build();
+        client.map(HttpClient::new).map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })
+    }
+}
+
+impl Store {
+    /// A store on S3 or anything that speaks it. Nothing is sent until it is used.
+    pub fn s3(config: &StoreConfig) -> Result<Store, StoreError> {
+        if config.urls.is_empty() || config.access_key.is_empty() || config.secret_key.is_empty() {
+            return Err(StoreError::Unavailable("the object store needs a URL, an access key and a secret key".into()));
+        }
+        let endpoint = |url: &String| {
+            endpoint(config, url).map_err(|cause| StoreError::Unavailable(format!("store URL {url:?}: {cause}")))
+        };
+        Ok(Store { endpoints: config.urls.iter().map(endpoint).collect::<Result<_, _>>()? })
+    }
+}
+
+fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::error::Error>> {
+    let url = Url::parse(url)?;
+    let path = url.path().trim_matches('/');
+    let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+    if !matches!(url.scheme(), "http" | "https") || bucket.is_empty() {
+        return Err("expected http(s)://host[:port]/bucket[/prefix]".into());
+    }
+    let mut builder = AmazonS3Builder::new()
+        .with_endpoint(url.origin().ascii_serialization())
+        .with_allow_http(true)
+        .with_bucket_name(bucket)
+        .with_region(&config.region)
+        .with_access_key_id(&config.access_key)
+        .with_secret_access_key(&config.secret_key)
+        // Pages carry checksums, and hashing a large body would hold up a thread that also carries Raft.
+        .with_unsigned_payload(true)
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        .with_http_connector(Direct { tls: url.scheme() == "https" });
+    if let Some(token) = &config.session_token {
+        builder = builder.with_token(token);
+    }
+    let s3 = Arc::new(builder.build()?);
+    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), prefix: Path::from_url_path(prefix)? })
+}

@@ -1,0 +1,162 @@
+//! Writing an object as pages, in one request or, if it is large, in parts.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use object_store::{
+    MultipartId, ObjectStore, ObjectStoreExt, PutPayload,
+    multipart::{MultipartStore, PartId},
+    path::Path,
+};
+
+use super::{Endpoint, Store, StoreError, persist};
+use crate::{
+    PAGE, Spawned,
+    page::{STORED_PAGE, checksum},
+};
+
+/// Just over S3's least. With its 10,000 parts, an object can have 50 GB.
+const PART: usize = 640 * STORED_PAGE;
+const PARTS_IN_FLIGHT: usize = 2;
+
+/// An object being written. It exists only once [`Upload::finish`] has been called.
+pub struct Upload {
+    endpoint: Endpoint,
+    path: Path,
+    id: u128,
+    len: u64,
+    /// Whole pages as stored, then the payload so far of the next.
+    buffer: Vec<u8>,
+    multipart: Option<Multipart>,
+}
+
+impl Upload {
+    /// The most memory that an upload holds.
+    pub const MEMORY: usize = (PARTS_IN_FLIGHT + 1) * PART;
+
+    pub(crate) fn new(store: &Store, id: u128) -> Self {
+        let (index, path) = store.locate(id);
+        Self { endpoint: store.endpoints[index].clone(), path, id, len: 0, buffer: Vec::new(), multipart: None }
+    }
+
+    /// Appends bytes, waiting while the store is behind. After an error the upload can only be dropped.
+    pub async fn write(&mut self, bytes: Bytes) -> Result<(), StoreError> {
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            if self.buffer.len() == PART {
+                self.send_part().await?;
+            }
+            let (now, later) = rest.split_at(rest.len().min(PAGE - self.len as usize % PAGE));
+            self.buffer.extend_from_slice(now);
+            self.len += now.len() as u64;
+            if self.len.is_multiple_of(PAGE as u64) {
+                self.end_page();
+            }
+            rest = later;
+            // Doubling would overshoot a part.
+            if self.buffer.capacity() > PART / 4 && self.buffer.capacity() < PART {
+                self.buffer.reserve_exact(PART - self.buffer.len());
+            }
+        }
+        Ok(())
+    }
+
+    fn end_page(&mut self) {
+        let page = (self.len - 1) / PAGE as u64;
+        let payload = &self.buffer[self.buffer.len() - (self.len - page * PAGE as u64) as usize..];
+        let sum = checksum(self.id, page, payload);
+        self.buffer.extend_from_slice(&sum);
+    }
+
+    async fn send_part(&mut self) -> Result<(), StoreError> {
+        let Some(parts) = &self.endpoint.parts else { return Ok(()) };
+        let multipart = match &mut self.multipart {
+            Some(multipart) => multipart,
+            none => none.insert(Multipart::start(parts.clone(), self.path.clone()).await?),
+        };
+        multipart.wait_until_in_flight(PARTS_IN_FLIGHT - 1).await?;
+        multipart.send(std::mem::take(&mut self.buffer).into());
+        Ok(())
+    }
+
+    /// Ends the object, and returns its length once the store has all of it.
+    pub async fn finish(mut self) -> Result<u64, StoreError> {
+        if !self.len.is_multiple_of(PAGE as u64) {
+            self.end_page();
+        }
+        let (objects, path, last) = (self.endpoint.objects, self.path, PutPayload::from(self.buffer));
+        let Some(mut multipart) = self.multipart else {
+            let put = async move { persist(last.content_length(), || objects.put(&path, last.clone())).await };
+            return on_runtime(put).await.map(|_| self.len);
+        };
+        multipart.send(last);
+        on_runtime(multipart.complete(objects)).await.map(|()| self.len)
+    }
+}
+
+/// Keeps sockets off the CPU pool, which the caller may be on.
+async fn on_runtime<T: Send + 'static>(
+    request: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+) -> Result<T, StoreError> {
+    Spawned::new(request).join().await.ok_or_else(StoreError::stopping)?
+}
+
+struct Multipart {
+    store: Arc<dyn MultipartStore>,
+    path: Path,
+    id: MultipartId,
+    sent: Vec<PartId>,
+    in_flight: VecDeque<Spawned<Result<PartId, StoreError>>>,
+    completed: bool,
+}
+
+impl Multipart {
+    async fn start(store: Arc<dyn MultipartStore>, path: Path) -> Result<Self, StoreError> {
+        on_runtime(async move {
+            let id = persist(0, || store.create_multipart(&path)).await?;
+            Ok(Self { store, path, id, sent: Vec::new(), in_flight: VecDeque::new(), completed: false })
+        })
+        .await
+    }
+
+    fn send(&mut self, part: PutPayload) {
+        let (store, path, id) = (self.store.clone(), self.path.clone(), self.id.clone());
+        let index = self.sent.len() + self.in_flight.len();
+        let put =
+            async move { persist(part.content_length(), || store.put_part(&path, &id, index, part.clone())).await };
+        self.in_flight.push_back(Spawned::new(put));
+    }
+
+    async fn complete(mut self, objects: Arc<dyn ObjectStore>) -> Result<(), StoreError> {
+        self.wait_until_in_flight(0).await?;
+        let complete = || async {
+            match self.store.complete_multipart(&self.path, &self.id, self.sent.clone()).await {
+                Ok(_) => Ok(()),
+                // This or an earlier try may have succeeded all the same. Nobody else writes under this id.
+                Err(error) => objects.head(&self.path).await.map(drop).map_err(|_| error),
+            }
+        };
+        persist(self.sent.len() * PART / 8, complete).await?;
+        self.completed = true;
+        Ok(())
+    }
+
+    async fn wait_until_in_flight(&mut self, most: usize) -> Result<(), StoreError> {
+        while self.in_flight.len() > most
+            && let Some(oldest) = self.in_flight.pop_front()
+        {
+            self.sent.push(oldest.join().await.ok_or_else(StoreError::stopping)??);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Multipart {
+    /// Parts that are left behind take space, and no listing of objects shows them.
+    fn drop(&mut self) {
+        if let (false, Ok(runtime)) = (self.completed, tokio::runtime::Handle::try_current()) {
+            let (store, path, id) = (self.store.clone(), self.path.clone(), self.id.clone());
+            runtime.spawn(async move { persist(0, || store.abort_multipart(&path, &id)).await });
+        }
+    }
+}

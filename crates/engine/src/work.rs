@@ -1,0 +1,106 @@
+//! One request's use of the engine.
+
+use std::{
+    future::poll_fn,
+    ops::Range,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+
+use crate::{
+    Class, Engine, Overloaded, Permit, Reuse, Stats, StoreError, Upload,
+    account::{Account, WAIT_LIMIT},
+    door::Place,
+};
+
+/// What a poll is taken to cost in a simulation, which has no CPU time.
+const SIMULATED_POLL: Duration = Duration::from_micros(100);
+
+/// One request's account. What it asks for is granted fairly among teams, and among a team's requests.
+#[derive(Clone)]
+pub struct Work {
+    engine: Engine,
+    account: Arc<Account>,
+    _place: Option<Arc<Place>>,
+}
+
+impl Work {
+    pub(crate) fn new(engine: Engine, account: Arc<Account>, place: Option<Place>) -> Self {
+        Self { engine, account, _place: place.map(Arc::new) }
+    }
+
+    /// Whose request it is.
+    pub fn team(&self) -> u32 {
+        self.account.team
+    }
+
+    /// What it is for.
+    pub fn class(&self) -> Class {
+        self.account.class
+    }
+
+    /// Runs a future on the CPU pool, inside the runtime's context. It should yield about once a millisecond, by waking
+    /// itself and returning `Pending`. It is dropped if the caller is, and its panic reaches the caller.
+    pub async fn run<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> T {
+        if let Some(pool) = &self.engine.0.pool {
+            return pool.spawn(self.account.clone(), future).await;
+        }
+        let mut future = Box::pin(future);
+        poll_fn(|context| {
+            self.account.spend_cpu(SIMULATED_POLL);
+            future.as_mut().poll(context)
+        })
+        .await
+    }
+
+    /// Reserves memory from the class's share, or the whole share if more is asked. It fails if it is still waiting
+    /// when the request is [overdue](Self::overdue). Two requests that each call this while holding a permit may block
+    /// each other until then, so holders use [`Permit::try_grow`].
+    pub async fn reserve(&self, bytes: usize) -> Result<Permit, Overloaded> {
+        let granted = pin!(self.engine.0.memory[self.account.class as usize].acquire(&self.account, bytes));
+        tokio::select! {
+            biased;
+            permit = granted => Ok(permit),
+            refusal = self.overdue() => Err(refusal),
+        }
+    }
+
+    /// Ends once the request has spent nearly 2 s in all waiting for its turns, with none of it being served. Racing a
+    /// request against this bounds its wait for the CPU too. For upkeep it never ends.
+    pub async fn overdue(&self) -> Overloaded {
+        self.account.overdue().await;
+        let class = self.account.class as usize;
+        self.engine.0.overdue[class].fetch_add(1, Relaxed);
+        self.engine.door(self.account.class).hint(&self.account, WAIT_LIMIT / 2)
+    }
+
+    /// Reads ranges of the object `id`, which has `len` bytes, in one round trip. They come back verified, in the order
+    /// asked, in new buffers that the caller's permit has to cover. If they are all cached it does not wait.
+    pub async fn read(
+        &self,
+        id: u128,
+        len: u64,
+        ranges: &[Range<u64>],
+        reuse: Reuse,
+    ) -> Result<Vec<Bytes>, StoreError> {
+        self.engine.0.reader.read(&self.account, (id, len), ranges, reuse).await
+    }
+
+    /// Starts a new object. The caller's permit has to cover [`Upload::MEMORY`].
+    pub fn upload(&self, id: u128) -> Upload {
+        Upload::new(self.engine.store(), id)
+    }
+
+    /// What the request has cost so far on this node.
+    pub fn stats(&self) -> Stats {
+        self.account.local()
+    }
+
+    /// Reports what a part of the request cost on another node, so that the door knows how busy the cluster is.
+    pub fn charge_remote(&self, part: Stats) {
+        self.account.charge_remote(part);
+    }
+}
