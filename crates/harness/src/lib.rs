@@ -3,8 +3,17 @@
 //! This crate depends on no other Tidewrack crate, so a mistake in the product's tokenizer or OTLP reader can't hide
 //! by being repeated in the oracle.
 
+pub mod bench;
+pub mod client;
+pub mod cluster;
 pub mod commands;
+pub mod corpus;
+pub mod feed;
+pub mod figures;
 pub mod generate;
+pub mod oracle;
 pub mod otlp;
+pub mod queries;
 pub mod rng;
 pub mod units;
+pub mod volley;

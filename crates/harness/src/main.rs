@@ -3,6 +3,7 @@
 use clap::Parser;
 use tidewrack_harness::commands::Command;
 
-fn main() -> anyhow::Result<()> {
-    Command::parse().run()
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    Command::parse().run().await
 }

@@ -69,11 +69,12 @@ pub fn encode(records: &[Record]) -> Vec<u8> {
     out
 }
 
-/// The records as a request.
-pub fn to_request(records: &[Record]) -> Request {
+fn to_request(records: &[Record]) -> Request {
     let group = |run: &[Record]| {
         let Origin { resource, scope } = (*run[0].origin).clone();
-        let spans = run.iter().map(|record| record.span.clone()).collect();
+        // A missing status would be written as `null`, which some readers of OTLP/JSON refuse.
+        let with_status = |span: &Span| Span { status: Some(span.status.clone().unwrap_or_default()), ..span.clone() };
+        let spans = run.iter().map(|record| with_status(&record.span)).collect();
         let scope_spans = vec![ScopeSpans { scope: Some(scope), spans, ..ScopeSpans::default() }];
         ResourceSpans { resource: Some(resource), scope_spans, ..ResourceSpans::default() }
     };

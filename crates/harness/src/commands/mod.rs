@@ -1,20 +1,32 @@
 //! The subcommands, one module each.
 
+pub mod burst;
+pub mod exact;
+pub mod export;
 pub mod generate;
 
 /// Generates agent traces, and checks and measures a Tidewrack cluster through its public API.
 #[derive(Debug, clap::Parser)]
 #[command(name = "tidewrack-harness")]
 pub enum Command {
-    /// Write generated traces to files.
+    /// Write one team's generated traces to a file.
     Generate(generate::Options),
+    /// Write the burst's corpus and searches to files, for measuring another system.
+    Export(export::Options),
+    /// Check varied searches against a brute-force scan: fresh, flushed, compacted and after a restart.
+    Exact(exact::Options),
+    /// Time incident bursts while ingest runs, and check every answer.
+    Burst(burst::Options),
 }
 
 impl Command {
-    /// Runs the command. A wrong answer from the cluster is an error.
-    pub fn run(self) -> anyhow::Result<()> {
+    /// Runs the command, on a multi-threaded runtime. A wrong answer from the cluster is an error.
+    pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Generate(options) => generate::run(&options),
+            Command::Export(options) => export::run(&options),
+            Command::Exact(options) => exact::run(&options).await,
+            Command::Burst(options) => burst::run(&options).await,
         }
     }
 }

@@ -48,6 +48,11 @@ impl Model {
         MEAN_TRACE_NS / u64::from(self.agents)
     }
 
+    /// No trace with this number or a later one starts before this time.
+    pub fn earliest_start(&self, number: u64) -> u64 {
+        EPOCH + number * self.gap()
+    }
+
     /// A number above that of every trace that starts before `time`.
     pub fn traces_before(&self, time: u64) -> u64 {
         time.saturating_sub(EPOCH).div_ceil(self.gap())

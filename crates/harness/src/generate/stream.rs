@@ -38,7 +38,7 @@ impl Stream {
 
     /// One of `lanes` streams that share a team's traces between them.
     pub fn lane(model: Model, team: u32, lane: u64, lanes: u64) -> Stream {
-        Stream { model, team, next_number: lane, step: lanes, running: BTreeMap::new(), position: 0 }
+        Stream { model, team, next_number: lane, step: lanes, running: BTreeMap::new(), position: EPOCH }
     }
 
     /// Starts a new stream at the first span that ends at or after `time`.
@@ -72,7 +72,7 @@ impl Stream {
     fn next_end(&mut self) -> u64 {
         loop {
             match self.running.first_key_value() {
-                Some((&(end, _), _)) if end < EPOCH + self.next_number * self.model.gap() => return end,
+                Some((&(end, _), _)) if end < self.model.earliest_start(self.next_number) => return end,
                 _ => self.put_back(self.next_number, Trace::new(self.model, self.team, self.next_number)),
             }
             self.next_number += self.step;

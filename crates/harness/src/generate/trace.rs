@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::style::{Message, Style};
-use super::{EPOCH, Kind, Model, Writer};
+use super::{Kind, Model, Writer};
 use crate::otlp::{Event, InstrumentationScope, Origin, Record, Resource, Span, Status, text};
 use crate::rng::{Rng, mix};
 
@@ -50,7 +50,7 @@ impl Trace {
         let program = Rng::new(&[model.seed, u64::from(team), service as u64, 0]).bits();
         let style = Style::ALL[(team as usize + service) % Style::ALL.len()];
         let turns = rng.log_normal(6.0, 0.65).clamp(1.0, 150.0) as usize;
-        let mut times = vec![EPOCH + number * model.gap() + rng.bits() % model.gap()];
+        let mut times = vec![model.earliest_start(number) + rng.bits() % model.gap()];
         for step in 0..2 * turns + 1 {
             times.push(times[step] + rng.log_normal(8e9, 1.0).clamp(1e6, 600e9) as u64);
         }

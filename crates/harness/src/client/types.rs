@@ -1,0 +1,233 @@
+//! The API's requests and replies, written from its documentation.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A team and its API key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Team {
+    /// Its name.
+    pub name: String,
+    /// Its bearer token.
+    pub api_key: String,
+}
+
+/// The order of hits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    /// Latest start first.
+    Newest,
+    /// Earliest start first.
+    Oldest,
+}
+
+/// The body of `POST /v1/search`.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct Search {
+    /// The query.
+    pub q: String,
+    /// The most hits to return.
+    pub limit: usize,
+    /// Their order.
+    pub order: Order,
+    /// Whether to count every match.
+    pub count: bool,
+    /// Whether hits get snippets.
+    pub snippets: bool,
+    /// The earliest start, in Unix nanoseconds.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "as_text")]
+    pub start: Option<u64>,
+    /// The first start that is too late.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "as_text")]
+    pub end: Option<u64>,
+    /// Only this trace, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trace_id: Option<String>,
+    /// Only spans with this status.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub status: Option<&'static str>,
+    /// Only spans at least this long.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_duration_ms: Option<u64>,
+    /// `"trace"` for one hit a trace.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group_by: Option<&'static str>,
+    /// Where the previous page ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+}
+
+impl Search {
+    /// The newest 20 matches, with snippets.
+    pub fn new(q: impl Into<String>) -> Search {
+        Search {
+            q: q.into(),
+            limit: 20,
+            order: Order::Newest,
+            count: false,
+            snippets: true,
+            start: None,
+            end: None,
+            trace_id: None,
+            status: None,
+            min_duration_ms: None,
+            group_by: None,
+            cursor: None,
+        }
+    }
+
+    /// Only the number of matches.
+    pub fn count(q: impl Into<String>) -> Search {
+        Search { limit: 0, count: true, snippets: false, ..Search::new(q) }
+    }
+}
+
+fn as_text<S: Serializer>(time: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    time.map(|time| time.to_string()).serialize(serializer)
+}
+
+fn from_text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+}
+
+/// The answer to a search.
+#[derive(Debug, Clone, Default, Deserialize)]
+pub struct Reply {
+    /// The first matches, in order.
+    pub hits: Vec<Hit>,
+    /// The number of matches, if asked for.
+    pub total: Option<u64>,
+    /// Leads to the next page.
+    pub next_cursor: Option<String>,
+    /// What the search cost.
+    pub stats: Stats,
+}
+
+/// One matching span.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+pub struct Hit {
+    /// In hex.
+    pub trace_id: String,
+    /// In hex.
+    pub span_id: String,
+    /// In hex.
+    pub parent_span_id: Option<String>,
+    /// The span's name.
+    pub name: String,
+    /// Its resource's `service.name`.
+    pub service: String,
+    /// Its start.
+    #[serde(deserialize_with = "from_text")]
+    pub start_time_unix_nano: u64,
+    /// Its end.
+    #[serde(deserialize_with = "from_text")]
+    pub end_time_unix_nano: u64,
+    /// `unset`, `ok` or `error`.
+    pub status: String,
+    /// Text around its matches.
+    #[serde(default)]
+    pub snippets: Vec<Snippet>,
+}
+
+/// Decoded text around a match.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+pub struct Snippet {
+    /// The field that it comes from.
+    pub field: String,
+    /// The text.
+    pub text: String,
+}
+
+/// A search's cost, as the cluster reports it.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Stats {
+    /// From arrival to answer.
+    pub took_ms: f64,
+    /// Waiting for its turn.
+    pub queued_ms: f64,
+    /// CPU time on all nodes.
+    pub cpu_ms: f64,
+    /// The team's segments.
+    pub segments: u64,
+    /// Those that were searched.
+    pub segments_read: u64,
+    /// Requests to the object store.
+    pub store_requests: u64,
+    /// Bytes read from it.
+    pub store_bytes: u64,
+    /// Dependent rounds of reads.
+    pub read_rounds: u64,
+}
+
+/// The reply of `GET /v1/admin/status`.
+#[derive(Debug, Clone, Default, Deserialize)]
+pub struct Status {
+    /// Saved, and not yet on object storage.
+    pub unsealed_bytes: u64,
+    /// Merges that are running or due.
+    pub compactions_pending: u64,
+    /// By name.
+    pub teams: BTreeMap<String, TeamStatus>,
+}
+
+impl Status {
+    /// The sums over all teams.
+    pub fn sum(&self) -> TeamStatus {
+        self.teams.values().fold(TeamStatus::default(), |sum, team| TeamStatus {
+            spans: sum.spans + team.spans,
+            segments: sum.segments + team.segments,
+            stored_bytes: sum.stored_bytes + team.stored_bytes,
+        })
+    }
+}
+
+/// One team's size.
+#[derive(Debug, Clone, Copy, Default, Deserialize)]
+pub struct TeamStatus {
+    /// Saved spans.
+    pub spans: u64,
+    /// Its segments.
+    pub segments: u64,
+    /// Its bytes on object storage.
+    pub stored_bytes: u64,
+}
+
+/// Why one attempt at a request gave no answer.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// A 429 or a 503.
+    #[error("{status}: {message}")]
+    Refused {
+        /// The HTTP status.
+        status: u16,
+        /// The server's hint.
+        retry_after: Duration,
+        /// The reply's body.
+        message: String,
+    },
+    /// Any other status but success, or a body that can't be read. Not worth sending again.
+    #[error("{status}: {message}")]
+    Rejected {
+        /// The HTTP status.
+        status: u16,
+        /// The reply's body, or what is wrong with it.
+        message: String,
+    },
+    /// No connection, a broken one, or no reply in time. A write may have been saved.
+    #[error("no reply: {0}")]
+    Broken(String),
+}
+
+/// The outcome of a request, after any retries.
+#[derive(Debug, Clone)]
+pub struct Tried<T> {
+    /// The answer, or the last failure.
+    pub result: Result<T, Failure>,
+    /// Requests sent.
+    pub attempts: u32,
+    /// Those that got a 429 or a 503.
+    pub refusals: u32,
+}

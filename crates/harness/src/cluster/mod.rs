@@ -1,0 +1,437 @@
+//! A handle on a cluster: one that the harness starts with `tidewrack up`, or one that is already running.
+
+pub mod process;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::Signal;
+use serde::Deserialize;
+use tokio::time::sleep;
+
+pub use process::Cores;
+
+use crate::client::{Call, Client, Status, Team};
+use crate::units::parse_bytes;
+
+const START_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Which cluster to use, and how to start it.
+#[derive(Debug, Clone, clap::Parser)]
+#[command(next_help_heading = "Cluster", about = None, long_about = None)]
+pub struct Setup {
+    /// The `tidewrack` binary. By default, the one beside this program.
+    #[arg(long)]
+    pub binary: Option<PathBuf>,
+    /// Where the cluster keeps its data. By default, a temporary folder that is removed afterwards.
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Use the cluster that is running in `--dir`, instead of starting one.
+    #[arg(long, requires = "dir")]
+    pub attach: bool,
+    /// Use the running nodes at these URLs, separated by commas.
+    #[arg(long, value_delimiter = ',', requires = "admin_token", conflicts_with = "attach")]
+    pub urls: Vec<String>,
+    /// The admin token of the nodes at `--urls`.
+    #[arg(long, env = "TIDEWRACK_ADMIN_TOKEN", hide_env_values = true)]
+    pub admin_token: Option<String>,
+    /// How many nodes to start.
+    #[arg(long, default_value_t = 3)]
+    pub nodes: usize,
+    /// The first of the cluster's ports.
+    #[arg(long, default_value_t = 28000)]
+    pub base_port: u16,
+    /// The store's added latency.
+    #[arg(long, default_value = "30-100")]
+    pub latency_ms: String,
+    /// The share of store requests that fail.
+    #[arg(long, default_value_t = 0.005)]
+    pub fail_rate: f64,
+    /// Each node's memory limit. Passing it fails the run.
+    #[arg(long, value_parser = parse_bytes, default_value = "4GiB")]
+    pub memory_limit: u64,
+    /// Each node's memory cache, if not the node's own choice.
+    #[arg(long, value_parser = parse_bytes)]
+    pub memory_cache: Option<u64>,
+    /// Each node's disk cache, if not the node's own choice.
+    #[arg(long, value_parser = parse_bytes)]
+    pub disk_cache: Option<u64>,
+    /// The most spans in a segment.
+    #[arg(long)]
+    pub segment_max_spans: Option<u64>,
+    /// The cores that the nodes share, such as 8-15.
+    #[arg(long)]
+    pub node_cores: Option<Cores>,
+    /// The store's cores.
+    #[arg(long)]
+    pub store_cores: Option<Cores>,
+    /// This program's cores, while it measures.
+    #[arg(long)]
+    pub load_cores: Option<Cores>,
+    /// Another argument for `tidewrack up`. May be repeated.
+    #[arg(long, allow_hyphen_values = true)]
+    pub up_arg: Vec<String>,
+}
+
+impl Setup {
+    /// The command line's defaults, with this binary and these ports.
+    pub fn new(binary: impl Into<PathBuf>, base_port: u16) -> Setup {
+        Setup { binary: Some(binary.into()), base_port, ..clap::Parser::parse_from(["setup"]) }
+    }
+
+    fn up(&self, dir: &Path) -> anyhow::Result<Command> {
+        let beside = std::env::current_exe()?.with_file_name("tidewrack");
+        let mut command = Command::new(self.binary.as_ref().unwrap_or(&beside));
+        command.arg("up").arg("--dir").arg(dir);
+        let mebibytes = |bytes: u64| format!("{}MiB", bytes >> 20);
+        let flags = [
+            ("--nodes", Some(self.nodes.to_string())),
+            ("--base-port", Some(self.base_port.to_string())),
+            ("--latency-ms", Some(self.latency_ms.clone())),
+            ("--fail-rate", Some(self.fail_rate.to_string())),
+            ("--memory-limit", Some(mebibytes(self.memory_limit))),
+            ("--memory-cache", self.memory_cache.map(mebibytes)),
+            ("--disk-cache", self.disk_cache.map(mebibytes)),
+            ("--segment-max-spans", self.segment_max_spans.map(|spans| spans.to_string())),
+        ];
+        for (flag, value) in flags {
+            command.args(value.iter().flat_map(|value| [flag, value]));
+        }
+        command.args(&self.up_arg);
+        Ok(command)
+    }
+}
+
+/// One node, as `cluster.json` describes it.
+#[derive(Debug, Clone, Default, Deserialize)]
+pub struct Node {
+    /// Where it serves HTTP.
+    pub url: String,
+    /// Its process, if that is on this machine and has not been killed.
+    pub pid: Option<u32>,
+    /// Its disk.
+    pub data_dir: PathBuf,
+    /// The command that starts it.
+    pub argv: Vec<String>,
+    /// What that command needs in its environment.
+    pub env: BTreeMap<String, String>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+struct Description {
+    admin_token: String,
+    store: Option<Store>,
+    nodes: Vec<Node>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Store {
+    url: String,
+    pid: Option<u32>,
+}
+
+/// The test store's counters.
+#[derive(Debug, Clone, Copy, Default, Deserialize)]
+pub struct StoreStats {
+    /// Read requests.
+    pub get: u64,
+    /// All other requests.
+    pub put: u64,
+    /// Bytes sent to nodes.
+    pub bytes_read: u64,
+    /// Bytes taken from nodes.
+    pub bytes_written: u64,
+}
+
+/// A cluster. Dropping the handle stops every process that it started.
+pub struct Cluster {
+    /// A client of all its nodes.
+    pub client: Client,
+    setup: Setup,
+    description: Description,
+    dir: PathBuf,
+    children: Vec<Child>,
+    /// The CPU time and peak memory of nodes that have been stopped.
+    past_cpu: f64,
+    past_peak: u64,
+    all_cores: Cores,
+    _temporary: tempfile::TempDir,
+}
+
+impl Cluster {
+    /// Starts the cluster or attaches to it, as `setup` says.
+    pub async fn open(setup: &Setup) -> anyhow::Result<Cluster> {
+        process::raise_file_limit()?;
+        let temporary = tempfile::Builder::new().prefix("tidewrack-").tempdir()?;
+        let mut cluster = Cluster {
+            client: Client::new(setup.urls.clone()),
+            setup: setup.clone(),
+            description: Description::default(),
+            dir: setup.dir.clone().unwrap_or_else(|| temporary.path().to_owned()),
+            children: Vec::new(),
+            past_cpu: 0.0,
+            past_peak: 0,
+            all_cores: Cores::allowed()?,
+            _temporary: temporary,
+        };
+        if setup.attach {
+            cluster.read_description()?;
+        } else if setup.urls.is_empty() {
+            cluster.start().await?;
+        } else {
+            cluster.description.admin_token = setup.admin_token.clone().unwrap_or_default();
+            let node = |url: &String| Node { url: url.clone(), ..Node::default() };
+            cluster.description.nodes = setup.urls.iter().map(node).collect();
+        }
+        Ok(cluster)
+    }
+
+    fn read_description(&mut self) -> anyhow::Result<()> {
+        let path = self.dir.join("cluster.json");
+        let text = fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
+        self.description = serde_json::from_slice(&text).with_context(|| format!("reading {}", path.display()))?;
+        self.client = Client::new(self.description.nodes.iter().map(|node| node.url.clone()));
+        Ok(())
+    }
+
+    /// Starts a process on the nodes' cores, with its output in `harness.log`.
+    fn spawn(&mut self, mut command: Command) -> anyhow::Result<u32> {
+        let log = File::options().create(true).append(true).open(self.dir.join("harness.log"))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // A node sizes its pools as it starts, so it must be born pinned.
+        let before = Cores::allowed()?;
+        self.setup.node_cores.as_ref().unwrap_or(&self.all_cores).pin_thread()?;
+        let child = command.spawn().with_context(|| format!("starting {}", command.get_program().display()));
+        before.pin_thread()?;
+        self.children.push(child?);
+        Ok(self.children[self.children.len() - 1].id())
+    }
+
+    async fn start(&mut self) -> anyhow::Result<()> {
+        fs::create_dir_all(&self.dir)?;
+        if self.read_description().is_ok() {
+            let running = self.client.wait_ready(0, Duration::from_millis(100)).await.is_ok();
+            ensure!(!running, "a cluster is running in {}: stop it, or pass --attach", self.dir.display());
+            fs::remove_file(self.dir.join("cluster.json"))?;
+        }
+        self.description = Description::default();
+        self.spawn(self.setup.up(&self.dir)?)?;
+        let started = Instant::now();
+        while self.read_description().is_err() {
+            if self.children[0].try_wait()?.is_some() || started.elapsed() > START_PATIENCE {
+                let log = fs::read_to_string(self.dir.join("harness.log")).unwrap_or_default();
+                bail!(
+                    "`tidewrack up` did not start:\n{}",
+                    &log[log.ceil_char_boundary(log.len().saturating_sub(2000))..]
+                );
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+        if let (Some(cores), Some(pid)) = (&self.setup.store_cores, self.store_pid()) {
+            cores.pin_process(pid)?;
+        }
+        for node in 0..self.nodes().len() {
+            self.client.wait_ready(node, START_PATIENCE).await?;
+        }
+        Ok(())
+    }
+
+    /// The folder of its data.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The token for `/v1/admin`.
+    pub fn admin_token(&self) -> &str {
+        &self.description.admin_token
+    }
+
+    /// Its nodes.
+    pub fn nodes(&self) -> &[Node] {
+        &self.description.nodes
+    }
+
+    /// The store's process, if it is part of this cluster.
+    pub fn store_pid(&self) -> Option<u32> {
+        self.description.store.as_ref()?.pid.filter(|&pid| pid > 0)
+    }
+
+    /// Confines this program to the load's cores until the guard is dropped.
+    pub fn pin_load(&self) -> anyhow::Result<Pinned> {
+        if let Some(cores) = &self.setup.load_cores {
+            cores.pin_process(std::process::id())?;
+        }
+        Ok(Pinned(self.all_cores.clone()))
+    }
+
+    /// Creates a team, or another key for it.
+    pub async fn team(&self, name: &str) -> anyhow::Result<Team> {
+        self.client.team(self.admin_token(), name).await
+    }
+
+    /// Its status.
+    pub async fn status(&self) -> anyhow::Result<Status> {
+        self.client.status(self.admin_token()).await
+    }
+
+    /// Seals all that is saved.
+    pub async fn flush(&self) -> anyhow::Result<()> {
+        self.client.flush(self.admin_token()).await
+    }
+
+    /// Flushes, then waits until compaction has had nothing to do for two seconds.
+    pub async fn settle(&self) -> anyhow::Result<Status> {
+        self.flush().await?;
+        let (mut quiet, mut last, mut changed) = (0, (0, 0), Instant::now());
+        loop {
+            let status = self.status().await?;
+            let now = (status.compactions_pending, status.sum().stored_bytes);
+            if now != last {
+                (last, changed) = (now, Instant::now());
+            }
+            quiet = if now.0 == 0 { quiet + 1 } else { 0 };
+            if quiet > 8 {
+                return Ok(status);
+            }
+            ensure!(changed.elapsed() < Duration::from_secs(300), "{} compactions are stuck", now.0);
+            sleep(Duration::from_millis(250)).await;
+        }
+    }
+
+    fn pid(&self, node: usize) -> anyhow::Result<u32> {
+        self.nodes()
+            .get(node)
+            .and_then(|node| node.pid)
+            .with_context(|| format!("node {node} is not a running local process"))
+    }
+
+    fn retire(&mut self, node: usize) {
+        if let Some(pid) = self.description.nodes[node].pid.take() {
+            self.past_cpu += process::cpu_seconds(pid).unwrap_or(0.0);
+            self.past_peak = self.past_peak.max(process::memory(pid, "VmHWM").unwrap_or(0));
+        }
+    }
+
+    /// Crashes a node, and waits until it is gone.
+    pub async fn kill(&mut self, node: usize) -> anyhow::Result<()> {
+        let pid = self.pid(node)?;
+        self.retire(node);
+        process::signal(pid, Signal::KILL)?;
+        while process::alive(pid) {
+            sleep(Duration::from_millis(2)).await;
+        }
+        self.children.retain_mut(|child| child.id() != pid || child.wait().is_err());
+        Ok(())
+    }
+
+    /// Freezes a node. Its connections stay open.
+    pub fn pause(&self, node: usize) -> anyhow::Result<()> {
+        process::signal(self.pid(node)?, Signal::STOP)
+    }
+
+    /// Wakes a frozen node.
+    pub fn resume(&self, node: usize) -> anyhow::Result<()> {
+        process::signal(self.pid(node)?, Signal::CONT)
+    }
+
+    /// Starts a killed node again, on whatever its `data_dir` now holds. It does not wait for it to be ready.
+    pub fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
+        let Node { argv, env, pid, .. } = &self.nodes()[node];
+        ensure!(pid.is_none(), "node {node} is still running");
+        let (program, arguments) = argv.split_first().context("the node's command is unknown")?;
+        let mut command = Command::new(program);
+        command.args(arguments).envs(env);
+        self.description.nodes[node].pid = Some(self.spawn(command)?);
+        Ok(())
+    }
+
+    /// Crashes a node if it runs, starts it again, and waits until it is ready.
+    pub async fn restart(&mut self, node: usize) -> anyhow::Result<()> {
+        if self.pid(node).is_ok() {
+            self.kill(node).await?;
+        }
+        self.start_node(node)?;
+        self.client.wait_ready(node, START_PATIENCE).await
+    }
+
+    /// Stops every process and starts the cluster again, with empty disk caches if asked.
+    pub async fn restart_all(&mut self, empty_caches: bool) -> anyhow::Result<()> {
+        ensure!(!self.setup.attach && self.setup.urls.is_empty(), "only a cluster started here can be restarted");
+        self.stop();
+        for node in self.nodes().iter().filter(|_| empty_caches && self.setup.disk_cache != Some(0)) {
+            let cache = node.data_dir.join("cache");
+            fs::remove_dir_all(&cache).with_context(|| format!("emptying {}", cache.display()))?;
+        }
+        self.start().await
+    }
+
+    fn stop(&mut self) {
+        if self.children.is_empty() {
+            return;
+        }
+        // Errors here mean that the process has already gone.
+        for node in 0..self.nodes().len() {
+            let _ = self.resume(node);
+            self.retire(node);
+        }
+        for child in &mut self.children {
+            if matches!(child.try_wait(), Ok(None)) {
+                let _ = process::signal(child.id(), Signal::TERM);
+            }
+        }
+        for mut child in self.children.drain(..) {
+            let _ = child.wait();
+        }
+    }
+
+    fn pids(&self) -> impl Iterator<Item = u32> {
+        self.nodes().iter().filter_map(|node| node.pid)
+    }
+
+    /// The CPU time of all local nodes so far, stopped ones included.
+    pub fn cpu_seconds(&self) -> f64 {
+        self.past_cpu + self.pids().filter_map(process::cpu_seconds).sum::<f64>()
+    }
+
+    /// The most resident memory that any local node has had.
+    pub fn peak_memory(&self) -> u64 {
+        self.pids().filter_map(|pid| process::memory(pid, "VmHWM")).fold(self.past_peak, u64::max)
+    }
+
+    /// Fails if a node has died by itself or passed its memory limit.
+    pub fn check_health(&self) -> anyhow::Result<()> {
+        ensure!(self.pids().all(process::alive), "a node has died; its log is under {}", self.dir.display());
+        let (peak, limit) = (self.peak_memory(), self.setup.memory_limit);
+        ensure!(peak <= limit, "a node used {} MiB, over its limit of {} MiB", peak >> 20, limit >> 20);
+        Ok(())
+    }
+
+    /// The test store's counters, or zeros if the store is not known.
+    pub async fn store_stats(&self) -> anyhow::Result<StoreStats> {
+        let Some(store) = &self.description.store else { return Ok(StoreStats::default()) };
+        let uri: hyper::Uri = store.url.parse()?;
+        let root = format!("http://{}", uri.authority().context("the store's URL has no host")?);
+        let call = Call { headers: Vec::new(), ..Call::get("/_stats", "") };
+        Client::new([root]).json(&call).await.context("reading the store's counters")
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// Gives this program all its cores back when dropped.
+pub struct Pinned(Cores);
+
+impl Drop for Pinned {
+    fn drop(&mut self) {
+        // Staying pinned would only make the checks slower.
+        let _ = self.0.pin_process(std::process::id());
+    }
+}

@@ -1,0 +1,101 @@
+//! Compares one answer with the scan.
+
+use std::collections::HashSet;
+
+use super::{Answered, History, Row, key_of};
+use crate::client::{Hit, Order, Search};
+
+/// The oracle's finding on one answer.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Verdict {
+    /// How many spans had to match. With `group_by`, how many traces.
+    pub matches: u64,
+    /// What is wrong with the answer, if anything.
+    pub wrong: Option<String>,
+}
+
+fn passes(search: &Search, hit: &Hit) -> bool {
+    let (start, end) = (hit.start_time_unix_nano, hit.end_time_unix_nano);
+    search.start.is_none_or(|from| start >= from)
+        && search.end.is_none_or(|until| start < until)
+        && search.trace_id.as_ref().is_none_or(|id| *id == hit.trace_id)
+        && search.status.is_none_or(|status| status == hit.status)
+        && search.min_duration_ms.is_none_or(|ms| end.saturating_sub(start) >= ms * 1_000_000)
+}
+
+fn name(hit: &Hit) -> String {
+    format!("span {} of trace {} (start {})", hit.span_id, hit.trace_id, hit.start_time_unix_nano)
+        .escape_debug()
+        .collect()
+}
+
+/// `rows` are in ascending order, and `index` is the answer's number in them.
+pub(super) fn judge(rows: &[Row], history: History, index: usize, answer: &Answered) -> Verdict {
+    let Answered { search, reply, sent, received } = *answer;
+    let find = |hit: &Hit| rows.binary_search_by_key(&key_of(hit), |row| row.key).ok().map(|at| &rows[at]);
+    let seen: HashSet<usize> = reply.hits.iter().filter_map(|hit| find(hit)?.request).collect();
+    // Each possible match in the search's order, and whether it must be in the snapshot.
+    let mut possible: Vec<(&Row, bool)> = Vec::new();
+    for row in rows.iter().filter(|row| row.matches.binary_search(&(index as u32)).is_ok() && passes(search, &row.hit))
+    {
+        match row.request.map(|number| (number, &history.live[number])) {
+            None => possible.push((row, true)),
+            Some((_, request)) if request.sent > received => {}
+            Some((number, request)) => {
+                possible.push((row, seen.contains(&number) || request.acknowledged.is_some_and(|at| at < sent)));
+            }
+        }
+    }
+    if search.order == Order::Newest {
+        possible.reverse();
+    }
+    let size = |only_certain: bool| {
+        let rows = possible.iter().filter(|(_, certain)| *certain || !only_certain);
+        match search.group_by {
+            Some(_) => rows.map(|(row, _)| row.key.1).collect::<HashSet<_>>().len() as u64,
+            None => rows.count() as u64,
+        }
+    };
+    let (least, most) = (size(true), if history.shared { u64::MAX } else { size(false) });
+    let known: Vec<&Hit> = reply.hits.iter().filter(|hit| !history.shared || find(hit).is_some()).collect();
+    let wrong = check_hits(&possible, &known, index, answer).err().or_else(|| match (search.count, reply.total) {
+        (false, None) => None,
+        (true, Some(total)) if (least..=most).contains(&total) => None,
+        (_, total) => Some(format!("the total is {total:?}, and {least} to {most} match")),
+    });
+    Verdict { matches: least, wrong }
+}
+
+fn check_hits(possible: &[(&Row, bool)], known: &[&Hit], index: usize, answer: &Answered) -> Result<(), String> {
+    let (search, hits) = (answer.search, &answer.reply.hits);
+    let before = |a, b| if search.order == Order::Newest { a > b } else { a < b };
+    if hits.len() > search.limit || !hits.is_sorted_by(|a, b| before(key_of(a), key_of(b))) {
+        return Err(format!("its {} hits are too many, repeated or out of order", hits.len()));
+    }
+    let (mut known, mut traces) = (known.iter().peekable(), HashSet::new());
+    for &(row, certain) in possible {
+        if hits.len() == search.limit && hits.last().is_none_or(|last| before(key_of(last), row.key)) {
+            break;
+        }
+        if search.group_by.is_some() && traces.contains(&row.key.1) {
+            continue;
+        }
+        match known.next_if(|hit| !before(row.key, key_of(hit))) {
+            Some(hit) if key_of(hit) != row.key => return Err(format!("{} should not be a hit", name(hit))),
+            Some(hit) => {
+                if (Hit { snippets: Vec::new(), ..(*hit).clone() }) != row.hit
+                    || (!search.snippets && !hit.snippets.is_empty())
+                {
+                    return Err(format!("got {hit:?}, expected {:?}", row.hit));
+                }
+                if let Some((_, why)) = row.wrong_snippets.iter().find(|(of, _)| *of == index) {
+                    return Err(format!("{} {why}", name(hit)));
+                }
+                traces.insert(row.key.1);
+            }
+            None if certain => return Err(format!("{} is missing", name(&row.hit))),
+            None => {}
+        }
+    }
+    known.next().map_or(Ok(()), |hit| Err(format!("{} should not be a hit", name(hit))))
+}

@@ -1,0 +1,97 @@
+//! Makes searches on a schedule, whatever the cluster does, and has the oracle judge the answers.
+
+use std::time::{Duration, Instant};
+
+use rayon::prelude::*;
+
+use crate::client::{Client, PATIENCE, Reply, Team, Tried};
+use crate::figures::Sample;
+use crate::oracle::{self, Answered, History};
+use crate::queries::Ask;
+
+/// A search that has been made.
+#[derive(Debug, Clone)]
+pub struct Shot {
+    /// What was asked.
+    pub ask: Ask,
+    /// When it should have been sent. Its latency counts from here.
+    pub due: Instant,
+    /// When it was.
+    pub sent: Instant,
+    /// When it was answered or given up.
+    pub received: Instant,
+    /// How it went.
+    pub tried: Tried<Reply>,
+}
+
+impl Shot {
+    /// Makes one search.
+    pub async fn fire(client: &Client, team: &Team, ask: Ask, due: Instant) -> Shot {
+        let sent = Instant::now();
+        let tried = client.search(team, &ask.search).await;
+        Shot { ask, due, sent, received: Instant::now(), tried }
+    }
+
+    /// From its scheduled send to its answer. A failure counts as the client's whole patience.
+    pub fn latency(&self) -> Duration {
+        if self.tried.result.is_ok() { self.received - self.due } else { PATIENCE }
+    }
+}
+
+/// Sends the searches evenly over a window that starts now, without waiting for answers in between.
+pub async fn open_loop(client: &Client, teams: &[Team], asks: &[Ask], window: Duration) -> anyhow::Result<Vec<Shot>> {
+    let (start, mut tasks) = (Instant::now(), Vec::new());
+    for (index, ask) in asks.iter().cloned().enumerate() {
+        let due = start + window.mul_f64(index as f64 / asks.len() as f64);
+        let (client, team) = (client.clone(), teams[ask.team].clone());
+        tokio::time::sleep_until(due.into()).await;
+        tasks.push(tokio::spawn(async move { Shot::fire(&client, &team, ask, due).await }));
+    }
+    Ok(futures::future::try_join_all(tasks).await?)
+}
+
+/// Sends the searches with at most `width` in flight, each as soon as there is room.
+pub async fn closed_loop(client: &Client, teams: &[Team], asks: &[Ask], width: usize) -> Vec<Shot> {
+    use futures::StreamExt;
+    let fire = |ask: &Ask| Shot::fire(client, &teams[ask.team], ask.clone(), Instant::now());
+    futures::stream::iter(asks).map(fire).buffered(width).collect().await
+}
+
+/// Judges every shot against its team's history, and returns the samples in the shots' order. Shots of a team that
+/// has no history are left unchecked.
+pub fn judge(histories: &[Option<History>], shots: &[Shot]) -> anyhow::Result<Vec<Sample>> {
+    let describe = |shot: &Shot, why: String| {
+        let search = serde_json::to_string(&shot.ask.search).unwrap_or_default();
+        format!("team {}: {why}; the search was {search}", shot.ask.team)
+    };
+    let sample = |shot: &Shot| Sample {
+        label: shot.ask.label.to_owned(),
+        count: shot.ask.search.count,
+        team: shot.ask.team,
+        latency_ms: shot.latency().as_secs_f64() * 1e3,
+        late_ms: (shot.sent - shot.due).as_secs_f64() * 1e3,
+        attempts: shot.tried.attempts,
+        refusals: shot.tried.refusals,
+        stats: shot.tried.result.as_ref().map(|reply| reply.stats).unwrap_or_default(),
+        matches: None,
+        failed: shot.tried.result.as_ref().err().map(|failure| describe(shot, failure.to_string())),
+        wrong: None,
+    };
+    let mut samples: Vec<Sample> = shots.iter().map(sample).collect();
+    let of_team = |(team, history): (usize, &Option<History>)| {
+        let Some(history) = history else { return Ok(Vec::new()) };
+        let answered =
+            shots.iter().enumerate().filter(|(_, shot)| shot.ask.team == team).filter_map(|(index, shot)| {
+                let reply = shot.tried.result.as_ref().ok()?;
+                Some((index, Answered { search: &shot.ask.search, reply, sent: shot.sent, received: shot.received }))
+            });
+        let (indexes, answers): (Vec<usize>, Vec<Answered>) = answered.unzip();
+        Ok(indexes.into_iter().zip(oracle::check(*history, &answers)?).collect())
+    };
+    let verdicts = histories.par_iter().enumerate().with_max_len(1).map(of_team).collect::<anyhow::Result<Vec<_>>>()?;
+    for (index, verdict) in verdicts.into_iter().flatten() {
+        samples[index].matches = Some(verdict.matches);
+        samples[index].wrong = verdict.wrong.map(|why| describe(&shots[index], why));
+    }
+    Ok(samples)
+}
