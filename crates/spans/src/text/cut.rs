@@ -12,7 +12,7 @@ use super::seam;
 
 /// A value up to this long is one piece.
 const SHORT_VALUE: usize = 256;
-/// A piece ends after each JSON string of this length, so the next message starts a piece wherever it stands.
+/// A JSON string of this length is cut at both ends, so a message is the same pieces whatever stands around it.
 const LONG_STRING: usize = 128;
 /// Running text is cut this far after the previous cut.
 const WINDOW: Range<usize> = 512..1536;
@@ -91,8 +91,11 @@ impl Cutter<'_> {
             let Some(close) = quotes.next() else { return self.string(open + 1..range.end, level) };
             from = close + 1;
             if close - open > LONG_STRING {
+                if level == 1 {
+                    self.cut_at(open, bare);
+                }
                 self.string(open + 1..close - escaping, level);
-                // A short string nested in a longer one does not make its own piece: the outer one's end is near.
+                // Nested JSON mostly recurs whole, so small pieces would gain nothing there.
                 if level == 1 || from - self.start >= WINDOW.start && range.end - from >= LONG_STRING {
                     self.cut_at(from, bare);
                 }

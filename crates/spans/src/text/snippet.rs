@@ -3,6 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use super::split::Splitter;
+use super::unicode::NFC;
 
 const MAX_CHARS: usize = 400;
 /// A snippet gives up this many bytes at each edge, at most, to start and end with a whole word.
@@ -12,8 +13,14 @@ const TRIM: usize = 24;
 /// alone is longer. `None` if the phrase is empty or does not occur.
 pub fn snippet(decoded: &str, tokens: &[String]) -> Option<String> {
     let found = first_match(decoded, tokens)?;
+    let matched = &decoded[found.clone()];
+    let length = matched.chars().count();
+    if length > MAX_CHARS && !NFC.is_normalized(matched) {
+        // Places are exact only in normalised text, and the match itself may be short.
+        return snippet(&NFC.normalize(matched), tokens);
+    }
     let (before, after) = (&decoded[..found.start], &decoded[found.end..]);
-    let spare = MAX_CHARS.saturating_sub(decoded[found.clone()].chars().count());
+    let spare = MAX_CHARS.saturating_sub(length);
     // What one side cannot use goes to the other.
     let left = before.chars().rev().take(spare - after.chars().take(spare - spare / 2).count()).count();
     let mut start = before.char_indices().rev().take(left).last().map_or(found.start, |(at, _)| at);

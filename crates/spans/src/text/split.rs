@@ -6,7 +6,7 @@
 use std::ops::{ControlFlow, Range};
 
 use super::block::{Block, Carry, WIDTH};
-use super::unicode::{CASE, Class, NFC, class, starts_afresh};
+use super::unicode::{CASE, Class, NFC, class};
 
 /// Buffers for splitting.
 #[derive(Debug, Default)]
@@ -16,8 +16,8 @@ pub(super) struct Splitter {
 }
 
 impl Splitter {
-    /// Calls `each` with every token and its place in `text`. Tokens that normalisation changed get the place of the
-    /// word around them.
+    /// Calls `each` with every token and its place in `text`. In a run that is not in NFC, every token gets the place
+    /// of the whole run.
     #[inline]
     pub fn split(
         &mut self,
@@ -71,16 +71,10 @@ fn mixed_run(text: &str, run: Range<usize>, normal: &mut String, each: &mut Each
     if NFC.is_normalized(whole) {
         return by_character(whole, |token, at| each(token, run.start + at.start..run.start + at.end));
     }
-    let fresh_starts = whole.char_indices().filter(|&(_, c)| starts_afresh(c)).map(|(at, _)| run.start + at);
-    let mut start = run.start;
-    for end in fresh_starts.chain([run.end]) {
-        normal.clear();
-        // Writing to a `String` cannot fail.
-        let _ = NFC.normalize_to(&text[start..end], normal);
-        by_character(normal, |token, _| each(token, start..end))?;
-        start = end;
-    }
-    ControlFlow::Continue(())
+    normal.clear();
+    // Writing to a `String` cannot fail.
+    let _ = NFC.normalize_to(whole, normal);
+    by_character(normal, |token, _| each(token, run.clone()))
 }
 
 fn by_character(normal: &str, mut each: impl FnMut(&[u8], Range<usize>) -> ControlFlow<()>) -> ControlFlow<()> {

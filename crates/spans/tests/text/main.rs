@@ -106,8 +106,10 @@ fn a_message_is_the_same_pieces_wherever_it_stands() {
     let history = |range: std::ops::Range<u64>| format!("[{}]", Vec::from_iter(range.map(message)).join(","));
     let (long, window) = (history(0..9), history(3..7));
     let known = pieces(&long);
-    let fresh = pieces(&window).into_iter().filter(|piece| !known.contains(piece)).count();
-    assert_eq!(fresh, 1, "only the piece with the opening bracket is new");
+    assert!(pieces(&window).iter().all(|piece| known.contains(piece)));
+    let reply = format!(r#"{{"finish":"stop","text":"{}"}}"#, generate::prose(4, 3900));
+    let fresh = Vec::from_iter(pieces(&reply).into_iter().filter(|piece| !known.contains(piece)).map(|piece| piece.0));
+    assert_eq!(fresh, [r#"{"finish":"stop","text":"#, "}"]);
 }
 
 #[test]
@@ -160,7 +162,7 @@ fn hostile_repetition_stays_linear() {
 
 #[test]
 fn a_snippet_is_a_short_part_of_the_text_that_holds_the_phrase() {
-    for seed in 0..generate::seeds(400) {
+    for seed in 0..generate::seeds(600) {
         let text = model::display(&generate::value(seed));
         let tokens = model::tokens(&text);
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -171,7 +173,9 @@ fn a_snippet_is_a_short_part_of_the_text_that_holds_the_phrase() {
             continue;
         };
         let inside = model::tokens(&found);
-        assert!(text.contains(&found) && inside.windows(phrase.len()).any(|window| window == phrase), "seed {seed}");
+        let normal = icu_normalizer::ComposingNormalizer::new_nfc().normalize(&text);
+        assert!(text.contains(&found) || normal.contains(&found), "seed {seed}");
+        assert!(inside.windows(phrase.len()).any(|window| window == phrase), "seed {seed}");
         assert!(found.chars().count() <= 400 || inside.len() == phrase.len(), "seed {seed}");
     }
 }
