@@ -1,6 +1,6 @@
 //! A cluster with a corpus in it, and the record of all that it has been sent since.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,6 +13,7 @@ use crate::corpus::{Recipe, Size, Spans};
 use crate::feed::{self, Feed, Sent, Shape, Source};
 use crate::figures::{Sample, mb};
 use crate::oracle::History;
+use crate::otlp::Record;
 use crate::rng::zipf_shares;
 use crate::volley::{self, Shot};
 
@@ -41,8 +42,11 @@ pub struct Bench {
     pub size: Size,
     /// How many runs have used this folder before. It seeds queries, so that their terms are fresh.
     pub run: u64,
+    /// The bytes a second at which the cluster took the corpus, or 0 if it was there already.
+    pub load_rate: f64,
     recipe: Recipe,
     live: Vec<Vec<Sent>>,
+    reusable: bool,
 }
 
 /// The name of a corpus's team.
@@ -61,7 +65,17 @@ impl Bench {
         }
         let cluster = Cluster::open(&setup).await?;
         let (size, live) = (sizes.into_iter().sum(), vec![Vec::new(); spans.len()]);
-        let mut bench = Bench { cluster, teams: Vec::new(), spans, size, run: 0, recipe: recipe.clone(), live };
+        let mut bench = Bench {
+            cluster,
+            teams: Vec::new(),
+            spans,
+            size,
+            run: 0,
+            load_rate: 0.0,
+            recipe: recipe.clone(),
+            live,
+            reusable: true,
+        };
         match std::fs::read(bench.cluster.dir().join("corpus.json")) {
             Ok(text) => bench.resume(serde_json::from_slice(&text)?)?,
             Err(_) => {
@@ -80,7 +94,7 @@ impl Bench {
 
     fn resume(&mut self, loaded: Loaded) -> anyhow::Result<()> {
         ensure!(loaded.recipe == self.recipe, "the folder holds another corpus: {:?}", loaded.recipe);
-        ensure!(loaded.settled, "a run was cut short while it sent spans to this folder's cluster; use a new folder");
+        ensure!(loaded.settled, "an earlier run left spans in this folder that can't be accounted for; use a new one");
         self.spans.iter_mut().zip(loaded.ends).for_each(|(spans, end)| spans.ends.end = end);
         (self.teams, self.size, self.run) = (loaded.teams, loaded.size, loaded.runs);
         Ok(())
@@ -89,18 +103,20 @@ impl Bench {
     fn save(&self, settled: bool) -> anyhow::Result<()> {
         let ends = self.spans.iter().map(|spans| spans.ends.end).collect();
         let (recipe, teams) = (self.recipe.clone(), self.teams.clone());
-        let loaded = Loaded { recipe, teams, ends, size: self.size, runs: self.run + 1, settled };
+        let loaded =
+            Loaded { recipe, teams, ends, size: self.size, runs: self.run + 1, settled: settled && self.reusable };
         std::fs::write(self.cluster.dir().join("corpus.json"), serde_json::to_vec(&loaded)?)
             .context("writing corpus.json")
     }
 
-    async fn load(&self) -> anyhow::Result<()> {
+    async fn load(&mut self) -> anyhow::Result<()> {
         let (_pinned, started) = (self.cluster.pin_load()?, Instant::now());
         let teams: Vec<(Team, &Spans)> = self.teams.iter().cloned().zip(&self.spans).collect();
         let requests = feed::load(&self.cluster.client, &teams, Shape::BULK).await?;
         let (seconds, megabytes) = (started.elapsed().as_secs_f64(), mb(self.size.bytes));
         let refusals: u32 = requests.iter().map(|sent| sent.refusals).sum();
         let spans = self.size.spans;
+        self.load_rate = self.size.bytes as f64 / seconds;
         println!(
             "loaded {megabytes:.0} MB, {spans} spans, in {seconds:.1} s: {:.0} MB/s, {refusals} refusals",
             megabytes / seconds
@@ -111,7 +127,8 @@ impl Bench {
     /// Flushes, waits for compaction, checks that no span is lost, and prints what is stored.
     pub async fn settle(&self) -> anyhow::Result<Status> {
         let started = Instant::now();
-        let status = self.cluster.settle().await?;
+        let mut status = self.cluster.settle().await?;
+        status.teams.retain(|name, _| self.teams.iter().any(|team| team.name == *name));
         let (sum, largest) = (status.sum(), status.teams.get(&self.teams[0].name).copied().unwrap_or_default());
         println!(
             "settled in {:.1} s: {:.0} MB stored for {:.0} MB sent ({:.1}%), in {} segments, {} of the largest team",
@@ -122,7 +139,7 @@ impl Bench {
             sum.segments,
             largest.segments,
         );
-        let held: u64 = self.teams.iter().filter_map(|team| Some(status.teams.get(&team.name)?.spans)).sum();
+        let held = sum.spans;
         ensure!(held == self.size.spans, "the cluster holds {held} spans, and acknowledged {}", self.size.spans);
         Ok(status)
     }
@@ -156,11 +173,12 @@ impl Bench {
         Ok(requests)
     }
 
-    /// Feeds at a rate for a while.
-    pub async fn feed_for(&mut self, rate: Option<f64>, shape: Shape, time: Duration) -> anyhow::Result<Vec<Sent>> {
-        let feed = self.start_feed(rate, shape)?;
-        tokio::time::sleep(time).await;
-        self.stop_feed(feed).await
+    /// Records a trace that the caller has saved. A later run can't use the folder after this.
+    pub fn add(&mut self, team: usize, trace: Vec<Record>) -> anyhow::Result<()> {
+        self.size = [self.size, Size::of(&trace)].into_iter().sum();
+        self.spans[team].fixed.push(trace);
+        self.reusable = false;
+        self.save(false)
     }
 
     /// Judges searches against all that has been sent. No feed may be running.

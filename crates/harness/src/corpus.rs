@@ -138,7 +138,7 @@ impl Recipe {
 }
 
 /// The shortest start of a team's stream that makes `bytes`.
-fn generated(model: Model, team: u32, bytes: u64) -> (Spans, Size) {
+pub fn generated(model: Model, team: u32, bytes: u64) -> (Spans, Size) {
     // Sizing whole traces on all cores is much quicker than walking the stream on one.
     let mut sizes: Vec<(u64, u64)> = Vec::new();
     let (mut traces, mut until) = (0, EPOCH);

@@ -114,6 +114,12 @@ impl Feed {
         Ok(self.logs.iter().map(|log| log.lock().clone()).collect())
     }
 
+    /// Ends every stream at a time, without waiting for the requests in flight.
+    pub async fn stop_at(&self, time: Instant) {
+        tokio::time::sleep_until(time.into()).await;
+        self.stop.send_replace(true);
+    }
+
     /// Ends every stream now, and waits for the requests in flight.
     pub async fn stop(self) -> anyhow::Result<Vec<Vec<Sent>>> {
         self.stop.send_replace(true);

@@ -246,6 +246,7 @@ impl<'a> Drawer<'a> {
                     Some(hit.end_time_unix_nano.saturating_sub(hit.start_time_unix_nano) / 1_000_000)
             }
             8 => search.group_by = Some("trace"),
+            9 => search = search.with_facets(),
             _ => {}
         }
         Ok(search)
@@ -295,9 +296,11 @@ pub fn mix(
 ) -> anyhow::Result<Vec<Ask>> {
     ensure!(!teams.is_empty() && !kinds.is_empty(), "searches need a team and a kind");
     let mut rng = Rng::new(&[seed, searches as u64]);
+    // The cycle starts anywhere, so that many short lists add up to the right mix.
+    let first = Rng::new(&[seed]).below(kinds.len() * count_every);
     let slot =
         |i: usize| (rng.weighted(activity), kinds[i % kinds.len()], (i / kinds.len()) % count_every == count_every - 1);
-    let mut slots: Vec<(usize, Kind, bool)> = (0..searches).map(slot).collect();
+    let mut slots: Vec<(usize, Kind, bool)> = (first..first + searches).map(slot).collect();
     slots.chunks_mut(60).for_each(|stretch| rng.shuffle(stretch));
     let of_team = |(team, spans): (usize, &&Spans)| {
         let mut rng = Rng::new(&[seed, team as u64, 1]);

@@ -36,6 +36,29 @@ impl Shot {
     pub fn latency(&self) -> Duration {
         if self.tried.result.is_ok() { self.received - self.due } else { PATIENCE }
     }
+
+    /// Says what went wrong, with what is needed to ask again.
+    pub fn describe(&self, why: &str) -> String {
+        let search = serde_json::to_string(&self.ask.search).unwrap_or_default();
+        format!("team {}: {why}; the search was {search}", self.ask.team)
+    }
+
+    /// Its figures, not yet judged.
+    pub fn sample(&self) -> Sample {
+        Sample {
+            label: self.ask.label.to_owned(),
+            count: self.ask.search.count,
+            team: self.ask.team,
+            latency_ms: self.latency().as_secs_f64() * 1e3,
+            late_ms: (self.sent - self.due).as_secs_f64() * 1e3,
+            attempts: self.tried.attempts,
+            refusals: self.tried.refusals,
+            stats: self.tried.result.as_ref().map(|reply| reply.stats).unwrap_or_default(),
+            matches: None,
+            failed: self.tried.result.as_ref().err().map(|failure| self.describe(&failure.to_string())),
+            wrong: None,
+        }
+    }
 }
 
 /// Sends the searches evenly over a window that starts now, without waiting for answers in between.
@@ -60,24 +83,7 @@ pub async fn closed_loop(client: &Client, teams: &[Team], asks: &[Ask], width: u
 /// Judges every shot against its team's history, and returns the samples in the shots' order. Shots of a team that
 /// has no history are left unchecked.
 pub fn judge(histories: &[Option<History>], shots: &[Shot]) -> anyhow::Result<Vec<Sample>> {
-    let describe = |shot: &Shot, why: String| {
-        let search = serde_json::to_string(&shot.ask.search).unwrap_or_default();
-        format!("team {}: {why}; the search was {search}", shot.ask.team)
-    };
-    let sample = |shot: &Shot| Sample {
-        label: shot.ask.label.to_owned(),
-        count: shot.ask.search.count,
-        team: shot.ask.team,
-        latency_ms: shot.latency().as_secs_f64() * 1e3,
-        late_ms: (shot.sent - shot.due).as_secs_f64() * 1e3,
-        attempts: shot.tried.attempts,
-        refusals: shot.tried.refusals,
-        stats: shot.tried.result.as_ref().map(|reply| reply.stats).unwrap_or_default(),
-        matches: None,
-        failed: shot.tried.result.as_ref().err().map(|failure| describe(shot, failure.to_string())),
-        wrong: None,
-    };
-    let mut samples: Vec<Sample> = shots.iter().map(sample).collect();
+    let mut samples: Vec<Sample> = shots.iter().map(Shot::sample).collect();
     let of_team = |(team, history): (usize, &Option<History>)| {
         let Some(history) = history else { return Ok(Vec::new()) };
         let answered =
@@ -91,7 +97,7 @@ pub fn judge(histories: &[Option<History>], shots: &[Shot]) -> anyhow::Result<Ve
     let verdicts = histories.par_iter().enumerate().with_max_len(1).map(of_team).collect::<anyhow::Result<Vec<_>>>()?;
     for (index, verdict) in verdicts.into_iter().flatten() {
         samples[index].matches = Some(verdict.matches);
-        samples[index].wrong = verdict.wrong.map(|why| describe(&shots[index], why));
+        samples[index].wrong = verdict.wrong.map(|why| shots[index].describe(&why));
     }
     Ok(samples)
 }

@@ -113,6 +113,8 @@ pub struct Client {
     http: legacy::Client<HttpConnector, Full<Bytes>>,
     urls: Arc<[String]>,
     turn: Arc<AtomicUsize>,
+    /// How far the turn moves with each request: 0 for a client that stays with one node.
+    step: usize,
 }
 
 fn broken(error: impl Into<anyhow::Error>) -> Failure {
@@ -131,7 +133,12 @@ impl Client {
         connector.set_connect_timeout(Some(Duration::from_secs(3)));
         let http = legacy::Client::builder(hyper_util::rt::TokioExecutor::new()).build(connector);
         let urls = urls.into_iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
-        Client { http, urls, turn: Arc::default() }
+        Client { http, urls, turn: Arc::default(), step: 1 }
+    }
+
+    /// A client with connections of its own that asks one node first, as an agent's SDK would.
+    pub fn staying_with(&self, node: usize) -> Client {
+        Client { urls: self.urls.clone(), turn: Arc::new(node.into()), step: 0, ..Client::new([]) }
     }
 
     /// The nodes' URLs.
@@ -141,7 +148,7 @@ impl Client {
 
     /// The node whose turn it is.
     pub fn next_node(&self) -> usize {
-        self.turn.fetch_add(1, Ordering::Relaxed) % self.urls.len()
+        self.turn.fetch_add(self.step, Ordering::Relaxed) % self.urls.len()
     }
 
     /// Sends a request to one node, and returns the body of a successful reply unread. There is no time limit.

@@ -55,6 +55,12 @@ pub struct Search {
     /// `"trace"` for one hit a trace.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_by: Option<&'static str>,
+    /// Counts matching spans by start time, in buckets this long.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub histogram_interval_ms: Option<u64>,
+    /// Counts matching spans by `service`, `name` or `status`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub count_by: Vec<&'static str>,
     /// Where the previous page ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
@@ -75,8 +81,15 @@ impl Search {
             status: None,
             min_duration_ms: None,
             group_by: None,
+            histogram_interval_ms: None,
+            count_by: Vec::new(),
             cursor: None,
         }
+    }
+
+    /// The same search with every count that the API offers.
+    pub fn with_facets(self) -> Search {
+        Search { histogram_interval_ms: Some(3_600_000), count_by: vec!["service", "name", "status"], ..self }
     }
 
     /// Only the number of matches.
@@ -104,6 +117,40 @@ pub struct Reply {
     pub next_cursor: Option<String>,
     /// What the search cost.
     pub stats: Stats,
+    /// The buckets that are not empty, oldest first, if asked for.
+    #[serde(default)]
+    pub histogram: Vec<Bucket>,
+    /// The counts that `count_by` asked for.
+    #[serde(default)]
+    pub counts: BTreeMap<String, Counts>,
+}
+
+/// Matching spans that start in one interval.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+pub struct Bucket {
+    /// The interval's start.
+    #[serde(deserialize_with = "from_text")]
+    pub start_time_unix_nano: u64,
+    /// How many.
+    pub count: u64,
+}
+
+/// Matching spans by service, name or status.
+#[derive(Debug, Clone, Deserialize)]
+pub struct Counts {
+    /// The commonest values.
+    pub values: Vec<Count>,
+    /// Spans with any other value.
+    pub other: u64,
+}
+
+/// Matching spans with one value.
+#[derive(Debug, Clone, Deserialize)]
+pub struct Count {
+    /// The value.
+    pub value: String,
+    /// How many.
+    pub count: u64,
 }
 
 /// One matching span.

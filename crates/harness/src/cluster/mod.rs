@@ -4,8 +4,10 @@ pub mod process;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -81,6 +83,16 @@ impl Setup {
     /// The command line's defaults, with this binary and these ports.
     pub fn new(binary: impl Into<PathBuf>, base_port: u16) -> Setup {
         Setup { binary: Some(binary.into()), base_port, ..clap::Parser::parse_from(["setup"]) }
+    }
+
+    /// The defaults, on ports that are free now, for tests that run side by side.
+    pub fn on_free_ports(binary: impl Into<PathBuf>) -> anyhow::Result<Setup> {
+        const BLOCK: u16 = 30;
+        static TAKEN: AtomicU32 = AtomicU32::new(0);
+        // Below the range of outgoing connections, so that a restarted node finds its port again.
+        let block = |_| 28_400 + BLOCK * ((std::process::id() * 7 + TAKEN.fetch_add(1, Relaxed)) % 20) as u16;
+        let is_free = |&base: &u16| (base..base + BLOCK).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+        Ok(Setup::new(binary, (0..20).map(block).find(is_free).context("no ports are free in 28400-28999")?))
     }
 
     fn up(&self, dir: &Path) -> anyhow::Result<Command> {

@@ -3,7 +3,10 @@
 pub mod burst;
 pub mod exact;
 pub mod export;
+pub mod fleet;
 pub mod generate;
+pub mod ingest;
+pub mod reads;
 
 /// Generates agent traces, and checks and measures a Tidewrack cluster through its public API.
 #[derive(Debug, clap::Parser)]
@@ -17,6 +20,14 @@ pub enum Command {
     Exact(exact::Options),
     /// Time incident bursts while ingest runs, and check every answer.
     Burst(burst::Options),
+    /// Measure what ingest costs and how soon it is acknowledged.
+    Ingest(ingest::Options),
+    /// Time trace reads, paging, filters, counts and searches of unsealed spans.
+    Reads(reads::Options),
+    /// Be one of many machines that load a large cluster.
+    Fleet(fleet::Options),
+    /// Print the figures of a `fleet` run from its machines' reports.
+    Pool(fleet::PoolOptions),
 }
 
 impl Command {
@@ -27,6 +38,10 @@ impl Command {
             Command::Export(options) => export::run(&options),
             Command::Exact(options) => exact::run(&options).await,
             Command::Burst(options) => burst::run(&options).await,
+            Command::Ingest(options) => ingest::run(&options).await,
+            Command::Reads(options) => reads::run(&options).await,
+            Command::Fleet(options) => fleet::run(&options).await,
+            Command::Pool(options) => fleet::pool(&options),
         }
     }
 }

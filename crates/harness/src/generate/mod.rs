@@ -23,6 +23,9 @@ pub const EPOCH: u64 = 1_767_225_600_000_000_000;
 /// About how long a trace lasts on average.
 const MEAN_TRACE_NS: u64 = 200_000_000_000;
 
+/// About how large a trace is on average, as protobuf.
+const MEAN_TRACE_BYTES: f64 = 710_000.0;
+
 /// What kind of traces to generate.
 #[derive(Debug, Clone, Copy, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct Model {
@@ -46,6 +49,11 @@ impl Model {
     /// The time between the starts of a team's traces.
     fn gap(&self) -> u64 {
         MEAN_TRACE_NS / u64::from(self.agents)
+    }
+
+    /// About how many nanoseconds of a team's stream make `bytes`.
+    pub fn time_for(&self, bytes: f64) -> u64 {
+        (bytes / MEAN_TRACE_BYTES * self.gap() as f64) as u64
     }
 
     /// No trace with this number or a later one starts before this time.

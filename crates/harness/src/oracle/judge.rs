@@ -1,9 +1,9 @@
 //! Compares one answer with the scan.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use super::{Answered, History, Row, key_of};
-use crate::client::{Hit, Order, Search};
+use crate::client::{Hit, Order, Reply, Search};
 
 /// The oracle's finding on one answer.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -63,7 +63,43 @@ pub(super) fn judge(rows: &[Row], history: History, index: usize, answer: &Answe
         (true, Some(total)) if (least..=most).contains(&total) => None,
         (_, total) => Some(format!("the total is {total:?}, and {least} to {most} match")),
     });
+    // While requests are in flight, too many sets of counts would be right to be worth checking.
+    let settled = !history.shared && possible.iter().all(|(_, certain)| *certain);
+    let matches = || possible.iter().map(|(row, _)| &row.hit).collect::<Vec<_>>();
+    let wrong = wrong.or_else(|| settled.then(|| check_facets(&matches(), search, reply).err())?);
     Verdict { matches: least, wrong }
+}
+
+fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, u64> {
+    let mut counts = BTreeMap::new();
+    keys.for_each(|key| *counts.entry(key).or_default() += 1);
+    counts
+}
+
+fn check_facets(matches: &[&Hit], search: &Search, reply: &Reply) -> Result<(), String> {
+    if let Some(interval) = search.histogram_interval_ms.map(|ms| ms * 1_000_000) {
+        let expected = tally(matches.iter().map(|hit| hit.start_time_unix_nano / interval * interval));
+        if !reply.histogram.iter().map(|bucket| (&bucket.start_time_unix_nano, &bucket.count)).eq(&expected) {
+            return Err(format!("the histogram is {:?}, not {expected:?}", reply.histogram));
+        }
+    }
+    for &dimension in &search.count_by {
+        let expected = tally(matches.iter().map(|hit| match dimension {
+            "service" => &hit.service,
+            "name" => &hit.name,
+            _ => &hit.status,
+        }));
+        let right = reply.counts.get(dimension).is_some_and(|counts| {
+            let listed: u64 = counts.values.iter().map(|entry| entry.count).sum();
+            counts.values.len() == expected.len().min(1000)
+                && counts.values.iter().all(|entry| expected.get(&entry.value) == Some(&entry.count))
+                && listed + counts.other == matches.len() as u64
+        });
+        if !right {
+            return Err(format!("the counts by {dimension} are {:?}, not {expected:?}", reply.counts.get(dimension)));
+        }
+    }
+    Ok(())
 }
 
 fn check_hits(possible: &[(&Row, bool)], known: &[&Hit], index: usize, answer: &Answered) -> Result<(), String> {

@@ -126,6 +126,10 @@ fn only_answers_from_a_possible_snapshot_pass() {
     assert!(!passes(&all, &[2, 3, 0], Some(3)), "out of order");
     assert!([Some(2), Some(6), None].into_iter().all(|total| !passes(&all, &[3, 2, 0], total)));
     assert!(!passes(&top, &[3, 0], None) && !passes(&top, &[3], None) && !passes(&top, &[3, 2, 0], None));
+    let early = Search { end: Some(4), ..Search::new("needle") };
+    assert!(
+        passes(&early, &[3, 2, 0], None) && wrong(&early.clone().with_facets(), &[3, 2, 0], None, |_| {}).is_some()
+    );
     assert!(!passes(&grouped, &[3, 2, 0], Some(2)) && !passes(&grouped, &[2, 0], Some(2)));
 }
 
