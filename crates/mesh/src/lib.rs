@@ -3,6 +3,7 @@
 mod disk;
 mod journal;
 mod net;
+pub mod raft;
 #[cfg(feature = "sim")]
 pub mod sim;
 

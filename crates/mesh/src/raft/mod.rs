@@ -1,0 +1,227 @@
+//! Replicated state machines: many Raft groups on one node, as member and as client.
+//!
+//! openraft supplies the protocol. It assumes that a disk never forgets, and here a node may come back under its old
+//! address with an old or empty one. So every start goes through recovery:
+//!
+//! | module | job |
+//! |---|---|
+//! | `node`, `member` | which groups live here, and each one's cycle of loading, recovering, running and failing |
+//! | `survey`, `fence`, `recovery` | when a starting member may vote again, and the override for a lost majority |
+//! | `running`, `reconfigure` | commands, queries, compaction and changes of voters |
+//! | `log`, `format`, `store`, `state` | storage |
+//! | `wire`, `peer`, `serve`, `route` | messages, and finding the leader |
+
+mod fence;
+mod format;
+mod log;
+mod member;
+mod node;
+mod peer;
+mod reconfigure;
+mod recovery;
+mod route;
+mod running;
+mod serve;
+mod state;
+mod store;
+mod survey;
+mod types;
+mod wire;
+
+use std::fmt::Debug;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Addr, Disk, Network};
+use node::Node;
+use running::Running;
+use wire::{Refusal, Request};
+
+/// What passes to and from a [`Machine`].
+pub trait Message: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + 'static {}
+
+impl<T: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + 'static> Message for T {}
+
+/// A deterministic state machine. Cloning it must be cheap, since that is how snapshots are taken.
+pub trait Machine: Default + Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// A change. One that is retried may be applied more than once, even after its caller has been answered.
+    type Command: Message;
+    /// The result of a command.
+    type Outcome: Message;
+    /// A question.
+    type Query: Message;
+    /// The result of a query.
+    type Answer: Message;
+
+    /// Applies a committed command.
+    fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+
+    /// Answers from the current state.
+    fn answer(&self, query: &Self::Query) -> Self::Answer;
+}
+
+/// A group couldn't do what was asked. A command that fails this way may still take effect.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("ledger group {group} is unavailable: {cause}")]
+pub struct Unavailable {
+    /// The group.
+    pub group: u32,
+    /// The last thing that went wrong.
+    pub cause: String,
+}
+
+/// All groups of one machine type on this node. They stop when the last clone is dropped.
+#[derive(Clone)]
+pub struct Groups<M: Machine>(Arc<Owner<M>>);
+
+struct Owner<M: Machine>(Arc<Node<M>>);
+
+impl<M: Machine> Drop for Owner<M> {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
+impl<M: Machine> Groups<M> {
+    /// The memory at which a group's log is folded into a snapshot, unless half its last snapshot is more.
+    pub const LOG_BYTES: usize = 4 << 20;
+
+    /// Reopens the groups on `disk`, a folder of their own, and answers calls to `service`. It waits for no peer.
+    ///
+    /// `seed` must differ from one start to the next.
+    pub async fn open(disk: Arc<dyn Disk>, net: Arc<dyn Network>, service: u16, seed: u64) -> io::Result<Self> {
+        Self::open_with_log_bytes(disk, net, service, seed, Self::LOG_BYTES).await
+    }
+
+    /// Like [`Groups::open`], with another value for [`Groups::LOG_BYTES`].
+    pub async fn open_with_log_bytes(
+        disk: Arc<dyn Disk>,
+        net: Arc<dyn Network>,
+        service: u16,
+        seed: u64,
+        log_bytes: usize,
+    ) -> io::Result<Self> {
+        let node = Node::open(disk, net.clone(), service, seed, log_bytes).await?;
+        net.serve(service, serve::handler(&node));
+        Ok(Groups(Arc::new(Owner(node))))
+    }
+
+    /// Creates a group, which starts once every founder has called this. If their `initial` states differ, one wins.
+    ///
+    /// It does nothing where the group has state, and a wiped founder that calls it again just gets its copy back.
+    /// But if every voter is wiped and founds again, the group starts afresh.
+    pub fn found(&self, group: u32, founders: &[Addr], initial: M) {
+        self.node().route(group).set_hints(founders.to_vec());
+        if founders.contains(self.node().route(group).link.me())
+            && let Some(member) = self.node().host(group)
+        {
+            member.found(founders.iter().cloned().collect(), initial);
+        }
+    }
+
+    /// Says where to ask about a group. Those nodes point on to its voters and its leader.
+    pub fn set_hints(&self, group: u32, hints: Vec<Addr>) {
+        self.node().route(group).set_hints(hints);
+    }
+
+    /// Commits a command through the leader, wherever that is, trying for up to 3 s.
+    pub async fn propose(&self, group: u32, command: M::Command) -> Result<M::Outcome, Unavailable> {
+        self.ask(group, Request::Propose, &command).await.map_err(unavailable(group))
+    }
+
+    /// Answers a query from a state that holds every command committed before the call, trying for up to 3 s.
+    pub async fn query(&self, group: u32, query: M::Query) -> Result<M::Answer, Unavailable> {
+        self.ask(group, Request::Query, &query).await.map_err(unavailable(group))
+    }
+
+    /// A clone of the state, if this node believes that it leads. It may just have been deposed.
+    pub fn leading(&self, group: u32) -> Option<M> {
+        self.running(group).ok().filter(|running| running.is_leading()).map(|running| running.state.read(M::clone))
+    }
+
+    /// A clone of this node's copy, once it has passed recovery. Until [`Groups::caught_up`] it may be far behind.
+    pub fn local(&self, group: u32) -> Option<M> {
+        self.running(group).ok().map(|running| running.state.read(M::clone))
+    }
+
+    /// The voters as this member knows them, sorted. During a change they are the old and the new together.
+    pub fn voters(&self, group: u32) -> Option<Vec<Addr>> {
+        self.running(group).ok().map(|running| running.voters())
+    }
+
+    /// On the leader, makes these the voters, while the group serves. After a failure it can be called again.
+    ///
+    /// Newcomers copy the state first, and those removed delete theirs.
+    pub async fn reconfigure(&self, group: u32, voters: &[Addr]) -> Result<(), Unavailable> {
+        let change = async { self.running(group)?.reconfigure(voters.iter().cloned().collect()).await };
+        change.await.map_err(unavailable(group))
+    }
+
+    /// On the leader, makes another voter the leader, if that one is up to date.
+    pub async fn hand_over(&self, group: u32, to: &Addr) {
+        if let Ok(running) = self.running(group) {
+            running.hand_over(to).await;
+        }
+    }
+
+    /// The override for a majority that is lost for good: makes the voters that answer and have a copy the only
+    /// voters, from the best of their logs, and returns them. It can be called on any node that has hints.
+    ///
+    /// Commands that only the lost voters held are lost, and those voters must not still be running somewhere out of
+    /// reach. A group that has a working leader is left alone.
+    pub async fn force(&self, group: u32) -> Result<Vec<Addr>, Unavailable> {
+        let route = self.node().route(group);
+        recovery::force(&route.link, route.leads()).await.map_err(unavailable(group))
+    }
+
+    /// Whether this node hosts the group, has passed recovery, is in touch with a leader and has applied its log.
+    pub fn caught_up(&self, group: u32) -> bool {
+        self.running(group).is_ok_and(|running| running.is_caught_up())
+    }
+
+    /// Why groups on this node can't take part, for operators.
+    pub fn waiting_for(&self) -> Option<String> {
+        let mut waiting: Vec<(String, Vec<String>)> = Vec::new();
+        for member in self.node().members() {
+            let cause = match member.running() {
+                Ok(running) if running.has_leader() => continue,
+                Ok(running) => format!("no majority of {} has a leader", types::names(&running.voters())),
+                Err(Refusal(cause)) => cause,
+            };
+            let group = member.link.group.to_string();
+            match waiting.iter_mut().find(|(known, _)| *known == cause) {
+                Some((_, groups)) => groups.push(group),
+                None => waiting.push((cause, vec![group])),
+            }
+        }
+        let lines = waiting.iter().map(|(cause, groups)| format!("ledger group {}: {cause}", groups.join(", ")));
+        (!waiting.is_empty()).then(|| lines.collect::<Vec<_>>().join("; "))
+    }
+
+    /// Stops every member here, and waits until their files no longer change.
+    pub async fn shutdown(&self) {
+        self.node().stop();
+        self.node().stopped().await;
+    }
+
+    fn node(&self) -> &Arc<Node<M>> {
+        &self.0.0
+    }
+
+    fn running(&self, group: u32) -> Result<Arc<Running<M>>, Refusal> {
+        self.node().member(group).map_or_else(|| wire::refuse("this node doesn't host it"), |member| member.running())
+    }
+
+    async fn ask<T: Message>(&self, group: u32, kind: fn(Bytes) -> Request, body: &impl Message) -> Result<T, Refusal> {
+        let body = wire::encode(body)?;
+        Ok(wire::decode(&self.node().route(group).ask(|| kind(body.clone())).await?)?)
+    }
+}
+
+fn unavailable(group: u32) -> impl Fn(Refusal) -> Unavailable {
+    move |Refusal(cause)| Unavailable { group, cause }
+}

@@ -1,0 +1,96 @@
+//! How openraft reaches the other members.
+
+use std::time::Duration;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+
+use super::log::weight;
+use super::state::{Snapshot, SnapshotFile};
+use super::types::{Types, Vote};
+use super::wire::{Appended, Link, Refusal, Request};
+use crate::{Addr, Lane};
+
+/// A heavier batch leaves the control lane to heartbeats and votes.
+const CONTROL_WEIGHT: usize = 32 << 10;
+/// The network notices a silent node long before these limits. They are for a live node that is stuck.
+const CALL_LIMIT: Duration = Duration::from_secs(10);
+const INSTALL_LIMIT: Duration = Duration::from_secs(300);
+
+impl RaftNetworkFactory<Types> for Link {
+    type Network = Peer;
+
+    async fn new_client(&mut self, to: Addr, (): &()) -> Peer {
+        Peer { link: self.clone(), to, failed: false }
+    }
+}
+
+pub struct Peer {
+    link: Link,
+    to: Addr,
+    /// The last call failed.
+    failed: bool,
+}
+
+impl Peer {
+    async fn call<T: DeserializeOwned>(&mut self, lane: Lane, limit: Duration, request: Request) -> Reply<T> {
+        let unreachable = |Refusal(cause)| Unreachable::new(&std::io::Error::other(cause));
+        // A leader that can send but not receive must fall silent, or its followers would never replace it.
+        if self.failed {
+            self.link.call::<()>(&self.to, Lane::Control, CALL_LIMIT, Request::Ping).await.map_err(unreachable)?;
+        }
+        let reply = self.link.call(&self.to, lane, limit, request).await;
+        self.failed = reply.is_err();
+        reply.map_err(unreachable)
+    }
+}
+
+type Reply<T> = Result<T, Unreachable<Types>>;
+type Rpc<T> = Result<T, RPCError<Types>>;
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = SnapshotFile;
+
+    async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Rpc<AppendResult<Types>> {
+        let light = request.entries.iter().map(weight).sum::<usize>() <= CONTROL_WEIGHT;
+        let lane = if light { Lane::Control } else { Lane::Call };
+        Ok(self.call::<Appended>(lane, CALL_LIMIT, Request::Append(request)).await?.into())
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
+        Ok(self.call(Lane::Control, CALL_LIMIT, Request::Vote(request)).await?)
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
+        Ok(self.call(Lane::Control, CALL_LIMIT, Request::PreVote(request)).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Rpc<TransferLeaderResponse<Types>> {
+        Ok(self.call(Lane::Control, CALL_LIMIT, Request::HandOver(request)).await?)
+    }
+
+    /// Only names the snapshot. The follower fetches it in chunks, as it would in recovery.
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            reply = self.call(Lane::Control, INSTALL_LIMIT, Request::Install(vote, snapshot.meta)) => Ok(reply?),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A leader's changes to who votes and who leads. Each step looks at where the group is, so any can be repeated.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use openraft::{ChangeMembers, Instant as _, LogIdOptionExt};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Machine;
+use super::running::Running;
+use super::types::{Metrics, names};
+use super::wire::{Refusal, refuse};
+use crate::Addr;
+
+const POLL: Duration = Duration::from_millis(20);
+/// A member that has answered within this time is taken to be up.
+const RESPONSIVE: Duration = Duration::from_millis(500);
+/// How long a newcomer has to copy the state, and how long if the network says that it is down.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(60);
+const SUSPECT_LIMIT: Duration = Duration::from_secs(2);
+const COMMIT_LIMIT: Duration = Duration::from_secs(5);
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
+
+/// Whether `node` answers the leader, and has its log up to `index`.
+fn keeps_up(metrics: &Metrics, node: &Addr, index: Option<u64>) -> bool {
+    let matched = metrics.replication.as_ref().and_then(|all| all.get(node)?.index());
+    let heard = metrics.heartbeat.as_ref().and_then(|all| *all.get(node)?);
+    *node == metrics.id || (matched >= index && heard.is_some_and(|at| at.elapsed() < RESPONSIVE))
+}
+
+impl<M: Machine> Running<M> {
+    pub async fn reconfigure(&self, voters: BTreeSet<Addr>) -> Result<(), Refusal> {
+        let _turn = self.reconfiguring.lock().await;
+        if voters.is_empty() {
+            return refuse("a group needs a voter");
+        }
+        if !self.is_leading() {
+            return refuse("this node doesn't lead it");
+        }
+        let (current, committed) =
+            self.metrics(|m| (m.membership_config.clone(), m.committed_membership_config.clone()));
+        if current != committed {
+            return refuse("an earlier change of voters has not committed yet");
+        }
+        if *current.get_joint_config() != [voters.clone()] {
+            if voters.iter().any(|node| current.get_node(node).is_none()) {
+                self.change(ChangeMembers::AddNodes(voters.iter().map(|node| (node.clone(), ())).collect())).await?;
+            }
+            self.await_catch_up(&voters, &current.voter_ids().collect()).await?;
+            self.change(ChangeMembers::ReplaceAllVoters(voters.clone())).await?;
+        }
+        // These are left over from attempts that were given up.
+        let strays: BTreeSet<Addr> =
+            current.membership().non_write_voter_ids().filter(|node| !voters.contains(node)).collect();
+        if !strays.is_empty() && self.is_leading() {
+            self.change(ChangeMembers::RemoveNodes(strays)).await?;
+        }
+        Ok(())
+    }
+
+    async fn change(&self, change: ChangeMembers<Addr, ()>) -> Result<(), Refusal> {
+        match timeout(COMMIT_LIMIT, self.raft.change_membership(change, false)).await {
+            Ok(result) => Ok(result.map(drop)?),
+            Err(_) => refuse("a change of members did not commit in time"),
+        }
+    }
+
+    /// Waits for every newcomer, and for a majority of the new voters: without one the change would stop the group.
+    async fn await_catch_up(&self, voters: &BTreeSet<Addr>, old: &BTreeSet<Addr>) -> Result<(), Refusal> {
+        let (began, index) = (Instant::now(), self.metrics(|metrics| metrics.last_log_index));
+        loop {
+            let behind: Vec<&Addr> = voters.iter().filter(|node| !self.metrics(|m| keeps_up(m, node, index))).collect();
+            if behind.iter().all(|node| old.contains(node)) && behind.len() * 2 < voters.len() {
+                return Ok(());
+            }
+            let hopeless = behind.iter().all(|node| self.link.net.suspect(node));
+            if !self.is_leading() || began.elapsed() > if hopeless { SUSPECT_LIMIT } else { CATCH_UP_LIMIT } {
+                return refuse(format!("{} did not catch up", names(behind)));
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Does nothing unless `to` can take over at once, since the group serves nobody while it waits.
+    pub async fn hand_over(&self, to: &Addr) {
+        let committed = self.metrics(|metrics| metrics.cluster_committed.index());
+        let began = Instant::now();
+        if to == self.link.me() || !self.is_leading() || !self.voters().contains(to) {
+            return;
+        }
+        while !self.metrics(|metrics| keeps_up(metrics, to, committed)) {
+            if began.elapsed() > RESPONSIVE {
+                return;
+            }
+            sleep(POLL).await;
+        }
+        if self.raft.trigger().transfer_leader(to.clone()).await.is_ok() {
+            _ = self.raft.wait(Some(HAND_OVER_LIMIT)).current_leader(to.clone(), "hand over").await;
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! A group from a client's side: where its leader is, and calls that follow the leader as it moves.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::types::LeaderId;
+use super::wire::{Link, Refusal, Request, Whereabouts};
+use crate::{Addr, Lane};
+
+/// A call gives up after this long, which leaves its caller time to refuse within 3 s.
+const PATIENCE: Duration = Duration::from_millis(2800);
+/// A call that has taken this long may be hanging on a dead leader. No successor is elected any sooner.
+const SUSPICION: Duration = Duration::from_millis(250);
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// How long a node holds back its answer, waiting for news of a leader. So news spreads at once, with few calls.
+const HOLD: Duration = Duration::from_millis(400);
+
+pub struct Route {
+    pub link: Link,
+    leader: watch::Sender<Option<LeaderId>>,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    hints: Vec<Addr>,
+    /// As the last member to answer gave them.
+    voters: Vec<Addr>,
+    /// The nodes that are being asked for the leader.
+    asking: BTreeSet<Addr>,
+}
+
+impl Route {
+    pub fn new(link: Link) -> Arc<Route> {
+        Arc::new(Route { link, leader: Default::default(), known: Default::default() })
+    }
+
+    pub fn set_hints(&self, hints: Vec<Addr>) {
+        self.known.lock().hints = hints;
+    }
+
+    /// The nodes that may know about the group.
+    pub fn leads(&self) -> BTreeSet<Addr> {
+        let known = self.known.lock();
+        let leader = self.leader.borrow().clone().map(|leader| leader.node_id);
+        known.hints.iter().chain(&known.voters).cloned().chain(leader).chain([self.link.me().clone()]).collect()
+    }
+
+    /// Notes a leader, if it is later than the one known.
+    pub fn learn(&self, leader: LeaderId) {
+        self.leader.send_if_modified(|known| {
+            let later = known.as_ref() < Some(&leader);
+            if later {
+                *known = Some(leader);
+            }
+            later
+        });
+    }
+
+    /// The latest leader known, as soon as that is later than `than`, or else after a while.
+    pub async fn news(&self, than: &Option<LeaderId>, wait: Duration) -> Option<LeaderId> {
+        let mut leader = self.leader.subscribe();
+        _ = timeout(wait, leader.wait_for(|leader| leader > than)).await;
+        self.leader.borrow().clone()
+    }
+
+    /// The answer to [`Request::Locate`].
+    pub async fn locate(&self, than: &Option<LeaderId>, voters: impl Fn() -> Vec<Addr>) -> Whereabouts {
+        Whereabouts { leader: self.news(than, HOLD).await, voters: voters() }
+    }
+
+    /// Sends a request to the leader, again and again if need be. It fails with the last cause.
+    pub async fn ask(self: &Arc<Self>, request: impl Fn() -> Request) -> Result<Bytes, Refusal> {
+        let mut cause = Refusal("no leader is known".to_owned());
+        let attempts = async {
+            let mut pause = FIRST_PAUSE;
+            loop {
+                let tried = self.leader.borrow().clone();
+                if let Some(leader) = &tried {
+                    let to = &leader.node_id;
+                    tokio::select! {
+                        biased;
+                        reply = self.link.call(to, Lane::Call, PATIENCE, request()) => match reply {
+                            Ok(reply) => return reply,
+                            Err(Refusal(refusal)) => cause = Refusal(format!("its last leader was {to}: {refusal}")),
+                        },
+                        () = self.replaced(&tried) => continue,
+                    }
+                }
+                self.search();
+                self.news(&tried, pause).await;
+                pause = LONGEST_PAUSE.min(pause * 2);
+            }
+        };
+        timeout(PATIENCE, attempts).await.map_err(|_| cause)
+    }
+
+    /// Returns once there is a later leader than this one.
+    async fn replaced(self: &Arc<Self>, leader: &Option<LeaderId>) {
+        sleep(SUSPICION).await;
+        loop {
+            self.search();
+            if self.news(leader, LONGEST_PAUSE).await > *leader {
+                return;
+            }
+        }
+    }
+
+    /// Asks every lead for news. However many calls are waiting, each node has one question at a time.
+    fn search(self: &Arc<Self>) {
+        for node in self.leads() {
+            if self.known.lock().asking.insert(node.clone()) {
+                tokio::spawn(self.clone().inquire(node));
+            }
+        }
+    }
+
+    async fn inquire(self: Arc<Self>, node: Addr) {
+        let than = self.leader.borrow().clone();
+        match self.link.call::<Whereabouts>(&node, Lane::Call, PATIENCE, Request::Locate(than)).await {
+            Ok(Whereabouts { leader, voters }) => {
+                if !voters.is_empty() {
+                    self.known.lock().voters = voters;
+                }
+                if let Some(leader) = leader {
+                    self.learn(leader);
+                }
+            }
+            Err(_) => sleep(LONGEST_PAUSE).await,
+        }
+        self.known.lock().asking.remove(&node);
+    }
+}

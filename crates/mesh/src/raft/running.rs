@@ -1,0 +1,214 @@
+//! A member that has passed recovery: its Raft, its timing, and the serving of commands and queries.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Config, Instant as _, LogIdOptionExt, Raft, ReadPolicy, SnapshotPolicy};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::sleep;
+
+use super::Machine;
+use super::node::Node;
+use super::route::Route;
+use super::state::State;
+use super::store::Store;
+use super::types::{Command, Metrics, Types};
+use super::wire::{self, Link, Refusal, refuse};
+use crate::Addr;
+
+const HEARTBEAT_MS: u64 = 100;
+/// A follower stands by its leader for the longest timeout, and campaigns a random timeout after that. So a leader is
+/// replaced 450 to 600 ms after its last message, and never unless a majority has missed it for 300 ms.
+const ELECTION_MS: (u64, u64) = (150, 300);
+/// A leader that has been out of touch for this long no longer counts as one.
+const IN_TOUCH: Duration = Duration::from_secs(1);
+/// How often the log's weight is checked.
+const HOUSEKEEPING: Duration = Duration::from_millis(250);
+/// The commands that one leader may have uncommitted, in bytes, and the least that one of them is charged.
+const PROPOSAL_BYTES: usize = 16 << 20;
+const LEAST_PROPOSAL: usize = 2 << 10;
+/// The queries that may wait for one read barrier.
+const WAITING_QUERIES: usize = 8192;
+
+type Barrier = oneshot::Sender<Result<(), Refusal>>;
+
+pub struct Running<M: Machine> {
+    pub raft: Raft<Types, State<M>>,
+    pub state: State<M>,
+    pub link: Link,
+    /// Held while the voters are changed.
+    pub reconfiguring: tokio::sync::Mutex<()>,
+    store: Store,
+    log_bytes: usize,
+    /// The end of the log that recovery left.
+    recovered: Option<u64>,
+    proposals: Semaphore,
+    barriers: mpsc::Sender<Barrier>,
+}
+
+fn config() -> io::Result<Arc<Config>> {
+    let config = Config {
+        heartbeat_interval: HEARTBEAT_MS,
+        election_timeout_min: ELECTION_MS.0,
+        election_timeout_max: ELECTION_MS.1,
+        enable_pre_vote: Some(true),
+        // Campaigning at once on a restart would skip the pre-vote, and could depose a healthy successor.
+        enable_leader_restore: Some(false),
+        // Recovery keeps every acknowledged entry. Only an override or a removal can shorten a log.
+        allow_log_reversion: Some(true),
+        backoff: Some("50ms".to_owned()),
+        broadcast_submitted_on_append: Some(true),
+        // Batches, snapshots and purging go by weight, not by openraft's counts.
+        max_payload_entries: 8192,
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        install_snapshot_timeout: 300_000,
+        ..Config::default()
+    };
+    config.validate().map(Arc::new).map_err(io::Error::other)
+}
+
+impl<M: Machine> Running<M> {
+    pub async fn start(node: &Node<M>, link: &Link, store: &Store) -> io::Result<Arc<Running<M>>> {
+        let state = State::new(store.clone(), node.room.clone());
+        let raft = {
+            let _room = node.room.lock().await;
+            Raft::new(link.me().clone(), config()?, link.clone(), store.clone(), state.clone()).await
+        };
+        let raft = raft.map_err(io::Error::other)?;
+        let (barriers, waiting) = mpsc::channel(WAITING_QUERIES);
+        tokio::spawn(pass_barriers(raft.clone(), waiting));
+        Ok(Arc::new(Running {
+            raft,
+            state,
+            link: link.clone(),
+            reconfiguring: Default::default(),
+            store: store.clone(),
+            log_bytes: node.log_bytes,
+            recovered: store.read(|held| held.last().index()),
+            proposals: Semaphore::new(PROPOSAL_BYTES),
+            barriers,
+        }))
+    }
+
+    pub async fn stop(&self) {
+        _ = self.raft.shutdown().await;
+    }
+
+    pub fn metrics<T>(&self, look: impl FnOnce(&Metrics) -> T) -> T {
+        look(&self.raft.metrics().borrow_watched())
+    }
+
+    /// The voters; in the middle of a change, both the old and the new.
+    pub fn voters(&self) -> Vec<Addr> {
+        let voters: Vec<Addr> = self.raft.voter_ids().collect();
+        // There are no metrics in the moment after the start.
+        if voters.is_empty() { self.store.read(|held| held.membership()).voter_ids().collect() } else { voters }
+    }
+
+    /// Whether this member leads, has applied all that its predecessors committed, and is heard by a majority.
+    pub fn is_leading(&self) -> bool {
+        self.metrics(|metrics| {
+            let alone = metrics.membership_config.voter_ids().eq([metrics.id.clone()]);
+            metrics.state.is_leader()
+                && metrics.last_applied.as_ref().is_some_and(|id| id.leader_id == metrics.vote.leader_id)
+                && (alone || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < IN_TOUCH))
+        })
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.is_leading() || self.metrics(|m| m.last_leader_contact.is_some_and(|at| at.elapsed() < IN_TOUCH))
+    }
+
+    /// Whether it has a leader, and has applied what was committed when it started.
+    pub fn is_caught_up(&self) -> bool {
+        let applied = |m: &Metrics| {
+            m.cluster_committed.is_some() && m.last_applied.index() >= m.cluster_committed.index().min(self.recovered)
+        };
+        self.has_leader() && self.metrics(applied)
+    }
+
+    pub async fn propose(&self, command: Bytes) -> Result<Bytes, Refusal> {
+        // A command that can't be decoded would stop every member that came to apply it.
+        wire::decode::<M::Command>(&command)?;
+        let Ok(_permit) = self.proposals.try_acquire_many(command.len().clamp(LEAST_PROPOSAL, PROPOSAL_BYTES) as u32)
+        else {
+            return refuse("too many commands are waiting to commit");
+        };
+        match self.raft.client_write(Command(command)).await {
+            Ok(written) => Ok(written.data),
+            Err(error) if error.forward_to_leader().is_some() => refuse("it no longer leads a majority"),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub async fn query(&self, query: &[u8]) -> Result<Bytes, Refusal> {
+        let query = wire::decode(query)?;
+        let (barrier, passed) = oneshot::channel();
+        if self.barriers.try_send(barrier).is_err() {
+            return refuse("too many queries are waiting");
+        }
+        passed.await??;
+        Ok(wire::encode(&self.state.read(|machine| machine.answer(&query)))?)
+    }
+
+    /// Tells this node's clients of each new leader, and keeps the log short. It returns if Raft stops.
+    pub async fn keep_house(&self, route: &Route) -> Refusal {
+        let announce = async {
+            let mut votes = self.store.votes();
+            votes.mark_changed();
+            while votes.changed().await.is_ok() {
+                if let Some(vote) = votes.borrow_and_update().clone().filter(|vote| vote.committed) {
+                    route.learn(vote.leader_id);
+                }
+            }
+        };
+        let compact = async {
+            loop {
+                sleep(HOUSEKEEPING).await;
+                self.compact().await?;
+            }
+        };
+        let ended: Result<(), Refusal> = tokio::select! {
+            biased;
+            ended = compact => ended,
+            () = announce => Ok(()),
+        };
+        ended.err().unwrap_or_else(|| Refusal("its store is gone".to_owned()))
+    }
+
+    /// Purges the log if a snapshot allows that, or else takes one, once the log is too heavy. The limit grows with
+    /// the state, so that snapshots write at most about twice what the log does.
+    async fn compact(&self) -> Result<(), Refusal> {
+        let (snapshot, applied) = self.metrics(|metrics| {
+            metrics.running_state.clone().map(|()| (metrics.snapshot.index(), metrics.last_applied.index()))
+        })?;
+        let (weight, limit, purge_point) = self.store.read(|held| {
+            let limit = self.log_bytes.max(held.snapshot_bytes / 2);
+            // The rest is kept so that a follower that is a little behind needs no snapshot.
+            let heavy = snapshot.filter(|_| held.log.weight() > limit);
+            (held.log.weight(), limit, heavy.and_then(|upto| held.log.purge_point(upto, self.log_bytes / 4)))
+        });
+        if let Some(upto) = purge_point {
+            self.raft.trigger().purge_log(upto).await?;
+        } else if weight > limit && applied > snapshot {
+            self.raft.trigger().snapshot().await?;
+        }
+        Ok(())
+    }
+}
+
+/// Confirms leadership with a majority, once for all the queries that had arrived before the round began.
+async fn pass_barriers<M: Machine>(raft: Raft<Types, State<M>>, mut waiting: mpsc::Receiver<Barrier>) {
+    let mut round = Vec::new();
+    while waiting.recv_many(&mut round, WAITING_QUERIES).await > 0 {
+        let passed = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+        let passed = passed.map(drop).or_else(|_| refuse("it no longer leads a majority"));
+        for barrier in round.drain(..) {
+            _ = barrier.send(passed.clone());
+        }
+    }
+}

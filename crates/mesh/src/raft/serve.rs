@@ -1,0 +1,165 @@
+//! Answers the requests of other nodes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteResponse};
+use serde::Serialize;
+
+use super::member::Member;
+use super::node::Node;
+use super::running::Running;
+use super::state::Snapshot;
+use super::store::BATCH_WEIGHT;
+use super::survey::Report;
+use super::types::{Entry, LogId, Meta, Types, Vote, vote_for_nobody};
+use super::wire::{self, Appended, Envelope, Refusal, Request, refuse};
+use super::{Machine, format, recovery};
+use crate::{Addr, Handler};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+
+/// The handler holds the node weakly, since the node holds the network.
+pub fn handler<M: Machine>(node: &Arc<Node<M>>) -> Handler {
+    let node = Arc::downgrade(node);
+    Arc::new(move |body| {
+        let node = node.upgrade();
+        Box::pin(async move {
+            match (node, wire::decode::<Envelope>(&body)) {
+                (Some(node), Ok(Envelope { group, from, request })) => Call { node, group, from }.answer(request).await,
+                (None, _) => reply::<()>(refuse("the node has shut down")),
+                (_, Err(error)) => reply::<()>(Err(error.into())),
+            }
+        })
+    })
+}
+
+/// A reply that can't be encoded is sent empty, which the caller fails to decode.
+fn reply<T: Serialize>(result: Result<T, Refusal>) -> Bytes {
+    wire::encode(&result).unwrap_or_default()
+}
+
+struct Call<M: Machine> {
+    node: Arc<Node<M>>,
+    group: u32,
+    from: Addr,
+}
+
+impl<M: Machine> Call<M> {
+    async fn answer(&self, request: Request) -> Bytes {
+        match request {
+            Request::Ping => reply(Ok(())),
+            Request::Locate(than) => reply(Ok(self.node.route(self.group).locate(&than, || self.voters()).await)),
+            Request::Propose(command) => reply(async { self.member()?.running()?.propose(command).await }.await),
+            Request::Query(query) => reply(async { self.member()?.running()?.query(&query).await }.await),
+            Request::Append(request) => reply(self.append(request).await),
+            Request::PreVote(request) => reply(async { Ok(self.join().await?.1.raft.pre_vote(request).await?) }.await),
+            Request::Vote(request) => reply(self.vote(request).await),
+            Request::HandOver(request) => {
+                reply(async { Ok(self.member()?.running()?.raft.handle_transfer_leader(request).await?) }.await)
+            }
+            Request::Install(vote, meta) => reply(Box::pin(self.install(vote, meta)).await),
+            Request::Survey(heard) => reply(self.report(heard)),
+            Request::OwnTerm => reply(Ok(self.own_term())),
+            Request::Entries(after) => reply(self.entries(&after)),
+            Request::Chunk(offset) => reply(self.chunk(offset).await),
+            Request::Force(voters, term) => reply(async { self.member()?.force(voters, term).await }.await),
+        }
+    }
+
+    fn member(&self) -> Result<Arc<Member<M>>, Refusal> {
+        self.node.member(self.group).ok_or_else(|| Refusal("it doesn't host the group".to_owned()))
+    }
+
+    fn voters(&self) -> Vec<Addr> {
+        match self.member().and_then(|member| member.running()) {
+            Ok(running) => running.voters(),
+            Err(_) => self.node.removal(self.group).iter().flat_map(|at| at.last_membership.voter_ids()).collect(),
+        }
+    }
+
+    /// Raft, for a caller that takes this node for a member. That is how a node comes to host a group.
+    async fn join(&self) -> Result<(Arc<Member<M>>, Arc<Running<M>>), Refusal> {
+        let Some(member) = self.node.host(self.group) else { return refuse("the node has shut down") };
+        let running = member.running().inspect_err(|_| member.contacted_by(&self.from))?;
+        member.admit(&self.from).await?;
+        Ok((member, running))
+    }
+
+    /// The vote that the caller must move to, if the fence forbids it anything in the term of `vote`.
+    ///
+    /// It is asked again after Raft has replied. So each reply is either withheld or reflected in the report of
+    /// whichever survey raised the fence.
+    fn fenced(&self, member: &Member<M>, vote: &Vote) -> Result<Option<Vote>, Refusal> {
+        let Some(floor) = member.fence.lock().floor(&self.from) else { return refuse("a member is recovering") };
+        Ok((vote.leader_id.term <= floor).then(|| vote_for_nobody(floor + 1)))
+    }
+
+    async fn append(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, Refusal> {
+        let (member, running) = self.join().await?;
+        let vote = request.vote.clone();
+        if let Some(later) = self.fenced(&member, &vote)? {
+            return Ok(Appended::HigherVote(later));
+        }
+        let result = running.raft.append_entries(request).await?;
+        Ok(self.fenced(&member, &vote)?.map_or(result.into(), Appended::HigherVote))
+    }
+
+    async fn vote(&self, request: VoteRequest<Types>) -> Result<VoteResponse<Types>, Refusal> {
+        let (member, running) = self.join().await?;
+        let vote = request.vote.clone();
+        if let Some(later) = self.fenced(&member, &vote)? {
+            return Ok(VoteResponse::new(later, None, false));
+        }
+        let response = running.raft.vote(request).await?;
+        Ok(self.fenced(&member, &vote)?.map_or(response, |later| VoteResponse::new(later, None, false)))
+    }
+
+    async fn install(&self, vote: Vote, wanted: Meta) -> Result<SnapshotResponse<Types>, Refusal> {
+        let (member, running) = self.join().await?;
+        if let Some(later) = self.fenced(&member, &vote)? {
+            return Ok(SnapshotResponse::new(later));
+        }
+        let _room = self.node.room.lock().await;
+        let (meta, file) = recovery::fetch_snapshot(&member.link, &self.from).await?;
+        if meta != wanted {
+            return refuse("the snapshot has been replaced");
+        }
+        let snapshot = Snapshot { meta, snapshot: Box::pin(async { Ok(file) }) };
+        let response = running.raft.install_full_snapshot(vote.clone(), snapshot).await?;
+        Ok(self.fenced(&member, &vote)?.map_or(response, SnapshotResponse::new))
+    }
+
+    fn report(&self, heard: Option<BTreeSet<Addr>>) -> Result<Report, Refusal> {
+        let mut report = Report::default();
+        if let Some(member) = self.node.member(self.group) {
+            if let Some(heard) = heard {
+                member.fence.lock().raise(&heard);
+            }
+            report = member.report()?;
+        }
+        if let Some(removal) = self.node.removal(self.group).filter(|at| at.last_log_id > report.settled.last_log_id) {
+            report.settled = removal;
+        }
+        Ok(report)
+    }
+
+    /// A vote is stored before it is used, so nothing is being counted in a term that the store doesn't show.
+    fn own_term(&self) -> u64 {
+        let Ok(member) = self.member() else { return 0 };
+        let vote = member.store().ok().and_then(|store| store.read(|held| held.log.vote.clone()));
+        vote.filter(|vote| vote.leader_id.node_id == *member.link.me()).map_or(0, |vote| vote.leader_id.term)
+    }
+
+    fn entries(&self, after: &LogId) -> Result<Option<Vec<Entry>>, Refusal> {
+        let store = self.member()?.store()?;
+        Ok(store.read(|held| held.log.holds(after).then(|| held.log.batch(after.index + 1.., BATCH_WEIGHT))))
+    }
+
+    async fn chunk(&self, offset: u64) -> Result<(Bytes, u32), Refusal> {
+        let length = self.member()?.store()?.read(|held| held.snapshot_bytes);
+        let range = offset..offset.saturating_add(CHUNK_BYTES);
+        Ok((self.node.disk.read(&format::snapshot_name(self.group), range).await?, u32::try_from(length)?))
+    }
+}

@@ -1,0 +1,151 @@
+//! The machine as openraft sees it. It lives in memory, and is rebuilt from the snapshot and the log on every start.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::{Mutex, RwLock};
+
+use super::store::{Store, offload};
+use super::types::{LogId, Membership, Meta, Types};
+use super::{Machine, format, wire};
+
+/// The bytes of a snapshot file, read only if someone wants them.
+pub type SnapshotFile = BoxFuture<'static, io::Result<Bytes>>;
+pub type Snapshot = openraft::alias::SnapshotOf<Types, SnapshotFile>;
+
+/// The permit to hold an encoded snapshot in memory. A node has one for all its groups.
+pub type SnapshotRoom = Arc<tokio::sync::Mutex<()>>;
+
+#[derive(Clone)]
+pub struct State<M> {
+    machine: Arc<RwLock<M>>,
+    /// Under a lock of its own, so that a slow command delays no report.
+    applied: Arc<Mutex<Meta>>,
+    store: Store,
+    room: SnapshotRoom,
+}
+
+/// Decodes a snapshot file, which must be intact.
+pub async fn decode<M: serde::de::DeserializeOwned + Send + 'static>(file: Bytes) -> io::Result<(Meta, M)> {
+    let damaged = || io::Error::new(io::ErrorKind::InvalidData, "a snapshot is damaged");
+    offload(move || format::decode_snapshot(&file)?.ok_or_else(damaged)).await
+}
+
+impl<M: Machine> State<M> {
+    /// The state before any entry. openraft installs the store's snapshot as it starts.
+    pub fn new(store: Store, room: SnapshotRoom) -> State<M> {
+        State { machine: Arc::default(), applied: Arc::default(), store, room }
+    }
+
+    pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
+        look(&self.machine.read())
+    }
+
+    pub fn applied(&self) -> Meta {
+        self.applied.lock().clone()
+    }
+}
+
+impl<M: Machine> RaftStateMachine<Types> for State<M> {
+    type SnapshotData = SnapshotFile;
+    type SnapshotBuilder = Frozen<M>;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        let applied = self.applied();
+        Ok((applied.last_log_id, applied.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut reply = Bytes::new();
+            let mut membership = None;
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Membership(members) => membership = Some(members),
+                EntryPayload::Normal(command) => {
+                    // Skipping a command that others understand would fork the state, so this member stops instead.
+                    let command = wire::decode(&command.0)?;
+                    let outcome = self.machine.write().apply(command);
+                    if responder.is_some() {
+                        reply = wire::encode(&outcome)?;
+                    }
+                }
+            }
+            {
+                let mut applied = self.applied.lock();
+                if let Some(members) = membership {
+                    applied.last_membership = Membership::new(Some(entry.log_id.clone()), members);
+                }
+                applied.last_log_id = Some(entry.log_id);
+            }
+            if let Some(responder) = responder {
+                responder.send(reply);
+            }
+            // Replaying a long log must not keep heartbeats from this thread.
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Frozen<M> {
+        Frozen {
+            machine: self.read(M::clone),
+            meta: self.applied(),
+            store: self.store.clone(),
+            room: self.room.clone(),
+        }
+    }
+
+    async fn install_snapshot(&mut self, meta: &Meta, file: SnapshotFile) -> io::Result<()> {
+        let file = file.await?;
+        let (_, machine) = decode::<M>(file.clone()).await?;
+        if self.store.read(|held| held.snapshot != *meta) {
+            self.store.save_snapshot(meta, file).await?;
+        }
+        let replaced = std::mem::replace(&mut *self.machine.write(), machine);
+        *self.applied.lock() = meta.clone();
+        offload(move || {
+            drop(replaced);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let meta = self.store.read(|held| held.snapshot.clone());
+        Ok(meta.last_log_id.is_some().then(|| stored(meta, &self.store)))
+    }
+}
+
+/// A copy of the machine on its way to disk, while commands go on changing the original.
+pub struct Frozen<M> {
+    machine: M,
+    meta: Meta,
+    store: Store,
+    room: SnapshotRoom,
+}
+
+impl<M: Machine> RaftSnapshotBuilder<Types> for Frozen<M> {
+    type SnapshotData = SnapshotFile;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let _room = self.room.lock().await;
+        let (meta, machine) = (self.meta.clone(), std::mem::take(&mut self.machine));
+        let file = offload(move || format::encode_snapshot(&meta, &machine)).await?;
+        self.store.save_snapshot(&self.meta, file).await?;
+        Ok(stored(self.meta.clone(), &self.store))
+    }
+}
+
+fn stored(meta: Meta, store: &Store) -> Snapshot {
+    let store = store.clone();
+    Snapshot { meta, snapshot: Box::pin(async move { store.snapshot_file().await }) }
+}

@@ -1,0 +1,200 @@
+//! What the members of a group report to one that is starting, and whether that is enough to start safely.
+//!
+//! Whatever a majority once promised must be known to someone who answered. Of that majority, some may not have
+//! answered, and some may have lost it with their disks; together they must be fewer than a majority.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+
+use super::fence::Fence;
+use super::types::{LogId, Membership, Meta, Vote, is_genesis, later_vote, names};
+use super::wire::{Link, Request};
+use crate::{Addr, Lane};
+
+/// A report is made from memory, so a node that takes longer is as good as cut off.
+pub const REPORT_LIMIT: Duration = Duration::from_secs(1);
+
+/// How far a member's report can be trusted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Its files are missing or damaged.
+    #[default]
+    Lost,
+    /// It is starting from files that look whole, but may be old.
+    Unproven,
+    /// It has passed recovery, so it holds all that it ever promised.
+    Proven,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Differs each time that the member loads its files. It is 0 if the node doesn't host the group.
+    pub life: u64,
+    pub standing: Standing,
+    /// It leads, and a majority answers it.
+    pub leading: bool,
+    pub vote: Option<Vote>,
+    pub last: Option<LogId>,
+    /// The membership at the end of its log.
+    pub membership: Membership,
+    /// The latest position that it knows to be committed. It remembers that even after it is removed.
+    pub settled: Meta,
+    pub fence: Fence,
+}
+
+impl Report {
+    /// Everyone that this report says has to do with the group.
+    fn mentions(&self) -> impl Iterator<Item = Addr> {
+        let members =
+            self.membership.nodes().chain(self.settled.last_membership.nodes()).map(|(node, ())| node.clone());
+        let leader = self.vote.iter().filter(|vote| vote.committed).map(|vote| vote.leader_id.node_id.clone());
+        members.chain(leader)
+    }
+}
+
+/// What a starting member may do.
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    Start,
+    /// Start if nobody else turns up. That is safe as long as the silent and the forgetful are a minority together.
+    StartAfterGrace(String),
+    Wait(String),
+    /// The group has committed a membership without this node.
+    Removed(Meta),
+}
+
+/// The reports of one round, this node's own among them.
+pub struct Survey {
+    pub me: Addr,
+    pub reports: BTreeMap<Addr, Report>,
+}
+
+impl Survey {
+    /// Asks `nodes`, and everyone that their reports mention.
+    pub async fn explore(link: &Link, nodes: BTreeSet<Addr>) -> Survey {
+        let mut survey = Survey { me: link.me().clone(), reports: BTreeMap::new() };
+        let mut asked = nodes;
+        asked.insert(link.me().clone());
+        let mut calls: FuturesUnordered<_> = asked.iter().map(|node| ask(link, node.clone(), None)).collect();
+        while let Some(reply) = calls.next().await {
+            let Some((node, report)) = reply else { continue };
+            calls.extend(report.mentions().filter(|node| asked.insert(node.clone())).map(|node| ask(link, node, None)));
+            survey.reports.insert(node, report);
+        }
+        survey
+    }
+
+    /// Has those who answered fence off everyone else and report again. It gives `None` unless each does so in the
+    /// same life, which shows that there was one instant at which all their reports held.
+    pub async fn confirm(&self, link: &Link) -> Option<Survey> {
+        let heard: BTreeSet<Addr> = self.reports.keys().cloned().collect();
+        let calls = heard.iter().map(|node| ask(link, node.clone(), Some(heard.clone())));
+        let reports: BTreeMap<_, _> = futures::future::join_all(calls).await.into_iter().flatten().collect();
+        let again = Survey { me: self.me.clone(), reports };
+        (again.lives() == self.lives()).then_some(again)
+    }
+
+    pub fn lives(&self) -> Vec<(Addr, u64)> {
+        self.reports.iter().map(|(node, report)| (node.clone(), report.life)).collect()
+    }
+
+    /// The member with the best log, if anyone has one. Among equals it is this node.
+    pub fn best(&self) -> Option<(&Addr, &Report)> {
+        // Founders may propose different first states. One that someone has started on beats any other.
+        let rank = |(node, report): &(&Addr, &Report)| {
+            let progress = report.last.clone().filter(|_| !is_genesis(&report.last));
+            (progress, report.standing != Standing::Lost, report.last.clone(), **node == self.me)
+        };
+        self.reports.iter().filter(|(_, report)| report.last.is_some()).max_by_key(rank)
+    }
+
+    pub fn latest_vote(&self) -> Option<Vote> {
+        self.reports.values().map(|report| report.vote.clone()).fold(None, later_vote)
+    }
+
+    /// The committed position that leaves this node out, if nothing in its own log or the best could bring it back.
+    pub fn removal(&self) -> Option<Meta> {
+        let own = self.reports.get(&self.me)?;
+        let settled = self.settled()?;
+        let listed = |membership: &Membership| membership.get_node(&self.me).is_some();
+        let in_best = self.best().is_some_and(|(_, best)| best.last >= settled.last_log_id && listed(&best.membership));
+        let removed = !listed(&settled.last_membership) && !in_best && settled.last_log_id >= *own.membership.log_id();
+        removed.then(|| settled.clone())
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        if let Some(settled) = self.removal() {
+            return Verdict::Removed(settled);
+        }
+        let Some((_, best)) = self.best().filter(|_| self.reports.contains_key(&self.me)) else {
+            return Verdict::Wait("no node that answers has a copy of it".to_owned());
+        };
+        if let Some(settled) = self.settled().filter(|settled| settled.last_log_id > best.last)
+            && !is_genesis(&settled.last_log_id)
+        {
+            let voters: Vec<Addr> = settled.last_membership.voter_ids().collect();
+            return Verdict::Wait(format!("it has moved to {}, and none of them has reported its log", names(&voters)));
+        }
+        if is_genesis(&best.last) && self.reports.values().all(|report| report.standing == Standing::Lost) {
+            return self.founding_verdict(best);
+        }
+        let mut verdict = Verdict::Start;
+        // In the middle of a change of voters, both the old and the new must be accounted for.
+        for voters in best.membership.get_joint_config() {
+            match self.count(voters, is_genesis(&best.last)) {
+                Verdict::Start => {}
+                later @ Verdict::StartAfterGrace(_) => verdict = later,
+                never => return never,
+            }
+        }
+        verdict
+    }
+
+    fn settled(&self) -> Option<&Meta> {
+        let known = self.reports.values().map(|report| &report.settled).filter(|meta| meta.last_log_id.is_some());
+        known.max_by_key(|meta| &meta.last_log_id)
+    }
+
+    /// A new group needs every founder, since one that is missing might know that the group isn't new.
+    fn founding_verdict(&self, best: &Report) -> Verdict {
+        let has_founded = |node: &Addr| self.reports.get(node).is_some_and(|report| report.last.is_some());
+        let missing: Vec<Addr> = best.membership.voter_ids().filter(|node| !has_founded(node)).collect();
+        match missing.is_empty() {
+            true => Verdict::Start,
+            false => Verdict::Wait(format!("it is new, and needs its founders {}", names(&missing))),
+        }
+    }
+
+    fn count(&self, voters: &BTreeSet<Addr>, is_new: bool) -> Verdict {
+        let standing = |standing: Option<Standing>| -> Vec<&Addr> {
+            voters.iter().filter(|node| self.reports.get(node).map(|report| report.standing) == standing).collect()
+        };
+        let (silent, lost) = (standing(None), standing(Some(Standing::Lost)));
+        let doubtful = lost.len() + standing(Some(Standing::Unproven)).len();
+        let majority = voters.len() / 2 + 1;
+        // How many of the doubtful may really have forgotten, if at most `disks` disks fail at a time.
+        let is_safe = |disks: usize| silent.len() + lost.len().max(doubtful.min(disks)) < majority;
+        let minority = if voters.len() == 2 { 1 } else { voters.len() - majority };
+        if is_safe(minority) || (is_new && silent.is_empty()) {
+            return Verdict::Start;
+        }
+        let mut causes = Vec::new();
+        if !silent.is_empty() {
+            causes.push(format!("there is no answer from {}", names(silent.iter().copied())));
+        }
+        if !lost.is_empty() {
+            causes.push(format!("the copy on {} is missing or damaged", names(lost.iter().copied())));
+        }
+        let cause = format!("of its {} voters, {}", voters.len(), causes.join(", and "));
+        if is_safe(1) { Verdict::StartAfterGrace(cause) } else { Verdict::Wait(cause) }
+    }
+}
+
+async fn ask(link: &Link, node: Addr, heard: Option<BTreeSet<Addr>>) -> Option<(Addr, Report)> {
+    let report = link.call(&node, Lane::Control, REPORT_LIMIT, Request::Survey(heard)).await.ok()?;
+    Some((node, report))
+}

@@ -1,0 +1,137 @@
+//! The messages between nodes. A request is an [`Envelope`], and its reply a `Result<T, Refusal>`, both in postcard.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::types::{LeaderId, LogId, Meta, Types, Vote};
+use crate::{Addr, Lane, Network};
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    pub group: u32,
+    pub from: Addr,
+    pub request: Request,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Proves that replies get through, and has no effect.
+    Ping,
+    /// Asks for [`Whereabouts`], which are held back a while unless they name a later leader than this.
+    Locate(Option<LeaderId>),
+    /// An encoded command, for its encoded outcome.
+    Propose(Bytes),
+    /// An encoded query, for its encoded answer.
+    Query(Bytes),
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    HandOver(TransferLeaderRequest<Types>),
+    /// Tells a follower to fetch and install the sender's snapshot.
+    Install(Vote, Meta),
+    /// Asks for a report, after fencing off every node but these, if any are given.
+    Survey(Option<BTreeSet<Addr>>),
+    /// Asks for the term in which the node leads or campaigns, or 0.
+    OwnTerm,
+    /// Asks for a batch of the entries after this one, or `None` if the log doesn't hold it.
+    Entries(LogId),
+    /// Asks for a chunk of the snapshot file from this offset, and the file's length.
+    Chunk(u64),
+    /// Makes these the only voters, in this term, on top of the receiver's log.
+    Force(BTreeSet<Addr>, u64),
+}
+
+/// openraft's [`AppendResult`], which it doesn't serialize.
+#[derive(Serialize, Deserialize)]
+pub enum Appended {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Appended {
+        match result {
+            Ok(matched) => Appended::Matched(matched),
+            Err(AppendError::Conflict { log_id, hint }) => Appended::Conflict(log_id, hint.map(|hint| hint.log_ids)),
+            Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> AppendResult<Types> {
+        match appended {
+            Appended::Matched(matched) => Ok(matched),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+/// What a node knows of where a group is.
+#[derive(Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub leader: Option<LeaderId>,
+    /// The voters, if the node hosts the group or once did.
+    pub voters: Vec<Addr>,
+}
+
+/// Why a request has no answer. Every cause may pass, so callers try again.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Refusal(pub String);
+
+impl<E: std::error::Error> From<E> for Refusal {
+    fn from(error: E) -> Refusal {
+        Refusal(error.to_string())
+    }
+}
+
+pub fn refuse<T>(cause: impl Into<String>) -> Result<T, Refusal> {
+    Err(Refusal(cause.into()))
+}
+
+pub fn encode(value: &impl Serialize) -> io::Result<Bytes> {
+    postcard::to_stdvec(value).map(Bytes::from).map_err(io::Error::other)
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
+/// Calls one group on other nodes.
+#[derive(Clone)]
+pub struct Link {
+    pub net: Arc<dyn Network>,
+    pub service: u16,
+    pub group: u32,
+}
+
+impl Link {
+    pub fn me(&self) -> &Addr {
+        self.net.local()
+    }
+
+    /// Makes a call that is given up after `limit`, since a live node with a stuck disk would never answer.
+    pub async fn call<T>(&self, to: &Addr, lane: Lane, limit: Duration, request: Request) -> Result<T, Refusal>
+    where
+        T: DeserializeOwned,
+    {
+        let body = encode(&Envelope { group: self.group, from: self.me().clone(), request })?;
+        match tokio::time::timeout(limit, self.net.call(to, self.service, lane, body)).await {
+            Ok(reply) => decode(&reply?)?,
+            Err(_) => refuse(format!("{to} did not answer in time")),
+        }
+    }
+}
