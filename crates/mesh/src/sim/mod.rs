@@ -35,6 +35,7 @@ pub use disk::{DiskImage, SimDisk};
 pub use life::Life;
 pub use net::{Message, NetFaults, Verdict};
 pub use rng::Rng;
+pub use stepper::turn;
 
 use crate::{Addr, Disk, Network};
 use net::{Endpoint, SimNetwork, Wires};

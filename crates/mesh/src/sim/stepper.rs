@@ -18,6 +18,12 @@ const LONGEST_RUN_MS: u64 = 3_600_000;
 thread_local! {
     /// Tokio catches a task's panic, and nobody may be waiting for that task.
     static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+    static TURN: RefCell<(u64, Option<Addr>)> = const { RefCell::new((0, None)) };
+}
+
+/// The simulated time on this thread, and whose turn it is (`None` for the test's), to label log lines with.
+pub fn turn() -> (Duration, Option<Addr>) {
+    TURN.with_borrow(|(millis, addr)| (Duration::from_millis(*millis), addr.clone()))
 }
 
 /// A process's runtime.
@@ -130,6 +136,7 @@ pub(super) fn run<T>(sim: &Sim, seed: u64, tick_ms: u64, test: impl Future<Outpu
     let mut test = pin!(test);
     let mut running: Vec<Arc<Running>> = Vec::new();
     loop {
+        TURN.set((sim.wires.lock().now_ms, None));
         let outcome = driver.block_on(async {
             tokio::select! {
                 biased;
@@ -140,6 +147,7 @@ pub(super) fn run<T>(sim: &Sim, seed: u64, tick_ms: u64, test: impl Future<Outpu
         running.clone_from(&sim.machines.lock().running);
         for process in &running {
             if process.life.is_alive() {
+                TURN.with_borrow_mut(|turn| turn.1 = Some(process.addr.clone()));
                 process.step(tick);
             } else {
                 sim.machines.lock().running.retain(|other| !Arc::ptr_eq(other, process));
