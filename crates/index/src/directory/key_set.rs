@@ -16,11 +16,18 @@ const BUCKETS: usize = 1 << BUCKET_BITS;
 /// How many bits of a hash are kept at first.
 const PRECISION: u32 = BUCKET_BITS + u32::BITS;
 /// The most hashes that a bucket holds uncoded.
-const PENDING: usize = 8192;
+const PENDING: usize = 16 << 10;
+/// The least and the most entries of the table of recent hashes. Three of the largest fit a core's own cache.
+const RECENT: (u64, u64) = (1 << (PRECISION - 31), 1 << 16);
 /// About a millisecond of sorting or coding.
 const HASHES_PER_STEP: usize = 64 << 10;
 
 pub struct KeySet {
+    /// Tags of the latest hashes, indexed by their top bits.
+    recent: Vec<u32>,
+    /// Hashes that were not among the recent ones, on their way to the buckets.
+    fresh: Box<[u64; 512]>,
+    fresh_len: usize,
     buckets: Box<[Bucket; BUCKETS]>,
     /// The bytes that each bucket's runs may take.
     share: usize,
@@ -36,15 +43,21 @@ struct Bucket {
 }
 
 impl KeySet {
-    /// A set whose coded runs take at most `budget` bytes.
-    pub fn new(budget: usize) -> KeySet {
+    /// A set for about this many insertions, whose coded runs take at most `budget` bytes.
+    pub fn new(budget: usize, insertions: u64) -> KeySet {
         let bucket = |index| Bucket {
             pending: Vec::new(),
             pending_limit: PENDING - index * PENDING / 2 / BUCKETS,
             runs: Vec::new(),
             dropped: 0,
         };
-        KeySet { buckets: Box::new(std::array::from_fn(bucket)), share: budget / BUCKETS }
+        KeySet {
+            recent: vec![0; insertions.clamp(RECENT.0, RECENT.1).next_power_of_two() as usize],
+            fresh: Box::new([0; _]),
+            fresh_len: 0,
+            buckets: Box::new(std::array::from_fn(bucket)),
+            share: budget / BUCKETS,
+        }
     }
 
     /// The most memory that a set with this budget takes for this many insertions.
@@ -53,20 +66,37 @@ impl KeySet {
         let pending = insertions.saturating_mul(8).min(4 * PENDING * BUCKETS);
         let runs = if insertions < PENDING / 4 * BUCKETS { 0 } else { insertions.saturating_mul(3).min(budget) };
         // One bucket at a time is decoded, sorted and coded again, with some 24 bytes a hash.
-        pending + runs + insertions.min(2 * budget) / BUCKETS * 24 + (64 << 10)
+        pending + runs + insertions.min(2 * budget) / BUCKETS * 24 + 4 * RECENT.1 as usize + (64 << 10)
     }
 
+    /// Most hashes are repeats, and which ones can't be predicted, so they are weeded out without a branch.
     #[inline]
     pub fn insert(&mut self, hash: u64) {
-        let bucket = &mut self.buckets[(hash >> (64 - BUCKET_BITS)) as usize];
-        bucket.pending.push((hash >> (64 - PRECISION)) as u32);
-        if bucket.pending.len() == bucket.pending_limit {
-            bucket.spill(self.share);
+        let index_bits = self.recent.len().trailing_zeros();
+        // The index and the tag together cover every bit that is kept, and no tag is zero like an unused entry.
+        let tag = (hash << index_bits >> u32::BITS) as u32 | 1;
+        let seen = std::mem::replace(&mut self.recent[(hash >> (64 - index_bits)) as usize], tag) == tag;
+        self.fresh[self.fresh_len] = hash;
+        self.fresh_len += usize::from(!seen);
+        if self.fresh_len == self.fresh.len() {
+            self.deal();
+        }
+    }
+
+    #[inline(never)]
+    fn deal(&mut self) {
+        for hash in &self.fresh[..std::mem::take(&mut self.fresh_len)] {
+            let bucket = &mut self.buckets[(hash >> (64 - BUCKET_BITS)) as usize];
+            bucket.pending.push((hash >> (64 - PRECISION)) as u32);
+            if bucket.pending.len() == bucket.pending_limit {
+                bucket.spill(self.share);
+            }
         }
     }
 
     /// Writes the set as a section of one column, in which about one absent key in `2^rarity` seems present.
-    pub async fn write(self, rarity: u32, offset: u64, out: &mut impl Output) -> Result<(Section, u64)> {
+    pub async fn write(mut self, rarity: u32, offset: u64, out: &mut impl Output) -> Result<(Section, u64)> {
+        self.deal();
         // Hashes are uniform, so a sixteenth of the buckets tells the number of distinct ones well enough.
         let mut distinct = 0;
         for bucket in self.buckets.iter().step_by(16) {

@@ -14,27 +14,22 @@ use crate::{Output, Result};
 const RARITY: [u32; 3] = [12, 8, 8];
 /// For words, pairs and triples: the memory past which a huge segment's filter gets coarser instead of larger.
 const BUDGET: [usize; 3] = [48 << 20, 56 << 20, 72 << 20];
-/// The size of the table that spares the set most repeats of a word.
-const RECENT_WORDS: usize = 1 << 14;
 
 /// The keys of a segment that is being written.
 pub struct Keys {
     sets: [KeySet; 3],
-    recent: Vec<u64>,
 }
 
 impl Keys {
     /// An empty set, for a segment of at most this many tokens, trace ids and field names.
     pub fn new(tokens_at_most: u64) -> Keys {
-        let recent = tokens_at_most.clamp(2, RECENT_WORDS as u64).next_power_of_two();
-        // No slot starts with a digest that belongs in it.
-        Keys { sets: BUDGET.map(KeySet::new), recent: (0..recent).map(|slot| !slot).collect() }
+        Keys { sets: BUDGET.map(|budget| KeySet::new(budget, tokens_at_most)) }
     }
 
     /// The most memory that collecting and writing the keys of such a segment takes.
     pub fn memory(tokens_at_most: u64) -> usize {
         let sets: usize = BUDGET.iter().map(|&budget| KeySet::memory(budget, tokens_at_most)).sum();
-        sets + 8 * RECENT_WORDS + 3 * WRITE_BYTES
+        sets + 3 * WRITE_BYTES
     }
 
     /// What [`Keys::add_run`] needs to know of a token.
@@ -45,12 +40,9 @@ impl Keys {
     /// Adds consecutive tokens of one value: each word, pair and triple among them.
     pub fn add_run(&mut self, digests: &[u64]) {
         let [words, pairs, triples] = &mut self.sets;
-        let mask = self.recent.len() - 1;
         let (mut first, mut second, mut plain) = (0, 0, 0usize);
         for &digest in digests {
-            if std::mem::replace(&mut self.recent[digest as usize & mask], digest) != digest {
-                words.insert(Key::word(digest).hash);
-            }
+            words.insert(Key::word(digest).hash);
             plain = if key::is_id(digest) { 0 } else { plain + 1 };
             if plain >= 2 {
                 pairs.insert(Key::pair(second, digest).hash);

@@ -283,7 +283,7 @@ fn a_trace_id_prunes_even_when_the_query_cannot() {
 #[test]
 fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     const BUDGET: usize = 3 << 20;
-    let mut set = KeySet::new(BUDGET);
+    let mut set = KeySet::new(BUDGET, 6_000_000);
     (0..4_000_000).for_each(|index| set.insert(random(1, index)));
     let mut shelf = Shelf::default();
     let (section, len) = shelf.add(async |_, out| set.write(12, 0, out).await).unwrap();
