@@ -16,7 +16,7 @@ mod span;
 mod values;
 mod wire;
 
-pub use json::{JsonReader, json_to_protobuf, write_json};
+pub use json::{JsonReader, JsonWriter, json_to_protobuf, write_json};
 pub use request::{Parser, Request, count_spans, encode, parse};
 pub use span::{Origin, Span};
 pub use values::Value;

@@ -3,10 +3,11 @@ use opentelemetry_proto::tonic::{
     trace::v1 as trace,
 };
 use proptest::prelude::*;
+use prost::Message;
 use serde_json::json;
-use tidewrack_spans::otlp::{Invalid, json_to_protobuf};
+use tidewrack_spans::otlp::{Invalid, JsonWriter, json_to_protobuf};
 
-use crate::samples::{self, flatten, parse, to_json};
+use crate::samples::{self, attribute, flatten, parse, span_with, to_json, wrap};
 
 const IDS: &str = r#""traceId":"0102030405060708090a0b0c0d0e0f10","spanId":"a1a2a3a4a5a6a7a8""#;
 
@@ -194,4 +195,20 @@ fn output_may_outgrow_the_json_read_so_far() {
     );
     let group = flatten(&json_to_protobuf(json.as_bytes()).unwrap()).unwrap().remove(0).0;
     assert_eq!(group.resource.unwrap().entity_refs[0].id_keys, keys);
+}
+
+#[test]
+fn long_values_are_written_in_bounded_parts() {
+    let (text, bytes) = ("\0é\"".repeat(200_000), (0..100_000).map(|i| i as u8).collect());
+    let attributes = vec![attribute("text", Value::StringValue(text)), attribute("bytes", Value::BytesValue(bytes))];
+    let spans = parse(wrap(&[span_with(attributes).encode_to_vec()])).unwrap().spans;
+    let (mut writer, mut json, mut more) = (JsonWriter::new(&spans), br#"{"resourceSpans":["#.to_vec(), true);
+    while more {
+        let mut part = Vec::new();
+        more = writer.fill(&mut part, 1000);
+        assert!(part.len() < 100_000);
+        json.extend(part);
+    }
+    json.extend(b"]}");
+    assert_eq!(parse(json_to_protobuf(&json).unwrap()).unwrap().spans, spans);
 }

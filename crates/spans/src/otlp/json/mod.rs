@@ -6,4 +6,4 @@ mod scalar;
 mod write;
 
 pub use read::{JsonReader, json_to_protobuf};
-pub use write::write_json;
+pub use write::{JsonWriter, write_json};
