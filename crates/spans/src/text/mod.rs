@@ -24,7 +24,7 @@ use std::ops::ControlFlow;
 pub use cut::cut;
 pub(crate) use escape::unescape;
 pub use mode::Mode;
-pub use snippet::snippet;
+pub use snippet::{first_match, snippet};
 
 /// Turns pieces into tokens or display text. It holds only buffers, so keep one and use it again.
 #[derive(Debug, Default)]

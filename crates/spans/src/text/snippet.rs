@@ -35,8 +35,9 @@ pub fn snippet(decoded: &str, tokens: &[String]) -> Option<String> {
     Some(decoded[start..end].to_owned())
 }
 
-/// Knuth-Morris-Pratt over tokens, since both the text and the phrase may be long and periodic.
-fn first_match(text: &str, phrase: &[String]) -> Option<Range<usize>> {
+/// Where `phrase` first occurs in decoded text. Where the text is not in NFC, the range may be wider than the match.
+pub fn first_match(text: &str, phrase: &[String]) -> Option<Range<usize>> {
+    // Knuth-Morris-Pratt over tokens, since both the text and the phrase may be long and periodic.
     if phrase.is_empty() {
         return None;
     }
