@@ -4,43 +4,25 @@ use tidewrack_spans::{TraceId, text::token_hash};
 
 use super::ROW_BITS;
 
-/// The section that a key belongs to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    /// Tokens, trace ids and field names.
-    Word,
-    /// Two neighbouring tokens.
-    Pair,
-    /// Three neighbouring tokens.
-    Triple,
-}
-
 /// One fact about a segment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
-    pub kind: Kind,
+    pub section: usize,
     pub hash: u64,
 }
 
 impl Key {
-    pub fn word(digest: u64) -> Key {
-        Key { kind: Kind::Word, hash: digest }
-    }
-
-    pub fn pair(first: u64, second: u64) -> Key {
-        Key { kind: Kind::Pair, hash: chain(first, second) }
-    }
-
-    pub fn triple(first: u64, second: u64, third: u64) -> Key {
-        Key { kind: Kind::Triple, hash: chain(chain(first, second), third) }
+    /// Neighbouring tokens, given by their digests.
+    pub fn run(digests: &[u64]) -> Key {
+        Key { section: digests.len().saturating_sub(1), hash: digests.iter().copied().reduce(chain).unwrap_or(0) }
     }
 
     pub fn trace(trace: TraceId) -> Key {
-        Key::word(chain(token_hash(&trace.0), 1))
+        Key { section: 0, hash: chain(token_hash(&trace.0), 1) }
     }
 
     pub fn field(name: &str) -> Key {
-        Key::word(chain(token_hash(name.as_bytes()), 2))
+        Key { section: 0, hash: chain(token_hash(name.as_bytes()), 2) }
     }
 
     pub fn row(self) -> u64 {
@@ -54,7 +36,7 @@ impl Key {
 }
 
 /// Hashes a sequence. The inputs are hashes already and only the top bits are used, so one multiplication is enough.
-fn chain(before: u64, next: u64) -> u64 {
+pub fn chain(before: u64, next: u64) -> u64 {
     (before.rotate_left(29) ^ next).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
@@ -63,8 +45,8 @@ pub fn digest(token: &[u8]) -> u64 {
     token_hash(token) & !1 | u64::from(looks_like_id(token))
 }
 
-/// Whether the token is left out of pairs and triples. Such a token is rare, so it prunes as well without them, and
-/// each one would add five keys that occur nowhere else.
+/// Whether the token is left out of longer runs. Such a token is rare, so it prunes as well without them, and
+/// each one would add nine keys that occur nowhere else.
 pub fn is_id(digest: u64) -> bool {
     digest & 1 == 1
 }

@@ -17,7 +17,7 @@ const BUCKETS: usize = 1 << BUCKET_BITS;
 const PRECISION: u32 = BUCKET_BITS + u32::BITS;
 /// The most hashes that a bucket holds uncoded.
 const PENDING: usize = 16 << 10;
-/// The least and the most entries of the table of recent hashes. Three of the largest fit a core's own cache.
+/// The least and the most entries of the table of recent hashes. Four of the largest fit a core's own cache.
 const RECENT: (u64, u64) = (1 << (PRECISION - 31), 1 << 16);
 /// About a millisecond of sorting or coding.
 const HASHES_PER_STEP: usize = 64 << 10;
@@ -95,7 +95,7 @@ impl KeySet {
     }
 
     /// Writes the set as a section of one column, in which about one absent key in `2^rarity` seems present.
-    pub async fn write(mut self, rarity: u32, offset: u64, out: &mut impl Output) -> Result<(Section, u64)> {
+    pub async fn write(mut self, rarity: u32, offset: u64, out: &mut impl Output) -> Result<Section> {
         self.deal();
         // Hashes are uniform, so a sixteenth of the buckets tells the number of distinct ones well enough.
         let mut distinct = 0;

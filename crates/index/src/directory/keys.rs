@@ -3,24 +3,28 @@
 use tidewrack_spans::TraceId;
 
 use super::{
-    Directory, HEADER, VERSION,
+    Directory, HEADER, SECTIONS, VERSION,
     key::{self, Key},
     key_set::KeySet,
-    section::WRITE_BYTES,
+    section::{self, WRITE_BYTES},
 };
 use crate::{Output, Result};
 
-/// For words, pairs and triples: a segment seems to hold about one absent key in two to this power.
-const RARITY: [u32; 3] = [12, 8, 8];
-/// For words, pairs and triples: the memory past which a huge segment's filter gets coarser instead of larger.
-const BUDGET: [usize; 3] = [48 << 20, 56 << 20, 72 << 20];
+/// For each section: a segment seems to hold about one absent key in two to this power. A run of four only has to
+/// sift the segments that hold its triples, so a few bits are enough.
+const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
+/// For each section: the memory past which a huge segment's filter gets coarser instead of larger.
+const BUDGET: [usize; SECTIONS] = [24 << 20, 24 << 20, 48 << 20, 40 << 20];
 
 /// The keys of a segment that is being written.
 pub struct Keys {
-    sets: [KeySet; 3],
+    sets: [KeySet; SECTIONS],
 }
 
 impl Keys {
+    /// How many tokens before a piece its keys depend on.
+    pub const CONTEXT: usize = SECTIONS - 1;
+
     /// An empty set, for a segment of at most this many tokens, trace ids and field names.
     pub fn new(tokens_at_most: u64) -> Keys {
         Keys { sets: BUDGET.map(|budget| KeySet::new(budget, tokens_at_most)) }
@@ -37,20 +41,19 @@ impl Keys {
         key::digest(token)
     }
 
-    /// Adds consecutive tokens of one value: each word, pair and triple among them.
+    /// Adds consecutive tokens of one value. When a value takes several calls, each must start with the last
+    /// [`Keys::CONTEXT`] tokens before it, or phrases that cross from one call into the next are pruned.
     pub fn add_run(&mut self, digests: &[u64]) {
-        let [words, pairs, triples] = &mut self.sets;
-        let (mut first, mut second, mut plain) = (0, 0, 0usize);
+        // The hashes of the runs that end at the current token, and how many of them have no id-like token.
+        let (mut hashes, mut plain) = ([0; SECTIONS], 0);
         for &digest in digests {
-            words.insert(Key::word(digest).hash);
+            hashes = std::array::from_fn(|at| if at == 0 { digest } else { key::chain(hashes[at - 1], digest) });
             plain = if key::is_id(digest) { 0 } else { plain + 1 };
-            if plain >= 2 {
-                pairs.insert(Key::pair(second, digest).hash);
+            for (section, set) in self.sets.iter_mut().enumerate() {
+                if section == 0 || section < plain {
+                    set.insert(hashes[section]);
+                }
             }
-            if plain >= 3 {
-                triples.insert(Key::triple(first, second, digest).hash);
-            }
-            (first, second) = (second, digest);
         }
     }
 
@@ -66,11 +69,11 @@ impl Keys {
 
     /// Writes the filter as a new object: a directory of one column.
     pub async fn write(self, out: &mut impl Output) -> Result<Directory> {
-        let [words, pairs, triples] = self.sets;
         out.write(HEADER).await?;
-        let (words, offset) = words.write(RARITY[0], HEADER.len() as u64, out).await?;
-        let (pairs, offset) = pairs.write(RARITY[1], offset, out).await?;
-        let (triples, _) = triples.write(RARITY[2], offset, out).await?;
-        Ok(Directory { object: out.finish().await?, version: VERSION, sections: [words, pairs, triples] })
+        let mut sections = Vec::new();
+        for (set, rarity) in self.sets.into_iter().zip(RARITY) {
+            sections.push(set.write(rarity, section::end(&sections), out).await?);
+        }
+        Ok(Directory { object: out.finish().await?, version: VERSION, sections })
     }
 }

@@ -8,9 +8,8 @@ use std::ops::Range;
 use futures::future::try_join_all;
 
 use super::{
-    Directory, HEADER, ROW_BITS, VERSION, corrupt,
+    Directory, HEADER, ROW_BITS, SECTIONS, VERSION, corrupt,
     frame::FRAME,
-    key::Kind,
     section::{self, MAX_WIDTH, Reader, Section, WRITE_BYTES, Writer},
 };
 use crate::{Io, Object, Output, Result, Reuse, pause};
@@ -37,11 +36,12 @@ impl Directory {
         let memory = Directory::merge_memory(inputs);
         io.claim(memory)?;
         out.write(HEADER).await?;
-        let (words, offset) = Merge::new(inputs, Kind::Word).write(io, HEADER.len() as u64, out).await?;
-        let (pairs, offset) = Merge::new(inputs, Kind::Pair).write(io, offset, out).await?;
-        let (triples, _) = Merge::new(inputs, Kind::Triple).write(io, offset, out).await?;
+        let mut sections = Vec::new();
+        for index in 0..SECTIONS {
+            sections.push(Merge::new(inputs, index).write(io, section::end(&sections), out).await?);
+        }
         io.release(memory);
-        Ok(Directory { object: out.finish().await?, version: VERSION, sections: [words, pairs, triples] })
+        Ok(Directory { object: out.finish().await?, version: VERSION, sections })
     }
 
     /// The memory that [`Directory::merge`] claims for these inputs.
@@ -72,11 +72,11 @@ type Bit = u64;
 const SLOT_BITS: u32 = MAX_WIDTH.ilog2();
 
 impl<'a> Merge<'a> {
-    fn new(directories: &'a [(Directory, Vec<bool>)], kind: Kind) -> Merge<'a> {
+    fn new(directories: &'a [(Directory, Vec<bool>)], index: usize) -> Merge<'a> {
         let mut merge = Merge { inputs: Vec::new(), slot_bits: Vec::new() };
         let mut output_width = 0;
         for (directory, keep) in directories.iter().filter(|(_, keep)| keep.contains(&true)) {
-            let section = &directory.sections[kind as usize];
+            let section = &directory.sections[index];
             let mut input = Input { object: directory.object, section, width: 0, kept: Vec::new() };
             for (&bits, &keep) in section.slot_bits.iter().zip(keep) {
                 let slots = input.width..input.width + (1 << bits);
@@ -96,7 +96,7 @@ impl<'a> Merge<'a> {
         merge
     }
 
-    async fn write(self, io: &impl Io, offset: u64, out: &mut impl Output) -> Result<(Section, u64)> {
+    async fn write(self, io: &impl Io, offset: u64, out: &mut impl Output) -> Result<Section> {
         let width = section::width(&self.slot_bits);
         if width > MAX_WIDTH {
             return Err(corrupt("too many columns for one directory"));

@@ -6,9 +6,11 @@
 //! # Format, version 1
 //!
 //! ```text
-//! object  = "TWDIR" 0 0 version, then three sections: words (with trace ids and field names), pairs, triples
+//! object  = "TWDIR" 0 0 version, then four sections: the runs of 1, 2, 3 and 4 neighbouring tokens
 //! section = frames of 1,024 bytes (the last may be shorter), which list the set bits of one very sparse bitmap
 //! ```
+//!
+//! Trace ids and field names count as runs of one token.
 //!
 //! A section's bitmap has 2^[`ROW_BITS`] rows. Each column owns a run of slots in every row, a power of two that grows
 //! with its number of keys, so segments of any sizes can share a directory and keep their own error rates. A key's
@@ -44,6 +46,9 @@ const HEADER: Bytes = Bytes::from_static(&[b'T', b'W', b'D', b'I', b'R', 0, 0, V
 /// Every section has two to this power of rows.
 const ROW_BITS: u32 = 23;
 
+/// Section `n` holds the runs of `n + 1` tokens.
+const SECTIONS: usize = 4;
+
 /// How many keys are looked up in one round of reads. No query has more.
 const KEYS_PER_ROUND: usize = 256;
 
@@ -53,8 +58,8 @@ pub struct Directory {
     /// Where it is stored.
     pub object: Object,
     version: u8,
-    /// Indexed by [`key::Kind`].
-    sections: [Section; 3],
+    /// One for each length of run.
+    sections: Vec<Section>,
 }
 
 /// Whether a directory could rule out any segment for this search. If not, there is no point in reading one.
@@ -65,7 +70,7 @@ pub fn can_prune(query: &Query, trace: Option<TraceId>) -> bool {
 impl Directory {
     /// The number of segments that it describes.
     pub fn columns(&self) -> usize {
-        self.sections[0].columns()
+        self.sections.first().map_or(0, Section::columns)
     }
 
     /// For each column, whether its segment may hold a span that matches `query` and belongs to `trace`.
@@ -87,7 +92,7 @@ impl Directory {
     async fn evaluate(&self, io: &impl Io, plan: &Plan) -> Result<Vec<bool>> {
         self.check()?;
         let keys = plan.keys();
-        let section = |key: &Key| &self.sections[key.kind as usize];
+        let section = |key: &Key| &self.sections[key.section];
         let ranges: Vec<_> = keys.iter().map(|key| section(key).locate(key.row()..key.row() + 1)).collect();
         let wanted: Vec<_> = ranges.iter().filter(|range| !range.is_empty()).cloned().collect();
         let memory =
@@ -114,7 +119,11 @@ impl Directory {
             return Err(Error::Corrupt(format!("directory of unknown version {}", self.version)));
         }
         let sound = |section: &Section| section.columns() == self.columns() && section.is_sound(self.object.len);
-        if self.sections.iter().all(sound) { Ok(()) } else { Err(corrupt("its layout is impossible")) }
+        if self.sections.len() == SECTIONS && self.sections.iter().all(sound) {
+            Ok(())
+        } else {
+            Err(corrupt("its layout is impossible"))
+        }
     }
 }
 

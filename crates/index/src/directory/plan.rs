@@ -5,14 +5,14 @@ use std::{cmp::Reverse, ops::Range};
 use tidewrack_spans::{TraceId, query::Query};
 
 use super::{
-    KEYS_PER_ROUND,
+    KEYS_PER_ROUND, SECTIONS,
     key::{self, Key},
 };
 
 /// Each key costs a read of every directory, and past a few they rule out little more.
-const KEYS_PER_PHRASE: usize = 4;
+const KEYS_PER_PHRASE: usize = 6;
 /// What the phrases of a query share. Only a wide `OR` gets more, since it needs a key for each branch.
-const KEYS_PER_QUERY: usize = 12;
+const KEYS_PER_QUERY: usize = 16;
 
 /// A condition on a segment's keys.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -35,7 +35,7 @@ impl Plan {
             // That a segment holds a phrase says nothing of its spans without it.
             (Query::Phrase(_) | Query::HasField(_), true) => Plan::ANYTHING,
             (Query::Phrase(phrase), false) => {
-                Plan::all(telling_keys(&phrase.tokens).into_iter().take(budget.min(KEYS_PER_PHRASE)).map(Plan::Has))
+                Plan::all(telling_keys(&phrase.tokens, budget.min(KEYS_PER_PHRASE)).into_iter().map(Plan::Has))
             }
             (Query::HasField(name), false) => Plan::Has(Key::field(name)),
             (Query::Not(inner), _) => Plan::of(inner, !negated, budget),
@@ -84,38 +84,46 @@ impl Plan {
     }
 }
 
-/// Keys that a segment with this phrase must hold, the likeliest to be rare first.
-fn telling_keys(tokens: &[String]) -> Vec<Key> {
+/// Up to `most` keys that a segment with this phrase must hold, chosen to rule out as many other segments as can be.
+fn telling_keys(tokens: &[String], most: usize) -> Vec<Key> {
     let digests: Vec<u64> = tokens.iter().map(|token| key::digest(token.as_bytes())).collect();
-    // Nothing here knows how common a word is, but longer ones tend to be rarer.
-    let longest_first = |len: usize, ids: bool| {
-        let mut runs: Vec<Range<usize>> = (len..=tokens.len()).map(|end| end - len..end).collect();
-        runs.retain(|run| digests[run.clone()].iter().all(|&digest| key::is_id(digest) == ids));
-        runs.sort_by_cached_key(|run| Reverse(tokens[run.clone()].iter().map(String::len).sum::<usize>()));
-        runs
-    };
-    let ids = longest_first(1, true);
-    let (best_ids, other_ids) = ids.split_at(ids.len().min(2));
-    let triples = longest_first(3, false);
-    // Triples from different places say more than triples that overlap.
-    let mut apart: Vec<Range<usize>> = Vec::new();
-    for run in &triples {
-        if apart.len() < KEYS_PER_PHRASE && apart.iter().all(|other| other.end <= run.start || run.end <= other.start) {
-            apart.push(run.clone());
-        }
-    }
-    let ranked = [best_ids, &apart, &triples, &longest_first(2, false), other_ids, &longest_first(1, false)].concat();
-    let mut keys = Vec::new();
-    for run in ranked {
-        let key = match digests[run] {
-            [first, second, third] => Key::triple(first, second, third),
-            [first, second] => Key::pair(first, second),
-            [word] => Key::word(word),
-            _ => continue,
+    let (mut chosen, mut covered) = (Vec::new(), vec![0u32; tokens.len()]);
+    let mut runs = useful_runs(&digests);
+    while chosen.len() < most {
+        // Runs from different places say more than runs that overlap, so each use of a token halves its worth.
+        let worth = |run: &Range<usize>| {
+            let tokens: usize = run.clone().map(|at| (surprise(&tokens[at], digests[at]) << 8) >> covered[at]).sum();
+            // The longest runs are stored coarsely, and rule out much only together with a triple.
+            if run.len() == SECTIONS { tokens * 2 / 3 } else { tokens }
         };
-        if keys.len() < KEYS_PER_PHRASE && !keys.contains(&key) {
-            keys.push(key);
-        }
+        let Some(best) = runs.iter().min_by_key(|run| Reverse(worth(run))).cloned() else { break };
+        runs.retain(|run| digests[run.clone()] != digests[best.clone()]);
+        covered[best.clone()].iter_mut().for_each(|uses| *uses += 1);
+        chosen.push(Key::run(&digests[best]));
     }
-    keys
+    chosen
+}
+
+/// The stored runs of a phrase that are worth a read: id-like tokens, and the longest runs between them.
+fn useful_runs(digests: &[u64]) -> Vec<Range<usize>> {
+    let (mut runs, mut start) = (Vec::new(), 0);
+    for stretch in digests.chunk_by(|&left, &right| !key::is_id(left) && !key::is_id(right)) {
+        let lengths = match stretch.len() {
+            // A lone pair or triple would leave one segment in 256, so its parts are looked up too.
+            len @ 2..SECTIONS if len == digests.len() => len - 1..=len,
+            len => len.min(SECTIONS - 1)..=len.min(SECTIONS),
+        };
+        runs.extend(lengths.flat_map(|len| (start..=start + stretch.len() - len).map(move |at| at..at + len)));
+        start += stretch.len();
+    }
+    runs
+}
+
+/// A guess at how rare a token is. Long words tend to be rare, and numbers are what varies in boilerplate.
+fn surprise(token: &str, digest: u64) -> usize {
+    match token.len() {
+        len if key::is_id(digest) => 8 * len.min(12),
+        len if token.starts_with(|first: char| first.is_ascii_digit()) => 5 * len.min(5),
+        len => 2 + len.min(10),
+    }
 }

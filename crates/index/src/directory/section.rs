@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ROW_BITS, corrupt,
+    HEADER, ROW_BITS, corrupt,
     frame::{self, Encoder, FRAME, POSITION_BITS},
     key::Key,
     spline::{Fitter, Spline},
@@ -32,6 +32,11 @@ pub struct Section {
 /// The number of slots in a row.
 pub fn width(slot_bits: &[u8]) -> u64 {
     slot_bits.iter().map(|&bits| 1 << bits).sum()
+}
+
+/// The offset at which the section after these starts.
+pub fn end(sections: &[Section]) -> u64 {
+    sections.last().map_or(HEADER.len() as u64, |section| section.bytes.end)
 }
 
 impl Section {
@@ -144,11 +149,10 @@ impl Writer {
         self.encode(false, out).await
     }
 
-    /// Ends the section, and returns its layout and the offset after it.
-    pub async fn finish(mut self, slot_bits: Vec<u8>, out: &mut impl Output) -> Result<(Section, u64)> {
+    /// Ends the section, and returns its layout.
+    pub async fn finish(mut self, slot_bits: Vec<u8>, out: &mut impl Output) -> Result<Section> {
         self.encode(true, out).await?;
-        let end = self.bytes.end;
-        Ok((Section { bytes: self.bytes, positions: self.positions, slot_bits, spline: self.fitter.finish() }, end))
+        Ok(Section { bytes: self.bytes, positions: self.positions, slot_bits, spline: self.fitter.finish() })
     }
 
     async fn encode(&mut self, last: bool, out: &mut impl Output) -> Result<()> {

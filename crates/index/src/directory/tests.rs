@@ -17,7 +17,7 @@ use tidewrack_spans::{
 use super::{
     Directory, Keys, can_prune,
     frame::{self, Encoder, FRAME},
-    key::{Key, Kind},
+    key::Key,
     key_set::KeySet,
     spline::Fitter,
 };
@@ -73,7 +73,10 @@ impl Shelf {
     fn filter(&mut self, segment: &Content) -> Directory {
         let mut keys = Keys::new(segment.values.iter().map(|value| value.len() as u64).sum());
         for value in &segment.values {
-            keys.add_run(&value.iter().map(|token| Keys::digest(token.as_bytes())).collect::<Vec<_>>());
+            let digests: Vec<_> = value.iter().map(|token| Keys::digest(token.as_bytes())).collect();
+            for start in (0..digests.len()).step_by(17) {
+                keys.add_run(&digests[start.saturating_sub(Keys::CONTEXT)..digests.len().min(start + 17)]);
+            }
         }
         keys.add_trace(trace(segment.number));
         keys.add_field(&field(segment.number));
@@ -265,8 +268,8 @@ fn a_long_or_wide_query_reads_a_bounded_number_of_keys() {
         assert_eq!(shelf.candidates(&filter, &query), [true]);
         shelf.reads.swap(0, Relaxed)
     };
-    assert!((1..=4).contains(&reads(phrase(tokens))));
-    assert!((1..=12).contains(&reads(Query::And(tokens.chunks(3).map(phrase).collect()))));
+    assert!((1..=8).contains(&reads(phrase(tokens))));
+    assert!((1..=16).contains(&reads(Query::And(tokens.chunks(3).map(phrase).collect()))));
     assert_eq!(reads(Query::Or(tokens.chunks(3).map(phrase).collect())), 0);
     assert_eq!(reads(Query::Not(Box::new(phrase(&tokens[..1])))), 0);
 }
@@ -286,10 +289,11 @@ fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     let mut set = KeySet::new(BUDGET, 6_000_000);
     (0..4_000_000).for_each(|index| set.insert(random(1, index)));
     let mut shelf = Shelf::default();
-    let (section, len) = shelf.add(async |_, out| set.write(12, 0, out).await).unwrap();
+    let section = shelf.add(async |_, out| set.write(12, 0, out).await).unwrap();
+    let len = section.len();
     assert!(len < 5 * BUDGET as u64 / 4, "at full precision it would take 6.7 MB, and it took {len}");
     let holds = |hash| {
-        let key = Key { kind: Kind::Word, hash };
+        let key = Key { section: 0, hash };
         let range = section.locate(key.row()..key.row() + 1);
         section.holders(key, shelf.objects[0].slice(range.start as usize..range.end as usize)).unwrap()[0]
     };
