@@ -30,6 +30,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 
 pub use disk::{DiskImage, SimDisk};
 pub use life::Life;
@@ -60,6 +61,7 @@ pub struct Process {
     net: Arc<dyn Network>,
     disk: Arc<dyn Disk>,
     life: Life,
+    buried: Arc<Notify>,
     runtime: Handle,
 }
 
@@ -92,7 +94,14 @@ impl Process {
     {
         let life = self.life.clone();
         let task = self.runtime.spawn(async move { Some(work.await).filter(|_| life.is_alive()) });
-        async move { task.await.ok().flatten() }
+        let buried = self.buried.clone().notified_owned();
+        async move {
+            tokio::select! {
+                biased;
+                result = task => result.ok().flatten(),
+                () = buried => None,
+            }
+        }
     }
 }
 
@@ -140,12 +149,12 @@ impl Sim {
         let life = Life::new();
         let disk = self.disk(addr).open_for(life.clone());
         let running = Running::new(addr.clone(), life.clone(), self.rng().bits());
-        let runtime = running.handle();
+        let (runtime, buried) = (running.handle(), running.buried.clone());
         self.machines.lock().running.push(Arc::new(running));
         let previous = self.wires.lock().endpoints.insert(addr.clone(), Endpoint::new(life.clone(), runtime.clone()));
         drop(previous);
         let net = Arc::new(SimNetwork { wires: self.wires.clone(), local: addr.clone(), life: life.clone() });
-        Process { net, disk, life, runtime }
+        Process { net, disk, life, buried, runtime }
     }
 
     /// Kills a machine's process. Its unsynced writes stay, and its peers' calls are refused.

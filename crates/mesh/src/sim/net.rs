@@ -98,6 +98,7 @@ struct Call {
     from: Addr,
     to: Addr,
     caller: oneshot::Sender<Answer>,
+    caller_life: Life,
     /// The process that took the request, and its task.
     running: Option<(Life, AbortHandle)>,
     silent_checks: u32,
@@ -174,11 +175,11 @@ impl Wires {
         }
     }
 
-    fn start_call(&mut self, message: Message, caller: oneshot::Sender<Answer>) -> u64 {
+    fn start_call(&mut self, message: Message, caller: oneshot::Sender<Answer>, caller_life: Life) -> u64 {
         self.last_id += 1;
         let id = self.last_id;
         let (from, to) = (message.from.clone(), message.to.clone());
-        self.calls.insert(id, Call { from, to, caller, running: None, silent_checks: 0 });
+        self.calls.insert(id, Call { from, to, caller, caller_life, running: None, silent_checks: 0 });
         if self.rng.chance(self.faults.repeat) {
             let after = self.rng.range(self.faults.late_ms.clone());
             self.schedule(after, Event::Request(0, message.clone()));
@@ -223,7 +224,9 @@ impl Wires {
         let silent = self.is_silent(&call.from, &call.to);
         let died = call.running.as_ref().is_some_and(|(life, _)| !life.is_alive());
         let silent_checks = if silent { call.silent_checks + 1 } else { 0 };
-        if silent_checks >= SILENT_CHECKS {
+        if !call.caller_life.is_alive() {
+            self.end_call(id);
+        } else if silent_checks >= SILENT_CHECKS {
             self.fail(id, "it has gone silent");
         } else if died && !silent {
             self.fail(id, "the connection was reset");
@@ -332,12 +335,16 @@ pub(super) struct SimNetwork {
 
 struct Waiting {
     wires: Arc<Mutex<Wires>>,
+    life: Life,
     id: u64,
 }
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        self.wires.lock().end_call(self.id);
+        // A dead process's tasks are dropped in no fixed order, so its calls are ended by their next check.
+        if self.life.is_alive() {
+            self.wires.lock().end_call(self.id);
+        }
     }
 }
 
@@ -368,8 +375,8 @@ impl Network for SimNetwork {
                 return Ok(handler(message.body).await);
             }
             let (caller, answer) = oneshot::channel();
-            let id = wires.lock().start_call(message, caller);
-            let _waiting = Waiting { wires, id };
+            let id = wires.lock().start_call(message, caller, life.clone());
+            let _waiting = Waiting { wires, life, id };
             answer.await.unwrap_or_else(|_| Err(NetError::Unreachable("the simulation has ended".into())))
         }
         .boxed()

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Notify;
 use tokio::time::{advance, sleep};
 
 use super::net::{self, Endpoint};
@@ -30,6 +31,8 @@ pub fn turn() -> (Duration, Option<Addr>) {
 pub(super) struct Running {
     pub addr: Addr,
     pub life: Life,
+    /// Wakes those who wait for its tasks.
+    pub buried: Arc<Notify>,
     handle: Handle,
     runtime: Mutex<Option<Runtime>>,
     clock: Mutex<Clock>,
@@ -55,7 +58,14 @@ impl Running {
     pub fn new(addr: Addr, life: Life, seed: u64) -> Running {
         let runtime = new_runtime(seed);
         let handle = runtime.handle().clone();
-        Running { addr, life, handle, runtime: Mutex::new(Some(runtime)), clock: Mutex::default() }
+        Running {
+            addr,
+            life,
+            buried: Arc::default(),
+            handle,
+            runtime: Mutex::new(Some(runtime)),
+            clock: Mutex::default(),
+        }
     }
 
     pub fn handle(&self) -> Handle {
@@ -92,6 +102,8 @@ impl Running {
     /// Drops all that the process had. Destructors run, but find a dead disk and network.
     fn bury(&self, sim: &Sim) {
         self.life.end();
+        // They would otherwise be woken in the order in which the tasks are dropped, which differs from run to run.
+        self.buried.notify_waiters();
         let handlers = {
             let mut wires = sim.wires.lock();
             let endpoint = wires.endpoints.get_mut(&self.addr).filter(|endpoint| !endpoint.life.is_alive());
