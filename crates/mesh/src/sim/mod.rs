@@ -86,6 +86,12 @@ impl Process {
         &self.life
     }
 
+    /// Looks at its state with its own clock in force. Instants of different processes can't be compared.
+    pub fn look<T>(&self, look: impl FnOnce() -> T) -> T {
+        let _context = self.runtime.enter();
+        look()
+    }
+
     /// Starts `work` in this process, so that all it spawns pauses and dies with it. The result is `None` if the
     /// process dies first. The work goes on if the returned future is dropped.
     pub fn run<F>(&self, work: F) -> impl Future<Output = Option<F::Output>> + Send + use<F>
