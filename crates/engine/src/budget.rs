@@ -4,7 +4,7 @@
 //! something. A budget therefore has two parts. The main part is granted strictly in fair order, so a large request is
 //! never starved by small ones. The headroom is granted out of turn, but only to teams that hold little.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
@@ -64,6 +64,10 @@ struct State {
     used: Grant,
     held: Map<(Class, u32), usize>,
     queue: FairQueue<Waiter>,
+    /// If set, those who have waited this long go first, whatever their teams have had.
+    urgent_after: Option<Duration>,
+    /// When each waiter becomes urgent.
+    urgent_at: BTreeMap<Ticket, Instant>,
     waited: Duration,
 }
 
@@ -104,8 +108,16 @@ impl State {
         }
     }
 
+    fn enqueue(&mut self, waiter: Waiter) -> Ticket {
+        let ticket = self.queue.push(waiter.waiting.account.flow(), waiter);
+        self.urgent_at.extend(self.urgent_after.map(|after| (ticket, Instant::now() + after)));
+        ticket
+    }
+
     fn next_grant(&self) -> Option<(Ticket, Grant)> {
-        let (ticket, first) = self.queue.heads().next()?;
+        let urgent = self.urgent_at.first_key_value().filter(|(_, at)| **at <= Instant::now());
+        let urgent = urgent.and_then(|(&ticket, _)| Some((ticket, self.queue.get(ticket)?)));
+        let (ticket, first) = urgent.or_else(|| self.queue.heads().next())?;
         if let Some(grant) = self.in_main(first.amount.min(self.size.main)) {
             return Some((ticket, grant));
         }
@@ -118,6 +130,7 @@ impl State {
         let mut granted = Vec::new();
         while let Some((ticket, grant)) = self.next_grant() {
             let Some(waiter) = self.queue.take(ticket) else { break };
+            self.urgent_at.remove(&ticket);
             let account = &waiter.waiting.account;
             self.hold(account, grant);
             account.attain(GRANT_SERVICE);
@@ -136,9 +149,24 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(size: Size, borrower: Option<Arc<MemoryCache>>) -> Arc<Self> {
-        let queue = FairQueue::new(0);
-        let state = State { size, used: Grant::default(), held: Map::default(), queue, waited: Duration::ZERO };
+        let (queue, urgent_at) = (FairQueue::new(0), BTreeMap::new());
+        let state = State {
+            size,
+            used: Grant::default(),
+            held: Map::default(),
+            queue,
+            urgent_after: None,
+            urgent_at,
+            waited: Duration::ZERO,
+        };
         Arc::new(Self { state: Mutex::new(state), borrower })
+    }
+
+    /// A budget whose waiters can be passed by other teams' for only so long.
+    pub fn with_urgency(size: Size, after: Duration) -> Arc<Self> {
+        let budget = Self::new(size, None);
+        budget.state.lock().urgent_after = Some(after);
+        budget
     }
 
     pub fn usage(&self) -> Usage {
@@ -174,7 +202,7 @@ impl Budget {
         }
         let (reply, granted) = oneshot::channel();
         let waiter = Waiter { waiting: account.enter(Phase::Waiting), amount, reply };
-        let ticket = self.change(|state| state.queue.push(account.flow(), waiter));
+        let ticket = self.change(|state| state.enqueue(waiter));
         let _queued = Queued { budget: self, ticket, since: Instant::now() };
         granted.await.expect("a waiter leaves the queue only with a permit, or when this future is dropped")
     }
@@ -214,6 +242,7 @@ impl Drop for Queued<'_> {
     fn drop(&mut self) {
         self.budget.change(|state| {
             state.waited += self.since.elapsed();
+            state.urgent_at.remove(&self.ticket);
             state.queue.withdraw(self.ticket)
         });
     }

@@ -22,17 +22,18 @@ use crate::{
     budget::{Budget, Permit, Size},
 };
 
-/// A request is refused if its wait for a place is expected to be longer than this.
+/// A request is refused if its wait for a place is expected to be longer than this. One that was let wait, and
+/// has waited longer all the same, is passed by no more newcomers.
 const EXPECTED_WAIT_LIMIT: Duration = Duration::from_millis(600);
 /// It is refused after all if it has waited this long, which leaves time for the queues inside.
-const WAIT_LIMIT: Duration = Duration::from_millis(1300);
+const WAIT_LIMIT: Duration = Duration::from_millis(1400);
 /// Bounds on those waiting, since each has a connection and its buffers. A team's first is exempt from the total.
 const MOST_WAITING: usize = 1024;
 const MOST_WAITING_OF_A_TEAM: usize = 256;
 /// After this long without crowding, what an overload taught no longer applies.
 const FORGET_AFTER: Duration = Duration::from_secs(1);
 const SHORTEST_HINT: Duration = Duration::from_millis(50);
-const LONGEST_HINT: Duration = Duration::from_secs(8);
+const LONGEST_HINT: Duration = Duration::from_secs(4);
 
 /// The node is too busy for this request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -67,23 +68,26 @@ impl Shape {
 struct Control {
     shape: Shape,
     places: f64,
-    /// The mean time that a place is held.
+    /// The mean time that a place is held, and the mean number held meanwhile.
     stay: Duration,
+    company: f64,
     last_crowded: Instant,
-    /// For each team that was refused, when the last of those refused is due back.
+    /// When the last of those refused is due back: of all, and of each team.
+    all_due_back: Instant,
     due_back: Map<u32, Instant>,
     seed: u64,
 }
 
 impl Control {
-    /// The time between two places coming free.
+    /// The time between two places coming free, by Little's law. Long stays in a crowd don't mean a slow node.
     fn gap(&self) -> Duration {
-        self.stay.div_f64(self.places)
+        self.stay.div_f64(self.places.max(self.company))
     }
 
-    /// Learns from a request that found `inside` there, itself included, and then spent `queued` of its `stay` waiting.
+    /// Learns from a request that was one of `inside`, and spent `queued` of its `stay` waiting.
     fn left(&mut self, inside: usize, stay: Duration, queued: Duration, now: Instant) {
         self.stay = (self.stay * 15 + stay) / 16;
+        self.company = (self.company * 15.0 + inside as f64) / 16.0;
         if queued > self.shape.target {
             // Queueing is proportional to the number inside, so this many would have met the target.
             let fitting = inside as f64 * self.shape.target.div_duration_f64(queued);
@@ -95,16 +99,19 @@ impl Control {
         self.places = self.places.clamp(self.shape.least as f64, self.shape.most as f64);
     }
 
-    /// Books a refused request a time to come back: after the queue has drained, and after its team's earlier refusals.
+    /// Books a refused request a time to come back: after the queue has drained, and after those refused before it.
+    /// If its team's turns come sooner than that, because most of those are another team's, its turns decide.
     fn hint(&mut self, team: u32, wait: Duration, spacing: Duration, now: Instant) -> Overloaded {
         if self.due_back.len() >= 4096 {
             self.due_back.retain(|_, due| *due > now);
         }
+        self.all_due_back = (self.all_due_back + self.gap()).clamp(now, now + LONGEST_HINT);
         let due = self.due_back.entry(team).or_insert(now);
         *due = (*due + spacing).clamp(now + wait.clamp(SHORTEST_HINT, LONGEST_HINT), now + LONGEST_HINT);
+        let wait = (*due - now).min((self.all_due_back - now).max(wait)).max(SHORTEST_HINT);
         self.seed = xxhash_rust::xxh3::xxh3_64(&self.seed.to_le_bytes());
         let spread = 0.5 + 0.75 * (self.seed as f64 / u64::MAX as f64);
-        Overloaded { retry_after: (*due - now).mul_f64(spread) }
+        Overloaded { retry_after: wait.mul_f64(spread) }
     }
 }
 
@@ -117,9 +124,10 @@ pub(crate) struct Door {
 impl Door {
     pub fn new(shape: Shape, seed: u64) -> Arc<Self> {
         let places = shape.usual as f64;
-        let (stay, last_crowded) = (shape.target, Instant::now());
-        let control = Control { shape, places, stay, last_crowded, due_back: Map::default(), seed };
-        let places = Budget::new(shape.size(places), None);
+        let (stay, now, due_back) = (shape.target, Instant::now(), Map::default());
+        let control =
+            Control { shape, places, stay, company: 0.0, last_crowded: now, all_due_back: now, due_back, seed };
+        let places = Budget::with_urgency(shape.size(places), EXPECTED_WAIT_LIMIT);
         Arc::new(Self { places, refused: AtomicU64::new(0), control: Mutex::new(control) })
     }
 
@@ -183,6 +191,7 @@ impl Drop for Place {
     fn drop(&mut self) {
         let here = self.account.local().queued.saturating_sub(self.queued_outside);
         let queued = here.max(self.account.remote().queued);
-        self.door.adjust(|control, now| control.left(self.inside, now - self.since, queued, now));
+        let inside = self.inside.max(self.door.places.usage().used);
+        self.door.adjust(|control, now| control.left(inside, now - self.since, queued, now));
     }
 }

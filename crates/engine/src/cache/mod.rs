@@ -13,3 +13,6 @@ pub(crate) use memory::MemoryCache;
 const HOG_SHARE: usize = 4;
 /// Pages unused for this long are anyone's to evict, so that a team which is alone gets the whole cache.
 const STALE_AFTER: Duration = Duration::from_secs(300);
+
+#[cfg(test)]
+mod tests;

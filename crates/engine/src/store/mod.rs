@@ -5,6 +5,7 @@
 //! named/<name>                 on the first endpoint: the bytes, then their checksum as page 0 of the name's hash
 //! ```
 
+mod ranged;
 mod s3;
 mod upload;
 
@@ -57,6 +58,8 @@ impl StoreError {
 struct Endpoint {
     objects: Arc<dyn ObjectStore>,
     parts: Option<Arc<dyn MultipartStore>>,
+    /// If there is one, reads of pages go through it.
+    ranged: Option<Arc<ranged::Client>>,
     prefix: Path,
 }
 
@@ -105,21 +108,32 @@ impl Store {
     /// If there are none.
     pub fn new(backends: Vec<Arc<dyn ObjectStore>>) -> Store {
         assert!(!backends.is_empty(), "a store needs a backend");
-        let endpoint = |objects| Endpoint { objects, parts: None, prefix: Path::default() };
+        let endpoint = |objects| Endpoint { objects, parts: None, ranged: None, prefix: Path::default() };
         Store { endpoints: backends.into_iter().map(endpoint).collect() }
     }
 
     /// A store over one backend that takes large objects in parts.
     pub fn with_parts(backend: Arc<impl ObjectStore + MultipartStore>) -> Store {
         Store {
-            endpoints: Arc::new([Endpoint { objects: backend.clone(), parts: Some(backend), prefix: Path::default() }]),
+            endpoints: Arc::new([Endpoint {
+                objects: backend.clone(),
+                parts: Some(backend),
+                ranged: None,
+                prefix: Path::default(),
+            }]),
         }
     }
 
-    fn locate(&self, id: u128) -> (usize, Path) {
+    /// An object's endpoint, and its name under that endpoint's prefix.
+    fn name(&self, id: u128) -> (usize, String) {
         let hash = xxh3_64(&id.to_le_bytes());
         let index = ((hash >> 8) % self.endpoints.len() as u64) as usize;
-        (index, self.endpoints[index].path(&format!("data/{:02x}/{id:032x}", hash as u8)))
+        (index, format!("data/{:02x}/{id:032x}", hash as u8))
+    }
+
+    fn locate(&self, id: u128) -> (usize, Path) {
+        let (index, name) = self.name(id);
+        (index, self.endpoints[index].path(&name))
     }
 
     fn locate_named(&self, name: &str) -> (&dyn ObjectStore, Path) {
@@ -128,8 +142,12 @@ impl Store {
 
     /// One request for stored bytes, neither retried nor verified.
     pub(crate) async fn get(&self, id: u128, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let (index, path) = self.locate(id);
-        self.endpoints[index].objects.get_range(&path, range).await.map_err(|error| match error {
+        let (index, name) = self.name(id);
+        let endpoint = &self.endpoints[index];
+        if let Some(client) = &endpoint.ranged {
+            return client.get(id, &name, range).await;
+        }
+        endpoint.objects.get_range(&endpoint.path(&name), range).await.map_err(|error| match error {
             object_store::Error::NotFound { .. } => StoreError::Gone(id),
             error => StoreError::failed(error),
         })

@@ -11,7 +11,7 @@ use object_store::{
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
-use super::{Endpoint, Store, StoreError};
+use super::{Endpoint, Store, StoreError, ranged};
 
 /// Where the store is, and the keys to it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,11 +64,24 @@ impl Store {
         if config.urls.is_empty() || config.access_key.is_empty() || config.secret_key.is_empty() {
             return Err(StoreError::Unavailable("the object store needs a URL, an access key and a secret key".into()));
         }
+        let in_headers = [&config.access_key, &config.region].into_iter().chain(&config.session_token);
+        if !in_headers.flat_map(|text| text.bytes()).all(|byte| byte.is_ascii_graphic()) {
+            let cause = "the store's access key, session token and region must be ASCII without spaces";
+            return Err(StoreError::Unavailable(cause.into()));
+        }
+        make_room_for_sockets();
         let endpoint = |url: &String| {
             endpoint(config, url).map_err(|cause| StoreError::Unavailable(format!("store URL {url:?}: {cause}")))
         };
         Ok(Store { endpoints: config.urls.iter().map(endpoint).collect::<Result<_, _>>()? })
     }
+}
+
+/// Linux doubles a process's table of open files as it fills, and each time stalls everyone who opens one for some
+/// 20 ms. Using one high number now keeps those stalls out of the first burst.
+fn make_room_for_sockets() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit.min(16_384) as i32 - 1);
 }
 
 fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::error::Error>> {
@@ -93,5 +106,7 @@ fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::er
         builder = builder.with_token(token);
     }
     let s3 = Arc::new(builder.build()?);
-    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), prefix: Path::from_url_path(prefix)? })
+    let prefix = Path::from_url_path(prefix)?;
+    let ranged = (url.scheme() == "http").then(|| Arc::new(ranged::Client::new(config, &url, bucket, &prefix)));
+    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix })
 }

@@ -50,13 +50,13 @@ pub(crate) struct Flow {
     pub level: u8,
 }
 
-/// Names a queued item.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// Names a queued item. Earlier ones sort first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
+    number: u64,
     class: Class,
     team: u32,
     work: u64,
-    number: u64,
 }
 
 struct Team<T> {
@@ -168,6 +168,10 @@ impl<T> FairQueue<T> {
         Ticket { class: flow.class, team: flow.team, work: flow.work, number: self.next }
     }
 
+    pub fn get(&self, ticket: Ticket) -> Option<&T> {
+        self.lanes[ticket.class as usize].teams.get(&ticket.team)?.items.get(&(ticket.work, ticket.number))
+    }
+
     fn classes(&self) -> [Class; 3] {
         let mut classes = Class::ALL;
         classes.sort_by_key(|class| self.lanes[*class as usize].served);
@@ -244,3 +248,6 @@ impl<T> FairQueue<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

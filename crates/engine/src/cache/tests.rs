@@ -1,0 +1,94 @@
+use std::ops::Range;
+
+use proptest::prelude::*;
+use tokio::time::Instant;
+
+use super::{MemoryCache, STALE_AFTER, ring::Ring};
+use crate::{PAGE, Reuse};
+
+/// It holds a little under 4,096 pages.
+fn cache() -> MemoryCache {
+    MemoryCache::new(4096 * PAGE, 0, usize::MAX)
+}
+
+/// Reads pages of a team's one object, and returns how many were cached.
+fn read(cache: &MemoryCache, team: u32, pages: Range<u64>, reuse: Reuse, now: Instant) -> usize {
+    let hit = |page: &u64| {
+        let hit = cache.with((team.into(), *page), reuse, now, |payload| assert_eq!(payload, page.to_le_bytes()));
+        cache.insert((team.into(), *page), &page.to_le_bytes(), team, reuse, now);
+        assert!(cache.bytes() <= cache.capacity());
+        hit
+    };
+    pages.filter(hit).count()
+}
+
+#[test]
+fn a_scan_flushes_neither_pages_read_twice_nor_those_always_needed() {
+    let (cache, now) = (cache(), Instant::now());
+    read(&cache, 1, 0..1000, Reuse::Always, now);
+    (0..2).for_each(|_| _ = read(&cache, 1, 1000..2000, Reuse::Maybe, now));
+    read(&cache, 1, 2000..50_000, Reuse::Maybe, now);
+    assert_eq!(read(&cache, 1, 0..2000, Reuse::Never, now), 2000);
+}
+
+#[test]
+fn a_team_that_churns_displaces_only_what_a_quiet_team_has_long_left_unused() {
+    let (cache, now) = (cache(), Instant::now());
+    read(&cache, 1, 0..300, Reuse::Always, now);
+    read(&cache, 2, 0..50_000, Reuse::Always, now);
+    assert_eq!(read(&cache, 1, 0..300, Reuse::Never, now), 300);
+    read(&cache, 2, 0..50_000, Reuse::Always, now + STALE_AFTER);
+    assert_eq!(read(&cache, 1, 0..300, Reuse::Never, now), 0);
+}
+
+#[test]
+fn borrowed_memory_is_given_back_at_once() {
+    let (cache, now) = (MemoryCache::new(256 * PAGE, 4096 * PAGE, usize::MAX), Instant::now());
+    read(&cache, 1, 0..9000, Reuse::Maybe, now);
+    assert!(cache.bytes() > 4096 * PAGE);
+    cache.give_way(5000 * PAGE);
+    assert!(cache.bytes() <= 256 * PAGE);
+    cache.lend(5000 * PAGE);
+    assert_eq!(cache.capacity(), 4352 * PAGE);
+}
+
+fn write(ring: &mut Ring, team: u32, pages: Range<u64>, reuse: Reuse, now: Instant) -> Option<(u64, Range<u64>)> {
+    let pages = ring.first_absent(team.into(), pages)?;
+    let slot = ring.make_room(pages.end - pages.start, team, reuse, now)?;
+    ring.insert(slot, team.into(), pages.clone(), team, reuse, now);
+    Some((slot, pages))
+}
+
+#[test]
+fn on_disk_a_scan_spares_other_teams_and_what_is_always_needed() {
+    let (mut ring, now) = (Ring::new(1000, 1000), Instant::now());
+    write(&mut ring, 1, 0..100, Reuse::Maybe, now);
+    write(&mut ring, 2, 0..100, Reuse::Always, now);
+    (10..2000).for_each(|run| assert!(write(&mut ring, 2, run * 10..run * 10 + 10, Reuse::Maybe, now).is_some()));
+    assert_eq!((ring.first_absent(1, 0..100), ring.first_absent(2, 0..110)), (None, Some(100..110)));
+}
+
+proptest! {
+    #[test]
+    fn the_ring_names_only_slots_that_still_hold_the_page(
+        steps in prop::collection::vec((0..3u32, 0..80u64, 1..12u64, 0..6u8), 0..300),
+        most_runs in 1..30usize,
+    ) {
+        let (mut ring, now) = (Ring::new(50, most_runs), Instant::now());
+        let mut file = [None; 50];
+        for (team, first, len, action) in steps {
+            let reuse = if action == 1 { Reuse::Always } else { Reuse::Maybe };
+            if action == 0 {
+                ring.forget(team.into(), first..first + len);
+                prop_assert_eq!(ring.first_absent(team.into(), first..first + len), Some(first..first + len));
+            } else if let Some((slot, pages)) = write(&mut ring, team, first..first + len, reuse, now) {
+                (slot..).zip(pages).for_each(|(slot, page)| file[slot as usize] = Some((team, page)));
+            }
+            for page in first / 2..first / 2 + len {
+                if let Some((slot, _)) = ring.find(team.into(), page, now) {
+                    prop_assert_eq!(file[slot as usize], Some((team, page)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The door in front of a simulated node, in simulated time.
+//!
+//! A search waits for the store, then needs one of two cores for a while. Each core is half of the memory share, since
+//! that budget runs on the simulated clock and reports its queueing just as the pool does.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewrack_engine::{Class, Engine, Overloaded, Stats};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{engine, limits};
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+#[derive(Clone, Copy)]
+struct Search {
+    team: u32,
+    scan: bool,
+    store: Duration,
+    cpu: Duration,
+}
+
+struct Outcome {
+    search: Search,
+    sent: Duration,
+    took: Duration,
+    queued: Result<Duration, Overloaded>,
+}
+
+async fn serve(engine: &Engine, search: Search) -> Result<Duration, Overloaded> {
+    let Search { team, scan, store, cpu } = search;
+    let work = if scan { engine.admit_scan(team).await? } else { engine.admit(team, Class::Search).await? };
+    sleep(store).await;
+    for _ in 0..cpu.as_millis() / 5 {
+        let _core = work.reserve(engine.shares().search / 2).await?;
+        sleep(ms(5)).await;
+        work.charge_remote(Stats { cpu: ms(5), ..Stats::default() });
+    }
+    Ok(work.stats().queued)
+}
+
+/// Sends `count` searches evenly over `period`, open loop.
+async fn send(engine: &Engine, count: u32, period: Duration, search: impl Fn(u32) -> Search) -> Vec<Outcome> {
+    let (start, mut sent) = (Instant::now(), Vec::new());
+    for index in 0..count {
+        sleep_until(start + period * index / count).await;
+        let (engine, search) = (engine.clone(), search(index));
+        sent.push(tokio::spawn(async move {
+            let sent = start.elapsed();
+            let queued = serve(&engine, search).await;
+            Outcome { search, sent, took: start.elapsed() - sent, queued }
+        }));
+    }
+    join_all(sent).await.into_iter().map(Result::unwrap).collect()
+}
+
+/// Spreads teams unevenly in time, as real clients are.
+fn one_of_forty(index: u32) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64(&index.to_le_bytes()) % 40) as u32
+}
+
+fn burst_search(index: u32) -> Search {
+    let (team, scan) = (if index % 13 < 3 { 0 } else { one_of_forty(index) }, index.is_multiple_of(10));
+    Search { team, scan, store: ms(300), cpu: if scan { ms(50) } else { ms(5) } }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_normal_burst_is_absorbed_even_just_after_an_overload() {
+    let engine = engine(limits());
+    let flood = |index| Search { team: 1, scan: index % 2 == 0, store: ms(0), cpu: ms(200) };
+    assert!(send(&engine, 1000, ms(10_000), flood).await.iter().any(|outcome| outcome.queued.is_err()));
+    sleep(ms(3000)).await;
+    for outcome in send(&engine, 600, ms(3000), burst_search).await {
+        assert!(outcome.queued.is_ok() && (outcome.search.scan || outcome.took < ms(500)), "{:?}", outcome.took);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_counts_gets_none_of_the_teams_top_twenties_refused() {
+    let engine = engine(limits());
+    let search =
+        |index| Search { team: 1, scan: index % 2 == 0, store: ms(300), cpu: ms([2000, 5][index as usize % 2]) };
+    let outcomes = send(&engine, 400, ms(10_000), search).await;
+    assert!(outcomes.iter().any(|outcome| outcome.queued.is_err()));
+    assert!(outcomes.iter().all(|outcome| outcome.search.scan || outcome.took < ms(400) && outcome.queued.is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_gets_no_quiet_team_refused_or_slowed_much() {
+    for (scan, cpu, rate) in [(false, 5, 4000), (false, 200, 100), (true, 1000, 20)] {
+        let engine = engine(limits());
+        let flood = send(&engine, rate * 10, ms(10_000), |_| Search { team: 1, scan, store: ms(100), cpu: ms(cpu) });
+        let quiet =
+            send(&engine, 100, ms(10_000), |index| Search { team: 2 + index % 3, scan, store: ms(100), cpu: ms(5) });
+        for outcome in tokio::join!(flood, quiet).1 {
+            assert!(outcome.queued.is_ok() && outcome.took < ms(150), "{:?} beside {cpu} ms", outcome.took);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_keeps_goodput_bounds_waits_and_is_refused_at_once() {
+    for (scan, cpu) in [(false, 50), (false, 100), (true, 500)] {
+        for overload in [2, 10, 50] {
+            let (engine, capacity) = (engine(limits()), 2000 / cpu as u32);
+            let search = |index| Search { team: one_of_forty(index), scan, store: ms(200), cpu: ms(cpu) };
+            let outcomes = send(&engine, capacity * overload * 30, ms(30_000), search).await;
+            assert!(outcomes.iter().all(|outcome| outcome.queued.map_or(true, |queued| queued <= ms(2000))));
+            let settled = |time| (ms(10_000)..ms(30_000)).contains(&time);
+            let answered = outcomes.iter().filter(|it| it.queued.is_ok() && settled(it.sent + it.took)).count() as u32;
+            let refused: Vec<_> = outcomes.iter().filter(|it| it.queued.is_err() && settled(it.sent)).collect();
+            let late = refused.iter().filter(|outcome| !outcome.took.is_zero()).count();
+            let case =
+                format!("{overload}x of {cpu} ms: {answered} of {}, {late} of {} late", capacity * 20, refused.len());
+            assert!(answered * 10 >= capacity * 20 * 9 && late * 20 <= refused.len(), "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hints_spread_a_refused_crowd_over_the_time_that_it_needs() {
+    let engine = engine(limits());
+    let search = |_| Search { team: 1, scan: false, store: ms(100), cpu: ms(5) };
+    let outcomes = send(&engine, 3000, ms(0), search).await;
+    let hints: Vec<Duration> = outcomes.iter().filter_map(|outcome| Some(outcome.queued.err()?.retry_after)).collect();
+    let mut by_tenth_of_a_second = [0; 101];
+    hints.iter().for_each(|hint| by_tenth_of_a_second[hint.as_millis() as usize / 100] += 1);
+    assert!(
+        hints.len() > 2000 && by_tenth_of_a_second.iter().all(|due| *due < hints.len() / 8),
+        "{by_tenth_of_a_second:?}"
+    );
+    assert!(hints[0] < hints[hints.len() - 1]);
+}

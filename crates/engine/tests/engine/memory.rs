@@ -1,0 +1,91 @@
+//! Times here are simulated.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use prometheus_client::{encoding::text::encode, registry::Registry};
+use tidewrack_engine::{Class, Limits};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{MIB, engine, limits};
+
+#[tokio::test]
+async fn shares_fit_the_largest_request_and_leave_slack() {
+    for memory in [1 << 30, 3 << 29, 4 << 30, 64 << 30] {
+        let shares = engine(Limits { memory, ..limits() }).shares();
+        assert!(shares.ingest >= 256 * MIB * 13 / 10 && shares.search >= 128 * MIB && shares.upkeep >= 150_000_000);
+        let headroom = shares.search / 7 + shares.ingest / 21;
+        let all = shares.search + shares.ingest + shares.upkeep + shares.tails + shares.ledger + shares.cache;
+        assert!(all + headroom <= memory / 8 * 7);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_team_alone_has_the_whole_share_yet_a_quiet_one_never_waits() {
+    let engine = engine(limits());
+    let flood = engine.work(1, Class::Search);
+    let mut all = flood.reserve(usize::MAX).await.unwrap();
+    assert_eq!(all.bytes(), engine.shares().search);
+    assert!(!all.try_grow(1) && !all.try_grow(usize::MAX));
+    let mut more = Box::pin(flood.reserve(1));
+    assert!((&mut more).now_or_never().is_none());
+    assert!(engine.work(2, Class::Search).reserve(8 * MIB).now_or_never().unwrap().is_ok());
+    assert!(engine.work(1, Class::Upkeep).reserve(100 * MIB).now_or_never().unwrap().is_ok());
+    all.shrink_to(all.bytes() - 2);
+    assert!(more.now_or_never().unwrap().is_ok());
+    assert!(all.try_grow(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_reservations_do_not_starve_a_large_one() {
+    let engine = engine(limits());
+    for client in 0..400 {
+        let work = engine.work(client % 4, Class::Upkeep);
+        tokio::spawn(async move {
+            loop {
+                let _permit = work.reserve(MIB).await;
+                sleep(Duration::from_millis(50 + u64::from(client) % 50)).await;
+            }
+        });
+    }
+    sleep(Duration::from_secs(1)).await;
+    assert!(timeout(Duration::from_millis(101), engine.work(9, Class::Upkeep).reserve(usize::MAX)).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_waits_under_two_seconds_in_all_but_upkeep_waits_on() {
+    let engine = engine(limits());
+    let (holder, work, start) = (engine.work(1, Class::Ingest), engine.work(1, Class::Ingest), Instant::now());
+    let held = holder.reserve(usize::MAX).await.unwrap();
+    let release = sleep(Duration::from_millis(1500)).map(|()| drop(held));
+    drop(tokio::join!(work.reserve(MIB), release).0.unwrap());
+    let _held = holder.reserve(usize::MAX).await.unwrap();
+    assert!(work.reserve(MIB).await.is_err());
+    assert!((1800..2000).contains(&start.elapsed().as_millis()));
+    assert_eq!(work.stats().queued, start.elapsed());
+
+    let upkeep = engine.work(1, Class::Upkeep);
+    let _held = upkeep.reserve(usize::MAX).await.unwrap();
+    assert!(timeout(Duration::from_secs(3600), upkeep.reserve(MIB)).await.is_err());
+
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    engine.register(&mut registry);
+    encode(&mut text, &registry).unwrap();
+    assert!(text.contains("overdue_refusals_total{class=\"ingest\"} 1"), "{text}");
+    assert!(text.contains("budget_waiting{budget=\"upkeep_bytes\"} 0"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiter_that_leaves_takes_nothing_and_blocks_nobody() {
+    let engine = engine(limits());
+    let work = engine.work(1, Class::Upkeep);
+    let held = work.reserve(MIB).await.unwrap();
+    let (mut large, mut small) = (Box::pin(work.reserve(usize::MAX)), Box::pin(work.reserve(MIB)));
+    assert!((&mut large).now_or_never().is_none() && (&mut small).now_or_never().is_none());
+    drop(large);
+    assert!(small.now_or_never().is_some());
+    let mut granted_but_gone = Box::pin(work.reserve(usize::MAX));
+    assert!((&mut granted_but_gone).now_or_never().is_none());
+    drop((held, granted_but_gone));
+    assert!(work.reserve(usize::MAX).now_or_never().is_some());
+}

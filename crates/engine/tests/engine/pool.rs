@@ -1,0 +1,113 @@
+use std::{
+    future::{pending, poll_fn},
+    panic::AssertUnwindSafe,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::Duration,
+};
+
+use futures::{FutureExt, future::join_all};
+use tidewrack_engine::{Class, Engine, Limits};
+use tokio::{sync::oneshot, task::JoinSet};
+
+use crate::{engine, limits};
+
+fn threaded() -> Engine {
+    engine(Limits { inline: false, cores: 1, ..limits() })
+}
+
+/// Does so many equal steps, yielding after each, and counts them.
+async fn compute(steps: u64, done: Arc<AtomicU64>) {
+    let mut left = steps;
+    poll_fn(|context| {
+        (0..20_000u64).for_each(|n| _ = std::hint::black_box(n));
+        done.fetch_add(1, Relaxed);
+        left -= 1;
+        context.waker().wake_by_ref();
+        if left == 0 { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn futures_run_off_the_runtime_but_can_use_it_and_are_charged() {
+    let work = threaded().work(1, Class::Search);
+    let (inner, caller) = (work.clone(), std::thread::current().id());
+    let answer = work.run(async move {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let _permit = inner.reserve(1).await;
+        inner.run(compute(200, Arc::default())).await;
+        (tokio::spawn(async { 7 }).await.unwrap(), std::thread::current().id() == caller)
+    });
+    assert_eq!(answer.await, (7, false));
+    assert!(!work.stats().cpu.is_zero());
+}
+
+#[tokio::test]
+async fn a_panic_reaches_the_caller_and_spares_the_pool() {
+    let work = threaded().work(1, Class::Search);
+    for _ in 0..4 {
+        let panic = AssertUnwindSafe(work.run(async { panic!("broken") })).catch_unwind().await.unwrap_err();
+        assert_eq!(panic.downcast_ref(), Some(&"broken"));
+    }
+    assert_eq!(work.run(async { 1 }).await, 1);
+}
+
+#[tokio::test]
+async fn work_is_dropped_when_its_caller_leaves() {
+    let work = threaded().work(1, Class::Search);
+    for busy in [false, true] {
+        let ((start, started), (alive, dropped)) = (oneshot::channel(), oneshot::channel::<()>());
+        let endless = work.run(async move {
+            let _alive = alive;
+            _ = start.send(());
+            if busy { compute(u64::MAX, Arc::default()).await } else { pending().await }
+        });
+        tokio::select! { _ = endless => unreachable!(), _ = started => {} }
+        assert!(dropped.await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_team_with_one_task_gets_as_much_as_one_with_two_hundred() {
+    let (engine, flood_steps) = (threaded(), Arc::new(AtomicU64::new(0)));
+    let mut flood = JoinSet::new();
+    for _ in 0..200 {
+        let (work, steps) = (engine.work(1, Class::Search), flood_steps.clone());
+        flood.spawn(async move { work.run(compute(u64::MAX, steps)).await });
+    }
+    tokio::task::yield_now().await;
+    let counted = async move {
+        let before = flood_steps.load(Relaxed);
+        compute(20_000, Arc::default()).await;
+        flood_steps.load(Relaxed) - before
+    };
+    // In order of arrival the flood would get 200 steps for each of ours.
+    assert!(engine.work(2, Class::Search).run(counted).await < 10 * 20_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_wake_up_is_lost() {
+    let engine = engine(Limits { inline: false, ..limits() });
+    let clients = (0..8).map(|team| {
+        let work = engine.work(team, [Class::Search, Class::Ingest, Class::Upkeep][team as usize % 3]);
+        tokio::spawn(async move {
+            let done = Arc::new(AtomicU64::new(0));
+            for _ in 0..500 {
+                work.run(compute(2, done.clone())).await;
+            }
+            done.load(Relaxed)
+        })
+    });
+    assert!(join_all(clients).await.into_iter().all(|done| done.unwrap() == 1000));
+}
+
+#[tokio::test]
+async fn inline_cost_is_counted_in_polls() {
+    let work = engine(limits()).work(1, Class::Search);
+    work.run(compute(30, Arc::default())).await;
+    assert_eq!(work.stats().cpu, Duration::from_millis(3));
+}

@@ -1,0 +1,194 @@
+//! Times here are simulated, so they are exact.
+
+// Reads take a list of ranges, and often there is one.
+#![allow(clippy::single_range_in_vec_init)]
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::join_all};
+use proptest::prelude::*;
+use tidewrack_engine::{Class, Engine, Limits, PAGE, Reuse, Store, StoreError, Work};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    MIB, content, limits,
+    scripted::{Fate, LATENCY, Scripted},
+    upload,
+};
+
+const LEN: u64 = 20 * MIB as u64 + 5;
+const STORED_PAGE: u64 = PAGE as u64 + 4;
+
+async fn start(limits: Limits) -> (Engine, Arc<Scripted>, Work) {
+    let store = Scripted::new();
+    let engine = Engine::new(limits, Store::new(vec![store.clone()])).unwrap();
+    upload(&engine, 1, LEN as usize).await;
+    let work = engine.work(1, Class::Search);
+    (engine, store, work)
+}
+
+/// Reads a byte from each page, checks them, and returns the time taken.
+async fn read(work: &Work, pages: &[u64], reuse: Reuse) -> Result<Duration, StoreError> {
+    let ranges: Vec<_> = pages.iter().map(|page| page * PAGE as u64..page * PAGE as u64 + 1).collect();
+    let start = Instant::now();
+    let bytes = work.read(1, LEN, &ranges, reuse).await?;
+    for (page, bytes) in pages.iter().zip(bytes) {
+        assert_eq!(bytes[..], [(page * PAGE as u64 % 251 + page + 1) as u8]);
+    }
+    Ok(start.elapsed())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn any_ranges_come_back_as_written(
+        len in prop_oneof![0..100_000u64, (0..5u64).prop_map(|pages| pages * PAGE as u64)],
+        reads in prop::collection::vec(prop::collection::vec((any::<u64>(), 0..30_000u64), 0..6), 1..5),
+    ) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(async {
+            let engine = crate::engine(limits());
+            let bytes = upload(&engine, 7, len as usize).await;
+            for read in reads {
+                let range = |(start, size): (u64, u64)| start % (len + 1)..len.min(start % (len + 1) + size);
+                let ranges: Vec<Range<u64>> = read.into_iter().map(range).collect();
+                let found = engine.work(1, Class::Search).read(7, len, &ranges, Reuse::Maybe).await.unwrap();
+                let expected: Vec<_> = ranges.iter().map(|range| &bytes[range.start as usize..range.end as usize]).collect();
+                assert_eq!(found, expected);
+            }
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn near_pages_share_a_request_and_huge_ranges_are_split() {
+    let (_engine, store, work) = start(limits()).await;
+    assert_eq!(read(&work, &[100, 3, 0], Reuse::Never).await, Ok(LATENCY));
+    assert_eq!(store.take_reads(), [0..4 * STORED_PAGE, 100 * STORED_PAGE..101 * STORED_PAGE]);
+    let start = Instant::now();
+    assert!(work.read(1, LEN, &[0..LEN], Reuse::Never).await.unwrap()[0] == content(1, LEN as usize));
+    assert_eq!((store.take_reads().len(), start.elapsed()), (21, LATENCY));
+    assert_eq!((work.stats().store_requests, work.stats().read_rounds), (23, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_pages_need_no_wait_until_they_are_forgotten() {
+    let (engine, store, work) = start(limits()).await;
+    read(&work, &[1], Reuse::Never).await.unwrap();
+    assert_eq!(read(&work, &[1], Reuse::Maybe).await, Ok(LATENCY));
+    engine.prefetch(1, 1, LEN, 10 * PAGE as u64..200 * PAGE as u64);
+    sleep(Duration::from_secs(1)).await;
+    store.take_reads();
+    engine.prefetch(1, 1, LEN, 10 * PAGE as u64..200 * PAGE as u64);
+    assert_eq!(read(&work, &[1, 10, 199], Reuse::Maybe).now_or_never(), Some(Ok(Duration::ZERO)));
+    engine.forget(1, LEN);
+    assert_eq!(read(&work, &[1], Reuse::Maybe).await, Ok(LATENCY));
+    assert_eq!(store.take_reads().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_in_flight_is_shared_and_outlives_the_one_who_began_it() {
+    let (engine, store, work) = start(limits()).await;
+    let other = engine.work(2, Class::Search);
+    let impatient = timeout(LATENCY / 2, read(&work, &[5, 6, 7], Reuse::Never));
+    let (first, second) = tokio::join!(biased; impatient, read(&other, &[6], Reuse::Never));
+    assert!(first.is_err());
+    assert_eq!((second, store.take_reads().len()), (Ok(LATENCY), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_team_waits_neither_for_slots_nor_for_the_same_page_in_a_floods_queue() {
+    let (engine, store, work) = start(limits()).await;
+    let pages: Vec<u64> = (0..2500).collect();
+    let flood =
+        tokio::spawn(async move { join_all(pages.chunks(1).map(|page| read(&work, page, Reuse::Never))).await });
+    sleep(Duration::from_millis(10)).await;
+    assert!((500..=1024).contains(&store.take_reads().len()));
+    assert_eq!(read(&engine.work(2, Class::Search), &[2499, 2400], Reuse::Never).await, Ok(LATENCY));
+    assert!(flood.await.unwrap().iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failures_and_damage_are_retried_at_once() {
+    let (_engine, store, work) = start(limits()).await;
+    store.next.lock().extend([Fate::Fail, Fate::Damage]);
+    assert_eq!(read(&work, &[0], Reuse::Maybe).await, Ok(3 * LATENCY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_read_is_hedged_just_after_the_usual_latency() {
+    let (_engine, store, work) = start(limits()).await;
+    read(&work, &(0..200).map(|page| page * 10).collect::<Vec<_>>(), Reuse::Never).await.unwrap();
+    assert_eq!(store.take_reads().len(), 200);
+    store.next.lock().push_back(Fate::Take(Duration::from_secs(3600)));
+    assert!(read(&work, &[0], Reuse::Never).await.unwrap() < LATENCY * 9 / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_add_little_load_when_the_whole_store_slows_down() {
+    let (_engine, store, work) = start(limits()).await;
+    *store.always.lock() = Some(Fate::Take(Duration::from_millis(800)));
+    let pages: Vec<u64> = (0..2500).collect();
+    assert!(join_all(pages.chunks(1).map(|page| read(&work, page, Reuse::Never))).await.iter().all(Result::is_ok));
+    assert!((2501..2900).contains(&store.take_reads().len()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn bad_objects_and_bad_ranges_give_typed_errors() {
+    let (_engine, store, work) = start(limits()).await;
+    assert_eq!(work.read(2, 10, &[0..1], Reuse::Maybe).await, Err(StoreError::Gone(2)));
+    assert!(matches!(work.read(1, LEN, &[0..LEN + 1], Reuse::Maybe).await, Err(StoreError::Corrupt(_))));
+    assert!(matches!(work.read(1, LEN + 1, &[LEN..LEN + 1], Reuse::Maybe).await, Err(StoreError::Corrupt(_))));
+    *store.always.lock() = Some(Fate::Damage);
+    assert!(matches!(read(&work, &[0], Reuse::Maybe).await, Err(StoreError::Corrupt(_))));
+    *store.always.lock() = None;
+    assert_eq!(read(&work, &[0], Reuse::Maybe).await, Ok(LATENCY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_an_outage_searches_give_up_in_time_while_upkeep_waits() {
+    let (engine, store, work) = start(limits()).await;
+    let upkeep = engine.work(1, Class::Upkeep);
+    for fate in [Fate::Fail, Fate::Take(Duration::from_secs(3600))] {
+        *store.always.lock() = Some(fate);
+        let search = async {
+            let result = timeout(Duration::from_secs(4), read(&work, &[0], Reuse::Never)).await;
+            assert!(matches!(result, Ok(Err(StoreError::Unavailable(_)))));
+            sleep(Duration::from_secs(10)).await;
+            *store.always.lock() = None;
+        };
+        assert!(tokio::join!(search, read(&upkeep, &[0], Reuse::Never)).1.is_ok());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_stop_when_the_caller_leaves() {
+    let (_engine, store, work) = start(limits()).await;
+    *store.always.lock() = Some(Fate::Fail);
+    assert!(timeout(LATENCY, read(&work, &[0], Reuse::Never)).await.is_err());
+    sleep(Duration::from_secs(1)).await;
+    store.take_reads();
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(store.take_reads(), []);
+}
+
+#[tokio::test]
+async fn the_disk_cache_saves_requests_and_its_damage_costs_only_those() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk_cache = Some((folder.path().to_owned(), 8 * MIB as u64));
+    let (_engine, store, work) = start(Limits { disk_cache, memory_cache: Some(0), inline: false, ..limits() }).await;
+    let pages = [3, 4, 90, LEN / PAGE as u64];
+    let cached = async { while read(&work, &pages, Reuse::Maybe).await.is_ok() && !store.take_reads().is_empty() {} };
+    timeout(Duration::from_secs(30), cached).await.unwrap();
+    std::fs::write(folder.path().join("pages"), vec![0; 3 * PAGE]).unwrap();
+    read(&work, &pages, Reuse::Maybe).await.unwrap();
+    assert!(!store.take_reads().is_empty());
+}
+
+#[tokio::test]
+async fn a_disk_cache_that_cannot_open_is_done_without() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let disk_cache = Some((file.path().to_owned(), 8 * MIB as u64));
+    let (_engine, _store, work) = start(Limits { disk_cache, inline: false, ..limits() }).await;
+    assert!(read(&work, &[3], Reuse::Maybe).await.is_ok());
+}

@@ -1,0 +1,106 @@
+//! A store in memory whose reads take 60 ms, and go wrong as told.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::BoxStream};
+use object_store::{
+    CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
+};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+pub const LATENCY: Duration = Duration::from_millis(60);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Fate {
+    /// A write takes effect all the same.
+    Fail,
+    Take(Duration),
+    Damage,
+}
+
+#[derive(Debug, Default)]
+pub struct Scripted {
+    pub objects: InMemory,
+    /// What happens to the next requests, and then to all others.
+    pub next: Mutex<VecDeque<Fate>>,
+    pub always: Mutex<Option<Fate>>,
+    reads: Mutex<Vec<Range<u64>>>,
+}
+
+impl Scripted {
+    pub fn new() -> Arc<Self> {
+        Arc::default()
+    }
+
+    /// The stored ranges asked for since the last call.
+    pub fn take_reads(&self) -> Vec<Range<u64>> {
+        std::mem::take(&mut self.reads.lock())
+    }
+
+    fn fate(&self) -> Fate {
+        self.next.lock().pop_front().or(*self.always.lock()).unwrap_or(Fate::Take(LATENCY))
+    }
+}
+
+fn failure() -> Error {
+    Error::Generic { store: "scripted", source: "as told".into() }
+}
+
+impl std::fmt::Display for Scripted {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("scripted")
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Scripted {
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if let Some(GetRange::Bounded(range)) = &options.range {
+            self.reads.lock().push(range.clone());
+        }
+        let fate = self.fate();
+        sleep(if let Fate::Take(time) = fate { time } else { LATENCY }).await;
+        let mut result = self.objects.get_opts(path, options).await?;
+        match (fate, result.payload) {
+            (Fate::Fail, _) => return Err(failure()),
+            (Fate::Damage, GetResultPayload::Stream(chunks)) => {
+                let damage = |chunk: Result<bytes::Bytes>| Ok(chunk?.iter().map(|byte| byte ^ 1).collect());
+                result.payload = GetResultPayload::Stream(chunks.map(damage).boxed());
+            }
+            (_, payload) => result.payload = payload,
+        }
+        Ok(result)
+    }
+
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let result = self.objects.put_opts(path, payload, options).await;
+        if self.fate() == Fate::Fail { Err(failure()) } else { result }
+    }
+
+    async fn put_multipart_opts(&self, path: &Path, options: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(path, options).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let listing = self.objects.list(prefix);
+        if self.fate() == Fate::Fail {
+            listing.take(2).chain(futures::stream::iter([Err(failure())])).boxed()
+        } else {
+            listing
+        }
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, options).await
+    }
+}

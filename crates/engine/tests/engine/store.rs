@@ -1,0 +1,119 @@
+#![allow(clippy::single_range_in_vec_init)]
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
+use tidewrack_engine::{Class, Engine, Limits, Reuse, Store, StoreConfig, StoreError};
+use tidewrack_store::{Args, Fault, Faults, Server};
+
+use crate::{
+    MIB, content, limits,
+    scripted::{Fate, Scripted},
+    upload,
+};
+
+fn config(urls: Vec<String>, secret_key: &str) -> StoreConfig {
+    let (access_key, secret_key, region) = ("tester".into(), secret_key.into(), "us-east-1".into());
+    StoreConfig { urls, access_key, secret_key, session_token: Some("token".into()), region }
+}
+
+async fn sorted_ids(store: &Store) -> Vec<u128> {
+    let mut ids: Vec<u128> = store.list().try_collect().await.unwrap();
+    ids.sort_unstable();
+    ids
+}
+
+#[tokio::test]
+async fn the_sample_of_version_1_opens_under_its_own_id_only() {
+    const SAMPLE: &[u8] = include_bytes!("../samples/object-v1");
+    let (backend, len) = (Arc::new(InMemory::new()), 8300);
+    let engine = Engine::new(limits(), Store::new(vec![backend.clone()])).unwrap();
+    for id in [1, 2] {
+        upload(&engine, id, 1).await;
+    }
+    let paths: Vec<Path> = backend.list(None).map(|object| object.unwrap().location).collect().await;
+    assert!(paths.contains(&Path::from("data/11/00000000000000000000000000000001")), "{paths:?}");
+    for path in paths {
+        backend.put(&path, SAMPLE.into()).await.unwrap();
+    }
+    let work = engine.work(1, Class::Search);
+    assert_eq!(work.read(1, len, &[0..len], Reuse::Never).await.unwrap(), [content(1, len as usize)]);
+    assert!(matches!(work.read(2, len, &[0..1], Reuse::Never).await, Err(StoreError::Corrupt(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_spread_over_backends_and_a_broken_listing_resumes() {
+    let backends = [Scripted::new(), Scripted::new()];
+    let store = Store::new(backends.iter().map(|backend| backend.clone() as _).collect());
+    let engine = Engine::new(limits(), store.clone()).unwrap();
+    for id in 0..40 {
+        upload(&engine, id, 10).await;
+    }
+    store.put_named("a", Bytes::new()).await.unwrap();
+    for backend in &backends {
+        assert!(backend.objects.list(None).count().await > 10);
+        backend.next.lock().push_back(Fate::Fail);
+    }
+    store.delete(&[0, 1, 2, 99]).await.unwrap();
+    assert_eq!(sorted_ids(&store).await, (3..40).collect::<Vec<_>>());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_that_succeeds_but_reports_failure_is_ours() {
+    let backend = Scripted::new();
+    let store = Store::new(vec![backend.clone()]);
+    backend.next.lock().push_back(Fate::Fail);
+    assert_eq!(store.create_named("cluster", "ours".into()).await, Ok(true));
+    assert_eq!(store.create_named("cluster", "theirs".into()).await, Ok(false));
+    backend.next.lock().push_back(Fate::Damage);
+    assert_eq!(store.get_named("cluster").await, Ok(Some("ours".into())));
+    *backend.always.lock() = Some(Fate::Damage);
+    assert!(matches!(store.get_named("cluster").await, Err(StoreError::Corrupt(_))));
+    *backend.always.lock() = Some(Fate::Fail);
+    assert!(matches!(store.get_named("cluster").await, Err(StoreError::Unavailable(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn everything_works_over_s3_while_a_fifth_of_requests_fail() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys =
+        Args { access_key: Some("tester".into()), secret_key: Some("secret".into()), ..Args::local(folder.path()) };
+    let server = Server::start(keys).await.unwrap();
+    let urls = vec![format!("{}/one/some pre+fix", server.url()), format!("{}/two", server.url())];
+    let store = Store::s3(&config(urls.clone(), "secret")).unwrap();
+    let engine = Engine::new(Limits { inline: false, ..limits() }, store.clone()).unwrap();
+    let work = engine.work(1, Class::Upkeep);
+    let fail_with = vec![Fault::SlowDown, Fault::Cut, Fault::FalseError];
+    server.set_faults(Faults { fail_rate: 0.2, fail_with, ..Faults::default() });
+    for (id, len) in (0..).zip([0, 1, 8192, 5 * MIB, 5 * MIB + 1, 10 * MIB, 16 * MIB + 77]) {
+        let bytes = upload(&engine, id, len).await;
+        assert!(work.read(id, len as u64, &[0..len as u64], Reuse::Never).await.unwrap() == [bytes]);
+    }
+    store.delete(&[0, 1, 2]).await.unwrap();
+    assert_eq!(sorted_ids(&store).await, [3, 4, 5, 6]);
+    assert_eq!(work.read(2, 8192, &[0..1], Reuse::Never).await, Err(StoreError::Gone(2)));
+    assert!(matches!(work.read(3, 9 << 20, &[8 << 20..9 << 20], Reuse::Never).await, Err(StoreError::Corrupt(_))));
+    for name in ["ledger/1/b", "ledger/1/a", "ledger/10/a", "other"] {
+        assert_eq!(store.create_named(name, name.into()).await, Ok(true));
+    }
+    store.delete_named("ledger/1/b").await.unwrap();
+    assert_eq!(store.get_named("ledger/1/b").await, Ok(None));
+    assert_eq!(store.list_named("ledger/1").await.unwrap(), ["ledger/1/a", "ledger/10/a"]);
+
+    server.set_faults(Faults::default());
+    let stranger = Engine::new(limits(), Store::s3(&config(urls, "wrong")).unwrap()).unwrap();
+    assert!(stranger.store().get_named("other").await.is_err());
+    let refused = stranger.work(1, Class::Search).read(3, 5 << 20, &[0..1], Reuse::Never).await;
+    assert!(refused.unwrap_err().to_string().contains("403"));
+}
+
+#[test]
+fn bad_settings_are_named_and_the_secret_is_never_shown() {
+    for url in ["127.0.0.1:1/bucket", "http://127.0.0.1:1", "ftp://127.0.0.1:1/bucket"] {
+        assert!(Store::s3(&config(vec![url.into()], "secret")).err().unwrap().to_string().contains(url));
+    }
+    assert!(Store::s3(&config(vec!["http://127.0.0.1:1/bucket".into()], "")).is_err());
+    assert!(!format!("{:?}", config(vec![], "hunter2")).contains("hunter2"));
+}

@@ -1,0 +1,88 @@
+//! Rounds of uncached reads against a test store: their latency, and the CPU and requests that they cost.
+
+use std::time::Instant;
+
+use clap::Parser;
+use engine_experiments::{cpu, engine, peak_mib, summary};
+use futures::future::try_join_all;
+use rustix::time::ClockId;
+use tidewrack_engine::{Class, PAGE, Reuse, Stats, Store, StoreConfig};
+
+const OBJECTS: u128 = 32;
+const LEN: u64 = 16 << 20;
+
+#[derive(Parser, Clone)]
+struct Options {
+    /// The test store, as http://127.0.0.1:PORT/bucket
+    url: String,
+    /// Write the objects first
+    #[arg(long)]
+    load: bool,
+    #[arg(long, default_value_t = 30)]
+    clients: u32,
+    #[arg(long, default_value_t = 50)]
+    rounds: u32,
+    /// Objects read in each round
+    #[arg(long, default_value_t = 50)]
+    width: u32,
+    /// Ranges read from each object
+    #[arg(long, default_value_t = 1)]
+    ranges: u64,
+    /// Pages in each range
+    #[arg(long, default_value_t = 1)]
+    pages: u64,
+    /// Pages between two ranges
+    #[arg(long, default_value_t = 0)]
+    gap: u64,
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let options = Options::parse();
+    let (access_key, secret_key, region) = ("test".into(), "test".into(), "us-east-1".into());
+    let config = StoreConfig { urls: vec![options.url.clone()], access_key, secret_key, session_token: None, region };
+    let engine = engine(2 << 30, Store::s3(&config)?)?;
+    for id in (0..OBJECTS).filter(|_| options.load) {
+        let mut upload = engine.work(0, Class::Upkeep).upload(id);
+        upload.write(vec![id as u8; LEN as usize].into()).await?;
+        upload.finish().await?;
+    }
+    let (start, cpu_before) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
+    let clients = (0..options.clients).map(|team| {
+        let (work, options) = (engine.work(team, Class::Search), options.clone());
+        tokio::spawn(async move {
+            let mut latencies = Vec::new();
+            for _ in 0..options.rounds {
+                let start = Instant::now();
+                let stride = (options.pages + options.gap) * PAGE as u64;
+                let reads = (0..options.width).map(|_| async {
+                    let first = fastrand::u64(..(LEN - options.ranges * stride) / PAGE as u64) * PAGE as u64;
+                    let starts = (0..options.ranges).map(|index| first + index * stride);
+                    let ranges: Vec<_> = starts.map(|start| start..start + options.pages * PAGE as u64).collect();
+                    work.read(fastrand::u128(..OBJECTS), LEN, &ranges, Reuse::Never).await
+                });
+                try_join_all(reads).await?;
+                latencies.push(start.elapsed());
+            }
+            anyhow::Ok((latencies, work.stats()))
+        })
+    });
+    let (mut latencies, mut stats) = (Vec::new(), Stats::default());
+    for client in try_join_all(clients).await? {
+        let (own, cost) = client?;
+        latencies.extend(own);
+        stats.add(cost);
+    }
+    let spent = (cpu(ClockId::ProcessCPUTime) - cpu_before).as_secs_f64() * 1e6;
+    let (reads, requests) = (f64::from(options.clients * options.rounds * options.width), stats.store_requests as f64);
+    println!("rounds: {}", summary(latencies));
+    println!(
+        "{:.0} requests/s, {:.3} a read; CPU {:.0} us a request, {:.0} us a read; peak {} MiB",
+        requests / start.elapsed().as_secs_f64(),
+        requests / reads,
+        spent / requests,
+        spent / reads,
+        peak_mib()
+    );
+    Ok(())
+}
