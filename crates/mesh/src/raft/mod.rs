@@ -25,6 +25,8 @@ mod serve;
 mod state;
 mod store;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod types;
 mod wire;
 
