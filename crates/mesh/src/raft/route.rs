@@ -104,12 +104,10 @@ impl Route {
 
     /// Returns once there is a later leader than this one.
     async fn replaced(self: &Arc<Self>, leader: &Option<LeaderId>) {
-        sleep(SUSPICION).await;
-        loop {
+        let mut wait = SUSPICION;
+        while self.news(leader, wait).await == *leader {
             self.search();
-            if self.news(leader, LONGEST_PAUSE).await > *leader {
-                return;
-            }
+            wait = LONGEST_PAUSE;
         }
     }
 
