@@ -80,9 +80,12 @@ impl Route {
     pub async fn ask(self: &Arc<Self>, request: impl Fn() -> Request) -> Result<Bytes, Refusal> {
         let mut cause = Refusal("no leader is known".to_owned());
         let attempts = async {
-            let mut pause = FIRST_PAUSE;
+            let (mut tried, mut pause) = (None, FIRST_PAUSE);
             loop {
-                let tried = self.leader.borrow().clone();
+                // A new leader refuses for its first few milliseconds, so it is worth retrying quickly again.
+                if *self.leader.borrow() != tried {
+                    (tried, pause) = (self.leader.borrow().clone(), FIRST_PAUSE);
+                }
                 if let Some(leader) = &tried {
                     let to = &leader.node_id;
                     tokio::select! {
