@@ -274,9 +274,13 @@ impl RaftLogStorage<Types> for Store {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let (done, flushed) = Types::oneshot();
         self.change(|log, queue| {
-            log.vote = Some(vote.clone());
+            // That a candidate has won is news, not a promise. Waiting to store it would hold up its first heartbeats.
+            let known = log.vote.replace(vote.clone()).is_some_and(|old| old.leader_id == vote.leader_id);
             queue.records.push(Record::Vote(vote.clone()));
-            queue.waiters.push(IOFlushed::signal(done));
+            match known {
+                true => IOFlushed::<Types>::signal(done).io_completed(Ok(())),
+                false => queue.waiters.push(IOFlushed::signal(done)),
+            }
         })?;
         self.0.vote.send_replace(Some(vote.clone()));
         flushed.await.map_err(io::Error::other)?

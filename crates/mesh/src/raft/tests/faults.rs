@@ -79,3 +79,31 @@ fn a_lone_voter_with_a_damaged_log_waits_for_the_override() {
         assert!((1..10).contains(&list.len()) && list.iter().copied().eq(0..list.len() as u64));
     });
 }
+
+#[test]
+fn slow_disks_everywhere_still_elect_a_leader() {
+    for (voters, sync_ms) in [(3, 50..150), (5, 50..150), (3, 400..500), (5, 400..500)] {
+        let mut times: Vec<_> = super::seeds(8)
+            .map(|seed| {
+                Sim::run(seed, async |sim| {
+                    let cluster = Cluster::found(sim.clone(), voters, voters + 1).await;
+                    (0..voters).for_each(|node| sim.disk(&addr(node)).set_sync_ms(sync_ms.clone()));
+                    let began = sim.now();
+                    sim.power_loss(&addr(cluster.leader().await));
+                    let leader = cluster.leader().await;
+                    let took = sim.now() - began;
+                    let term = cluster.term(leader);
+                    cluster.add_all(voters, 0..10).await;
+                    assert_eq!(cluster.term(leader), term);
+                    took
+                })
+            })
+            .collect();
+        times.sort();
+        println!(
+            "{voters} voters, fsync {sync_ms:?} ms: median {:?}, worst {:?}",
+            times[times.len() / 2],
+            times.last()
+        );
+    }
+}
