@@ -31,7 +31,7 @@ pub struct Node<M: Machine> {
     removed: Mutex<BTreeMap<u32, Meta>>,
     stopping: watch::Sender<bool>,
     /// Where members run, whoever starts them.
-    pub runtime: tokio::runtime::Handle,
+    runtime: tokio::runtime::Handle,
 }
 
 impl<M: Machine> Node<M> {

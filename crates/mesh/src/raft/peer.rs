@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::log::weight;
 use super::state::{Snapshot, SnapshotFile};
+use super::store::Store;
 use super::types::{Types, Vote};
 use super::wire::{Appended, Link, Refusal, Request};
 use crate::{Addr, Lane};
@@ -23,16 +24,19 @@ const CONTROL_WEIGHT: usize = 32 << 10;
 const CALL_LIMIT: Duration = Duration::from_secs(10);
 const INSTALL_LIMIT: Duration = Duration::from_secs(300);
 
-impl RaftNetworkFactory<Types> for Link {
+pub struct Peers(pub Link, pub Store);
+
+impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, to: Addr, (): &()) -> Peer {
-        Peer { link: self.clone(), to, failed: false }
+        Peer { link: self.0.clone(), store: self.1.clone(), to, failed: false }
     }
 }
 
 pub struct Peer {
     link: Link,
+    store: Store,
     to: Addr,
     /// The last call failed.
     failed: bool,
@@ -68,6 +72,9 @@ impl RaftNetworkV2<Types> for Peer {
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
+        if self.store.is_voting() {
+            return Err(Unreachable::new(&std::io::Error::other("an election is under way")).into());
+        }
         Ok(self.call(Lane::Control, CALL_LIMIT, Request::PreVote(request)).await?)
     }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::types::LeaderId;
+use super::types::{LeaderId, Membership};
 use super::wire::{Link, Refusal, Request, Whereabouts};
 use crate::{Addr, Lane};
 
@@ -31,8 +31,8 @@ pub struct Route {
 #[derive(Default)]
 struct Known {
     hints: Vec<Addr>,
-    /// As the last member to answer gave them.
-    voters: Vec<Addr>,
+    /// The latest that any node has given.
+    members: Membership,
     /// The nodes that are being asked for the leader.
     asking: BTreeSet<Addr>,
 }
@@ -50,7 +50,14 @@ impl Route {
     pub fn leads(&self) -> BTreeSet<Addr> {
         let known = self.known.lock();
         let leader = self.leader.borrow().clone().map(|leader| leader.node_id);
-        known.hints.iter().chain(&known.voters).cloned().chain(leader).chain([self.link.me().clone()]).collect()
+        known
+            .hints
+            .iter()
+            .cloned()
+            .chain(known.members.voter_ids())
+            .chain(leader)
+            .chain([self.link.me().clone()])
+            .collect()
     }
 
     /// Notes a leader, if it is later than the one known.
@@ -72,8 +79,8 @@ impl Route {
     }
 
     /// The answer to [`Request::Locate`].
-    pub async fn locate(&self, than: &Option<LeaderId>, voters: impl Fn() -> Vec<Addr>) -> Whereabouts {
-        Whereabouts { leader: self.news(than, HOLD).await, voters: voters() }
+    pub async fn locate(&self, than: &Option<LeaderId>, members: impl Fn() -> Membership) -> Whereabouts {
+        Whereabouts { leader: self.news(than, HOLD).await, members: members() }
     }
 
     /// Sends a request to the leader, again and again if need be. It fails with the last cause.
@@ -126,9 +133,10 @@ impl Route {
     async fn inquire(self: Arc<Self>, node: Addr) {
         let than = self.leader.borrow().clone();
         match self.link.call::<Whereabouts>(&node, Lane::Call, PATIENCE, Request::Locate(than)).await {
-            Ok(Whereabouts { leader, voters }) => {
-                if !voters.is_empty() {
-                    self.known.lock().voters = voters;
+            Ok(Whereabouts { leader, members }) => {
+                let known = &mut self.known.lock().members;
+                if members.log_id() > known.log_id() {
+                    *known = members;
                 }
                 if let Some(leader) = leader {
                     self.learn(leader);

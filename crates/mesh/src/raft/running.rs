@@ -2,16 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, Instant as _, LogIdOptionExt, Raft, ReadPolicy, SnapshotPolicy};
+use openraft::{Config, Instant as _, LogIdOptionExt, LogIndexOptionExt, Raft, ReadPolicy, SnapshotPolicy};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::Machine;
+use super::log::weight;
 use super::node::Node;
+use super::peer::Peers;
 use super::route::Route;
 use super::state::State;
 use super::store::Store;
@@ -46,6 +49,8 @@ pub struct Running<M: Machine> {
     /// The end of the log that recovery left.
     recovered: Option<u64>,
     proposals: Semaphore,
+    /// Too much is uncommitted. The permits miss the commands whose callers have given up.
+    backlog: AtomicBool,
     barriers: mpsc::Sender<Barrier>,
 }
 
@@ -76,7 +81,8 @@ impl<M: Machine> Running<M> {
         let state = State::new(store.clone(), node.room.clone());
         let raft = {
             let _room = node.room.lock().await;
-            Raft::new(link.me().clone(), config()?, link.clone(), store.clone(), state.clone()).await
+            Raft::new(link.me().clone(), config()?, Peers(link.clone(), store.clone()), store.clone(), state.clone())
+                .await
         };
         let raft = raft.map_err(io::Error::other)?;
         let (barriers, waiting) = mpsc::channel(WAITING_QUERIES);
@@ -90,6 +96,7 @@ impl<M: Machine> Running<M> {
             log_bytes: node.log_bytes,
             recovered: store.read(|held| held.last().index()),
             proposals: Semaphore::new(PROPOSAL_BYTES),
+            backlog: AtomicBool::new(false),
             barriers,
         }))
     }
@@ -134,10 +141,10 @@ impl<M: Machine> Running<M> {
     pub async fn propose(&self, command: Bytes) -> Result<Bytes, Refusal> {
         // A command that can't be decoded would stop every member that came to apply it.
         wire::decode::<M::Command>(&command)?;
-        let Ok(_permit) = self.proposals.try_acquire_many(command.len().clamp(LEAST_PROPOSAL, PROPOSAL_BYTES) as u32)
-        else {
+        let permit = self.proposals.try_acquire_many(command.len().clamp(LEAST_PROPOSAL, PROPOSAL_BYTES) as u32);
+        if permit.is_err() || self.backlog.load(Ordering::Relaxed) {
             return refuse("too many commands are waiting to commit");
-        };
+        }
         match self.raft.client_write(Command(command)).await {
             Ok(written) => Ok(written.data),
             Err(error) if error.forward_to_leader().is_some() => refuse("it no longer leads a majority"),
@@ -187,6 +194,8 @@ impl<M: Machine> Running<M> {
             metrics.running_state.clone().map(|()| (metrics.snapshot.index(), metrics.last_applied.index()))
         })?;
         let (weight, limit, purge_point) = self.store.read(|held| {
+            let unapplied: usize = held.log.range(applied.next_index()..).map(weight).sum();
+            self.backlog.store(unapplied > PROPOSAL_BYTES, Ordering::Relaxed);
             let limit = self.log_bytes.max(held.snapshot_bytes / 2);
             // The rest is kept so that a follower that is a little behind needs no snapshot.
             let heavy = snapshot.filter(|_| held.log.weight() > limit);

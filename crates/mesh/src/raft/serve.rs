@@ -13,7 +13,7 @@ use super::running::Running;
 use super::state::Snapshot;
 use super::store::BATCH_WEIGHT;
 use super::survey::Report;
-use super::types::{Entry, LogId, Meta, Types, Vote, vote_for_nobody};
+use super::types::{Entry, LogId, Membership, Meta, Types, Vote, vote_for_nobody};
 use super::wire::{self, Appended, Envelope, Refusal, Request, refuse};
 use super::{Machine, format, recovery};
 use crate::{Addr, Handler};
@@ -50,11 +50,11 @@ impl<M: Machine> Call<M> {
     async fn answer(&self, request: Request) -> Bytes {
         match request {
             Request::Ping => reply(Ok(())),
-            Request::Locate(than) => reply(Ok(self.node.route(self.group).locate(&than, || self.voters()).await)),
+            Request::Locate(than) => reply(Ok(self.node.route(self.group).locate(&than, || self.members()).await)),
             Request::Propose(command) => reply(async { self.member()?.running()?.propose(command).await }.await),
             Request::Query(query) => reply(async { self.member()?.running()?.query(&query).await }.await),
             Request::Append(request) => reply(self.append(request).await),
-            Request::PreVote(request) => reply(async { Ok(self.join().await?.1.raft.pre_vote(request).await?) }.await),
+            Request::PreVote(request) => reply(self.pre_vote(request).await),
             Request::Vote(request) => reply(self.vote(request).await),
             Request::HandOver(request) => {
                 reply(async { Ok(self.member()?.running()?.raft.handle_transfer_leader(request).await?) }.await)
@@ -72,10 +72,10 @@ impl<M: Machine> Call<M> {
         self.node.member(self.group).ok_or_else(|| Refusal("it doesn't host the group".to_owned()))
     }
 
-    fn voters(&self) -> Vec<Addr> {
+    fn members(&self) -> Membership {
         match self.member().and_then(|member| member.running()) {
-            Ok(running) => running.voters(),
-            Err(_) => self.node.removal(self.group).iter().flat_map(|at| at.last_membership.voter_ids()).collect(),
+            Ok(running) => running.state.applied().last_membership,
+            Err(_) => self.node.removal(self.group).unwrap_or_default().last_membership,
         }
     }
 
@@ -104,6 +104,12 @@ impl<M: Machine> Call<M> {
         }
         let result = running.raft.append_entries(request).await?;
         Ok(self.fenced(&member, &vote)?.map_or(result.into(), Appended::HigherVote))
+    }
+
+    async fn pre_vote(&self, request: VoteRequest<Types>) -> Result<VoteResponse<Types>, Refusal> {
+        let (member, running) = self.join().await?;
+        let response = running.raft.pre_vote(request).await?;
+        if member.store()?.is_voting() { refuse("an election is under way") } else { Ok(response) }
     }
 
     async fn vote(&self, request: VoteRequest<Types>) -> Result<VoteResponse<Types>, Refusal> {

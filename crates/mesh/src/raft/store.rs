@@ -14,14 +14,19 @@ use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use super::format::{self, Record};
-use super::log::Log;
+use super::log::{Log, weight};
 use super::types::{Entry, LogId, Membership, Meta, Types, Vote, is_genesis, later_vote};
 use crate::Disk;
 
 /// The weight at which a batch of entries for another node is cut.
 pub const BATCH_WEIGHT: usize = 1 << 20;
+/// How long an election is given, as a multiple of the time that this member took to store its vote.
+const VOTING_SYNCS: u32 = 4;
+/// A member whose disk falls this far behind its log has failed.
+const UNWRITTEN_WEIGHT: usize = 64 << 20;
 
 /// Runs long computations off the threads that carry heartbeats. A simulation has one thread, and must stay on it.
 pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
@@ -54,6 +59,8 @@ struct Shared {
     /// Why the store takes no more writes.
     ended: watch::Sender<Option<String>>,
     vote: watch::Sender<Option<Vote>>,
+    /// When the election of the last vote should be over, or `None` while that vote is being stored.
+    voting_until: Mutex<Option<Instant>>,
 }
 
 /// What a store holds, including changes that are not on disk yet.
@@ -67,10 +74,11 @@ pub struct Held {
     queue: Queue,
 }
 
-/// The next group commit. Its size is bounded by the leader's limits on proposals and batches.
+/// The next group commit.
 #[derive(Default)]
 struct Queue {
     records: Vec<Record>,
+    weight: usize,
     /// Entries were purged, so the file is to be written anew.
     rewrite: bool,
     waiters: Vec<IOFlushed<Types>>,
@@ -110,6 +118,7 @@ impl Store {
             snapshot_file: Default::default(),
             ended: Default::default(),
             vote: Default::default(),
+            voting_until: Mutex::new(Some(Instant::now())),
         }));
         tokio::spawn(store.clone().write_behind());
         Ok(store)
@@ -122,6 +131,12 @@ impl Store {
     /// The vote, as it changes.
     pub fn votes(&self) -> watch::Receiver<Option<Vote>> {
         self.0.vote.subscribe()
+    }
+
+    /// Whether the election that this member last voted in may still be waiting for disks. No other should start
+    /// meanwhile: with disks slower than the election timeout, each election would overtake the one before.
+    pub fn is_voting(&self) -> bool {
+        self.0.voting_until.lock().is_none_or(|until| Instant::now() < until)
     }
 
     /// Replaces the log in one step, and declares the store whole.
@@ -193,6 +208,9 @@ impl Store {
     /// Changes the log at once, and the file with the next group commit.
     fn change(&self, change: impl FnOnce(&mut Log, &mut Queue)) -> io::Result<()> {
         let held = &mut *self.0.held.lock();
+        if held.queue.weight > UNWRITTEN_WEIGHT {
+            self.end("the disk doesn't keep up".to_owned());
+        }
         self.check_open()?;
         change(&mut held.log, &mut held.queue);
         self.0.queued.notify_one();
@@ -272,7 +290,8 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let (done, flushed) = Types::oneshot();
+        let (began, (done, flushed)) = (Instant::now(), Types::oneshot());
+        *self.0.voting_until.lock() = None;
         self.change(|log, queue| {
             // That a candidate has won is news, not a promise. Waiting to store it would hold up its first heartbeats.
             let known = log.vote.replace(vote.clone()).is_some_and(|old| old.leader_id == vote.leader_id);
@@ -283,7 +302,9 @@ impl RaftLogStorage<Types> for Store {
             }
         })?;
         self.0.vote.send_replace(Some(vote.clone()));
-        flushed.await.map_err(io::Error::other)?
+        flushed.await.map_err(io::Error::other)??;
+        *self.0.voting_until.lock() = Some(began + began.elapsed() * VOTING_SYNCS);
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
@@ -292,6 +313,7 @@ impl RaftLogStorage<Types> for Store {
     {
         self.change(|log, queue| {
             for entry in entries {
+                queue.weight += weight(&entry);
                 log.push(entry.clone());
                 queue.records.push(Record::Entry(entry));
             }

@@ -12,7 +12,7 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::types::{LeaderId, LogId, Meta, Types, Vote};
+use super::types::{LeaderId, LogId, Membership, Meta, Types, Vote};
 use crate::{Addr, Lane, Network};
 
 #[derive(Serialize, Deserialize)]
@@ -84,8 +84,8 @@ impl From<Appended> for AppendResult<Types> {
 #[derive(Serialize, Deserialize)]
 pub struct Whereabouts {
     pub leader: Option<LeaderId>,
-    /// The voters, if the node hosts the group or once did.
-    pub voters: Vec<Addr>,
+    /// The last committed membership that it knows, if it hosts the group or once did.
+    pub members: Membership,
 }
 
 /// Why a request has no answer. Every cause may pass, so callers try again.

@@ -172,8 +172,7 @@ impl Cluster {
     /// Looks at a node by its own clock.
     pub fn look<T>(&self, node: usize, look: impl FnOnce(&Groups<List>) -> T) -> T {
         let groups = self.groups(node);
-        let _clock = groups.node().runtime.enter();
-        look(&groups)
+        self.process(node).look(|| look(&groups))
     }
 
     /// The live nodes that believe that they lead.

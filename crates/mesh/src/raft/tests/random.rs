@@ -84,7 +84,7 @@ struct Havoc {
     images: BTreeMap<usize, Vec<DiskImage>>,
     /// Nodes whose disks have forgotten, and which have not yet recovered or turned out to be no members.
     forgetful: BTreeSet<usize>,
-    /// Whether voters move. Then a disk forgets only while every other node has power: see the journal on moved groups.
+    /// Whether the voters move between the nodes.
     moves: bool,
 }
 
