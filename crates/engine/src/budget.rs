@@ -30,6 +30,8 @@ pub(crate) struct Size {
     pub headroom: usize,
     /// A team may use headroom while it holds no more than this in all.
     pub light: usize,
+    /// A team that holds some already is granted no more than this in all.
+    pub heavy: usize,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -76,15 +78,24 @@ impl State {
         (amount <= self.size.main.saturating_sub(self.used.main)).then_some(Grant { main: amount, headroom: 0 })
     }
 
+    fn held_by(&self, account: &Account) -> usize {
+        self.held.get(&(account.class, account.team)).copied().unwrap_or(0)
+    }
+
+    fn would_be_heavy(&self, account: &Account, amount: usize) -> bool {
+        let held = self.held_by(account);
+        held > 0 && amount > 0 && held.saturating_add(amount) > self.size.heavy
+    }
+
     fn in_headroom(&self, account: &Account, amount: usize) -> Option<Grant> {
-        let held = self.held.get(&(account.class, account.team)).copied().unwrap_or(0);
+        let held = self.held_by(account);
         let room = self.size.light.saturating_sub(held).min(self.size.headroom.saturating_sub(self.used.headroom));
         (amount <= room).then_some(Grant { main: 0, headroom: amount })
     }
 
     /// What can be granted without passing anyone who waits for the main part.
     fn at_once(&self, account: &Account, amount: usize) -> Option<Grant> {
-        let unclaimed = self.queue.len() == 0 || amount == 0;
+        let unclaimed = amount == 0 || (self.queue.len() == 0 && !self.would_be_heavy(account, amount));
         self.in_main(amount).filter(|_| unclaimed).or_else(|| self.in_headroom(account, amount))
     }
 
@@ -108,16 +119,20 @@ impl State {
         }
     }
 
-    fn enqueue(&mut self, waiter: Waiter) -> Ticket {
+    fn enqueue(&mut self, waiter: Waiter, urgent: bool) -> Ticket {
         let ticket = self.queue.push(waiter.waiting.account.flow(), waiter);
-        self.urgent_at.extend(self.urgent_after.map(|after| (ticket, Instant::now() + after)));
+        let after = if urgent { Some(Duration::ZERO) } else { self.urgent_after };
+        self.urgent_at.extend(after.map(|after| (ticket, Instant::now() + after)));
         ticket
     }
 
     fn next_grant(&self) -> Option<(Ticket, Grant)> {
         let urgent = self.urgent_at.first_key_value().filter(|(_, at)| **at <= Instant::now());
         let urgent = urgent.and_then(|(&ticket, _)| Some((ticket, self.queue.get(ticket)?)));
-        let (ticket, first) = urgent.or_else(|| self.queue.heads().next())?;
+        let (ticket, first) = urgent.or_else(|| {
+            // One who waits for their own team holds up nobody else.
+            self.queue.heads().find(|(_, waiter)| !self.would_be_heavy(&waiter.waiting.account, waiter.amount))
+        })?;
         if let Some(grant) = self.in_main(first.amount.min(self.size.main)) {
             return Some((ticket, grant));
         }
@@ -200,9 +215,13 @@ impl Budget {
         if let Some(permit) = self.try_acquire(account, amount) {
             return permit;
         }
+        self.wait_for(account, amount, false).await
+    }
+
+    async fn wait_for(self: &Arc<Self>, account: &Arc<Account>, amount: usize, urgent: bool) -> Permit {
         let (reply, granted) = oneshot::channel();
         let waiter = Waiter { waiting: account.enter(Phase::Waiting), amount, reply };
-        let ticket = self.change(|state| state.enqueue(waiter));
+        let ticket = self.change(|state| state.enqueue(waiter, urgent));
         let _queued = Queued { budget: self, ticket, since: Instant::now() };
         granted.await.expect("a waiter leaves the queue only with a permit, or when this future is dropped")
     }
@@ -273,6 +292,16 @@ impl Permit {
         self.grant.headroom += grant.headroom;
         self.budget.take_back(more);
         true
+    }
+
+    /// Waits for `more`, or for the rest of the main part. It goes first, since others may be waiting for what it holds.
+    pub(crate) async fn grow(&mut self, more: usize) {
+        let more = more.min(self.budget.state.lock().size.main.saturating_sub(self.grant.main));
+        if !self.try_grow(more) {
+            let extra = std::mem::take(&mut self.budget.wait_for(&self.account, more, true).await.grant);
+            self.grant.main += extra.main;
+            self.grant.headroom += extra.headroom;
+        }
     }
 
     /// Gives back all but `bytes`.

@@ -60,7 +60,7 @@ impl Shape {
     fn size(&self, places: f64) -> Size {
         let main = places as usize;
         let light = self.light.max(main / 16);
-        Size { main, headroom: 4 * light, light }
+        Size { main, headroom: (2 * light + 1).max(main / 4), light, heavy: usize::MAX }
     }
 }
 
@@ -71,6 +71,8 @@ struct Control {
     /// The mean time that a place is held, and the mean number held meanwhile.
     stay: Duration,
     company: f64,
+    /// The mean time spent queued inside.
+    queued: Duration,
     last_crowded: Instant,
     /// When the last of those refused is due back: of all, and of each team.
     all_due_back: Instant,
@@ -87,6 +89,7 @@ impl Control {
     /// Learns from a request that was one of `inside`, and spent `queued` of its `stay` waiting.
     fn left(&mut self, inside: usize, stay: Duration, queued: Duration, now: Instant) {
         self.stay = (self.stay * 15 + stay) / 16;
+        self.queued = (self.queued * 15 + queued) / 16;
         self.company = (self.company * 15.0 + inside as f64) / 16.0;
         if queued > self.shape.target {
             // Queueing is proportional to the number inside, so this many would have met the target.
@@ -125,8 +128,17 @@ impl Door {
     pub fn new(shape: Shape, seed: u64) -> Arc<Self> {
         let places = shape.usual as f64;
         let (stay, now, due_back) = (shape.target, Instant::now(), Map::default());
-        let control =
-            Control { shape, places, stay, company: 0.0, last_crowded: now, all_due_back: now, due_back, seed };
+        let control = Control {
+            shape,
+            places,
+            stay,
+            company: 0.0,
+            queued: Duration::ZERO,
+            last_crowded: now,
+            all_due_back: now,
+            due_back,
+            seed,
+        };
         let places = Budget::with_urgency(shape.size(places), EXPECTED_WAIT_LIMIT);
         Arc::new(Self { places, refused: AtomicU64::new(0), control: Mutex::new(control) })
     }
@@ -156,7 +168,9 @@ impl Door {
         let bounded = own == 0 || (own < MOST_WAITING_OF_A_TEAM && self.places.usage().waiting < MOST_WAITING);
         let mut control = self.control.lock();
         control.last_crowded = Instant::now();
-        bounded && control.gap() * turns as u32 <= EXPECTED_WAIT_LIMIT
+        // Headroom can let in more than the target allows, and what is lost inside can't be spent out here too.
+        let excess = control.queued.saturating_sub(control.shape.target).min(EXPECTED_WAIT_LIMIT / 2);
+        bounded && control.gap() * turns as u32 + excess <= EXPECTED_WAIT_LIMIT
     }
 
     /// When the team should come back, given that the wait is known to be `at_least` so long.

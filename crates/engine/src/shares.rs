@@ -43,7 +43,9 @@ impl Shares {
             Class::Ingest => (self.ingest, self.ingest / 21),
             Class::Upkeep => (self.upkeep, 0),
         };
-        Size { main, headroom, light: headroom / 2 }
+        // A slow client holds memory for seconds, so others can't count on a busy team's coming free.
+        let heavy = if class == Class::Upkeep { main } else { main / 4 * 3 };
+        Size { main, headroom, light: headroom / 2, heavy }
     }
 
     /// What the cache may borrow while nothing is reserved. Freed pages don't come back as whole buffers at once, so
@@ -57,5 +59,5 @@ impl Shares {
 pub(crate) fn read_slots(limit: usize) -> Size {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     let slots = (limit / MIB).min(4096).min(usize::try_from(files / 2).unwrap_or(usize::MAX)).max(128);
-    Size { main: slots - slots / 8, headroom: slots / 8, light: slots / 16 }
+    Size { main: slots - slots / 8, headroom: slots / 8, light: slots / 16, heavy: usize::MAX }
 }

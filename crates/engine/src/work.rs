@@ -58,12 +58,22 @@ impl Work {
 
     /// Reserves memory from the class's share, or the whole share if more is asked. It fails if it is still waiting
     /// when the request is [overdue](Self::overdue). Two requests that each call this while holding a permit may block
-    /// each other until then, so holders use [`Permit::try_grow`].
+    /// each other until then, so holders use [`Permit::try_grow`] or [`Self::grow`].
     pub async fn reserve(&self, bytes: usize) -> Result<Permit, Overloaded> {
         let granted = pin!(self.engine.0.memory[self.account.class as usize].acquire(&self.account, bytes));
         tokio::select! {
             biased;
             permit = granted => Ok(permit),
+            refusal = self.overdue() => Err(refusal),
+        }
+    }
+
+    /// Adds `more` to a permit, up to the whole share, going ahead of new reservations. Requests that grow at once may
+    /// block each other until one is overdue, so callers let few do so.
+    pub async fn grow(&self, permit: &mut Permit, more: usize) -> Result<(), Overloaded> {
+        tokio::select! {
+            biased;
+            () = permit.grow(more) => Ok(()),
             refusal = self.overdue() => Err(refusal),
         }
     }

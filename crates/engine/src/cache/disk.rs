@@ -32,7 +32,7 @@ use crate::{
 const WRITE_BACKLOG: usize = 8 << 20;
 /// A read that takes longer would have been quicker from the store.
 const READ_PATIENCE: Duration = Duration::from_millis(100);
-const READERS: Size = Size { main: 12, headroom: 4, light: 2 };
+const READERS: Size = Size { main: 12, headroom: 4, light: 2, heavy: usize::MAX };
 
 struct Write {
     run: Run,

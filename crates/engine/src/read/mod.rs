@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// Pages this close together are fetched in one request, with those between them. See `journal/read-coalescing.md`.
-const GAP: u64 = 4;
+const GAP: u64 = 8;
 /// The most pages in one request. Longer ranges come faster in parallel parts.
 const LONGEST_RUN: u64 = 128;
 /// The most requests in flight for one read.

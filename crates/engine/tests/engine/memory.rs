@@ -31,9 +31,32 @@ async fn a_team_alone_has_the_whole_share_yet_a_quiet_one_never_waits() {
     assert!((&mut more).now_or_never().is_none());
     assert!(engine.work(2, Class::Search).reserve(8 * MIB).now_or_never().unwrap().is_ok());
     assert!(engine.work(1, Class::Upkeep).reserve(100 * MIB).now_or_never().unwrap().is_ok());
-    all.shrink_to(all.bytes() - 2);
+    all.shrink_to(MIB);
     assert!(more.now_or_never().unwrap().is_ok());
-    assert!(all.try_grow(2));
+    assert!(all.try_grow(engine.shares().search - MIB));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_requests_of_one_team_leave_a_quarter_for_others() {
+    let engine = engine(limits());
+    let (stalled, other) = (engine.work(1, Class::Ingest), engine.work(2, Class::Ingest));
+    let mut requests: Vec<_> = (0..100).map(|_| Box::pin(stalled.reserve(10 * MIB))).collect();
+    let _held: Vec<_> = requests.iter_mut().filter_map(|request| request.now_or_never()).collect();
+    assert!(other.reserve(engine.shares().ingest / 4).now_or_never().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn growth_passes_a_waiter_that_needs_what_the_grower_holds() {
+    let engine = engine(limits());
+    let [grower, brief, waiter] = [1, 2, 3].map(|team| engine.work(team, Class::Ingest));
+    let (mut permit, passing) = (grower.reserve(20 * MIB).await.unwrap(), brief.reserve(20 * MIB).await.unwrap());
+    let mut large = Box::pin(waiter.reserve(usize::MAX));
+    assert!((&mut large).now_or_never().is_none());
+    let release = sleep(Duration::from_millis(5)).map(|()| drop(passing));
+    assert!(tokio::join!(grower.grow(&mut permit, usize::MAX), release).0.is_ok());
+    assert_eq!(permit.bytes(), engine.shares().ingest);
+    drop(permit);
+    assert!(large.now_or_never().is_some());
 }
 
 #[tokio::test(start_paused = true)]

@@ -118,7 +118,7 @@ async fn failures_and_damage_are_retried_at_once() {
 #[tokio::test(start_paused = true)]
 async fn a_stalled_read_is_hedged_just_after_the_usual_latency() {
     let (_engine, store, work) = start(limits()).await;
-    read(&work, &(0..200).map(|page| page * 10).collect::<Vec<_>>(), Reuse::Never).await.unwrap();
+    read(&work, &(0..200).map(|page| page * 12).collect::<Vec<_>>(), Reuse::Never).await.unwrap();
     assert_eq!(store.take_reads().len(), 200);
     store.next.lock().push_back(Fate::Take(Duration::from_secs(3600)));
     assert!(read(&work, &[0], Reuse::Never).await.unwrap() < LATENCY * 9 / 4);
