@@ -1,10 +1,26 @@
 //! Tails, segments and directories: the formats, and the searches over them.
 
+mod budget;
+mod codec;
 pub mod directory;
 mod io;
+mod keep;
+mod merge;
 mod model;
+mod names;
+mod recipe;
+mod row;
+mod seal;
+mod search;
 mod segment;
+mod source;
+mod tail;
+mod term;
 
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
-pub use model::{Facets, Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Snippet, Visible};
-pub use segment::Segment;
+pub use merge::{merge, merge_memory};
+pub use model::{Facets, Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
+pub use seal::{seal, seal_memory};
+pub use segment::{Fingerprint, Fingerprints, Segment, Written};
+pub use source::Source;
+pub use tail::Tail;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tidewrack_spans::query::Query;
 use tidewrack_spans::{SpanId, SpanKey, Status, TraceId};
 
 /// Says that one copy of a span was replaced. A mark that matches no copy is ignored.
@@ -65,10 +66,66 @@ pub struct Filter {
     pub min_duration_ns: u64,
 }
 
+/// A search of one source.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Search {
+    /// The condition on text.
+    pub query: Query,
+    /// The other conditions.
+    pub filter: Filter,
+    /// The order of hits.
+    pub order: Order,
+    /// The most hits wanted.
+    pub limit: usize,
+    /// Hits come strictly after this key in `order`. The total and the facets ignore it.
+    pub after: Option<SpanKey>,
+    /// A hint: hits past this key in `order` are not needed.
+    pub until: Option<SpanKey>,
+    /// Whether to count all matching spans.
+    pub count: bool,
+    /// Asks for facets, with this histogram interval in nanoseconds. Buckets start at its multiples.
+    pub facets: Option<u64>,
+    /// Gives each trace's first match in `order` as the hits, ignoring `after`. They are not cut to `limit` if
+    /// `after` or `count` is set.
+    pub by_trace: bool,
+}
+
+impl Search {
+    /// The newest `limit` matches, and nothing more.
+    pub fn new(query: Query, limit: usize) -> Search {
+        Search {
+            query,
+            filter: Filter::default(),
+            order: Order::Newest,
+            limit,
+            after: None,
+            until: None,
+            count: false,
+            facets: None,
+            by_trace: false,
+        }
+    }
+}
+
 /// Where a hit is in the source that found it, and where in its text the query matched.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
-    pub(crate) row: u32,
+    pub(crate) recipe: u32,
+    pub(crate) origin: u32,
+    pub(crate) witnesses: Vec<Witness>,
+}
+
+/// Where a phrase matched.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    /// Its index among the query's positive phrases.
+    pub phrase: u32,
+    /// Whether the value is the resource's.
+    pub in_origin: bool,
+    /// The position of its last token.
+    pub last: u32,
+    /// The run that holds that token; `None` for any that holds the whole match.
+    pub run: Option<u32>,
 }
 
 /// A matching span.

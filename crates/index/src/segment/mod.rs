@@ -1,10 +1,49 @@
 //! Immutable segments on object storage.
+//!
+//! ```text
+//! cold   text          each distinct piece once, in zstd blocks          (text.rs)
+//!        terms         (term, positions), sorted                         (terms.rs)
+//!        fingerprints  of the spans' keys                                (identity.rs)
+//! hot    origins       their recipes                                     (recipes.rs)
+//!        rows          one for each copy of a span, in order of key      (rows.rs)
+//!        row origins   each row's origin again, in one column
+//!        traces        which row blocks hold a trace
+//!        recipes       the spans' recipes, a trace's together            (recipes.rs)
+//!        holders       runs in order of position, with who holds each    (holders.rs)
+//!        fields        their names
+//!        footer        the version, and an index of every table's blocks (footer.rs)
+//! ```
+//!
+//! Every table is a sequence of blocks that can be read alone. The [`Segment`] record says where the footer is, so
+//! opening takes one read. Checksums are the business of whatever implements [`Io`](crate::Io).
+
+mod footer;
+mod grid;
+mod holders;
+mod identity;
+mod open;
+mod reader;
+mod recipes;
+mod rows;
+mod terms;
+mod text;
+mod writer;
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Object;
+pub(crate) use self::footer::Table;
+pub(crate) use self::holders::HolderWriter;
+pub use self::identity::{Fingerprint, Fingerprints};
+pub(crate) use self::open::SegmentReader;
+pub(crate) use self::recipes::RecipeWriter;
+pub(crate) use self::rows::{RowBlock, RowWriter};
+pub(crate) use self::terms::{Entries, TermWriter, decode_positions};
+pub(crate) use self::text::{StoredPiece, TextBlock, TextWriter};
+pub(crate) use self::writer::{SegmentWriter, Tables};
+use crate::directory::Directory;
+use crate::{Mark, Object};
 
 /// What the ledger knows of a segment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,12 +68,51 @@ pub struct Segment {
     pub last_saved: u64,
     /// The greatest sequence number that replaced a copy, or 0.
     pub last_replaced: u64,
-    pub(crate) tables_at: u64,
+    pub(crate) layout: Layout,
+}
+
+/// Where to start reading a segment, and the sizes that bound the memory of merging it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub hot_len: u64,
+    pub footer_len: u32,
+    pub positions: u32,
+    pub pieces: u32,
+    /// The longest block, uncompressed.
+    pub largest_block: u32,
+    /// The length of the holders and the field names.
+    pub resident_len: u64,
 }
 
 impl Segment {
     /// The footer and tables, which every search needs and a searcher therefore prefetches.
     pub fn hot(&self) -> Range<u64> {
-        self.tables_at..self.object.len
+        self.object.len.saturating_sub(self.layout.hot_len)..self.object.len
     }
+
+    /// A record that describes no object, for tests of what keeps such records. Set its public fields as needed.
+    pub fn placeholder(object: Object) -> Segment {
+        Segment {
+            object,
+            spans: 0,
+            standing: 0,
+            input_bytes: 0,
+            text_bytes: 0,
+            first_start: u64::MAX,
+            last_start: 0,
+            first_saved: u64::MAX,
+            last_saved: 0,
+            last_replaced: 0,
+            layout: Layout::default(),
+        }
+    }
+}
+
+/// What a seal or a merge made.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Written {
+    /// Each segment with its filter; none if nothing was left to keep.
+    pub segments: Vec<(Segment, Directory)>,
+    /// The marks that matched a copy, sorted.
+    pub applied: Vec<Mark>,
 }

@@ -1,0 +1,89 @@
+//! Keeps an operation inside its memory and its time slices.
+
+use crate::{Io, Result, pause};
+
+/// Memory claimed from an [`Io`], and given back on drop.
+pub(crate) struct Claim<'a, I: Io> {
+    io: &'a I,
+    bytes: usize,
+}
+
+impl<'a, I: Io> Claim<'a, I> {
+    pub fn empty(io: &'a I) -> Self {
+        Claim { io, bytes: 0 }
+    }
+
+    pub fn new(io: &'a I, bytes: usize) -> Result<Self> {
+        let mut claim = Claim::empty(io);
+        claim.grow(bytes)?;
+        Ok(claim)
+    }
+
+    pub fn grow(&mut self, more: usize) -> Result<()> {
+        if more > 0 {
+            self.io.claim(more)?;
+            self.bytes += more;
+        }
+        Ok(())
+    }
+
+    /// Grows to `total`, if it is smaller.
+    pub fn cover(&mut self, total: usize) -> Result<()> {
+        self.grow(total.saturating_sub(self.bytes))
+    }
+}
+
+impl<I: Io> Drop for Claim<'_, I> {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            self.io.release(self.bytes);
+        }
+    }
+}
+
+/// Pauses a loop about once a millisecond. It counts work rather than reading a clock, so simulations repeat.
+#[derive(Debug, Default)]
+pub(crate) struct Pace(usize);
+
+impl Pace {
+    /// Notes work that took roughly this many nanoseconds.
+    #[inline]
+    pub async fn spent(&mut self, nanos: usize) {
+        if self.is_due(nanos) {
+            pause().await;
+        }
+    }
+
+    /// Like [`Pace::spent`], for a caller that has more to do before it pauses.
+    #[inline]
+    pub fn is_due(&mut self, nanos: usize) -> bool {
+        self.0 += nanos;
+        let due = self.0 >= 1_000_000;
+        if due {
+            self.0 = 0;
+        }
+        due
+    }
+}
+
+/// An unstable sort in steps: it partitions until the parts are small enough to sort within a slice.
+pub(crate) async fn sort<T: Ord + Send>(items: &mut [T]) {
+    const STEP: usize = 1 << 16;
+    let mut parts = vec![items];
+    while let Some(part) = parts.pop() {
+        if part.len() <= STEP {
+            part.sort_unstable();
+        } else if !part.is_sorted() {
+            let (low, _, high) = part.select_nth_unstable(part.len() / 2);
+            parts.extend([high, low]);
+        }
+        if !parts.is_empty() {
+            pause().await;
+        }
+    }
+}
+
+/// The heap memory of a vector.
+pub(crate) fn heap<T>(items: &Vec<T>) -> usize {
+    items.capacity() * size_of::<T>()
+}

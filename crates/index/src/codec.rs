@@ -1,0 +1,144 @@
+//! Varints, compression, and a reader that turns bad bytes into errors.
+
+use std::cell::RefCell;
+
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::{Error, Result};
+
+/// No block or record is longer than this. It is above the largest request, so only garbage meets it.
+pub(crate) const MAX_RAW_BYTES: usize = 1 << 30;
+
+#[cold]
+pub(crate) fn corrupt(what: &str) -> Error {
+    Error::Corrupt(what.to_owned())
+}
+
+#[inline]
+pub(crate) fn put_varint(out: &mut Vec<u8>, value: impl Into<u64>) {
+    let mut value = value.into();
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+#[inline]
+pub(crate) fn put_len(out: &mut Vec<u8>, len: usize) {
+    put_varint(out, len as u64);
+}
+
+/// Writes bytes after their length.
+pub(crate) fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_len(out, bytes.len());
+    out.extend_from_slice(bytes);
+}
+
+/// The step between two numbers, small whichever way it goes.
+#[inline]
+pub(crate) fn step(from: u32, to: u32) -> u32 {
+    let difference = to.wrapping_sub(from) as i32;
+    ((difference << 1) ^ (difference >> 31)) as u32
+}
+
+/// Undoes [`step`].
+#[inline]
+pub(crate) fn after_step(from: u32, step: u32) -> u32 {
+    from.wrapping_add((step >> 1) ^ (step & 1).wrapping_neg())
+}
+
+pub(crate) fn utf8(bytes: &[u8]) -> Result<&str> {
+    simdutf8::basic::from_utf8(bytes).map_err(|_| corrupt("text is not UTF-8"))
+}
+
+/// Reads stored bytes from the front.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Cursor<'a>(pub &'a [u8]);
+
+impl<'a> Cursor<'a> {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn take(&mut self, len: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..len).ok_or_else(|| corrupt("cut short"))
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        let (array, rest) = self.0.split_first_chunk().ok_or_else(|| corrupt("cut short"))?;
+        self.0 = rest;
+        Ok(*array)
+    }
+
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8> {
+        self.array().map(|[byte]| byte)
+    }
+
+    #[inline]
+    pub fn u64(&mut self) -> Result<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(corrupt("a varint does not end"))
+    }
+
+    #[inline]
+    pub fn u32(&mut self) -> Result<u32> {
+        u32::try_from(self.u64()?).map_err(|_| corrupt("a number is too large"))
+    }
+
+    /// The number of items to come. Each takes at least a byte, which bounds what garbage can make us allocate.
+    #[inline]
+    pub fn count(&mut self) -> Result<usize> {
+        let count = self.u64()?;
+        if count > self.0.len() as u64 { Err(corrupt("a count is too large")) } else { Ok(count as usize) }
+    }
+
+    /// Reads what [`put_bytes`] wrote.
+    #[inline]
+    pub fn bytes(&mut self) -> Result<&'a [u8]> {
+        let len = self.count()?;
+        self.take(len)
+    }
+}
+
+thread_local! {
+    // Making a context costs more than using it on a block.
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Appends `raw` as one zstd frame.
+pub(crate) fn compress(raw: &[u8], level: i32, out: &mut Vec<u8>) {
+    out.reserve(zstd::zstd_safe::compress_bound(raw.len()));
+    let mut end = std::io::Cursor::new(out);
+    end.set_position(end.get_ref().len() as u64);
+    COMPRESSOR
+        .with_borrow_mut(|zstd| zstd.set_compression_level(level).and_then(|()| zstd.compress_to_buffer(raw, &mut end)))
+        .expect("the buffer holds zstd's worst case");
+}
+
+/// Appends the content of a zstd frame, which must be `len` bytes.
+pub(crate) fn decompress(frame: &[u8], len: usize, out: &mut Vec<u8>) -> Result<()> {
+    let stated = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
+    if len > MAX_RAW_BYTES || stated != Some(len as u64) {
+        return Err(corrupt("a compressed block has the wrong length"));
+    }
+    out.reserve(len);
+    let mut end = std::io::Cursor::new(out);
+    end.set_position(end.get_ref().len() as u64);
+    match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(frame, &mut end)) {
+        Ok(written) if written == len => Ok(()),
+        _ => Err(corrupt("a block does not decompress")),
+    }
+}

@@ -1,0 +1,104 @@
+//! Merges segments into one, streaming.
+//!
+//! The passes follow the order of the output's tables:
+//!
+//! 1. [`census`]: the rows decide which copies stay, and their recipes which text is still used.
+//! 2. [`text`]: pieces are copied, newest input first, without the unused and without those already written. So the
+//!    newest rows use only the start of the stream, and a search for them can stop there.
+//! 3. [`terms`]: lists are merged, their positions moved by the [`remap`] that the text pass made.
+//! 4. [`tables`]: rows are merged, recipes moved, and the holders built from them.
+
+mod census;
+mod feed;
+mod remap;
+mod tables;
+mod terms;
+mod text;
+
+use std::cmp::Reverse;
+
+use futures::future::try_join_all;
+
+use self::census::Census;
+use self::feed::READ_AHEAD;
+use crate::budget::Claim;
+use crate::directory::Keys;
+use crate::keep::Keeper;
+use crate::segment::{Fingerprint, HolderWriter, RowWriter, SegmentReader, SegmentWriter, Tables};
+use crate::term::{CONTEXT, MAX_POSITIONS};
+use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
+
+/// An input up to this long is read whole, in one request.
+const SMALL_INPUT: u64 = 1 << 20;
+
+/// The most memory that [`merge`] takes, beyond what the output holds. It is `usize::MAX` if the inputs have more
+/// tokens than one segment can, about four billion.
+pub fn merge_memory(inputs: &[Segment]) -> usize {
+    if positions_at_most(inputs) >= MAX_POSITIONS.into() {
+        return usize::MAX;
+    }
+    // The readers claim these themselves: what they open with, and the field names.
+    let opened: u64 = inputs.iter().map(|input| read_at_once(input).max(input.layout.footer_len.into())).sum();
+    working_memory(inputs) + opened as usize + 3 * largest_block(inputs) * inputs.len().min(2)
+}
+
+fn largest_block(inputs: &[Segment]) -> usize {
+    inputs.iter().map(|input| input.layout.largest_block as usize).max().unwrap_or(0)
+}
+
+fn working_memory(inputs: &[Segment]) -> usize {
+    let sum = |of: fn(&Segment) -> u64| inputs.iter().map(of).sum::<u64>() as usize;
+    let (stored, pieces) = (sum(|input| input.object.len), sum(|input| input.layout.pieces.into()));
+    // The table of written pieces is gone before the holders are built.
+    let text_pass = text::memory(pieces);
+    let tables_pass = HolderWriter::MEMORY + 3 * sum(|input| input.layout.resident_len) / 2;
+    Keys::memory(keys_at_most(inputs))
+        + Tables::memory(stored as u64)
+        + stored.min(2 * READ_AHEAD)
+        + 4 * largest_block(inputs)
+        + text_pass.max(tables_pass)
+        + remap::PIECE_MEMORY * pieces
+        + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * sum(|input| input.spans.into())
+}
+
+/// A piece whose predecessor is dropped gains a lead, but the predecessor took at least one position.
+fn positions_at_most(inputs: &[Segment]) -> u64 {
+    inputs.iter().map(|input| u64::from(input.layout.positions) + u64::from(input.layout.pieces)).sum()
+}
+
+fn keys_at_most(inputs: &[Segment]) -> u64 {
+    let more = |input: &Segment| CONTEXT as u64 * u64::from(input.layout.pieces) + u64::from(input.spans);
+    positions_at_most(inputs) + inputs.iter().map(more).sum::<u64>()
+}
+
+fn read_at_once(input: &Segment) -> u64 {
+    if input.object.len <= SMALL_INPUT { input.object.len } else { 0 }
+}
+
+/// Writes what `keep` keeps of some segments as one. It ignores `keep.max_spans`.
+pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl Output) -> Result<Written> {
+    if merge_memory(inputs) == usize::MAX {
+        return Err(Error::Outgrown(usize::MAX));
+    }
+    let _claim = Claim::new(io, working_memory(inputs))?;
+    let mut newest_first: Vec<&Segment> = inputs.iter().collect();
+    newest_first.sort_by_key(|input| Reverse((input.last_start, input.last_saved)));
+    let opening =
+        newest_first.into_iter().map(|input| SegmentReader::open_with(io, input, read_at_once(input), Reuse::Never));
+    let readers = try_join_all(opening.collect::<Vec<_>>()).await?;
+
+    let keeper = Keeper::new(keep);
+    let mut census = Census::take(&readers, &keeper).await?;
+    let mut written = Written { segments: Vec::new(), applied: std::mem::take(&mut census.applied) };
+    if census.fingerprints.is_empty() {
+        return Ok(written);
+    }
+    let mut writer = SegmentWriter::new(out, keys_at_most(inputs));
+    let (remaps, positions) = text::copy(&readers, &census.inputs, &mut writer).await?;
+    terms::merge(&readers, &remaps, positions, &mut writer).await?;
+    let rows = census.fingerprints.len() as u32;
+    Fingerprint::write_all(census.fingerprints, &mut writer).await?;
+    let (fields, origins) = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
+    written.segments.push(writer.finish(&fields, origins).await?);
+    Ok(written)
+}

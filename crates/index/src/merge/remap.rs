@@ -1,0 +1,132 @@
+//! Where an input's positions go in the output.
+
+use crate::Result;
+use crate::codec::corrupt;
+use crate::recipe::Run;
+use crate::term::CONTEXT;
+
+/// The most memory that a piece costs: a stretch of its own, and a range in the census.
+pub(super) const PIECE_MEMORY: usize = size_of::<Stretch>() + 4;
+
+/// The index has an entry for every so many positions.
+const GRAIN: u32 = 10;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    /// Written to the output, with this many positions before it, of dropped pieces, as its context.
+    Kept {
+        context: u8,
+    },
+    /// The output has the same pieces from elsewhere.
+    Duplicate,
+    Unused,
+}
+
+/// Consecutive pieces with one fate, which move by the same distance. It ends where the next one starts.
+#[derive(Debug, Clone, Copy)]
+struct Stretch {
+    start: u32,
+    /// Added to a position, wrapping.
+    shift: u32,
+    fate: Fate,
+}
+
+#[derive(Debug)]
+pub(super) struct Remap {
+    stretches: Vec<Stretch>,
+    /// The stretch at every `1 << GRAIN`th position.
+    index: Vec<u32>,
+    end: u32,
+}
+
+impl Remap {
+    pub fn new() -> Remap {
+        Remap { stretches: vec![Stretch { start: 0, shift: 0, fate: Fate::Unused }], index: Vec::new(), end: 0 }
+    }
+
+    /// Notes the fate of the positions from `start` on, and that `from` becomes `to`.
+    pub fn push(&mut self, start: u32, fate: Fate, from: u32, to: u32) {
+        let shift = to.wrapping_sub(from);
+        let goes_on = self.stretches.last().is_some_and(|last| {
+            matches!((last.fate, fate), (Fate::Unused, Fate::Unused))
+                || last.shift == shift
+                    && matches!(
+                        (last.fate, fate),
+                        (Fate::Duplicate, Fate::Duplicate) | (Fate::Kept { .. }, Fate::Kept { .. })
+                    )
+        });
+        if !goes_on {
+            self.stretches.push(Stretch { start, shift, fate });
+        }
+    }
+
+    /// Ends the last stretch.
+    pub fn finish(&mut self, end: u32) {
+        self.end = end;
+        self.stretches.push(Stretch { start: end, shift: 0, fate: Fate::Unused });
+        self.stretches.shrink_to_fit();
+        let mut at = 0;
+        for position in (0..end).step_by(1 << GRAIN) {
+            while self.stretches[at + 1].start <= position {
+                at += 1;
+            }
+            self.index.push(at as u32);
+        }
+    }
+
+    /// The stretch that holds a position, which is below the end.
+    #[inline]
+    fn find(&self, position: u32) -> usize {
+        let mut at = self.index[(position >> GRAIN) as usize] as usize;
+        while self.stretches[at + 1].start <= position {
+            at += 1;
+        }
+        at
+    }
+
+    /// Moves the positions of a list, and drops those that the output does not get from this input.
+    #[inline]
+    pub fn move_positions(&self, positions: &mut Vec<u32>) {
+        let mut kept = 0;
+        for index in 0..positions.len() {
+            let position = positions[index];
+            if position < self.end
+                && let Some(shift) = self.shift_of(position)
+            {
+                positions[kept] = position.wrapping_add(shift);
+                kept += 1;
+            }
+        }
+        positions.truncate(kept);
+    }
+
+    #[inline]
+    fn shift_of(&self, position: u32) -> Option<u32> {
+        let mut near =
+            self.stretches[self.find(position)..].iter().take_while(|next| next.start <= position + CONTEXT as u32);
+        near.find_map(|stretch| match stretch.fate {
+            Fate::Kept { context } if position + u32::from(context) >= stretch.start => Some(stretch.shift),
+            _ => None,
+        })
+    }
+
+    /// Adds a run to a recipe of the output, in as many parts as it has there.
+    #[inline]
+    pub fn move_run(&self, run: Run, runs: &mut Vec<Run>) -> Result<()> {
+        let (mut position, end) = (run.start, run.extent().end);
+        if end > self.end {
+            return Err(corrupt("a run is outside the text"));
+        }
+        let mut at = self.find(position);
+        while position < end {
+            let (stretch, until) = (self.stretches[at], self.stretches[at + 1].start.min(end));
+            let (start, len) = (position.wrapping_add(stretch.shift), run.len.min(until - position));
+            if stretch.fate == Fate::Unused || start.saturating_add(len) >= crate::term::MAX_POSITIONS {
+                return Err(corrupt("a run is not made of pieces"));
+            }
+            Run { start, len, opens: run.opens && position == run.start, ..run }.push_to(runs);
+            (position, at) = (until, at + 1);
+        }
+        Ok(())
+    }
+}

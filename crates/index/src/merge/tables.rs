@@ -1,0 +1,175 @@
+//! The last pass of a merge: the hot tables.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use tidewrack_spans::SpanKey;
+
+use super::census::Kept;
+use super::feed::{Feed, RecipeFeed};
+use super::remap::Remap;
+use crate::codec::corrupt;
+use crate::keep::Keeper;
+use crate::names::{NameList, Names};
+use crate::recipe::{Run, SKELETON, write_recipe};
+use crate::row::Row;
+use crate::segment::{HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentReader, SegmentWriter, Table};
+use crate::{Io, Output, Result};
+
+const NONE: u32 = u32::MAX;
+
+/// How one input's numbers change.
+struct Input<'a> {
+    remap: &'a Remap,
+    field_names: NameList,
+    fields: Vec<u32>,
+    /// By the input's number; [`NONE`] if it is dropped.
+    origins: Vec<u32>,
+    recipes: Vec<u32>,
+}
+
+impl Input<'_> {
+    /// Replaces `moved` with a recipe in the output's positions and fields.
+    fn move_recipe(&mut self, runs: &[Run], fields: &mut Names, moved: &mut Vec<Run>) -> Result<()> {
+        moved.clear();
+        for run in runs {
+            let field = match self.fields.get_mut(run.field as usize) {
+                Some(new) if *new == NONE => {
+                    *new = fields.id(self.field_names.get(run.field));
+                    *new
+                }
+                Some(new) => *new,
+                None if run.field == SKELETON => SKELETON,
+                None => return Err(corrupt("a run has an unknown field")),
+            };
+            self.remap.move_run(Run { field, ..*run }, moved)?;
+        }
+        Ok(())
+    }
+}
+
+/// Writes the tables for so many kept `rows`. Returns the fields and the number of origins.
+pub(super) async fn write<I: Io>(
+    readers: &[SegmentReader<'_, I>],
+    kept: Vec<Kept>,
+    remaps: &[Remap],
+    rows: u32,
+    keeper: &Keeper,
+    writer: &mut SegmentWriter<'_, impl Output>,
+) -> Result<(NameList, u32)> {
+    let origin_feeds = Feed::start(readers, Table::Origins).await?;
+    let row_feeds = Feed::start(readers, Table::Rows).await?;
+    let names =
+        futures::future::try_join_all(readers.iter().map(SegmentReader::field_names).collect::<Vec<_>>()).await?;
+    let (mut inputs, mut recipes) = (Vec::new(), 0..);
+    for ((kept, remap), field_names) in kept.iter().zip(remaps).zip(names) {
+        let recipes =
+            kept.spans.iter().map(|&is_kept| if is_kept { recipes.next().unwrap_or(NONE) } else { NONE }).collect();
+        let fields = vec![NONE; field_names.len() as usize];
+        inputs.push(Input { remap, field_names, fields, origins: Vec::new(), recipes });
+    }
+    let (mut fields, mut holders, mut moved) = (Names::default(), HolderWriter::default(), Vec::new());
+
+    // Equal origins have equal recipes by now, since their pieces were merged.
+    let (mut origins, mut known) = (RecipeWriter::new(Table::Origins), HashMap::default());
+    for ((feed, input), kept) in origin_feeds.into_iter().zip(&mut inputs).zip(&kept) {
+        let mut feed = RecipeFeed::new(feed);
+        for &is_kept in &kept.origins {
+            let (runs, mut number) = (feed.next().await?, NONE);
+            if is_kept {
+                input.move_recipe(runs, &mut fields, &mut moved)?;
+                let (mut recipe, next) = (Vec::new(), known.len() as u32);
+                write_recipe(&moved, &mut recipe);
+                number = *known.entry(recipe).or_insert(next);
+                if number == next {
+                    origins.push(&mut writer.tables, &moved);
+                    holders.add(rows + number, &moved).await;
+                }
+            }
+            input.origins.push(number);
+            writer.spent(200).await?;
+        }
+    }
+    origins.flush(&mut writer.tables);
+    let origins = std::mem::take(&mut known).len() as u32;
+
+    let mut row_writer = RowWriter::default();
+    let row_of_recipe = merge_rows(row_feeds, &inputs, rows, keeper, &mut row_writer, writer).await?;
+    let recipe_feeds = Feed::start(readers, Table::Recipes).await?;
+    let origin_rows = row_writer.finish(writer, origins).await?;
+
+    let mut recipes = RecipeWriter::new(Table::Recipes);
+    for (feed, input) in recipe_feeds.into_iter().zip(&mut inputs) {
+        let mut feed = RecipeFeed::new(feed);
+        for recipe in std::mem::take(&mut input.recipes) {
+            let runs = feed.next().await?;
+            if let Some(&row) = row_of_recipe.get(recipe as usize) {
+                input.move_recipe(runs, &mut fields, &mut moved)?;
+                recipes.push(&mut writer.tables, &moved);
+                holders.add(row, &moved).await;
+                writer.spent(30 * moved.len()).await?;
+            }
+        }
+    }
+    recipes.flush(&mut writer.tables);
+    holders.finish(writer, &origin_rows).await?;
+    Ok((fields.list, origins))
+}
+
+/// One input's rows.
+struct Rows<'a, I: Io> {
+    feed: Feed<'a, I>,
+    block: Option<RowBlock<Bytes>>,
+    next: u32,
+}
+
+impl<I: Io> Rows<'_, I> {
+    /// The key of the next row, if there is one.
+    async fn peek(&mut self) -> Result<Option<SpanKey>> {
+        loop {
+            match &self.block {
+                Some(block) if self.next < block.rows() => return Ok(Some(block.row(self.next)?.key)),
+                _ => {
+                    let Some((_, bytes)) = self.feed.next().await? else { return Ok(None) };
+                    (self.block, self.next) = (Some(RowBlock::read(bytes)?), 0);
+                }
+            }
+        }
+    }
+
+    fn take(&mut self) -> Result<Row<'_>> {
+        self.next += 1;
+        self.block.as_ref().ok_or_else(|| corrupt("a row is missing"))?.row(self.next - 1)
+    }
+}
+
+/// Returns the row of each of the output's recipes.
+async fn merge_rows<I: Io>(
+    feeds: Vec<Feed<'_, I>>,
+    inputs: &[Input<'_>],
+    rows: u32,
+    keeper: &Keeper,
+    row_writer: &mut RowWriter,
+    writer: &mut SegmentWriter<'_, impl Output>,
+) -> Result<Vec<u32>> {
+    let mut sources: Vec<_> = feeds.into_iter().map(|feed| Rows { feed, block: None, next: 0 }).collect();
+    let mut heap = BinaryHeap::new();
+    for (at, source) in sources.iter_mut().enumerate() {
+        heap.extend(source.peek().await?.map(|key| Reverse((key, at))));
+    }
+    let (mut row_of_recipe, mut written) = (vec![0; rows as usize], 0);
+    while let Some(Reverse((_, at))) = heap.pop() {
+        if let Some(row) = keeper.kept(sources[at].take()?) {
+            // The census saw this very row, and checked both numbers.
+            let (recipe, origin) = (inputs[at].recipes[row.recipe as usize], inputs[at].origins[row.origin as usize]);
+            row_writer.push(writer, &Row { recipe, origin, ..row });
+            row_of_recipe[recipe as usize] = written;
+            written += 1;
+        }
+        heap.extend(sources[at].peek().await?.map(|key| Reverse((key, at))));
+        writer.spent(250).await?;
+    }
+    Ok(row_of_recipe)
+}

@@ -1,0 +1,232 @@
+//! The text pass of a merge: drops unused and repeated pieces, and feeds the filter with the rest.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use foldhash::HashMap;
+use tidewrack_spans::text::Tokenizer;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::census::Kept;
+use super::feed::Feed;
+use super::remap::{Fate, Remap};
+use crate::codec::{corrupt, utf8};
+use crate::directory::Keys;
+use crate::segment::{SegmentReader, SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
+use crate::term::{CONTEXT, Context, Lead, MAX_POSITIONS, Term, Word};
+use crate::{Io, Output, Result};
+
+/// How many pieces one generation of [`Seen`] holds: just short of what makes its table double.
+const GENERATION: usize = 450_000;
+
+/// The memory that the pass takes for so many pieces.
+pub(super) fn memory(pieces: usize) -> usize {
+    const SLOT: usize = size_of::<(Identity, u32)>() + 1;
+    let table = |pieces: usize| (pieces * 8 / 7 + 1).next_power_of_two() * SLOT;
+    if pieces > GENERATION { 2 * table(GENERATION) } else { table(pieces) }
+}
+
+/// A seeded 128-bit hash of a piece's context, mode and text.
+type Identity = [u32; 4];
+
+/// Where the pieces that were written lately start. Repeats are either near each other, as when a trace is in two
+/// inputs, or frequent, so forgetting the rest bounds memory and loses little. It costs only size.
+struct Seen {
+    young: HashMap<Identity, u32>,
+    old: HashMap<Identity, u32>,
+    seed: u64,
+    key: Vec<u8>,
+}
+
+impl Seen {
+    fn identity(&mut self, context: &Context, piece: &StoredPiece) -> Identity {
+        self.key.clear();
+        self.key.extend_from_slice(&xxh3_128_with_seed(piece.text, self.seed).to_le_bytes());
+        self.key.extend_from_slice(&piece.mode.0.to_le_bytes());
+        // A skeleton may have the very bytes of a text that has tokens.
+        self.key.extend_from_slice(&piece.tokens.to_le_bytes());
+        for word in context.as_slice() {
+            self.key.extend_from_slice(word.term.as_bytes());
+            self.key.push(0);
+        }
+        let hash = xxh3_128_with_seed(&self.key, self.seed);
+        [0, 32, 64, 96].map(|shift| (hash >> shift) as u32)
+    }
+
+    /// Where the piece is, if it was written. If not, notes that it will be at `start`.
+    fn find_or_add(&mut self, identity: Identity, start: u32) -> Option<u32> {
+        if let Some(&known) = self.young.get(&identity) {
+            return Some(known);
+        }
+        let known = self.old.get(&identity).copied();
+        if self.young.len() == GENERATION {
+            std::mem::swap(&mut self.young, &mut self.old);
+            self.young.clear();
+            self.young.reserve(GENERATION);
+        }
+        self.young.insert(identity, known.unwrap_or(start));
+        known
+    }
+}
+
+/// The state of the pass within one input.
+struct Input<'a> {
+    remap: Remap,
+    /// The used positions from here on, or `None` for all.
+    used: Option<&'a [Range<u32>]>,
+    /// Where the last piece ended.
+    position: u32,
+    /// The words before `position`.
+    context: Context,
+    /// Where the last kept piece ended, if there is one.
+    kept_end: Option<u32>,
+}
+
+impl Input<'_> {
+    fn uses(&mut self, piece: &StoredPiece) -> bool {
+        self.used.as_mut().is_none_or(|used| {
+            *used = &used[used.iter().take_while(|range| range.end <= piece.start).count()..];
+            used.first().is_some_and(|range| range.start <= piece.start)
+        })
+    }
+
+    /// The lead that a piece needs in the output, given what was dropped before it.
+    fn lead_for(&self, piece: &StoredPiece, stored: &Lead) -> Lead {
+        let words = self.context.as_slice().len() as u32;
+        match self.kept_end {
+            _ if piece.tokens == 0 => Lead::default(),
+            Some(end) if end == self.position => *stored,
+            // Part of its context is in the output already. Writing that again would put postings out of order.
+            Some(end) if end + words > piece.start => {
+                Lead { gap: false, words: self.context.last((piece.start - end) as usize) }
+            }
+            _ => Lead { gap: true, words: self.context },
+        }
+    }
+}
+
+struct Copier {
+    text: TextWriter,
+    seen: Seen,
+    tokenizer: Tokenizer,
+    digests: Vec<u64>,
+}
+
+/// Writes the output's text. Returns where each input's positions went, and how many positions there are.
+pub(super) async fn copy<I: Io>(
+    readers: &[SegmentReader<'_, I>],
+    kept: &[Kept],
+    writer: &mut SegmentWriter<'_, impl Output>,
+) -> Result<(Vec<Remap>, u32)> {
+    let pieces: usize = readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
+    let young = HashMap::with_capacity_and_hasher(pieces.min(GENERATION), Default::default());
+    let seed = foldhash::quality::RandomState::default().hash_one(0);
+    let seen = Seen { young, old: HashMap::default(), seed, key: Vec::new() };
+    let mut copier = Copier { text: TextWriter::default(), seen, tokenizer: Tokenizer::new(), digests: Vec::new() };
+    let (mut remaps, mut block) = (Vec::new(), TextBlock::default());
+    for (feed, kept) in Feed::start(readers, Table::Text).await?.into_iter().zip(kept) {
+        let mut feed = feed.in_turn();
+        let index = feed.reader.footer.index(Table::Text);
+        let used = kept.positions.as_deref();
+        let mut input = Input { remap: Remap::new(), used, position: 0, context: Context::default(), kept_end: None };
+        while used.is_none_or(|used| !used.is_empty())
+            && let Some((number, frame)) = feed.next().await?
+        {
+            block.load(&frame, index.raw_len(number)?, input.position)?;
+            copier.copy_block(&mut input, &frame, &block, writer)?;
+            writer.spent(8 * index.raw_len(number)?).await?;
+        }
+        input.remap.finish(input.position);
+        remaps.push(input.remap);
+    }
+    copier.text.flush(&mut writer.tables);
+    Ok((remaps, copier.text.position()))
+}
+
+impl Copier {
+    fn copy_block(
+        &mut self,
+        input: &mut Input,
+        frame: &[u8],
+        block: &TextBlock,
+        writer: &mut SegmentWriter<impl Output>,
+    ) -> Result<()> {
+        let pieces = block.pieces()?;
+        let (mut kept, mut position, mut is_intact) = (Vec::with_capacity(pieces.len()), self.text.position(), true);
+        for piece in &pieces {
+            let stored = piece.lead()?;
+            if stored.gap || piece.tokens == 0 {
+                input.context = Context::default();
+            }
+            stored.words.as_slice().iter().for_each(|word| input.context.push(*word));
+
+            let lead = input.lead_for(piece, &stored);
+            let start = position + lead.positions();
+            if start.saturating_add(piece.tokens) >= MAX_POSITIONS {
+                return Err(corrupt("a segment has more tokens than its record says"));
+            }
+            let mut is_kept = false;
+            if input.uses(piece) {
+                let identity = self.seen.identity(&input.context, piece);
+                match self.seen.find_or_add(identity, start) {
+                    Some(known) => input.remap.push(input.position, Fate::Duplicate, piece.start, known),
+                    None => is_kept = true,
+                }
+            } else {
+                input.remap.push(input.position, Fate::Unused, 0, 0);
+            }
+            if is_kept {
+                input.remap.push(
+                    piece.start,
+                    Fate::Kept { context: lead.words.as_slice().len() as u8 },
+                    piece.start,
+                    start,
+                );
+                is_intact &= lead.gap == stored.gap && lead.positions() == stored.positions();
+                position = start + piece.tokens.max(1);
+                input.kept_end = Some(piece.extent().end);
+                kept.push((piece, lead));
+            }
+            self.read_tokens(piece, &mut input.context, is_kept.then_some(&mut writer.keys))?;
+            input.position = piece.extent().end;
+        }
+
+        if is_intact && kept.len() == pieces.len() && self.text.makes_way_for(&mut writer.tables, block.len()) {
+            self.text.copy(&mut writer.tables, frame, block, &pieces);
+        } else {
+            for (piece, lead) in kept {
+                self.text.push(&mut writer.tables, &lead, piece.mode, piece.tokens, piece.text);
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the context past a piece, and gives its tokens to `keys`.
+    fn read_tokens(&mut self, piece: &StoredPiece, context: &mut Context, mut keys: Option<&mut Keys>) -> Result<()> {
+        /// Digests are handed over in batches, so that a huge piece needs no huge buffer.
+        const BATCH: usize = 1 << 14;
+        if piece.tokens == 0 {
+            return Ok(());
+        }
+        let digests = &mut self.digests;
+        digests.clear();
+        digests.extend(context.as_slice().iter().map(|word| word.digest));
+        let mut left = piece.tokens as usize;
+        self.tokenizer.tokens(utf8(piece.text)?, piece.mode, |token| {
+            left = left.wrapping_sub(1);
+            if keys.is_some() || left < CONTEXT {
+                let digest = Keys::digest(token);
+                digests.push(digest);
+                if left < CONTEXT {
+                    context.push(Word { term: Term::of_token(token), digest });
+                }
+                if let Some(keys) = keys.as_mut().filter(|_| digests.len() == BATCH) {
+                    keys.add_run(digests);
+                    digests.drain(..BATCH - CONTEXT);
+                }
+            }
+        });
+        keys.into_iter().for_each(|keys| keys.add_run(digests));
+        if left == 0 { Ok(()) } else { Err(corrupt("a piece has other tokens than were indexed")) }
+    }
+}

@@ -1,0 +1,222 @@
+//! Recipes: how a span or an origin is made of pieces.
+//!
+//! The protobuf message is split into its text values and a *skeleton*, which is all the rest. Each value is a list
+//! of runs of the position stream; a conversation that is sent again is mostly one long run. The skeleton is stored
+//! as blank pieces:
+//!
+//! ```text
+//! skeleton = count:varint  gap:varint*count  literal bytes
+//! ```
+//!
+//! with a gap for each value: 0 if it is not in the message as text (a number or a boolean), else one more than the
+//! literal bytes between it and the text value before it. An origin's message is its resource followed by its scope,
+//! and its skeleton starts with the resource's length.
+//!
+//! In a segment, a recipe is:
+//!
+//! ```text
+//! recipe = run*
+//! run    = kind:varint  start:step from the previous run's end  len:varint
+//! kind   = 0 for more of the same value, 1 for skeleton, else 2 + the step from the previous value's field
+//! ```
+
+use std::ops::Range;
+
+use crate::Result;
+use crate::codec::{Cursor, after_step, corrupt, put_len, put_varint, step};
+use crate::term::MAX_POSITIONS;
+
+/// The field of the runs that hold a skeleton. They come last in a recipe.
+pub(crate) const SKELETON: u32 = u32::MAX;
+
+/// Pieces that follow each other both in a value and in the stream, with no lead between them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Run {
+    /// The position of the first piece's first token.
+    pub start: u32,
+    /// The number of tokens. A run without any is one blank piece.
+    pub len: u32,
+    pub field: u32,
+    /// Whether it is the first of its value.
+    pub opens: bool,
+}
+
+impl Run {
+    #[inline]
+    pub fn end(&self) -> u32 {
+        self.start + self.len
+    }
+
+    /// The positions that its pieces take.
+    #[inline]
+    pub fn extent(&self) -> Range<u32> {
+        self.start..self.start + self.len.max(1)
+    }
+
+    /// Adds the run to a recipe, as part of the last one if it goes on from there.
+    #[inline]
+    pub fn push_to(self, runs: &mut Vec<Run>) {
+        match runs.last_mut() {
+            Some(last) if !self.opens && last.end() == self.start && last.len > 0 && self.len > 0 => {
+                last.len += self.len;
+            }
+            _ => runs.push(self),
+        }
+    }
+}
+
+/// Codes each run's field, and whether it opens a value, as one small number.
+#[derive(Debug, Default)]
+pub(crate) struct Kinds {
+    field: u32,
+}
+
+impl Kinds {
+    #[inline]
+    pub fn encode(&mut self, field: u32, opens: bool) -> u64 {
+        match (field, opens) {
+            (SKELETON, _) => 1,
+            (_, false) => 0,
+            _ => 2 + u64::from(step(std::mem::replace(&mut self.field, field), field)),
+        }
+    }
+
+    #[inline]
+    pub fn decode(&mut self, kind: u64) -> (u32, bool) {
+        if kind >= 2 {
+            self.field = after_step(self.field, (kind - 2) as u32);
+        }
+        (if kind == 1 { SKELETON } else { self.field }, kind != 0)
+    }
+}
+
+/// Who a recipe makes: a span or an origin, by the number of its recipe.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Owner {
+    Span(u32),
+    Origin(u32),
+}
+
+pub(crate) fn write_recipe(runs: &[Run], out: &mut Vec<u8>) {
+    let (mut kinds, mut end) = (Kinds::default(), 0);
+    for run in runs {
+        put_varint(out, kinds.encode(run.field, run.opens));
+        put_varint(out, step(end, run.start));
+        put_varint(out, run.len);
+        end = run.end();
+    }
+}
+
+/// Replaces the content of `runs`.
+pub(crate) fn read_recipe(bytes: &[u8], runs: &mut Vec<Run>) -> Result<()> {
+    let mut bytes = Cursor(bytes);
+    let (mut kinds, mut end) = (Kinds::default(), 0);
+    runs.clear();
+    while !bytes.is_empty() {
+        let (field, opens) = kinds.decode(bytes.u64()?);
+        let (start, len) = (after_step(end, bytes.u32()?), bytes.u32()?);
+        end = start.saturating_add(len);
+        if end >= MAX_POSITIONS {
+            return Err(corrupt("a run is too long"));
+        }
+        runs.push(Run { start, len, field, opens });
+    }
+    Ok(())
+}
+
+/// The positions of consecutive tokens of a value, with its blank pieces as empty ranges.
+#[derive(Debug, Default)]
+pub(crate) struct Path {
+    pub parts: Vec<Range<u32>>,
+    /// The run of the last part.
+    pub last_run: usize,
+    /// False if the value ended first.
+    pub whole: bool,
+}
+
+impl Path {
+    /// From `before` tokens before the one at `position` of `runs[run]`, to `after` tokens after it.
+    pub fn around(runs: &[Run], run: usize, position: u32, mut before: u32, mut after: u32) -> Path {
+        let mut backward = |from: &Run, end: u32| {
+            let taken = before.min(end - from.start);
+            before -= taken;
+            (end - taken..end, before)
+        };
+        let (mut part, mut left) = backward(&runs[run], position);
+        let mut parts = vec![part.start..position + 1];
+        let mut first = run;
+        while left > 0 && !runs[first].opens && first > 0 {
+            first -= 1;
+            (part, left) = backward(&runs[first], runs[first].end());
+            parts.push(part);
+        }
+        parts.reverse();
+
+        let taken = after.min(runs[run].end() - position - 1);
+        after -= taken;
+        parts[run - first].end += taken;
+        let mut last_run = run;
+        while let Some(next) = runs.get(last_run + 1).filter(|next| after > 0 && !next.opens) {
+            let taken = after.min(next.len);
+            after -= taken;
+            parts.push(next.start..next.start + taken);
+            last_run += 1;
+        }
+        Path { parts, last_run, whole: left == 0 && after == 0 }
+    }
+}
+
+/// Makes the skeleton of a message from the places of its values.
+#[derive(Debug, Default)]
+pub(crate) struct Skeleton {
+    values: usize,
+    gaps: Vec<u8>,
+    literals: Vec<Range<usize>>,
+    end: usize,
+}
+
+impl Skeleton {
+    /// Notes the next value, and where in the message its text is.
+    #[inline]
+    pub fn value(&mut self, text: Option<Range<usize>>) {
+        self.values += 1;
+        // An empty text may be one that protobuf left out, so it has no place.
+        match text.filter(|text| !text.is_empty() && text.start >= self.end) {
+            Some(text) => {
+                put_len(&mut self.gaps, text.start - self.end + 1);
+                self.literals.push(self.end..text.start);
+                self.end = text.end;
+            }
+            None => self.gaps.push(0),
+        }
+    }
+
+    /// Appends the skeleton, and starts afresh.
+    pub fn finish(&mut self, message: &[u8], out: &mut Vec<u8>) {
+        put_len(out, std::mem::take(&mut self.values));
+        out.append(&mut self.gaps);
+        self.literals.drain(..).for_each(|literal| out.extend_from_slice(&message[literal]));
+        out.extend_from_slice(&message[std::mem::take(&mut self.end)..]);
+    }
+}
+
+/// Puts a message together again. `text_of` appends the text of a run.
+pub(crate) fn assemble(
+    skeleton: &[u8],
+    runs: &[Run],
+    mut text_of: impl FnMut(&Run, &mut Vec<u8>),
+    out: &mut Vec<u8>,
+) -> Result<()> {
+    let mut gaps = Cursor(skeleton);
+    let values = gaps.count()?;
+    let mut literals = gaps;
+    (0..values).try_for_each(|_| literals.u64().map(drop))?;
+    for value in runs.chunk_by(|_, next| !next.opens).take(values) {
+        if let Some(gap) = gaps.u32()?.checked_sub(1) {
+            out.extend_from_slice(literals.take(gap as usize)?);
+            value.iter().for_each(|run| text_of(run, out));
+        }
+    }
+    out.extend_from_slice(literals.0);
+    Ok(())
+}

@@ -1,0 +1,320 @@
+//! Turns a tail into segments.
+//!
+//! Pieces are laid out afresh, a trace at a time. That keeps a trace's text in few blocks, compresses it better, and
+//! makes its runs long. Nothing is tokenized again: the postings are a counting sort of the tail's term numbers.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+
+use crate::budget::{self, Pace};
+use crate::directory::{Directory, Keys};
+use crate::keep::{Keeper, Renumbering};
+use crate::names::NameList;
+use crate::recipe::{Owner, Run, SKELETON};
+use crate::row::Row;
+use crate::segment::{
+    Fingerprint, HolderWriter, RecipeWriter, RowWriter, SegmentWriter, Table, Tables, TermWriter, TextWriter,
+};
+use crate::tail::{GAP, Piece, TermIds};
+use crate::term::{CONTEXT, Lead, Term};
+use crate::{Keep, Output, Result, Segment, Tail, Written};
+
+const UNPLACED: u32 = u32::MAX;
+/// Positions that are handled between two chances to pause.
+const STEP: usize = 1 << 14;
+
+/// The most memory that [`seal`] takes, beyond the tail itself and what the output holds.
+pub fn seal_memory(tail: &Tail) -> usize {
+    let stream = &tail.stream;
+    let positions = stream.terms.len() + (CONTEXT + 1) * stream.pieces.len();
+    Keys::memory(keys_at_most(tail, tail.spans()))
+        + Tables::memory(2 * tail.text_bytes() as u64)
+        + HolderWriter::MEMORY
+        + 3 * tail.largest_text()
+        + 4 * positions
+        + 32 * stream.dictionary.len()
+        + 32 * stream.pieces.len()
+        + 8 * stream.runs()
+        + (64 + RowWriter::ROW_MEMORY) * tail.spans()
+        + 2 * tail.fields.memory()
+}
+
+fn keys_at_most(tail: &Tail, spans: usize) -> u64 {
+    (tail.stream.terms.len() + CONTEXT * tail.stream.pieces.len() + spans) as u64 + u64::from(tail.fields.list.len())
+}
+
+/// Writes what `keep` keeps of a tail's committed batches: as one segment, or as several, split by start time, if it
+/// is more than `keep.max_spans`. `saved` has each batch's sequence number, as in [`Source::Tail`](crate::Source).
+pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output) -> Result<Written> {
+    tail.check_holds(saved)?;
+    let keeper = Keeper::new(keep);
+    let (mut written, mut kept, mut pace) = (Written::default(), Vec::new(), Pace::default());
+    for &span in &tail.stream.order {
+        let row = tail.row(span, saved);
+        written.applied.extend(keeper.marks_of(&row));
+        kept.extend(keeper.kept(row).map(|_| span));
+        pace.spent(50).await;
+    }
+    written.applied.sort_unstable();
+    written.applied.dedup();
+
+    let mut sealer = Sealer {
+        tail,
+        saved,
+        keeper,
+        starts: vec![UNPLACED; tail.stream.pieces.len()],
+        counts: vec![0; tail.stream.dictionary.len()],
+        origins: Renumbering::new(tail.origins()),
+        fields: Renumbering::new(tail.fields.list.len() as usize),
+        placed: Vec::new(),
+        terms: Vec::new(),
+    };
+    let segments = kept.len().div_ceil(keep.max_spans.max(1) as usize);
+    for spans in kept.chunks(kept.len().div_ceil(segments.max(1)).max(1)) {
+        written.segments.push(sealer.segment(spans, out).await?);
+    }
+    Ok(written)
+}
+
+/// Its tables are as large as the tail's, and each segment clears just what it used of them.
+struct Sealer<'a> {
+    tail: &'a Tail,
+    saved: &'a [u64],
+    keeper: Keeper,
+    /// Where each of the tail's pieces starts in the segment.
+    starts: Vec<u32>,
+    /// How often each term occurs in the segment.
+    counts: Vec<u32>,
+    origins: Renumbering,
+    fields: Renumbering,
+    /// The segment's pieces in order, each with whether it has a lead.
+    placed: Vec<(u32, bool)>,
+    /// The terms that occur in the segment.
+    terms: Vec<u32>,
+}
+
+/// The state of laying out text.
+#[derive(Default)]
+struct Layout {
+    text: TextWriter,
+    /// The context that the last piece gives, unless it is blank.
+    after: Option<TermIds>,
+    digests: Vec<u64>,
+}
+
+impl<'a> Sealer<'a> {
+    /// `spans` are in order of key.
+    async fn segment(&mut self, spans: &[u32], out: &mut impl Output) -> Result<(Segment, Directory)> {
+        let mut writer = SegmentWriter::new(out, keys_at_most(self.tail, spans.len()));
+        let by_trace = self.rows_by_trace(spans).await;
+        spans.iter().for_each(|&span| _ = self.origins.number(self.tail.row(span, self.saved).origin));
+        let origins: Vec<Owner> = self.origins.old.iter().map(|&origin| Owner::Origin(origin)).collect();
+
+        let mut layout = Layout::default();
+        self.lay_out(&origins, &mut layout, &mut writer).await?;
+        let trace_of = |row: &u32| self.tail.row(spans[*row as usize], self.saved).key.trace;
+        let traces: Vec<&[u32]> = by_trace.chunk_by(|a, b| trace_of(a) == trace_of(b)).collect();
+        for rows in traces {
+            let owners: Vec<Owner> = rows.iter().map(|&row| Owner::Span(spans[row as usize])).collect();
+            self.lay_out(&owners, &mut layout, &mut writer).await?;
+        }
+        layout.text.flush(&mut writer.tables);
+        self.write_terms(layout.text.position(), &mut writer).await?;
+        let fingerprints = spans.iter().map(|&span| Fingerprint::of(&self.tail.row(span, self.saved).key)).collect();
+        Fingerprint::write_all(fingerprints, &mut writer).await?;
+
+        let mut holders = HolderWriter::default();
+        let numbered = origins.iter().copied().zip(spans.len() as u32..);
+        self.write_recipes(Table::Origins, numbered.collect(), &mut holders, &mut writer).await?;
+        let origin_rows = self.write_rows(spans, &by_trace, &mut writer).await?;
+        let numbered = by_trace.iter().map(|&row| (Owner::Span(spans[row as usize]), row));
+        self.write_recipes(Table::Recipes, numbered.collect(), &mut holders, &mut writer).await?;
+        holders.finish(&mut writer, &origin_rows).await?;
+
+        let mut fields = NameList::default();
+        self.fields.old.iter().for_each(|&field| fields.push(self.tail.fields.list.get(field)));
+        self.placed.drain(..).for_each(|(piece, _)| self.starts[piece as usize] = UNPLACED);
+        self.terms.drain(..).for_each(|term| self.counts[term as usize] = 0);
+        self.origins.clear();
+        self.fields.clear();
+        writer.finish(&fields, origins.len() as u32).await
+    }
+
+    /// The rows with each trace's together, oldest first. Traces that end last come first, as in a merge, so the
+    /// newest rows use only the start of the stream.
+    async fn rows_by_trace(&self, spans: &[u32]) -> Vec<u32> {
+        let (mut traces, mut pace) = (HashMap::default(), Pace::default());
+        let mut rows = Vec::with_capacity(spans.len());
+        for (row, &span) in spans.iter().enumerate().rev() {
+            let next = traces.len() as u64;
+            rows.push(*traces.entry(self.tail.row(span, self.saved).key.trace).or_insert(next) << 32 | row as u64);
+            pace.spent(50).await;
+        }
+        budget::sort(&mut rows).await;
+        rows.into_iter().map(|row| row as u32).collect()
+    }
+
+    fn pieces_of(&self, run: &Run) -> Range<usize> {
+        let stream = &self.tail.stream;
+        let first = stream.piece_at(run.start);
+        first..first + stream.pieces[first..].iter().take_while(|piece| piece.start < run.extent().end).count()
+    }
+
+    /// Writes the pieces that some owners are the first to use: their text, and after it their skeletons.
+    async fn lay_out(
+        &mut self,
+        owners: &[Owner],
+        layout: &mut Layout,
+        writer: &mut SegmentWriter<'_, impl Output>,
+    ) -> Result<()> {
+        let tail = self.tail;
+        for skeletons in [false, true] {
+            for &owner in owners {
+                for run in tail.recipe(owner).iter().filter(|run| (run.field == SKELETON) == skeletons) {
+                    for piece in self.pieces_of(run) {
+                        let mut nanos = 30;
+                        if self.starts[piece] == UNPLACED {
+                            nanos += self.place(piece as u32, layout, writer);
+                        }
+                        writer.spent(nanos).await?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns about how long that took.
+    fn place(&mut self, number: u32, layout: &mut Layout, writer: &mut SegmentWriter<impl Output>) -> usize {
+        let stream = &self.tail.stream;
+        let piece = &stream.pieces[number as usize];
+        let has_lead = piece.len > 0 && layout.after != Some(piece.before);
+        layout.after = (piece.len > 0).then_some(piece.after);
+        let (context, own) = self.terms_of(piece);
+        let mut lead = Lead { gap: has_lead, ..Lead::default() };
+        let led = if has_lead { context } else { &[] };
+        led.iter().for_each(|&term| lead.words.push(stream.dictionary.word(term)));
+        for &term in led.iter().chain(own) {
+            if self.counts[term as usize] == 0 {
+                self.terms.push(term);
+            }
+            self.counts[term as usize] += 1;
+        }
+        layout.digests.clear();
+        layout.digests.extend(context.iter().chain(own).map(|&term| stream.dictionary.digest(term)));
+        writer.keys.add_run(&layout.digests);
+
+        self.starts[number as usize] = layout.text.position() + lead.positions();
+        self.placed.push((number, has_lead));
+        let (text, mode) = self.tail.text(piece.text);
+        layout.text.push(&mut writer.tables, &lead, mode.unwrap_or_default(), piece.len, text);
+        100 + 25 * own.len()
+    }
+
+    async fn write_terms(&mut self, positions: u32, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        let stream = &self.tail.stream;
+        let sorted = self.sorted_terms().await;
+        // Each term's count becomes the place of its next position.
+        let mut total = 0;
+        for &(_, term) in &sorted {
+            total += std::mem::replace(&mut self.counts[term as usize], total);
+        }
+        let mut lists = vec![0; total as usize];
+        for &(number, has_lead) in &self.placed {
+            let (context, own) = self.terms_of(&stream.pieces[number as usize]);
+            let led = if has_lead { context } else { &[] };
+            let mut position = self.starts[number as usize] - led.len() as u32;
+            for terms in std::iter::once(led).chain(own.chunks(STEP)) {
+                for &term in terms {
+                    let next = &mut self.counts[term as usize];
+                    lists[*next as usize] = position;
+                    *next += 1;
+                    position += 1;
+                }
+                writer.spent(10 + 5 * terms.len()).await?;
+            }
+        }
+
+        let (mut terms, mut start) = (TermWriter::new(positions), 0);
+        for (_, term) in sorted {
+            let end = self.counts[term as usize] as usize;
+            let term = Term::stored(stream.dictionary.term(term));
+            for positions in lists[std::mem::replace(&mut start, end)..end].chunks(16 * STEP) {
+                terms.push(&mut writer.tables, &term, positions);
+                writer.spent(60 + positions.len()).await?;
+            }
+        }
+        terms.finish(&mut writer.tables);
+        Ok(())
+    }
+
+    /// The segment's terms in order, each after its prefix.
+    async fn sorted_terms(&self) -> Vec<(u64, u32)> {
+        let dictionary = &self.tail.stream.dictionary;
+        let (mut sorted, mut pace) = (Vec::with_capacity(self.terms.len()), Pace::default());
+        for terms in self.terms.chunks(STEP) {
+            sorted.extend(terms.iter().map(|&term| (Term::stored(dictionary.term(term)).prefix(), term)));
+            pace.spent(20 * terms.len()).await;
+        }
+        budget::sort(&mut sorted).await;
+        for alike in sorted.chunk_by_mut(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1) {
+            alike.sort_unstable_by_key(|&(_, term)| dictionary.term(term));
+            pace.spent(100 * alike.len()).await;
+        }
+        sorted
+    }
+
+    /// `owners` have the numbers that the holders table knows them by.
+    async fn write_recipes(
+        &mut self,
+        table: Table,
+        owners: Vec<(Owner, u32)>,
+        holders: &mut HolderWriter,
+        writer: &mut SegmentWriter<'_, impl Output>,
+    ) -> Result<()> {
+        let tail = self.tail;
+        let (mut recipes, mut runs) = (RecipeWriter::new(table), Vec::new());
+        for (owner, number) in owners {
+            runs.clear();
+            for run in tail.recipe(owner) {
+                let field = if run.field == SKELETON { SKELETON } else { self.fields.number(run.field) };
+                let pieces = self.pieces_of(run);
+                for piece in pieces.clone() {
+                    let (start, len) = (self.starts[piece], tail.stream.pieces[piece].len);
+                    Run { start, len, field, opens: run.opens && piece == pieces.start }.push_to(&mut runs);
+                }
+            }
+            recipes.push(&mut writer.tables, &runs);
+            holders.add(number, &runs).await;
+            writer.spent(60 * tail.recipe(owner).len()).await?;
+        }
+        recipes.flush(&mut writer.tables);
+        Ok(())
+    }
+
+    async fn write_rows(
+        &mut self,
+        spans: &[u32],
+        by_trace: &[u32],
+        writer: &mut SegmentWriter<'_, impl Output>,
+    ) -> Result<Vec<(u32, u32)>> {
+        let mut recipes = vec![0; spans.len()];
+        by_trace.iter().zip(0..).for_each(|(&row, recipe)| recipes[row as usize] = recipe);
+        let mut rows = RowWriter::default();
+        for (&span, recipe) in spans.iter().zip(recipes) {
+            if let Some(row) = self.keeper.kept(self.tail.row(span, self.saved)) {
+                rows.push(writer, &Row { recipe, origin: self.origins.number(row.origin), ..row });
+            }
+            writer.spent(150).await?;
+        }
+        rows.finish(writer, self.origins.old.len() as u32).await
+    }
+
+    /// The terms of a piece's context, and its own. A blank piece has neither.
+    fn terms_of(&self, piece: &'a Piece) -> (&'a [u32], &'a [u32]) {
+        let missing =
+            if piece.len == 0 { CONTEXT } else { piece.before.iter().take_while(|&&term| term == GAP).count() };
+        (&piece.before[missing..], &self.tail.stream.terms[piece.start as usize..][..piece.len as usize])
+    }
+}

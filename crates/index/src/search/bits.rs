@@ -1,0 +1,87 @@
+//! A set of small numbers.
+
+use std::ops::Range;
+
+use crate::Order;
+
+/// Numbers past its size are never in it, so an empty set costs nothing.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Bits(pub Vec<u64>);
+
+impl Bits {
+    pub fn with_size(size: u32) -> Bits {
+        Bits(vec![0; size.div_ceil(64) as usize])
+    }
+
+    /// The numbers of `ranges` that lie in `within`, counted from its start.
+    pub fn of_ranges(ranges: &[Range<u32>], within: &Range<u32>) -> Bits {
+        let mut bits = Bits::with_size(within.len() as u32);
+        for range in ranges {
+            let mut at = range.start.saturating_sub(within.start);
+            let end = range.end.min(within.end).saturating_sub(within.start);
+            while at < end {
+                let count = (64 - at % 64).min(end - at);
+                bits.0[at as usize / 64] |= u64::MAX >> (64 - count) << (at % 64);
+                at += count;
+            }
+        }
+        bits
+    }
+
+    #[inline]
+    pub fn word(&self, index: usize) -> u64 {
+        self.0.get(index).map_or(0, |&word| word)
+    }
+
+    #[inline]
+    pub fn has(&self, number: u32) -> bool {
+        self.word(number as usize / 64) >> (number % 64) & 1 == 1
+    }
+
+    /// Returns whether the number is new.
+    #[inline]
+    pub fn insert(&mut self, number: u32) -> bool {
+        let bit = 1 << (number % 64);
+        self.0.get_mut(number as usize / 64).is_some_and(|word| std::mem::replace(word, *word | bit) & bit == 0)
+    }
+
+    #[inline]
+    pub fn remove(&mut self, number: u32) {
+        if let Some(word) = self.0.get_mut(number as usize / 64) {
+            *word &= !(1 << (number % 64));
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// The members from `first` on, ascending.
+    pub fn from(&self, first: u32) -> impl Iterator<Item = u32> {
+        let words = self.0.iter().zip((0..).step_by(64)).skip(first as usize / 64);
+        let members = words.flat_map(|(&word, base)| {
+            let rest = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+            rest.take_while(|&word| word != 0).map(move |word| base + word.trailing_zeros())
+        });
+        members.filter(move |&member| member >= first)
+    }
+
+    /// Removes and returns up to `count` members: the greatest for [`Order::Newest`], else the least.
+    pub fn take(&mut self, count: usize, order: Order) -> Vec<u32> {
+        let mut taken = Vec::new();
+        let words = self.0.len();
+        for step in 0..words {
+            let index = if order == Order::Newest { words - 1 - step } else { step };
+            let word = &mut self.0[index];
+            while *word != 0 {
+                if taken.len() == count {
+                    return taken;
+                }
+                let bit = if order == Order::Newest { word.ilog2() } else { word.trailing_zeros() };
+                *word &= !(1 << bit);
+                taken.push(64 * index as u32 + bit);
+            }
+        }
+        taken
+    }
+}

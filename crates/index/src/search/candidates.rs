@@ -1,0 +1,319 @@
+//! Finds where in the position stream a phrase may be anchored.
+//!
+//! The stream shows a run's own tokens and the context before them; what lies further off belongs to other values.
+//! So a token that disagrees there rules a candidate out only for the runs that reach that far.
+
+use std::ops::Range;
+
+use super::plan::{PhrasePlan, Probe};
+use super::{Blocks, Evidence, List, Reader};
+use crate::budget::{Claim, Pace};
+use crate::codec::corrupt;
+use crate::recipe::Run;
+use crate::term::{CONTEXT, coalesce};
+use crate::{Result, pause};
+
+/// A list with no more positions than this is read at once: a round costs more than reading it.
+const SHORT_LIST: u64 = 256 << 10;
+/// With no more candidates than this, their text is read in place of the long lists. Snippets need it anyway.
+const FEW_CANDIDATES: usize = 24;
+/// Candidates handled in one step.
+const STEP: usize = 1 << 16;
+
+/// A match of the window near which another token disagrees.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Partial {
+    pub anchor: u32,
+    /// How many tokens before the anchor do not disagree.
+    pub before: u16,
+    pub after: u16,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Candidates {
+    /// Anchors around which no token that was looked up disagrees.
+    pub whole: Vec<u32>,
+    pub partial: Vec<Partial>,
+    /// Whether every token was looked up.
+    pub exact: bool,
+}
+
+impl Candidates {
+    pub fn is_empty(&self) -> bool {
+        self.whole.is_empty() && self.partial.is_empty()
+    }
+
+    pub fn memory(&self) -> usize {
+        size_of_val(&self.whole[..]) + size_of_val(&self.partial[..])
+    }
+
+    pub fn judge<'a>(&'a self, leaf: usize, phrase: &'a PhrasePlan) -> Judge<'a> {
+        Judge { leaf, phrase, whole: &self.whole, partial: &self.partial, exact: self.exact }
+    }
+}
+
+/// Says what a phrase's candidates mean for a run.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Judge<'a> {
+    pub leaf: usize,
+    phrase: &'a PhrasePlan,
+    whole: &'a [u32],
+    partial: &'a [Partial],
+    exact: bool,
+}
+
+impl<'a> Judge<'a> {
+    /// The least anchor from `position` on.
+    #[inline]
+    pub fn next_anchor(&self, position: u32) -> Option<u32> {
+        let whole = self.whole.get(self.whole.partition_point(|&anchor| anchor < position));
+        let partial = self.partial.get(self.partial.partition_point(|partial| partial.anchor < position));
+        whole.copied().into_iter().chain(partial.map(|partial| partial.anchor)).min()
+    }
+
+    /// Every anchor, in no order.
+    pub fn anchors(&self) -> impl Iterator<Item = u32> {
+        self.whole.iter().copied().chain(self.partial.iter().map(|partial| partial.anchor))
+    }
+
+    /// The same judge with only the candidates in a range, if there are any.
+    #[inline]
+    pub fn within(&self, range: Range<u32>) -> Option<Judge<'a>> {
+        let whole = slice_within(self.whole, &range, |&anchor| anchor);
+        let partial = slice_within(self.partial, &range, |partial| partial.anchor);
+        (!whole.is_empty() || !partial.is_empty()).then_some(Judge { whole, partial, ..*self })
+    }
+
+    #[inline]
+    pub fn evidence(&self, run: &Run) -> Option<Evidence> {
+        if !self.phrase.allows(run.field) {
+            return None;
+        }
+        if self.exact {
+            let inside = self.phrase.inside(run);
+            let first = self.whole.get(self.whole.partition_point(|&anchor| anchor < inside.start));
+            if let Some(&anchor) = first.filter(|&&anchor| anchor < inside.end) {
+                return Some(Evidence::Sure { last: anchor + self.phrase.after });
+            }
+            if self.phrase.terms.len() <= CONTEXT + 1 {
+                return None;
+            }
+        }
+        self.passing(run).next().map(|_| Evidence::Maybe)
+    }
+
+    /// The anchors in a run that nothing known to be in its value rules out.
+    pub(super) fn passing(&self, run: &Run) -> impl Iterator<Item = u32> + use<'a> {
+        let (phrase, run) = (self.phrase, *run);
+        let own = if phrase.allows(run.field) { run.start..run.end() } else { 0..0 };
+        let inside = phrase.inside(&run);
+        let near_start = own.start..inside.start.min(own.end);
+        let near_end = inside.end.max(near_start.end)..own.end;
+        let all = self.partial;
+        let near_edges =
+            [near_start, near_end].into_iter().flat_map(move |edge| slice_within(all, &edge, |p| p.anchor));
+        let agreeing = near_edges.filter(move |partial| {
+            u32::from(partial.before) >= phrase.before.min(partial.anchor - run.start + CONTEXT as u32)
+                && u32::from(partial.after) >= phrase.after.min(run.end() - 1 - partial.anchor)
+        });
+        slice_within(self.whole, &own, |&anchor| anchor).iter().copied().chain(agreeing.map(|partial| partial.anchor))
+    }
+}
+
+#[inline]
+fn slice_within<'a, T>(items: &'a [T], range: &Range<u32>, position: impl Fn(&T) -> u32) -> &'a [T] {
+    let items = &items[items.partition_point(|item| position(item) < range.start)..];
+    &items[..items.partition_point(|item| position(item) < range.end)]
+}
+
+impl PhrasePlan {
+    #[inline]
+    fn allows(&self, field: u32) -> bool {
+        self.fields.as_ref().is_none_or(|fields| fields.get(field as usize) == Some(&true))
+    }
+
+    /// The anchors at which the whole phrase lies in a run and its context.
+    #[inline]
+    fn inside(&self, run: &Run) -> Range<u32> {
+        run.start + self.before.saturating_sub(CONTEXT as u32)..run.end().saturating_sub(self.after)
+    }
+}
+
+/// One phrase's candidates while its lists are being read.
+struct Sieve<'a> {
+    phrase: &'a PhrasePlan,
+    anchors: Vec<u32>,
+    /// For each anchor, how many tokens before and after it agree. Empty until a token outside the window is probed.
+    agreeing: Vec<(u16, u16)>,
+    unread: Vec<&'a Probe>,
+}
+
+/// The candidates of each phrase that are anchored in `ranges`. It takes one round, or two if long lists are best
+/// read only near the candidates that the short ones leave.
+pub(super) async fn find<R: Reader>(
+    reader: &R,
+    phrases: &[&PhrasePlan],
+    ranges: &[Range<u32>],
+    claim: &mut Claim<'_, R::Io>,
+) -> Result<Vec<Candidates>> {
+    let covered: u64 = ranges.iter().map(|range| range.len() as u64).sum();
+    let share = |list: &List| u64::from(list.count) * covered / u64::from(reader.positions().max(1));
+    let mut blocks = Blocks { by_number: Default::default(), claim: Claim::empty(reader.io()) };
+    let mut pace = Pace::default();
+
+    let is_early = |phrase: &PhrasePlan, index: usize| {
+        let (lead, own) = (share(&phrase.probes[0].list), share(&phrase.probes[index].list));
+        // Near that many candidates lies nearly every block of the second list.
+        index == 0 || own <= SHORT_LIST || (index == 1 && lead >= own / 1024)
+    };
+    let probes = phrases.iter().flat_map(|phrase| phrase.probes.iter().enumerate().map(move |probe| (phrase, probe)));
+    let early = probes.filter(|(phrase, (index, _))| is_early(phrase, *index));
+    let wanted: Vec<_> = early.map(|(_, (_, probe))| (&probe.list, shifted(ranges, probe.shift))).collect();
+    reader.load(&wanted, &mut blocks).await?;
+
+    let mut sieves = Vec::with_capacity(phrases.len());
+    for &phrase in phrases {
+        let mut sieve = Sieve::start(reader, &blocks, phrase, ranges, claim, &mut pace).await?;
+        for (index, probe) in phrase.probes.iter().enumerate().skip(1) {
+            if is_early(phrase, index) {
+                sieve.probe(reader, &blocks, probe, &mut pace).await?;
+            } else {
+                sieve.unread.push(probe);
+            }
+        }
+        sieves.push(sieve);
+    }
+
+    let mut late: Vec<_> = sieves.iter_mut().filter(|sieve| !sieve.unread.is_empty() && !sieve.is_few()).collect();
+    if !late.is_empty() {
+        let mut wanted = Vec::new();
+        for sieve in &late {
+            let near = sieve.neighbourhoods();
+            wanted.extend(sieve.unread.iter().map(|probe| (&probe.list, shifted(&near, probe.shift))));
+        }
+        reader.load(&wanted, &mut blocks).await?;
+        for sieve in &mut late {
+            for probe in std::mem::take(&mut sieve.unread) {
+                sieve.probe(reader, &blocks, probe, &mut pace).await?;
+            }
+        }
+    }
+    Ok(sieves.into_iter().map(Sieve::finish).collect())
+}
+
+fn shifted(ranges: &[Range<u32>], shift: i32) -> Vec<Range<u32>> {
+    ranges
+        .iter()
+        .map(|range| range.start.saturating_add_signed(shift)..range.end.saturating_add_signed(shift))
+        .collect()
+}
+
+impl<'a> Sieve<'a> {
+    async fn start<R: Reader>(
+        reader: &R,
+        blocks: &Blocks<'_, R::Io>,
+        phrase: &'a PhrasePlan,
+        ranges: &[Range<u32>],
+        claim: &mut Claim<'_, R::Io>,
+        pace: &mut Pace,
+    ) -> Result<Sieve<'a>> {
+        let lead = &phrase.probes[0];
+        let each = if phrase.terms.len() > CONTEXT + 1 { 16 } else { 6 };
+        let mut anchors = Vec::new();
+        // Each step decodes about `STEP` positions.
+        let stride =
+            (STEP as u64 * u64::from(reader.positions()) / u64::from(lead.list.count)).clamp(STEP as u64, 1 << 31);
+        for range in shifted(ranges, lead.shift) {
+            for start in range.clone().step_by(stride as usize) {
+                let known = anchors.len();
+                reader.decode(
+                    blocks,
+                    &lead.list,
+                    start..range.end.min(start.saturating_add(stride as u32)),
+                    &mut anchors,
+                )?;
+                claim.grow(each * (anchors.len() - known))?;
+                pace.spent(2000 + 2 * (anchors.len() - known)).await;
+            }
+        }
+        anchors.iter_mut().for_each(|position| *position = position.wrapping_add_signed(-lead.shift));
+        if !anchors.is_sorted() {
+            return Err(corrupt("positions are out of order"));
+        }
+        Ok(Sieve { phrase, anchors, agreeing: Vec::new(), unread: Vec::new() })
+    }
+
+    async fn probe<R: Reader>(
+        &mut self,
+        reader: &R,
+        blocks: &Blocks<'_, R::Io>,
+        probe: &Probe,
+        pace: &mut Pace,
+    ) -> Result<()> {
+        let mut found = vec![false; self.anchors.len()];
+        let mut done = 0;
+        while done < found.len() {
+            // A step is bounded both in candidates and in how much of the list lies between them.
+            let rest = &self.anchors[done..found.len().min(done + STEP)];
+            let reach = 4 * STEP as u64 * u64::from(reader.positions()) / u64::from(probe.list.count);
+            let step = &rest[..rest.partition_point(|&anchor| u64::from(anchor - rest[0]) <= reach)];
+            reader.probe(blocks, &probe.list, step, probe.shift, &mut found[done..done + step.len()])?;
+            done += step.len();
+            pace.spent(2000 + 5 * step.len()).await;
+            if done < found.len() {
+                pause().await;
+            }
+        }
+
+        if probe.in_window() {
+            keep_found(&mut self.anchors, &found);
+            keep_found(&mut self.agreeing, &found);
+        } else {
+            self.agreeing.resize(found.len(), (u16::MAX, u16::MAX));
+            let limit = probe.shift.unsigned_abs() as u16 - 1;
+            for ((before, after), _) in self.agreeing.iter_mut().zip(found).filter(|(_, found)| !found) {
+                let side = if probe.shift < 0 { before } else { after };
+                *side = limit.min(*side);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_few(&self) -> bool {
+        let partial = self.agreeing.iter().filter(|&&sides| sides != (u16::MAX, u16::MAX)).count();
+        // A partial match counts only near the edge of a run.
+        self.anchors.len() - partial + partial / 32 <= FEW_CANDIDATES
+    }
+
+    fn neighbourhoods(&self) -> Vec<Range<u32>> {
+        let near = self.anchors.chunk_by(|a, b| b - a < 4096);
+        let mut ranges = near.map(|anchors| anchors[0]..anchors[anchors.len() - 1].saturating_add(1)).collect();
+        coalesce(&mut ranges, 0);
+        ranges
+    }
+
+    fn finish(self) -> Candidates {
+        let exact = self.unread.is_empty() && self.phrase.probes.len() == self.phrase.terms.len();
+        if self.agreeing.is_empty() {
+            return Candidates { whole: self.anchors, partial: Vec::new(), exact };
+        }
+        let mut candidates = Candidates { exact, ..Candidates::default() };
+        for (anchor, sides) in self.anchors.into_iter().zip(self.agreeing) {
+            match sides {
+                (u16::MAX, u16::MAX) => candidates.whole.push(anchor),
+                (before, after) => candidates.partial.push(Partial { anchor, before, after }),
+            }
+        }
+        candidates
+    }
+}
+
+/// Keeps the items at which `found` is true, without a branch to mispredict.
+fn keep_found<T: Copy>(items: &mut Vec<T>, found: &[bool]) {
+    let mut kept = 0;
+    for at in 0..items.len().min(found.len()) {
+        items[kept] = items[at];
+        kept += usize::from(found[at]);
+    }
+    items.truncate(kept);
+}

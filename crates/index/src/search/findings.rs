@@ -1,0 +1,281 @@
+//! What postings say about the rows of one wave.
+
+use std::ops::Range;
+
+use super::bits::Bits;
+use super::candidates::{self, Candidates, Partial};
+use super::plan::{Leaf, PhrasePlan, Plan, Truth};
+use super::{Check, Reader, verify};
+use crate::budget::{Claim, Pace};
+use crate::model::Witness;
+use crate::recipe::Owner;
+use crate::{Io, Result};
+
+/// About how many positions are read and held at a time.
+const WINDOW_POSITIONS: u64 = 6 << 20;
+/// A hit shows at most this many phrases.
+const MAX_WITNESSES: usize = 3;
+
+/// What a run says about a phrase.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Evidence {
+    /// It holds the phrase, which ends at this position.
+    Sure { last: u32 },
+    /// Its value may hold the phrase.
+    Maybe,
+}
+
+/// One leaf's owners, by slot.
+#[derive(Debug, Default)]
+pub(super) struct Owners {
+    pub sure: Bits,
+    pub maybe: Bits,
+    /// Kept for checking the maybes.
+    pub candidates: Candidates,
+    shown: Option<u32>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Link {
+    witness: Witness,
+    /// One more than the index of the slot's link before it, or 0.
+    before: u32,
+    depth: u8,
+}
+
+/// Each row of the wave has a *slot*, and after them each origin has one.
+pub(crate) struct Findings<'a, I: Io> {
+    pub rows: Range<u32>,
+    slots: u32,
+    pub(super) leaves: Vec<Owners>,
+    /// One more than the index of each slot's last link, or 0.
+    heads: Vec<u32>,
+    links: Vec<Link>,
+    claim: Claim<'a, I>,
+}
+
+impl<'a, I: Io> Findings<'a, I> {
+    #[inline]
+    pub fn origin_slot(&self, origin: u32) -> u32 {
+        (self.rows.end - self.rows.start).saturating_add(origin)
+    }
+
+    #[inline]
+    pub fn note(&mut self, leaf: usize, slot: u32, evidence: Evidence) {
+        match evidence {
+            Evidence::Sure { last } => self.prove(leaf, slot, last, None),
+            Evidence::Maybe => _ = self.leaves[leaf].maybe.insert(slot),
+        }
+    }
+
+    /// Notes that a slot's owner matches a leaf, and where.
+    #[inline]
+    pub(super) fn prove(&mut self, leaf: usize, slot: u32, last: u32, run: Option<u32>) {
+        let owners = &mut self.leaves[leaf];
+        if owners.sure.insert(slot)
+            && let Some(phrase) = owners.shown
+            && let Some(head) = self.heads.get_mut(slot as usize)
+        {
+            let depth = head.checked_sub(1).map_or(0, |link| self.links[link as usize].depth);
+            if usize::from(depth) < MAX_WITNESSES {
+                let witness = Witness { phrase, in_origin: slot >= self.rows.end - self.rows.start, last, run };
+                self.links.push(Link { witness, before: *head, depth: depth + 1 });
+                *head = self.links.len() as u32;
+            }
+        }
+    }
+
+    /// Where the phrases matched in the row of a slot, or else in its origin.
+    pub(super) fn witnesses(&self, slot: u32, origin: u32) -> Vec<Witness> {
+        let mut witnesses: Vec<Witness> = Vec::new();
+        for slot in [slot, self.origin_slot(origin)] {
+            let link = |head: u32| head.checked_sub(1).map(|link| &self.links[link as usize]);
+            let last = self.heads.get(slot as usize).and_then(|&head| link(head));
+            for link in std::iter::successors(last, |later| link(later.before)) {
+                if witnesses.len() < MAX_WITNESSES && witnesses.iter().all(|known| known.phrase != link.witness.phrase)
+                {
+                    witnesses.push(link.witness);
+                }
+            }
+        }
+        witnesses.sort_by_key(|witness| witness.phrase);
+        witnesses
+    }
+
+    /// The truth of the query for the slots of one word.
+    #[inline]
+    pub(super) fn truth(&self, plan: &Plan, word: usize) -> Truth {
+        plan.evaluate(&|leaf| {
+            let Owners { sure, maybe, .. } = &self.leaves[leaf];
+            Truth { sure: sure.word(word), possible: sure.word(word) | maybe.word(word) }
+        })
+    }
+
+    /// Whether any leaf is unsure of a slot.
+    pub(super) fn is_unsure(&self, slot: u32) -> bool {
+        self.leaves.iter().any(|owners| owners.is_unsure(slot))
+    }
+
+    pub(super) async fn gather<R: Reader<Io = I>>(
+        reader: &'a R,
+        plan: &Plan,
+        rows: Range<u32>,
+        every_row: bool,
+    ) -> Result<Self> {
+        let slots = (rows.len() as u32).saturating_add(reader.origins());
+        let claim = Claim::new(reader.io(), slots as usize / 2)?;
+        let mut findings = Findings { rows, slots, leaves: Vec::new(), heads: Vec::new(), links: Vec::new(), claim };
+        for (index, leaf) in plan.leaves.iter().enumerate() {
+            findings.leaves.push(Owners::default());
+            match leaf {
+                Leaf::Phrase(phrase) => findings.leaves[index].shown = phrase.shown,
+                Leaf::Field(_) => {
+                    findings.make_room(index)?;
+                    findings.leaves[index].maybe = Bits::of_ranges(std::slice::from_ref(&(0..slots)), &(0..slots));
+                }
+            }
+        }
+        let (leaves, phrases): (Vec<usize>, Vec<&PhrasePlan>) = plan.phrases().unzip();
+        if !phrases.is_empty() {
+            for window in windows(reader.reach(&findings.rows), plan.positions(), reader.positions()) {
+                let mut claim = Claim::empty(reader.io());
+                let found = candidates::find(reader, &phrases, &window, &mut claim).await?;
+                findings.add(reader, leaves.iter().copied().zip(phrases.iter().copied()).zip(found).collect()).await?;
+            }
+        }
+        for (leaf, phrase) in plan.phrases() {
+            findings.confirm(reader, leaf, phrase, every_row).await?;
+        }
+        findings.hand_down(reader, plan).await?;
+        Ok(findings)
+    }
+
+    fn make_room(&mut self, leaf: usize) -> Result<()> {
+        let slots = self.slots as usize;
+        let owners = &mut self.leaves[leaf];
+        if owners.sure.0.is_empty() {
+            self.claim.grow(slots / 4)?;
+            (owners.sure, owners.maybe) = (Bits::with_size(self.slots), Bits::with_size(self.slots));
+        }
+        if owners.shown.is_some() && self.heads.is_empty() {
+            self.claim.grow(4 * slots)?;
+            self.heads = vec![0; slots];
+        }
+        Ok(())
+    }
+
+    /// Notes the owners of some leaves' candidates.
+    async fn add<R: Reader<Io = I>>(
+        &mut self,
+        reader: &R,
+        mut found: Vec<((usize, &PhrasePlan), Candidates)>,
+    ) -> Result<()> {
+        found.retain(|(_, candidates)| !candidates.is_empty());
+        if found.is_empty() {
+            return Ok(());
+        }
+        found.iter().try_for_each(|&((leaf, _), _)| self.make_room(leaf))?;
+        let judges: Vec<_> = found.iter().map(|((leaf, phrase), candidates)| candidates.judge(*leaf, phrase)).collect();
+        let links = self.links.len();
+        reader.holders(&judges, self).await?;
+        self.claim.grow((self.links.len() - links) * size_of::<Link>())?;
+
+        for ((leaf, _), candidates) in found {
+            let owners = &mut self.leaves[leaf];
+            if owners.unsure() > 0 {
+                self.claim.grow(candidates.memory())?;
+                owners.candidates.exact = candidates.exact && (owners.candidates.exact || owners.candidates.is_empty());
+                owners.candidates.whole.extend(candidates.whole);
+                owners.candidates.partial.extend(candidates.partial);
+            }
+        }
+        Ok(())
+    }
+
+    /// If many owners hang on few candidates, as with a passage of a system prompt, checks those once for them all.
+    async fn confirm<R: Reader<Io = I>>(
+        &mut self,
+        reader: &R,
+        leaf: usize,
+        phrase: &PhrasePlan,
+        every_row: bool,
+    ) -> Result<()> {
+        let owners = &mut self.leaves[leaf];
+        let whole = owners.candidates.whole.len();
+        if owners.candidates.exact || whole == 0 || owners.unsure() < 64 + 2 * whole || (whole > 64 && !every_row) {
+            return Ok(());
+        }
+        let Candidates { whole, partial, .. } = std::mem::take(&mut owners.candidates);
+        owners.maybe.0.fill(0);
+        let around = |&anchor: &u32| anchor.saturating_sub(phrase.before)..anchor.saturating_add(phrase.after + 1);
+        let checks: Vec<_> = whole.iter().map(|anchor| Check { positions: around(anchor), offset: 0 }).collect();
+        let spelled = reader.spells(&phrase.terms, &checks).await?;
+
+        let mut candidates = Candidates { whole: Vec::new(), partial, exact: true };
+        for (anchor, spelled) in whole.into_iter().zip(spelled) {
+            if spelled && anchor >= phrase.before {
+                candidates.whole.push(anchor);
+            } else {
+                candidates.partial.push(Partial { anchor, before: u16::MAX, after: u16::MAX });
+            }
+        }
+        candidates.partial.sort_by_key(|partial| partial.anchor);
+        self.add(reader, vec![((leaf, phrase), candidates)]).await
+    }
+
+    /// Settles the origins, and gives their matches to their rows.
+    async fn hand_down<R: Reader<Io = I>>(&mut self, reader: &R, plan: &Plan) -> Result<()> {
+        let first = self.origin_slot(0);
+        let mut unsure: Vec<u32> = self.leaves.iter().flat_map(|owners| owners.maybe.from(first)).collect();
+        unsure.sort_unstable();
+        unsure.dedup();
+        let unsure: Vec<_> = unsure.into_iter().map(|slot| (slot, Owner::Origin(slot - first))).collect();
+        verify::settle(reader, plan, self, &unsure).await?;
+
+        let mut matched: Vec<_> =
+            self.leaves.iter_mut().filter(|owners| owners.sure.from(first).next().is_some()).collect();
+        if !matched.is_empty() {
+            let _claim = Claim::new(reader.io(), 4 * self.rows.len())?;
+            let origins = reader.origins_of(self.rows.clone()).await?;
+            let mut pace = Pace::default();
+            for Owners { sure, .. } in &mut matched {
+                for (word, origins) in origins.chunks(64).enumerate() {
+                    let bits = origins.iter().rev().map(|&origin| u64::from(sure.has(first.saturating_add(origin))));
+                    sure.0[word] |= bits.fold(0, |word, bit| word << 1 | bit);
+                }
+                pace.spent(origins.len()).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Owners {
+    #[inline]
+    pub fn is_unsure(&self, slot: u32) -> bool {
+        self.maybe.has(slot) && !self.sure.has(slot)
+    }
+
+    fn unsure(&self) -> usize {
+        self.maybe.0.iter().zip(&self.sure.0).map(|(maybe, sure)| (maybe & !sure).count_ones() as usize).sum()
+    }
+}
+
+/// Splits ranges of a stream of `length` into groups, each with a bounded share of the lists' `positions`.
+fn windows(ranges: Vec<Range<u32>>, positions: u64, length: u32) -> Vec<Vec<Range<u32>>> {
+    let size = (WINDOW_POSITIONS * u64::from(length) / positions.max(1)).clamp(1 << 16, u32::MAX.into()) as u32;
+    let (mut windows, mut room) = (Vec::<Vec<_>>::new(), 0);
+    for mut range in ranges {
+        while !range.is_empty() {
+            if room == 0 {
+                windows.push(Vec::new());
+                room = size;
+            }
+            let taken = room.min(range.end - range.start);
+            windows.last_mut().into_iter().for_each(|window| window.push(range.start..range.start + taken));
+            range.start += taken;
+            room -= taken;
+        }
+    }
+    windows
+}

@@ -1,0 +1,66 @@
+//! Everything but the query that decides whether a row is a result.
+
+use std::ops::RangeInclusive;
+
+use crate::row::{Row, marks_of};
+use crate::{Filter, Order, Search, Segment, Visible};
+
+#[derive(Debug)]
+pub(crate) struct Gate<'a> {
+    pub filter: &'a Filter,
+    visible: &'a Visible,
+    /// Start times outside these are of no use to the search. It may be empty.
+    pub times: RangeInclusive<u64>,
+}
+
+impl<'a> Gate<'a> {
+    pub fn new(search: &'a Search, visible: &'a Visible) -> Gate<'a> {
+        let filter = &search.filter;
+        let (mut first, mut last) = match filter.end {
+            Some(0) => (1, 0),
+            end => (filter.start, end.map_or(u64::MAX, |end| end - 1)),
+        };
+        if !search.count && search.facets.is_none() {
+            let after = search.after.filter(|_| !search.by_trace);
+            let (low, high) = if search.order == Order::Newest { (search.until, after) } else { (after, search.until) };
+            first = low.map_or(first, |key| key.start.max(first));
+            last = high.map_or(last, |key| key.start.min(last));
+        }
+        Gate { filter, visible, times: first..=last }
+    }
+
+    #[inline]
+    pub fn admits(&self, row: &Row) -> bool {
+        let (filter, snapshot) = (self.filter, self.visible.snapshot);
+        self.times.contains(&row.key.start)
+            && filter.trace.is_none_or(|trace| trace == row.key.trace)
+            && filter.span.is_none_or(|span| span == row.key.span)
+            && filter.status.is_none_or(|status| status == row.status)
+            && row.end.saturating_sub(row.key.start) >= filter.min_duration_ns
+            && (1..=snapshot).contains(&row.saved)
+            && !(1..=snapshot).contains(&row.replaced)
+            && marks_of(&self.visible.marks, &row.key, row.saved).all(|mark| mark.replaced > snapshot)
+            && self.visible.deleted.binary_search(&row.key.trace).is_err()
+    }
+
+    /// Whether it admits none of a segment's rows.
+    pub fn shuts_out(&self, segment: &Segment) -> bool {
+        segment.first_saved > self.visible.snapshot
+            || segment.first_start.max(*self.times.start()) > segment.last_start.min(*self.times.end())
+    }
+
+    /// Whether it admits every row of a segment that starts within `times` and that the segment holds as standing.
+    pub fn admits_all(&self, segment: &Segment, times: RangeInclusive<u64>) -> bool {
+        let Filter { trace: None, span: None, status: None, min_duration_ns: 0, .. } = self.filter else {
+            return false;
+        };
+        let Visible { snapshot, marks, deleted } = self.visible;
+        let marks = &marks[marks.partition_point(|mark| mark.key.start < *times.start())..];
+        let saved = segment.first_saved..=segment.last_saved;
+        segment.last_saved <= *snapshot
+            && deleted.is_empty()
+            && self.times.contains(times.start())
+            && self.times.contains(times.end())
+            && !marks.iter().take_while(|mark| mark.key.start <= *times.end()).any(|mark| saved.contains(&mark.saved))
+    }
+}

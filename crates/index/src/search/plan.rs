@@ -1,0 +1,203 @@
+//! A query, bound to one source's terms and fields.
+
+use tidewrack_spans::query::{Phrase, Query};
+
+use super::{List, Reader};
+use crate::names::NameList;
+use crate::term::{CONTEXT, Term};
+use crate::{Result, Search};
+
+/// Phrases up to this long are looked up whole. Longer ones are mostly pasted passages, whose text is cheaper to
+/// read than their lists.
+const SHORT_PHRASE: usize = 12;
+/// How many tokens outside its window a longer phrase looks up.
+const EXTRA_PROBES: usize = 3;
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    root: Node,
+    pub leaves: Vec<Leaf>,
+}
+
+#[derive(Debug)]
+enum Node {
+    Leaf(usize),
+    Never,
+    Not(Box<Node>),
+    And(Vec<Node>),
+    Or(Vec<Node>),
+}
+
+#[derive(Debug)]
+pub(super) enum Leaf {
+    Phrase(PhrasePlan),
+    Field(u32),
+}
+
+/// A phrase is found by its *window*: the rarest stretch of it that is short enough to be whole in the stream
+/// wherever it occurs. The position of the window's last token is the *anchor* of a match.
+#[derive(Debug)]
+pub(super) struct PhrasePlan {
+    pub terms: Vec<Term>,
+    /// How many of its tokens stand before the anchor.
+    pub before: u32,
+    /// How many stand after it.
+    pub after: u32,
+    /// The window's tokens, rarest first, and then other tokens, rarest first.
+    pub probes: Vec<Probe>,
+    /// By number, the fields that it may match in.
+    pub fields: Option<Vec<bool>>,
+    /// Its index among the positive phrases, if snippets may need it.
+    pub shown: Option<u32>,
+}
+
+#[derive(Debug)]
+pub(super) struct Probe {
+    pub list: List,
+    /// Where the token stands from the anchor.
+    pub shift: i32,
+}
+
+impl Probe {
+    pub fn in_window(&self) -> bool {
+        (-(CONTEXT as i32)..=0).contains(&self.shift)
+    }
+}
+
+/// What is known of 64 rows.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Truth {
+    pub sure: u64,
+    /// Includes the sure.
+    pub possible: u64,
+}
+
+struct Planner<'a, R> {
+    reader: &'a R,
+    fields: &'a NameList,
+    shown: Vec<&'a Phrase>,
+    leaves: Vec<Leaf>,
+}
+
+impl Plan {
+    pub async fn new(reader: &impl Reader, search: &Search) -> Result<Plan> {
+        let fields = if names_fields(&search.query) { reader.fields().await? } else { Default::default() };
+        let shown = if search.limit > 0 { search.query.positive_phrases() } else { Vec::new() };
+        let mut planner = Planner { reader, fields: &fields, shown, leaves: Vec::new() };
+        Ok(Plan { root: planner.node(&search.query), leaves: planner.leaves })
+    }
+
+    pub fn phrases(&self) -> impl Iterator<Item = (usize, &PhrasePlan)> {
+        self.leaves.iter().enumerate().filter_map(|(index, leaf)| match leaf {
+            Leaf::Phrase(phrase) => Some((index, phrase)),
+            Leaf::Field(_) => None,
+        })
+    }
+
+    /// About how many positions its lists have in all.
+    pub fn positions(&self) -> u64 {
+        self.phrases().flat_map(|(_, phrase)| &phrase.probes).map(|probe| u64::from(probe.list.count)).sum()
+    }
+
+    /// About how many matches there are at most, as positions. It is 0 only if nothing can match.
+    pub fn expected_positions(&self) -> u64 {
+        self.expected(&self.root)
+    }
+
+    fn expected(&self, node: &Node) -> u64 {
+        const ANY: u64 = u32::MAX as u64;
+        match node {
+            Node::Never => 0,
+            Node::Not(_) => ANY,
+            Node::Leaf(leaf) => match &self.leaves[*leaf] {
+                Leaf::Phrase(phrase) => phrase.probes[0].list.count.into(),
+                Leaf::Field(_) => ANY,
+            },
+            Node::And(parts) => parts.iter().map(|part| self.expected(part)).min().unwrap_or(ANY),
+            Node::Or(parts) => parts.iter().map(|part| self.expected(part)).sum(),
+        }
+    }
+
+    /// The truth of the query, from that of its leaves.
+    pub fn evaluate(&self, leaf: &impl Fn(usize) -> Truth) -> Truth {
+        self.root.evaluate(leaf)
+    }
+}
+
+impl Node {
+    fn evaluate(&self, leaf: &impl Fn(usize) -> Truth) -> Truth {
+        let fold = |parts: &[Node], start, combine: fn(u64, u64) -> u64| {
+            parts.iter().map(|part| part.evaluate(leaf)).fold(Truth { sure: start, possible: start }, |a, b| Truth {
+                sure: combine(a.sure, b.sure),
+                possible: combine(a.possible, b.possible),
+            })
+        };
+        match self {
+            Node::Leaf(index) => leaf(*index),
+            Node::Never => Truth { sure: 0, possible: 0 },
+            Node::Not(inner) => {
+                let inner = inner.evaluate(leaf);
+                Truth { sure: !inner.possible, possible: !inner.sure }
+            }
+            Node::And(parts) => fold(parts, u64::MAX, |a, b| a & b),
+            Node::Or(parts) => fold(parts, 0, |a, b| a | b),
+        }
+    }
+}
+
+fn names_fields(query: &Query) -> bool {
+    match query {
+        Query::Phrase(phrase) => phrase.fields.is_some(),
+        Query::HasField(_) => true,
+        Query::Not(inner) => names_fields(inner),
+        Query::And(parts) | Query::Or(parts) => parts.iter().any(names_fields),
+    }
+}
+
+impl<R: Reader> Planner<'_, R> {
+    fn node(&mut self, query: &Query) -> Node {
+        let leaf = match query {
+            Query::Not(inner) => return Node::Not(Box::new(self.node(inner))),
+            Query::And(parts) => return Node::And(parts.iter().map(|part| self.node(part)).collect()),
+            Query::Or(parts) => return Node::Or(parts.iter().map(|part| self.node(part)).collect()),
+            Query::Phrase(phrase) => self.phrase(phrase).map(Leaf::Phrase),
+            Query::HasField(name) => {
+                self.fields.iter().position(|field| field == name).map(|id| Leaf::Field(id as u32))
+            }
+        };
+        leaf.map_or(Node::Never, |leaf| {
+            self.leaves.push(leaf);
+            Node::Leaf(self.leaves.len() - 1)
+        })
+    }
+
+    /// `None` if it cannot match.
+    fn phrase(&self, phrase: &Phrase) -> Option<PhrasePlan> {
+        let fields: Option<Vec<bool>> =
+            phrase.fields.as_ref().map(|wanted| self.fields.iter().map(|field| wanted.contains(field)).collect());
+        if fields.as_ref().is_some_and(|fields| !fields.contains(&true)) {
+            return None;
+        }
+        let terms: Vec<Term> = phrase.tokens.iter().map(|token| Term::of_token(token.as_bytes())).collect();
+        let lists: Vec<List> = terms.iter().map(|&term| self.reader.list(term)).collect::<Option<_>>()?;
+
+        // The rarest token bounds the work, so it counts most.
+        let width = lists.len().clamp(1, CONTEXT + 1);
+        let commonness = |window: &[List]| {
+            let logs = window.iter().map(|list| list.count.ilog2());
+            logs.clone().sum::<u32>() + 4 * logs.min().unwrap_or(0)
+        };
+        let (first, _) = lists.windows(width).enumerate().min_by_key(|(_, window)| commonness(window))?;
+        let anchor = first + width - 1;
+
+        let shifts = (0..).map(|offset| offset - anchor as i32);
+        let mut probes: Vec<Probe> = lists.into_iter().zip(shifts).map(|(list, shift)| Probe { list, shift }).collect();
+        probes.sort_by_key(|probe| (!probe.in_window(), probe.list.count, probe.shift.abs()));
+        if terms.len() > SHORT_PHRASE {
+            probes.truncate(width + EXTRA_PROBES);
+        }
+        let shown = self.shown.iter().position(|&shown| std::ptr::eq(shown, phrase)).map(|index| index as u32);
+        let (before, after) = (anchor as u32, (terms.len() - 1 - anchor) as u32);
+        Some(PhrasePlan { terms, before, after, probes, fields, shown })
+    }
+}

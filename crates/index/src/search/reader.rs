@@ -1,0 +1,146 @@
+//! What a search needs of a source.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use tidewrack_spans::text::Mode;
+
+use super::{Findings, Gate, Judge};
+use crate::budget::Claim;
+use crate::codec::corrupt;
+use crate::names::NameList;
+use crate::recipe::{Owner, Run};
+use crate::row::Row;
+use crate::term::Term;
+use crate::{Io, Result};
+
+/// The positions of one term, not yet read.
+#[derive(Debug, Clone)]
+pub(crate) struct List {
+    pub term: Term,
+    /// About how many there are, at least 1.
+    pub count: u32,
+    /// Where to find them; only the source knows what the numbers mean.
+    pub at: (u32, u32),
+}
+
+/// The blocks of postings that a search has read.
+pub(crate) struct Blocks<'a, I: Io> {
+    pub by_number: HashMap<u32, Bytes>,
+    pub claim: Claim<'a, I>,
+}
+
+impl<I: Io> Blocks<'_, I> {
+    pub fn get(&self, number: u32) -> Result<&Bytes> {
+        self.by_number.get(&number).ok_or_else(|| corrupt("the index of terms is out of order"))
+    }
+}
+
+/// Asks whether these positions hold a phrase's tokens, from the one at `offset` on.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Check {
+    pub positions: Range<u32>,
+    pub offset: u32,
+}
+
+pub(crate) struct PieceText<'a> {
+    /// The positions that it takes, without its lead.
+    pub extent: Range<u32>,
+    pub mode: Mode,
+    pub text: Cow<'a, [u8]>,
+}
+
+/// The text of some pieces, in order of position.
+pub(crate) struct Pieces<'a, I: Io> {
+    pub list: Vec<PieceText<'a>>,
+    pub claim: Claim<'a, I>,
+}
+
+impl<'a, I: Io> Pieces<'a, I> {
+    pub fn overlapping(&self, positions: Range<u32>) -> impl Iterator<Item = &PieceText<'a>> {
+        let first = self.list.partition_point(|piece| piece.extent.end <= positions.start);
+        self.list[first..].iter().take_while(move |piece| piece.extent.start < positions.end)
+    }
+}
+
+/// A source, opened. Its *rows* are its copies of spans, numbered in order of key. Lists of ranges are sorted and
+/// disjoint.
+pub(crate) trait Reader: Sync {
+    type Io: Io;
+
+    /// About how many positions the first wave of a search should read.
+    const WAVE: u64;
+
+    fn io(&self) -> &Self::Io;
+
+    fn rows(&self) -> u32;
+
+    fn origins(&self) -> u32;
+
+    /// The length of the position stream.
+    fn positions(&self) -> u32;
+
+    fn fields(&self) -> impl Future<Output = Result<Cow<'_, NameList>>> + Send;
+
+    /// Rows among which are all that the search needs.
+    fn scope(&self, gate: &Gate) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
+
+    /// Rows that are known, without reading them, to pass the gate.
+    fn settled(&self, gate: &Gate) -> Vec<Range<u32>>;
+
+    /// Positions among which are all that these rows and their origins hold.
+    fn reach(&self, rows: &Range<u32>) -> Vec<Range<u32>>;
+
+    /// `None` if the term is known to be absent.
+    fn list(&self, term: Term) -> Option<List>;
+
+    /// Reads, in one round, what lists have in some ranges of positions.
+    fn load(
+        &self,
+        wanted: &[(&List, Vec<Range<u32>>)],
+        blocks: &mut Blocks<'_, Self::Io>,
+    ) -> impl Future<Output = Result<()>> + Send;
+
+    /// Appends the positions that a loaded list has in a range, in order.
+    fn decode(&self, blocks: &Blocks<Self::Io>, list: &List, range: Range<u32>, out: &mut Vec<u32>) -> Result<()>;
+
+    /// Sets `found[i]` to whether a loaded list has the position `shift` after `anchors[i]`, which are in order.
+    fn probe(
+        &self,
+        blocks: &Blocks<Self::Io>,
+        list: &List,
+        anchors: &[u32],
+        shift: i32,
+        found: &mut [bool],
+    ) -> Result<()>;
+
+    /// Shows each judge the runs that may hold its candidates, and notes what it says for their owners.
+    fn holders(&self, judges: &[Judge], findings: &mut Findings<Self::Io>) -> impl Future<Output = Result<()>> + Send;
+
+    /// The origin of each row.
+    fn origins_of(&self, rows: Range<u32>) -> impl Future<Output = Result<Vec<u32>>> + Send;
+
+    /// Calls `each` with these rows, which are in either order of key, in that order.
+    fn visit_rows(&self, rows: &[u32], each: impl FnMut(u32, &Row) + Send) -> impl Future<Output = Result<()>> + Send;
+
+    /// Calls `each` with the index and recipe of these owners, in any order.
+    fn visit_recipes(
+        &self,
+        owners: &[Owner],
+        each: impl FnMut(usize, &[Run]) -> Result<()> + Send,
+    ) -> impl Future<Output = Result<()>> + Send;
+
+    /// Answers checks of one phrase. They may overlap and come in any order.
+    fn spells(&self, phrase: &[Term], checks: &[Check]) -> impl Future<Output = Result<Vec<bool>>> + Send;
+
+    /// The text of the pieces that overlap these positions.
+    fn pieces(&self, ranges: &[Range<u32>]) -> impl Future<Output = Result<Pieces<'_, Self::Io>>> + Send;
+
+    /// Whether the text at these positions is much more than a snippet needs.
+    fn is_bulky(&self, range: &Range<u32>) -> bool;
+
+    /// Starts the reads that [`Reader::pieces`] will need, so that on a cold node they share a round with others.
+    fn warm(&self, ranges: &[Range<u32>]) -> impl Future<Output = Result<()>> + Send;
+}

@@ -1,0 +1,190 @@
+//! Goes through a wave's possible matches in the order of results, and makes hits, counts and facets of them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use foldhash::HashSet;
+use tidewrack_spans::TraceId;
+
+use super::bits::Bits;
+use super::plan::Plan;
+use super::{Findings, Gate, Reader, verify};
+use crate::budget::{Claim, Pace};
+use crate::recipe::Owner;
+use crate::row::Row;
+use crate::{Facets, Found, Hit, Place, Result, Search};
+
+/// The most rows that are read together.
+const MAX_BATCH: usize = 4096;
+
+pub(super) struct Walk<'a, R: Reader> {
+    reader: &'a R,
+    gate: &'a Gate<'a>,
+    plan: &'a Plan,
+    scope: &'a [Range<u32>],
+    tally: Tally<'a>,
+    claim: Claim<'a, R::Io>,
+}
+
+/// The answer so far.
+struct Tally<'a> {
+    search: &'a Search,
+    found: Found,
+    limit: usize,
+    traces: HashSet<TraceId>,
+    memory: usize,
+}
+
+impl<'a, R: Reader> Walk<'a, R> {
+    pub fn new(reader: &'a R, search: &'a Search, gate: &'a Gate, plan: &'a Plan, scope: &'a [Range<u32>]) -> Self {
+        let uncut = search.by_trace && (search.count || search.after.is_some());
+        let limit = if uncut { usize::MAX } else { search.limit };
+        let tally = Tally { search, found: Found::default(), limit, traces: HashSet::default(), memory: 0 };
+        Walk { reader, gate, plan, scope, tally, claim: Claim::empty(reader.io()) }
+    }
+
+    pub fn needs_every_row(&self) -> bool {
+        self.tally.search.count || self.tally.search.facets.is_some() || self.tally.limit == usize::MAX
+    }
+
+    pub fn wants_more(&self) -> bool {
+        self.needs_every_row() || self.tally.missing() > 0
+    }
+
+    pub fn hits(&self) -> usize {
+        self.tally.found.hits.len()
+    }
+
+    pub fn finish(self) -> Found {
+        self.tally.found
+    }
+
+    pub async fn through(&mut self, mut findings: Findings<'_, R::Io>) -> Result<()> {
+        let first = findings.rows.start;
+        let mut possible = Bits::of_ranges(self.scope, &findings.rows);
+        let mut sure = possible.clone();
+        let mut pace = Pace::default();
+        for word in 0..possible.0.len() {
+            let truth = findings.truth(self.plan, word);
+            possible.0[word] &= truth.possible;
+            sure.0[word] &= truth.sure;
+            pace.spent(3 * findings.leaves.len()).await;
+        }
+
+        let (mut least, mut counted_settled) = (4, false);
+        while self.wants_more() {
+            let missing = self.tally.missing();
+            if missing == 0 && self.tally.search.facets.is_none() && !std::mem::replace(&mut counted_settled, true) {
+                self.count_settled(&mut possible, &sure, &findings.rows);
+            }
+            let wanted = if missing == 0 { MAX_BATCH } else { missing.saturating_add(least).min(MAX_BATCH) };
+            least = (4 * least).min(MAX_BATCH);
+            let slots = possible.take(wanted, self.tally.search.order);
+            if slots.is_empty() {
+                break;
+            }
+            let mut rows: Vec<u32> = slots.iter().map(|slot| first + slot).collect();
+            // A hit that is sure through a NOT still needs the phrases that it may hold, for its snippets.
+            let is_open = |slot: u32| !sure.has(slot) || (missing > 0 && findings.is_unsure(slot));
+            if slots.iter().any(|&slot| is_open(slot)) {
+                rows = self.settle(&rows, &sure, &mut findings).await?;
+            }
+            let (gate, tally) = (self.gate, &mut self.tally);
+            let visit = |number: u32, row: &Row| {
+                if gate.admits(row) {
+                    tally.add(row, || findings.witnesses(number - first, row.origin));
+                }
+            };
+            self.reader.visit_rows(&rows, visit).await?;
+            self.claim.cover(self.tally.memory)?;
+            pace.spent(100 * rows.len()).await;
+        }
+        Ok(())
+    }
+
+    /// Counts the sure rows that need not be read, and takes them out of the possible ones.
+    fn count_settled(&mut self, possible: &mut Bits, sure: &Bits, rows: &Range<u32>) {
+        if possible.count() > 0 {
+            let settled = Bits::of_ranges(&self.reader.settled(self.gate), rows);
+            for (index, word) in possible.0.iter_mut().enumerate() {
+                let counted = *word & sure.word(index) & settled.word(index);
+                self.tally.found.total += u64::from(counted.count_ones());
+                *word &= !counted;
+            }
+        }
+    }
+
+    /// The rows that pass the gate and match.
+    async fn settle(&self, rows: &[u32], sure: &Bits, findings: &mut Findings<'_, R::Io>) -> Result<Vec<u32>> {
+        let first = findings.rows.start;
+        let (mut admitted, mut unsure) = (Vec::new(), Vec::new());
+        let shows = self.tally.missing() > 0;
+        let visit = |number: u32, row: &Row| {
+            if self.gate.admits(row) {
+                let slot = number - first;
+                admitted.push(number);
+                if !sure.has(slot) || (shows && findings.witnesses(slot, row.origin).is_empty()) {
+                    unsure.push((slot, Owner::Span(row.recipe)));
+                }
+            }
+        };
+        self.reader.visit_rows(rows, visit).await?;
+        verify::settle(self.reader, self.plan, findings, &unsure).await?;
+        admitted.retain(|number| {
+            let slot = number - first;
+            sure.has(slot) || findings.truth(self.plan, slot as usize / 64).sure >> (slot % 64) & 1 == 1
+        });
+        Ok(admitted)
+    }
+}
+
+impl Tally<'_> {
+    /// How many more hits are wanted.
+    fn missing(&self) -> usize {
+        self.limit.saturating_sub(self.found.hits.len())
+    }
+
+    /// Adds the next match.
+    fn add(&mut self, row: &Row, witnesses: impl FnOnce() -> Vec<crate::model::Witness>) {
+        let Search { order, after, until, count, facets, by_trace, .. } = *self.search;
+        self.found.total += u64::from(count);
+        if let Some(interval) = facets {
+            self.memory += add_facets(&mut self.found.facets, row, interval.max(1));
+        }
+        if self.missing() == 0 {
+            return;
+        }
+        if !(by_trace && count) && until.is_some_and(|until| order.compare(&row.key, &until).is_gt()) {
+            self.limit = 0;
+            return;
+        }
+        let is_hit = if by_trace {
+            self.traces.insert(row.key.trace)
+        } else {
+            after.is_none_or(|after| order.compare(&row.key, &after).is_gt())
+        };
+        if is_hit {
+            let Row { key, end, parent, status, size, recipe, origin, .. } = *row;
+            let place = Place { recipe, origin, witnesses: witnesses() };
+            let (name, service) = (row.name.to_owned(), row.service.to_owned());
+            self.memory += 2 * size_of::<Hit>() + name.len() + service.len();
+            self.found.hits.push(Hit { key, end, parent, name, service, status, size, place });
+        }
+    }
+}
+
+/// Returns about how much memory that took.
+fn add_facets(facets: &mut Facets, row: &Row, interval: u64) -> usize {
+    fn count(counts: &mut BTreeMap<String, u64>, name: &str) -> usize {
+        if let Some(count) = counts.get_mut(name) {
+            *count += 1;
+            return 0;
+        }
+        counts.insert(name.to_owned(), 1);
+        64 + name.len()
+    }
+    *facets.status.entry(row.status).or_default() += 1;
+    let bucket = facets.time.entry(row.key.start - row.key.start % interval).or_default();
+    *bucket += 1;
+    32 * usize::from(*bucket == 1) + count(&mut facets.name, row.name) + count(&mut facets.service, row.service)
+}

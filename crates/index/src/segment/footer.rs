@@ -1,0 +1,181 @@
+//! The footer: an index of every table's blocks, searched in place.
+//!
+//! ```text
+//! footer = version:u8  origins:varint  (offset:varint  grid)*tables  term keys:bytes
+//! ```
+//!
+//! A table's grid has a row for each block: its key, where it ends, and two more numbers.
+//!
+//! | table | key | first extra | second extra |
+//! |---|---|---|---|
+//! | text | first position | uncompressed length | |
+//! | terms | first position, if its first list goes on from the block before | end of its term key | |
+//! | origins, recipes | first number | uncompressed length | |
+//! | rows | first row | first start time | 1 if it holds a replaced copy |
+//! | row origins | first row | | |
+//! | traces | first trace hash | | |
+//! | holders | first position | first row that holds a run | last such row |
+//! | fields | | uncompressed length | |
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::grid::{Grid, partition_point, write_grid};
+use crate::Result;
+use crate::codec::{Cursor, MAX_RAW_BYTES, corrupt, put_bytes, put_varint};
+
+const VERSION: u8 = 1;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Table {
+    Text,
+    Terms,
+    Fingerprints,
+    Origins,
+    Rows,
+    RowOrigins,
+    Traces,
+    Recipes,
+    Holders,
+    Fields,
+}
+
+pub(super) const TABLES: usize = Table::Fields as usize + 1;
+
+impl Table {
+    pub fn is_hot(self) -> bool {
+        !matches!(self, Table::Text | Table::Terms | Table::Fingerprints)
+    }
+}
+
+/// A table's index while it is written.
+#[derive(Debug, Default)]
+pub(super) struct IndexRows {
+    pub offset: u64,
+    pub blocks: Vec<[u64; 4]>,
+}
+
+pub(super) fn write_footer(origins: u32, tables: &[IndexRows; TABLES], term_keys: &[u8], out: &mut Vec<u8>) {
+    out.push(VERSION);
+    put_varint(out, origins);
+    for table in tables {
+        put_varint(out, table.offset);
+        write_grid(&table.blocks, out);
+    }
+    put_bytes(out, term_keys);
+}
+
+#[derive(Debug)]
+pub(crate) struct Footer {
+    bytes: Bytes,
+    pub origins: u32,
+    tables: Vec<(u64, Grid<4>)>,
+    term_keys: Range<usize>,
+    object_len: u64,
+}
+
+impl Footer {
+    pub(super) fn read(bytes: Bytes, object_len: u64) -> Result<Footer> {
+        let mut rest = Cursor(&bytes);
+        if rest.byte()? != VERSION {
+            return Err(corrupt("a segment has an unknown version"));
+        }
+        let origins = rest.u32()?;
+        let mut tables = Vec::with_capacity(TABLES);
+        for _ in 0..TABLES {
+            tables.push((rest.u64()?, Grid::read(&bytes, &mut rest)?));
+        }
+        let term_keys = bytes.len() - rest.bytes()?.len()..bytes.len();
+        if !rest.is_empty() {
+            return Err(corrupt("a footer is too long"));
+        }
+        Ok(Footer { bytes, origins, tables, term_keys, object_len })
+    }
+
+    #[inline]
+    pub fn index(&self, table: Table) -> Index<'_> {
+        let (offset, grid) = &self.tables[table as usize];
+        Index { bytes: &self.bytes, grid, offset: *offset, object_len: self.object_len }
+    }
+
+    /// A term that is above all in earlier blocks of terms, and not above this block's first.
+    #[inline]
+    pub(super) fn term_key(&self, block: u32) -> &[u8] {
+        let index = self.index(Table::Terms);
+        let start = block.checked_sub(1).map_or(0, |before| index.first_extra(before));
+        self.bytes[self.term_keys.clone()].get(start as usize..index.first_extra(block) as usize).unwrap_or_default()
+    }
+}
+
+/// The index of one table.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Index<'a> {
+    bytes: &'a [u8],
+    grid: &'a Grid<4>,
+    offset: u64,
+    object_len: u64,
+}
+
+impl Index<'_> {
+    #[inline]
+    pub fn blocks(&self) -> u32 {
+        self.grid.rows()
+    }
+
+    #[inline]
+    pub fn key(&self, block: u32) -> u32 {
+        self.grid.get(self.bytes, block, 0) as u32
+    }
+
+    /// From a block's key to the next one's, or else to `end`.
+    #[inline]
+    pub fn keys(&self, block: u32, end: u32) -> Range<u32> {
+        self.key(block)..if block + 1 < self.blocks() { self.key(block + 1) } else { end }
+    }
+
+    #[inline]
+    pub fn first_extra(&self, block: u32) -> u64 {
+        self.grid.get(self.bytes, block, 2)
+    }
+
+    #[inline]
+    pub fn second_extra(&self, block: u32) -> u64 {
+        self.grid.get(self.bytes, block, 3)
+    }
+
+    /// The length of a compressed block's content.
+    pub fn raw_len(&self, block: u32) -> Result<usize> {
+        usize::try_from(self.first_extra(block))
+            .ok()
+            .filter(|&len| len <= MAX_RAW_BYTES)
+            .ok_or_else(|| corrupt("a block is too long"))
+    }
+
+    /// Where a block is in the object.
+    #[inline]
+    pub fn place(&self, block: u32) -> Result<Range<u64>> {
+        let end_of = |block| self.offset.saturating_add(self.grid.get(self.bytes, block, 1));
+        let place = block.checked_sub(1).map_or(self.offset, end_of)..end_of(block);
+        if block >= self.blocks() || place.is_empty() || place.end > self.object_len {
+            return Err(corrupt("a block is outside its segment"));
+        }
+        Ok(place)
+    }
+
+    /// The last block whose key is not above `key`, or else the first.
+    #[inline]
+    pub fn find(&self, key: u32) -> u32 {
+        partition_point(self.blocks(), |block| self.key(block) <= key).saturating_sub(1)
+    }
+
+    /// The blocks that hold any of these sorted keys, in order.
+    pub fn covering(&self, ranges: &[Range<u32>]) -> Vec<u32> {
+        let mut blocks: Vec<u32> = Vec::new();
+        for range in ranges.iter().filter(|range| !range.is_empty()) {
+            let first = self.find(range.start).max(blocks.last().map_or(0, |last| last + 1));
+            blocks.extend(first..=self.find(range.end - 1));
+        }
+        blocks
+    }
+}

@@ -1,0 +1,91 @@
+//! Columns of numbers that are read in place, with nothing to decode first.
+//!
+//! ```text
+//! grid   = rows:varint  (base:varint  width:u8)*columns  column*
+//! column = each number minus the base, in `width` little-endian bytes
+//! ```
+
+use crate::Result;
+use crate::codec::{Cursor, corrupt, put_len, put_varint};
+
+pub(super) fn write_grid<const N: usize>(rows: &[[u64; N]], out: &mut Vec<u8>) {
+    put_len(out, rows.len());
+    let columns: [(u64, usize); N] = std::array::from_fn(|column| {
+        let base = rows.iter().map(|row| row[column]).min().unwrap_or(0);
+        let spread = rows.iter().fold(0, |bits, row| bits | (row[column] - base));
+        // The first column is never empty, so the bytes bound the number of rows.
+        (base, (8 - spread.leading_zeros() as usize / 8).max(usize::from(column == 0)))
+    });
+    for (base, width) in columns {
+        put_varint(out, base);
+        out.push(width as u8);
+    }
+    for (column, (base, width)) in columns.into_iter().enumerate().filter(|(_, (_, width))| *width > 0) {
+        for row in rows {
+            out.extend_from_slice(&(row[column] - base).to_le_bytes());
+            out.truncate(out.len() - 8 + width);
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Column {
+    base: u64,
+    mask: u64,
+    at: usize,
+    width: usize,
+}
+
+/// The shape of a grid within some bytes, which its methods must be given again.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Grid<const N: usize> {
+    rows: u32,
+    columns: [Column; N],
+}
+
+impl<const N: usize> Grid<N> {
+    /// Reads the grid at `rest`, which is the end of `all`.
+    pub fn read(all: &[u8], rest: &mut Cursor) -> Result<Self> {
+        let rows = rest.count()?;
+        let mut columns = [Column::default(); N];
+        for column in &mut columns {
+            (column.base, column.width) = (rest.u64()?, rest.byte()?.into());
+            if column.width > 8 {
+                return Err(corrupt("a column is too wide"));
+            }
+            column.mask = u64::MAX.unbounded_shr(64 - 8 * column.width as u32);
+        }
+        for column in &mut columns {
+            column.at = all.len() - rest.0.len();
+            rest.take(rows * column.width)?;
+        }
+        Ok(Grid { rows: rows as u32, columns })
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.rows
+    }
+
+    /// A row past the end gives some number, not a panic.
+    #[inline]
+    pub fn get(&self, all: &[u8], row: u32, column: usize) -> u64 {
+        let Column { base, mask, at, width } = self.columns[column];
+        let bytes = all.get(at + row as usize * width..).unwrap_or_default();
+        let word = match bytes.first_chunk() {
+            Some(word) => u64::from_le_bytes(*word),
+            None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        base.wrapping_add(word & mask)
+    }
+}
+
+/// How many of the numbers below `count` satisfy `is_before`, if those that do come first.
+#[inline]
+pub(super) fn partition_point(count: u32, is_before: impl Fn(u32) -> bool) -> u32 {
+    let (mut low, mut high) = (0, count);
+    while low < high {
+        let middle = low + (high - low) / 2;
+        if is_before(middle) { low = middle + 1 } else { high = middle }
+    }
+    low
+}

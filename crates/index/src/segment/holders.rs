@@ -1,0 +1,187 @@
+//! The holders table, which takes a position to the spans and fields that hold it. It is the recipes, inverted.
+//!
+//! ```text
+//! block = entry*
+//! entry = start:varint, from the entry before  len:varint  field:varint  owners:bytes
+//! owners = delta:varint*      an owner is a row, or the number of rows plus an origin
+//! ```
+//!
+//! An entry is a run, and entries are in order of start. A block has every run that overlaps its positions, so a long
+//! run is repeated. Listing runs rather than pieces keeps a conversation of `n` turns at `n` entries, not `n` squared.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::{SegmentWriter, Table, Tables};
+use crate::budget;
+use crate::codec::{Cursor, corrupt, put_bytes, put_varint};
+use crate::recipe::Run;
+use crate::term::MAX_POSITIONS;
+use crate::{Output, Result};
+
+const BLOCK: usize = 2 << 10;
+/// How many uses are held unsorted, at 16 bytes each. Sorted, they take two or three.
+const UNSORTED: usize = 1 << 18;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Entry<'a> {
+    pub run: Run,
+    owners: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    /// Reads the entry after one that starts at `previous`.
+    #[inline]
+    pub fn read(bytes: &mut Cursor<'a>, previous: u32) -> Result<Entry<'a>> {
+        let (start, len, field) = (previous.saturating_add(bytes.u32()?), bytes.u32()?, bytes.u32()?);
+        if start.saturating_add(len) >= MAX_POSITIONS {
+            return Err(corrupt("a run is too long"));
+        }
+        Ok(Entry { run: Run { start, len, field, opens: true }, owners: bytes.bytes()? })
+    }
+
+    fn write(&self, previous: u32, out: &mut Vec<u8>) {
+        [self.run.start - previous, self.run.len, self.run.field]
+            .into_iter()
+            .for_each(|number| put_varint(out, number));
+        put_bytes(out, self.owners);
+    }
+
+    #[inline]
+    pub fn each_owner(&self, mut each: impl FnMut(u32)) -> Result<()> {
+        let (mut deltas, mut owner) = (Cursor(self.owners), 0u32);
+        while !deltas.is_empty() {
+            owner = owner.wrapping_add(deltas.u32()?);
+            each(owner);
+        }
+        Ok(())
+    }
+
+    fn size(&self) -> usize {
+        5 + self.owners.len()
+    }
+}
+
+/// Takes recipes in any order.
+#[derive(Debug, Default)]
+pub(crate) struct HolderWriter {
+    /// Start, length, field and owner, from the high bits down.
+    uses: Vec<u128>,
+    /// Each is a sorted sequence of entries.
+    sorted: Vec<Vec<u8>>,
+}
+
+impl HolderWriter {
+    /// The memory that it needs beyond the length of the table.
+    pub const MEMORY: usize = 2 * 16 * UNSORTED;
+
+    pub async fn add(&mut self, owner: u32, runs: &[Run]) {
+        for runs in runs.chunks(UNSORTED / 4) {
+            let packed = |run: &Run| {
+                [run.start, run.len, run.field, owner].into_iter().fold(0, |all, part| all << 32 | u128::from(part))
+            };
+            self.uses.extend(runs.iter().filter(|run| run.len > 0).map(packed));
+            if self.uses.len() >= UNSORTED {
+                self.sort().await;
+            }
+        }
+    }
+
+    async fn sort(&mut self) {
+        budget::sort(&mut self.uses).await;
+        self.uses.dedup();
+        let (mut entries, mut owners, mut previous) = (Vec::new(), Vec::new(), 0);
+        for uses in self.uses.chunk_by(|a, b| a >> 32 == b >> 32) {
+            let [start, len, field] = [96, 64, 32].map(|shift| (uses[0] >> shift) as u32);
+            owners.clear();
+            uses.iter().fold(0, |before, &owner| {
+                put_varint(&mut owners, owner as u32 - before);
+                owner as u32
+            });
+            Entry { run: Run { start, len, field, opens: true }, owners: &owners }.write(previous, &mut entries);
+            previous = start;
+        }
+        entries.shrink_to_fit();
+        self.sorted.push(entries);
+        self.uses.clear();
+    }
+
+    /// Writes the table. `origin_rows` has the first and last row of each origin.
+    pub async fn finish(
+        mut self,
+        writer: &mut SegmentWriter<'_, impl Output>,
+        origin_rows: &[(u32, u32)],
+    ) -> Result<()> {
+        self.sort().await;
+        self.uses = Vec::new();
+        let mut sources: Vec<(Cursor, u32)> = self.sorted.iter().map(|entries| (Cursor(entries), 0)).collect();
+        let next_start = |&(mut bytes, previous): &(Cursor, u32)| bytes.u32().ok().map(|delta| previous + delta);
+        let mut heap: BinaryHeap<_> =
+            sources.iter().enumerate().filter_map(|(at, source)| Some(Reverse((next_start(source)?, at)))).collect();
+        let mut block = OpenBlock { entries: Vec::new(), start: 0, fresh: 0, next_try: 0, origin_rows };
+        let mut group = Vec::new();
+        while let Some(Reverse((start, at))) = heap.pop() {
+            let source = &mut sources[at];
+            while next_start(source) == Some(start) {
+                group.push(Entry::read(&mut source.0, std::mem::replace(&mut source.1, start))?);
+            }
+            heap.extend(next_start(source).map(|start| Reverse((start, at))));
+            if heap.peek().is_none_or(|next| next.0.0 > start) {
+                let size = group.iter().map(Entry::size).sum();
+                block.add(&mut writer.tables, start, size, &mut group)?;
+                writer.spent(8 * size).await?;
+            }
+        }
+        block.write(&mut writer.tables)
+    }
+}
+
+struct OpenBlock<'a> {
+    entries: Vec<Entry<'a>>,
+    start: u32,
+    /// The size of the entries that start in it.
+    fresh: usize,
+    /// How large it must be before closing it is considered again.
+    next_try: usize,
+    origin_rows: &'a [(u32, u32)],
+}
+
+impl<'a> OpenBlock<'a> {
+    /// Adds all the entries that have one start.
+    fn add(&mut self, tables: &mut Tables, start: u32, size: usize, group: &mut Vec<Entry<'a>>) -> Result<()> {
+        let grown = self.fresh + size;
+        if self.fresh > 0 && grown >= BLOCK.max(self.next_try) {
+            // Runs that go on are written again, so a block closes only when they are the smaller part.
+            let goes_on = |entry: &Entry| entry.run.end() > start;
+            if 2 * self.entries.iter().filter(|entry| goes_on(entry)).map(Entry::size).sum::<usize>() <= grown {
+                self.write(tables)?;
+                self.entries.retain(goes_on);
+                (self.start, self.fresh, self.next_try) = (start, 0, 0);
+            } else {
+                self.next_try = grown + self.entries.len() / 8;
+            }
+        }
+        self.fresh += size;
+        self.entries.append(group);
+        Ok(())
+    }
+
+    fn write(&self, tables: &mut Tables) -> Result<()> {
+        let (rows, mut first, mut last) = (tables.segment.spans, u32::MAX, 0);
+        for entry in &self.entries {
+            entry.each_owner(|owner| {
+                let reach = owner.checked_sub(rows).map_or((owner, owner), |origin| self.origin_rows[origin as usize]);
+                (first, last) = (first.min(reach.0), last.max(reach.1));
+            })?;
+        }
+        if !self.entries.is_empty() {
+            tables.add(Table::Holders, self.start, [first.into(), last.into()], |out| {
+                self.entries.iter().fold(0, |previous, entry| {
+                    entry.write(previous, out);
+                    entry.run.start
+                });
+            });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! Opens a segment, and reads its blocks in as few rounds as memory allows.
+
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+
+use super::footer::Footer;
+use super::grid::partition_point;
+use super::{Segment, Table};
+use crate::budget::{Claim, Pace};
+use crate::codec::{Cursor, corrupt, decompress};
+use crate::names::NameList;
+use crate::{Io, Result, Reuse};
+
+/// Tables up to this long are read with the footer. That saves a cold search two rounds, and costs a warm one a copy.
+const SMALL_TABLES: u64 = 96 << 10;
+/// The most that one round of a visit reads, unless a single block is longer.
+const ROUND_BYTES: u64 = 8 << 20;
+
+pub(crate) struct SegmentReader<'a, I: Io> {
+    pub io: &'a I,
+    pub segment: &'a Segment,
+    pub footer: Footer,
+    /// The end of the object, as it was read with the footer.
+    resident: Bytes,
+    _claim: Claim<'a, I>,
+}
+
+impl<'a, I: Io> SegmentReader<'a, I> {
+    pub async fn open(io: &'a I, segment: &'a Segment) -> Result<Self> {
+        let hot_len = segment.layout.hot_len;
+        Self::open_with(io, segment, if hot_len <= SMALL_TABLES { hot_len } else { 0 }, Reuse::Always).await
+    }
+
+    /// Opens a segment by reading at least its last `len` bytes.
+    pub async fn open_with(io: &'a I, segment: &'a Segment, len: u64, reuse: Reuse) -> Result<Self> {
+        let (object, footer_len) = (segment.object, segment.layout.footer_len);
+        let range = object.len.saturating_sub(len.max(footer_len.into()))..object.len;
+        let claim = Claim::new(io, (range.end - range.start) as usize)?;
+        let resident = io.read(object, &[range], reuse).await?.pop().unwrap_or_default();
+        let footer = Footer::read(resident.slice(resident.len().saturating_sub(footer_len as usize)..), object.len)?;
+        if footer.origins > segment.spans {
+            return Err(corrupt("a segment has more origins than spans"));
+        }
+        Ok(SegmentReader { io, segment, footer, resident, _claim: claim })
+    }
+
+    /// A range, if it came with the footer.
+    #[inline]
+    pub fn resident(&self, range: &Range<u64>) -> Option<Bytes> {
+        let first = self.segment.object.len - self.resident.len() as u64;
+        (range.start >= first)
+            .then(|| self.resident.slice((range.start - first) as usize..(range.end - first) as usize))
+    }
+
+    /// Reads some blocks of a table in one round, and adds them to `claim`.
+    pub async fn blocks(&self, table: Table, blocks: &[u32], claim: &mut Claim<'_, I>) -> Result<Vec<Bytes>> {
+        let index = self.footer.index(table);
+        let places: Vec<Range<u64>> = blocks.iter().map(|&block| index.place(block)).collect::<Result<_>>()?;
+        if let Some(resident) = places.iter().map(|place| self.resident(place)).collect() {
+            return Ok(resident);
+        }
+        // Neighbours are asked for as one range.
+        let neighbours = || places.chunk_by(|a, b| a.end == b.start);
+        let ranges: Vec<_> = neighbours().map(|places| places[0].start..places[places.len() - 1].end).collect();
+        claim.grow(ranges.iter().map(|range| (range.end - range.start) as usize).sum())?;
+        let reuse = if table.is_hot() { Reuse::Always } else { Reuse::Maybe };
+        let read = self.io.read(self.segment.object, &ranges, reuse).await?;
+        let mut blocks = Vec::with_capacity(places.len());
+        for (places, mut bytes) in neighbours().zip(read) {
+            blocks.extend(places.iter().map(|place| bytes.split_to((place.end - place.start) as usize)));
+        }
+        Ok(blocks)
+    }
+
+    /// Calls `each` with the number and the bytes of some blocks, in the order given.
+    pub async fn visit(
+        &self,
+        table: Table,
+        mut blocks: &[u32],
+        mut each: impl FnMut(u32, &Bytes) -> Result<()> + Send,
+    ) -> Result<()> {
+        let index = self.footer.index(table);
+        let mut pace = Pace::default();
+        while !blocks.is_empty() {
+            let (mut count, mut len) = (0, 0);
+            while count < blocks.len() && len < ROUND_BYTES {
+                len += index.place(blocks[count]).map(|place| place.end - place.start)?;
+                count += 1;
+            }
+            let (now, later) = blocks.split_at(count);
+            let mut claim = Claim::empty(self.io);
+            for (&block, bytes) in now.iter().zip(self.blocks(table, now, &mut claim).await?) {
+                each(block, &bytes)?;
+                pace.spent(500 + 4 * bytes.len()).await;
+            }
+            blocks = later;
+        }
+        Ok(())
+    }
+
+    pub async fn field_names(&self) -> Result<NameList> {
+        let raw_len = self.footer.index(Table::Fields).raw_len(0)?;
+        let _claim = Claim::new(self.io, 3 * raw_len)?;
+        let mut raw = Vec::new();
+        self.visit(Table::Fields, &[0], |_, frame| decompress(frame, raw_len, &mut raw)).await?;
+        NameList::read(&mut Cursor(&raw))
+    }
+
+    /// The blocks of rows that may start within some times.
+    pub(super) fn row_blocks(&self, times: &RangeInclusive<u64>) -> Range<u32> {
+        let index = self.footer.index(Table::Rows);
+        let first = partition_point(index.blocks(), |block| index.first_extra(block) < *times.start());
+        first.saturating_sub(1)..partition_point(index.blocks(), |block| index.first_extra(block) <= *times.end())
+    }
+}

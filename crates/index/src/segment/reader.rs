@@ -1,0 +1,428 @@
+//! A segment, as a search sees it.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidewrack_spans::text::Tokenizer;
+
+use super::grid::{Grid, partition_point};
+use super::holders::Entry;
+use super::rows::trace_hash;
+use super::terms::decode_term;
+use super::{RowBlock, SegmentReader, StoredPiece, Table, TextBlock};
+use crate::budget::Claim;
+use crate::codec::{Cursor, corrupt, decompress, utf8};
+use crate::names::NameList;
+use crate::recipe::{Owner, Run, read_recipe};
+use crate::row::Row;
+use crate::search::{Blocks, Check, Findings, Gate, Judge, List, PieceText, Pieces, Reader};
+use crate::term::{Term, coalesce};
+use crate::{Io, Result};
+
+const BULKY_BLOCK: u64 = 256 << 10;
+
+impl<I: Io> SegmentReader<'_, I> {
+    /// The rows of some blocks, as ranges.
+    fn rows_of(&self, blocks: impl Iterator<Item = u32>) -> Vec<Range<u32>> {
+        let (index, rows) = (self.footer.index(Table::Rows), self.rows());
+        let mut ranges =
+            blocks.map(|block| index.keys(block, rows)).map(|keys| keys.start..keys.end.min(rows)).collect();
+        coalesce(&mut ranges, 0);
+        ranges
+    }
+
+    /// Calls `each` with the pieces of every text block that overlaps the ranges.
+    async fn visit_text(
+        &self,
+        ranges: &[Range<u32>],
+        mut each: impl FnMut(&[StoredPiece]) -> Result<()> + Send,
+    ) -> Result<()> {
+        let index = self.footer.index(Table::Text);
+        let (mut block, mut claim) = (TextBlock::default(), Claim::empty(self.io));
+        let open = |number, frame: &Bytes| {
+            let raw_len = index.raw_len(number)?;
+            claim.cover(2 * raw_len)?;
+            block.load(frame, raw_len, index.key(number))?;
+            each(&block.pieces()?)
+        };
+        self.visit(Table::Text, &index.covering(ranges), open).await
+    }
+
+    /// `wanted` has numbers in one table of recipes, sorted, each with the index that `each` gets for it.
+    async fn visit_recipe_table(
+        &self,
+        table: Table,
+        wanted: &[(u32, usize)],
+        each: &mut (impl FnMut(usize, &[Run]) -> Result<()> + Send),
+    ) -> Result<()> {
+        let index = self.footer.index(table);
+        let mut blocks: Vec<u32> = wanted.iter().map(|&(number, _)| index.find(number)).collect();
+        blocks.dedup();
+        let (mut raw, mut runs, mut claim) = (Vec::new(), Vec::new(), Claim::empty(self.io));
+        let mut wanted = wanted.iter().peekable();
+        let open = |block, frame: &Bytes| {
+            let raw_len = index.raw_len(block)?;
+            claim.cover(7 * raw_len)?;
+            raw.clear();
+            decompress(frame, raw_len, &mut raw)?;
+            let (mut recipes, mut number) = (Cursor(&raw), index.key(block));
+            while !recipes.is_empty() && wanted.peek().is_some() {
+                let recipe = recipes.bytes()?;
+                while let Some(&(_, at)) = wanted.next_if(|wanted| wanted.0 == number) {
+                    read_recipe(recipe, &mut runs)?;
+                    each(at, &runs)?;
+                }
+                number = number.wrapping_add(1);
+            }
+            Ok(())
+        };
+        self.visit(table, &blocks, open).await?;
+        wanted.next().map_or(Ok(()), |_| Err(corrupt("a recipe is missing")))
+    }
+}
+
+/// Notes the owners of a block's runs that hold one of a judge's candidates.
+fn note_holders<I: Io>(block: &[u8], judge: &Judge, rows: u32, findings: &mut Findings<I>) -> Result<()> {
+    let (mut entries, mut start) = (Cursor(block), 0);
+    let wave = findings.rows.clone();
+    let mut anchor = judge.next_anchor(0);
+    while !entries.is_empty() {
+        let entry = Entry::read(&mut entries, start)?;
+        start = entry.run.start;
+        if anchor.is_some_and(|anchor| anchor < start) {
+            anchor = judge.next_anchor(start);
+        }
+        let Some(anchor) = anchor else { break };
+        if anchor < entry.run.end()
+            && let Some(evidence) = judge.evidence(&entry.run)
+        {
+            entry.each_owner(|owner| {
+                if wave.contains(&owner) {
+                    findings.note(judge.leaf, owner - wave.start, evidence);
+                } else if owner >= rows {
+                    findings.note(judge.leaf, findings.origin_slot(owner - rows), evidence);
+                }
+            })?;
+        }
+    }
+    Ok(())
+}
+
+/// The tokens of one piece and its lead, for comparing with a phrase.
+#[derive(Default)]
+struct Spelling {
+    tokenizer: Tokenizer,
+    /// `None` at an empty position.
+    terms: Vec<Option<Term>>,
+    first: u32,
+}
+
+impl Spelling {
+    fn load(&mut self, piece: &StoredPiece, within: &Range<u32>) -> Result<()> {
+        let lead = piece.lead()?;
+        let mut position = piece.start - lead.positions();
+        self.first = position.max(within.start);
+        self.terms.clear();
+        let mut push = |term: &dyn Fn() -> Option<Term>| {
+            if within.contains(&position) {
+                self.terms.push(term());
+            }
+            position = position.saturating_add(1);
+        };
+        if lead.gap {
+            push(&|| None);
+        }
+        lead.words.as_slice().iter().for_each(|word| push(&|| Some(word.term)));
+        if piece.tokens > 0 {
+            self.tokenizer.tokens(utf8(piece.text)?, piece.mode, |token| push(&|| Some(Term::of_token(token))));
+        }
+        Ok(())
+    }
+
+    /// How many of a check's positions are here and hold the right term.
+    fn agreeing(&self, check: &Check, phrase: &[Term]) -> u32 {
+        let start = check.positions.start.max(self.first);
+        let here = self.terms.iter().skip((start - self.first) as usize);
+        let wanted = phrase.iter().skip((check.offset + start - check.positions.start) as usize);
+        here.zip(wanted)
+            .zip(start..check.positions.end)
+            .take_while(|((here, wanted), _)| here.as_ref() == Some(wanted))
+            .count() as u32
+    }
+}
+
+impl<I: Io> Reader for SegmentReader<'_, I> {
+    type Io = I;
+
+    const WAVE: u64 = 32 << 10;
+
+    fn io(&self) -> &I {
+        self.io
+    }
+
+    fn rows(&self) -> u32 {
+        self.segment.spans
+    }
+
+    fn origins(&self) -> u32 {
+        self.footer.origins
+    }
+
+    fn positions(&self) -> u32 {
+        self.segment.layout.positions
+    }
+
+    async fn fields(&self) -> Result<Cow<'_, NameList>> {
+        self.field_names().await.map(Cow::Owned)
+    }
+
+    async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {
+        let in_time = self.row_blocks(&gate.times);
+        let Some(trace) = gate.filter.trace else {
+            let ends = self.rows_of(
+                [in_time.start, in_time.end.saturating_sub(1)].into_iter().filter(|end| in_time.contains(end)),
+            );
+            return Ok(ends.first().zip(ends.last()).map(|(first, last)| first.start..last.end).into_iter().collect());
+        };
+        let (hash, mut blocks) = (u64::from(trace_hash(&trace)), Vec::new());
+        let look = |_, bytes: &Bytes| {
+            let grid = Grid::<2>::read(bytes, &mut Cursor(bytes))?;
+            let first = partition_point(grid.rows(), |row| grid.get(bytes, row, 0) < hash);
+            let rows = (first..grid.rows()).take_while(|&row| grid.get(bytes, row, 0) == hash);
+            blocks.extend(rows.map(|row| grid.get(bytes, row, 1) as u32).filter(|block| in_time.contains(block)));
+            Ok(())
+        };
+        self.visit(Table::Traces, &[self.footer.index(Table::Traces).find(hash as u32)], look).await?;
+        Ok(self.rows_of(blocks.into_iter()))
+    }
+
+    fn settled(&self, gate: &Gate) -> Vec<Range<u32>> {
+        let (index, segment) = (self.footer.index(Table::Rows), self.segment);
+        if segment.last_replaced == 0 && gate.admits_all(segment, segment.first_start..=segment.last_start) {
+            return std::iter::once(0..segment.spans).collect();
+        }
+        self.rows_of((0..index.blocks()).filter(|&block| {
+            let last = if block + 1 < index.blocks() { index.first_extra(block + 1) } else { segment.last_start };
+            index.second_extra(block) == 0 && gate.admits_all(segment, index.first_extra(block)..=last)
+        }))
+    }
+
+    fn reach(&self, rows: &Range<u32>) -> Vec<Range<u32>> {
+        if rows.len() == self.rows() as usize {
+            return std::iter::once(0..self.positions()).collect();
+        }
+        let index = self.footer.index(Table::Holders);
+        let touches =
+            |&block: &u32| index.first_extra(block) < rows.end.into() && index.second_extra(block) >= rows.start.into();
+        let mut ranges = (0..index.blocks()).filter(touches).map(|block| index.keys(block, self.positions())).collect();
+        // A chunk of a long list covers about this many positions, so a smaller hole saves no read.
+        coalesce(&mut ranges, 1 << 16);
+        ranges
+    }
+
+    fn list(&self, term: Term) -> Option<List> {
+        self.footer.list(term)
+    }
+
+    async fn load(&self, wanted: &[(&List, Vec<Range<u32>>)], blocks: &mut Blocks<'_, I>) -> Result<()> {
+        let mut numbers = Vec::new();
+        for (list, ranges) in wanted {
+            let mut next = 0;
+            for chunks in ranges.iter().map(|range| self.footer.chunks(list, range)) {
+                numbers
+                    .extend((chunks.start.max(next)..chunks.end).filter(|block| !blocks.by_number.contains_key(block)));
+                next = next.max(chunks.end);
+            }
+        }
+        numbers.sort_unstable();
+        numbers.dedup();
+        let read = self.blocks(Table::Terms, &numbers, &mut blocks.claim).await?;
+        blocks.by_number.extend(numbers.into_iter().zip(read));
+        Ok(())
+    }
+
+    fn decode(&self, blocks: &Blocks<I>, list: &List, range: Range<u32>, out: &mut Vec<u32>) -> Result<()> {
+        for number in self.footer.chunks(list, &range) {
+            let known = out.len();
+            decode_term(blocks.get(number)?, &list.term, out)?;
+            out.truncate(known + out[known..].partition_point(|&position| position < range.end));
+            out.drain(known..known + out[known..].partition_point(|&position| position < range.start));
+        }
+        Ok(())
+    }
+
+    fn probe(&self, blocks: &Blocks<I>, list: &List, anchors: &[u32], shift: i32, found: &mut [bool]) -> Result<()> {
+        let index = self.footer.index(Table::Terms);
+        let wanted = |anchor: u32| anchor.saturating_add_signed(shift);
+        let mut positions = Vec::new();
+        // Position 0 is always empty, and nothing is before it.
+        let mut done = anchors.partition_point(|&anchor| wanted(anchor) == 0);
+        while let Some(first) = anchors.get(done).map(|&anchor| wanted(anchor)).filter(|&first| first < u32::MAX) {
+            let number = self.footer.chunks(list, &(first..first + 1)).start;
+            let end = if number < list.at.1 { index.key(number + 1) } else { u32::MAX };
+            let count = anchors[done..].partition_point(|&anchor| wanted(anchor) < end).max(1);
+            positions.clear();
+            decode_term(blocks.get(number)?, &list.term, &mut positions)?;
+            intersect(&anchors[done..done + count], shift, &positions, &mut found[done..done + count]);
+            done += count;
+        }
+        Ok(())
+    }
+
+    async fn holders(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
+        let index = self.footer.index(Table::Holders);
+        let mut blocks = Vec::new();
+        for judge in judges {
+            let mut from = 0;
+            while let Some(anchor) = judge.next_anchor(from).filter(|&anchor| anchor < self.positions()) {
+                let block = index.find(anchor);
+                blocks.push(block);
+                from = index.keys(block, u32::MAX).end.max(anchor + 1);
+            }
+        }
+        blocks.sort_unstable();
+        blocks.dedup();
+        let note = |block, bytes: &Bytes| {
+            let mut here = judges.iter().filter_map(|judge| judge.within(index.keys(block, u32::MAX)));
+            here.try_for_each(|judge| note_holders(bytes, &judge, self.rows(), findings))
+        };
+        self.visit(Table::Holders, &blocks, note).await
+    }
+
+    async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {
+        if self.origins() == 1 {
+            return Ok(vec![0; rows.len()]);
+        }
+        let index = self.footer.index(Table::RowOrigins);
+        let mut origins = Vec::with_capacity(rows.len());
+        let add = |block, bytes: &Bytes| {
+            let grid = Grid::<1>::read(bytes, &mut Cursor(bytes))?;
+            let first = rows.start.saturating_sub(index.key(block));
+            let wanted = (first..grid.rows()).take(rows.len() - origins.len());
+            origins.extend(wanted.map(|row| grid.get(bytes, row, 0) as u32));
+            Ok(())
+        };
+        self.visit(Table::RowOrigins, &index.covering(std::slice::from_ref(&rows)), add).await?;
+        Ok(origins)
+    }
+
+    async fn visit_rows(&self, rows: &[u32], mut each: impl FnMut(u32, &Row) + Send) -> Result<()> {
+        let index = self.footer.index(Table::Rows);
+        let (mut blocks, mut held) = (Vec::new(), 0..0);
+        for row in rows {
+            if !held.contains(row) {
+                blocks.push(index.find(*row));
+                held = index.keys(blocks[blocks.len() - 1], self.rows());
+            }
+        }
+        let mut rows = rows.iter().peekable();
+        let open = |number, bytes: &Bytes| {
+            let (block, held) = (RowBlock::read(bytes)?, index.keys(number, self.rows()));
+            while let Some(&row) = rows.next_if(|row| held.contains(row)) {
+                each(row, &block.row(row - held.start)?);
+            }
+            Ok(())
+        };
+        self.visit(Table::Rows, &blocks, open).await?;
+        rows.next().map_or(Ok(()), |_| Err(corrupt("a row is missing")))
+    }
+
+    async fn visit_recipes(
+        &self,
+        owners: &[Owner],
+        mut each: impl FnMut(usize, &[Run]) -> Result<()> + Send,
+    ) -> Result<()> {
+        let (mut spans, mut origins) = (Vec::new(), Vec::new());
+        for (at, owner) in owners.iter().enumerate() {
+            match *owner {
+                Owner::Span(number) => spans.push((number, at)),
+                Owner::Origin(number) => origins.push((number, at)),
+            }
+        }
+        for (table, mut wanted) in [(Table::Recipes, spans), (Table::Origins, origins)] {
+            wanted.sort_unstable();
+            self.visit_recipe_table(table, &wanted, &mut each).await?;
+        }
+        Ok(())
+    }
+
+    async fn spells(&self, phrase: &[Term], checks: &[Check]) -> Result<Vec<bool>> {
+        let mut order: Vec<usize> = (0..checks.len()).collect();
+        order.sort_unstable_by_key(|&at| checks[at].positions.start);
+        let mut ranges = checks.iter().map(|check| check.positions.clone()).collect();
+        coalesce(&mut ranges, 0);
+        let mut agreeing = vec![0; checks.len()];
+        let mut spelling = Spelling::default();
+        let mut claim = Claim::empty(self.io);
+        let compare = |pieces: &[StoredPiece]| {
+            for piece in pieces {
+                // Generous at the start, since a piece's lead belongs to it.
+                let position = piece.start.saturating_sub(crate::term::CONTEXT as u32 + 1);
+                let end = piece.extent().end;
+                let first = order
+                    .partition_point(|&at| checks[at].positions.start.saturating_add(phrase.len() as u32) <= position);
+                let near = order[first..].iter().take_while(|&&at| checks[at].positions.start < end);
+                let near = near.filter(|&&at| checks[at].positions.end > position);
+                let around = near.clone().map(|&at| checks[at].positions.clone());
+                if let Some(within) = around.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) {
+                    claim.cover(2 * size_of::<Option<Term>>() * within.len().min(piece.tokens as usize + 4))?;
+                    spelling.load(piece, &within)?;
+                    near.for_each(|&at| agreeing[at] += spelling.agreeing(&checks[at], phrase));
+                }
+            }
+            Ok(())
+        };
+        self.visit_text(&ranges, compare).await?;
+        Ok(checks.iter().zip(agreeing).map(|(check, agreeing)| agreeing as usize == check.positions.len()).collect())
+    }
+
+    async fn pieces(&self, ranges: &[Range<u32>]) -> Result<Pieces<'_, I>> {
+        let mut kept = Pieces { list: Vec::new(), claim: Claim::empty(self.io) };
+        let keep = |pieces: &[StoredPiece]| {
+            let is_wanted = |piece: &&StoredPiece| {
+                let next = ranges.get(ranges.partition_point(|range| range.end <= piece.start));
+                next.is_some_and(|range| range.start < piece.extent().end)
+            };
+            let wanted = pieces.iter().filter(is_wanted);
+            kept.claim.grow(wanted.clone().map(|piece| piece.text.len() + 2 * size_of::<PieceText>()).sum())?;
+            kept.list.extend(wanted.map(|piece| PieceText {
+                extent: piece.extent(),
+                mode: piece.mode,
+                text: piece.text.to_vec().into(),
+            }));
+            Ok(())
+        };
+        self.visit_text(ranges, keep).await?;
+        Ok(kept)
+    }
+
+    fn is_bulky(&self, range: &Range<u32>) -> bool {
+        let index = self.footer.index(Table::Text);
+        index.covering(std::slice::from_ref(range)).into_iter().any(|block| index.first_extra(block) > BULKY_BLOCK)
+    }
+
+    async fn warm(&self, ranges: &[Range<u32>]) -> Result<()> {
+        if self.resident(&self.segment.hot()).is_some() {
+            return Ok(());
+        }
+        self.visit(Table::Text, &self.footer.index(Table::Text).covering(ranges), |_, _| Ok(())).await
+    }
+}
+
+/// Sets `found[i]` if `positions` has the one `shift` after `anchors[i]`. Both are in order.
+fn intersect(anchors: &[u32], shift: i32, positions: &[u32], found: &mut [bool]) {
+    if anchors.len() < positions.len() / 16 {
+        for (anchor, found) in anchors.iter().zip(found) {
+            *found = positions.binary_search(&anchor.wrapping_add_signed(shift)).is_ok();
+        }
+        return;
+    }
+    let (mut a, mut p) = (0, 0);
+    while a < anchors.len() && p < positions.len() {
+        let (wanted, position) = (anchors[a].wrapping_add_signed(shift), positions[p]);
+        found[a] = wanted == position;
+        a += usize::from(wanted <= position);
+        p += usize::from(wanted >= position);
+    }
+}

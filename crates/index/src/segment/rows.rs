@@ -1,0 +1,208 @@
+//! The rows table, and the two small tables that are derived from it.
+//!
+//! ```text
+//! rows block        = grid  traces:bytes  count:varint label:bytes*  (span id:8  parent:8  digest:16)*rows
+//! row origins block = grid of one column
+//! traces block      = grid of (hash of a trace id, a rows block that holds the trace), sorted
+//! ```
+//!
+//! The grid of a rows block has the columns named below. Traces, names and services are stored once a block, and the
+//! grid points into them.
+
+use foldhash::HashMap;
+use tidewrack_spans::{SpanId, SpanKey, TraceId};
+
+use super::grid::{Grid, write_grid};
+use super::{SegmentWriter, Table, Tables};
+use crate::budget;
+use crate::codec::{Cursor, corrupt, put_bytes};
+use crate::names::{NameList, Names};
+use crate::row::{Row, parent_of, status_code, status_of};
+use crate::{Output, Result};
+
+const START: usize = 0;
+const DURATION: usize = 1;
+const TRACE: usize = 2;
+const NAME: usize = 3;
+const SERVICE: usize = 4;
+const STATUS: usize = 5;
+const SIZE: usize = 6;
+const SAVED: usize = 7;
+/// 0 if the copy stands, else how long after it was saved it was replaced.
+const STOOD: usize = 8;
+const RECIPE: usize = 9;
+const ORIGIN: usize = 10;
+const COLUMNS: usize = 11;
+
+const IDS: usize = 32;
+const BLOCK_ROWS: usize = 128;
+const BLOCK_LABEL_BYTES: usize = 16 << 10;
+const ORIGIN_BLOCK_ROWS: usize = 16 << 10;
+const TRACE_BLOCK_ROWS: usize = 1024;
+
+pub(super) fn trace_hash(trace: &TraceId) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(&trace.0) as u32
+}
+
+/// Takes rows in order of key.
+#[derive(Debug, Default)]
+pub(crate) struct RowWriter {
+    grid: Vec<[u64; COLUMNS]>,
+    ids: Vec<u8>,
+    traces: Vec<u8>,
+    trace_numbers: HashMap<TraceId, u64>,
+    labels: Names,
+    label_bytes: usize,
+    origins: Vec<u32>,
+    /// A trace's hash in the high half and a block in the low.
+    trace_blocks: Vec<u64>,
+}
+
+impl RowWriter {
+    /// The memory that it needs for each row.
+    pub const ROW_MEMORY: usize = 2 * (4 + 8);
+
+    pub fn push(&mut self, writer: &mut SegmentWriter<impl Output>, row: &Row) {
+        let block = writer.tables.blocks(Table::Rows);
+        let next_trace = self.trace_numbers.len() as u64;
+        let trace = *self.trace_numbers.entry(row.key.trace).or_insert(next_trace);
+        if trace == next_trace {
+            self.traces.extend_from_slice(&row.key.trace.0);
+            self.trace_blocks.push(u64::from(trace_hash(&row.key.trace)) << 32 | u64::from(block));
+            writer.keys.add_trace(row.key.trace);
+        }
+        let mut columns = [0; COLUMNS];
+        for (column, label) in [(NAME, row.name), (SERVICE, row.service)] {
+            let known = self.labels.list.len();
+            columns[column] = self.labels.id(label).into();
+            self.label_bytes += if self.labels.list.len() > known { label.len() } else { 0 };
+        }
+        columns[START] = row.key.start;
+        columns[DURATION] = row.end.wrapping_sub(row.key.start);
+        columns[TRACE] = trace;
+        columns[STATUS] = status_code(row.status).into();
+        columns[SIZE] = row.size;
+        columns[SAVED] = row.saved;
+        columns[STOOD] = row.replaced.saturating_sub(row.saved);
+        columns[RECIPE] = row.recipe.into();
+        columns[ORIGIN] = row.origin.into();
+        self.grid.push(columns);
+        self.ids.extend_from_slice(&row.key.span.0);
+        self.ids.extend_from_slice(&row.parent.unwrap_or_default().0);
+        self.ids.extend_from_slice(&row.digest.to_le_bytes());
+        self.origins.push(row.origin);
+
+        let segment = &mut writer.tables.segment;
+        segment.spans += 1;
+        segment.standing += u32::from(row.replaced == 0);
+        segment.input_bytes = segment.input_bytes.saturating_add(row.size);
+        (segment.first_start, segment.last_start) = (segment.first_start.min(row.key.start), row.key.start);
+        (segment.first_saved, segment.last_saved) =
+            (segment.first_saved.min(row.saved), segment.last_saved.max(row.saved));
+        segment.last_replaced = segment.last_replaced.max(row.replaced);
+        if self.grid.len() == BLOCK_ROWS || self.label_bytes >= BLOCK_LABEL_BYTES {
+            self.end_block(&mut writer.tables);
+        }
+    }
+
+    fn end_block(&mut self, tables: &mut Tables) {
+        let Some(first) = self.grid.first() else { return };
+        let extras = [first[START], self.grid.iter().any(|row| row[STOOD] != 0).into()];
+        tables.add(Table::Rows, (self.origins.len() - self.grid.len()) as u32, extras, |out| {
+            write_grid(&self.grid, out);
+            put_bytes(out, &self.traces);
+            self.labels.list.write(0, out);
+            out.append(&mut self.ids);
+        });
+        self.grid.clear();
+        self.traces.clear();
+        self.trace_numbers.clear();
+        (self.labels, self.label_bytes) = (Names::default(), 0);
+    }
+
+    /// Writes the derived tables. Returns the first and last row of each of the origins.
+    pub async fn finish(
+        mut self,
+        writer: &mut SegmentWriter<'_, impl Output>,
+        origins: u32,
+    ) -> Result<Vec<(u32, u32)>> {
+        self.end_block(&mut writer.tables);
+        let mut origin_rows = vec![(u32::MAX, 0); origins as usize];
+        for (origins, first) in self.origins.chunks(ORIGIN_BLOCK_ROWS).zip((0..).step_by(ORIGIN_BLOCK_ROWS)) {
+            for (&origin, row) in origins.iter().zip(first..) {
+                let rows = &mut origin_rows[origin as usize];
+                *rows = (rows.0.min(row), row);
+            }
+            let grid: Vec<_> = origins.iter().map(|&origin| [u64::from(origin)]).collect();
+            writer.tables.add(Table::RowOrigins, first, [0, 0], |out| write_grid(&grid, out));
+            writer.spent(5 * origins.len()).await?;
+        }
+
+        budget::sort(&mut self.trace_blocks).await;
+        let mut grid = Vec::new();
+        let mut traces = self.trace_blocks.chunk_by(|a, b| a >> 32 == b >> 32).peekable();
+        while let Some(blocks) = traces.next() {
+            grid.extend(blocks.iter().map(|pair| [pair >> 32, pair & u64::from(u32::MAX)]));
+            if grid.len() >= TRACE_BLOCK_ROWS || traces.peek().is_none() {
+                writer.tables.add(Table::Traces, grid[0][0] as u32, [0, 0], |out| write_grid(&grid, out));
+                writer.spent(10 * std::mem::take(&mut grid).len()).await?;
+            }
+        }
+        Ok(origin_rows)
+    }
+}
+
+/// A rows block, opened.
+#[derive(Debug)]
+pub(crate) struct RowBlock<B> {
+    bytes: B,
+    grid: Grid<COLUMNS>,
+    traces: std::ops::Range<usize>,
+    labels: NameList,
+    ids_at: usize,
+}
+
+impl<B: AsRef<[u8]>> RowBlock<B> {
+    pub fn read(bytes: B) -> Result<Self> {
+        let all = bytes.as_ref();
+        let mut rest = Cursor(all);
+        let grid = Grid::read(all, &mut rest)?;
+        let traces_len = rest.bytes()?.len();
+        let traces_end = all.len() - rest.0.len();
+        let labels = NameList::read(&mut rest)?;
+        if rest.0.len() != grid.rows() as usize * IDS {
+            return Err(corrupt("a block of rows has the wrong length"));
+        }
+        let ids_at = all.len() - rest.0.len();
+        Ok(RowBlock { bytes, grid, traces: traces_end - traces_len..traces_end, labels, ids_at })
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.grid.rows()
+    }
+
+    #[inline]
+    pub fn row(&self, row: u32) -> Result<Row<'_>> {
+        let all = self.bytes.as_ref();
+        let get = |column| self.grid.get(all, row, column);
+        let mut ids = Cursor(all.get(self.ids_at + row as usize * IDS..).unwrap_or_default());
+        let trace =
+            all[self.traces.clone()].as_chunks().0.get(get(TRACE) as usize).ok_or_else(|| corrupt("unknown trace"))?;
+        let key = SpanKey { start: get(START), trace: TraceId(*trace), span: SpanId(ids.array()?) };
+        let (saved, stood) = (get(SAVED), get(STOOD));
+        Ok(Row {
+            key,
+            end: key.start.wrapping_add(get(DURATION)),
+            parent: parent_of(ids.array()?),
+            status: status_of(get(STATUS))?,
+            name: self.labels.get(get(NAME) as u32),
+            service: self.labels.get(get(SERVICE) as u32),
+            size: get(SIZE),
+            digest: u128::from_le_bytes(ids.array()?),
+            saved,
+            replaced: if stood == 0 { 0 } else { saved.saturating_add(stood) },
+            recipe: get(RECIPE) as u32,
+            origin: get(ORIGIN) as u32,
+        })
+    }
+}

@@ -1,0 +1,132 @@
+//! Collects a segment's blocks, one table after another, and streams them out.
+
+use super::footer::{IndexRows, TABLES, Table, write_footer};
+use super::{Layout, Segment};
+use crate::budget::Pace;
+use crate::codec::compress;
+use crate::directory::{Directory, Keys};
+use crate::names::NameList;
+use crate::{Object, Output, Result};
+
+/// Bytes are handed to the output in parts of about this size.
+const PART: usize = 1 << 20;
+/// The zstd level of the tables that are compressed.
+const LEVEL: i32 = 1;
+
+/// The synchronous side of the writer, which the encoders of the tables add blocks to.
+#[derive(Debug)]
+pub(crate) struct Tables {
+    pending: Vec<u8>,
+    /// How much of the object came before `pending`.
+    sent: u64,
+    indexes: [IndexRows; TABLES],
+    pub(super) term_keys: Vec<u8>,
+    /// The record so far.
+    pub(super) segment: Segment,
+    hot_at: Option<u64>,
+    /// The work since the last pause.
+    nanos: usize,
+}
+
+impl Tables {
+    /// The memory that it holds, apart from its largest block, for a segment of about this length.
+    pub fn memory(object_len: u64) -> usize {
+        3 * PART + object_len as usize / 64
+    }
+
+    /// Adds a block. A table's blocks come together, and those of the hot tables last.
+    pub(super) fn add(&mut self, table: Table, key: u32, extras: [u64; 2], write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.len();
+        write(&mut self.pending);
+        let end = self.len();
+        let index = &mut self.indexes[table as usize];
+        if index.blocks.is_empty() {
+            index.offset = start;
+        }
+        index.blocks.push([key.into(), end - index.offset, extras[0], extras[1]]);
+        if table.is_hot() {
+            self.hot_at.get_or_insert(start);
+        }
+        if table == Table::Holders {
+            self.segment.layout.resident_len += end - start;
+        } else {
+            self.note_size((end - start) as usize);
+        }
+    }
+
+    pub(super) fn add_compressed(&mut self, table: Table, key: u32, raw: &[u8], level: Option<i32>) {
+        self.add(table, key, [raw.len() as u64, 0], |out| compress(raw, level.unwrap_or(LEVEL), out));
+        self.note_size(raw.len());
+        self.nanos += 3 * raw.len();
+    }
+
+    pub(super) fn note_size(&mut self, block: usize) {
+        self.segment.layout.largest_block = self.segment.layout.largest_block.max(block as u32);
+    }
+
+    pub(super) fn blocks(&self, table: Table) -> u32 {
+        self.indexes[table as usize].blocks.len() as u32
+    }
+
+    fn len(&self) -> u64 {
+        self.sent + self.pending.len() as u64
+    }
+}
+
+pub(crate) struct SegmentWriter<'a, O> {
+    pub tables: Tables,
+    pub keys: Keys,
+    out: &'a mut O,
+    pace: Pace,
+}
+
+impl<'a, O: Output> SegmentWriter<'a, O> {
+    pub fn new(out: &'a mut O, keys_at_most: u64) -> Self {
+        let tables = Tables {
+            pending: Vec::new(),
+            sent: 0,
+            indexes: Default::default(),
+            term_keys: Vec::new(),
+            segment: Segment::placeholder(Object { id: 0, len: 0 }),
+            hot_at: None,
+            nanos: 0,
+        };
+        SegmentWriter { tables, keys: Keys::new(keys_at_most), out, pace: Pace::default() }
+    }
+
+    /// Notes about this much work. If the time has come, sends the finished blocks on and pauses.
+    #[inline]
+    pub async fn spent(&mut self, nanos: usize) -> Result<()> {
+        if self.tables.pending.len() >= PART {
+            self.send().await?;
+        }
+        self.pace.spent(nanos + std::mem::take(&mut self.tables.nanos)).await;
+        Ok(())
+    }
+
+    async fn send(&mut self) -> Result<()> {
+        let part = std::mem::take(&mut self.tables.pending);
+        self.tables.sent += part.len() as u64;
+        self.out.write(part.into()).await
+    }
+
+    /// Ends the segment with its fields and footer, and then writes its filter.
+    pub async fn finish(mut self, fields: &NameList, origins: u32) -> Result<(Segment, Directory)> {
+        let mut names = Vec::new();
+        fields.write(0, &mut names);
+        fields.iter().for_each(|field| self.keys.add_field(field));
+        let tables = &mut self.tables;
+        tables.add_compressed(Table::Fields, 0, &names, None);
+        let footer_at = tables.len();
+        write_footer(origins, &tables.indexes, &tables.term_keys, &mut tables.pending);
+        tables.segment.layout = Layout {
+            hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),
+            footer_len: (tables.len() - footer_at) as u32,
+            resident_len: tables.segment.layout.resident_len + names.len() as u64,
+            ..tables.segment.layout
+        };
+        self.send().await?;
+        let segment = Segment { object: self.out.finish().await?, ..self.tables.segment };
+        Ok((segment, self.keys.write(self.out).await?))
+    }
+}

@@ -1,0 +1,69 @@
+//! The one way to read spans, wherever they are.
+
+use tidewrack_spans::otlp::Span;
+use tidewrack_spans::query::Query;
+
+use crate::search::{self, Gate};
+use crate::segment::SegmentReader;
+use crate::tail::TailReader;
+use crate::{Found, Io, Place, Result, Search, Segment, Snippet, Tail, Visible};
+
+/// Something that holds spans.
+#[derive(Debug, Clone, Copy)]
+pub enum Source<'a> {
+    /// An extent in memory. It must hold, indexed, every batch that `saved` calls committed.
+    Tail {
+        /// Its spans.
+        tail: &'a Tail,
+        /// Each batch's sequence number; 0, or past the end, if the batch is not committed.
+        saved: &'a [u64],
+    },
+    /// A segment on object storage.
+    Segment(&'a Segment),
+}
+
+/// Evaluates `$body` with `$reader` bound to the reader of either kind of source.
+macro_rules! with_reader {
+    ($source:expr, $io:expr, |$reader:ident| $body:expr) => {
+        match *$source {
+            Source::Tail { tail, saved } => {
+                let $reader = &TailReader::open($io, tail, saved)?;
+                $body
+            }
+            Source::Segment(segment) => {
+                let $reader = &SegmentReader::open($io, segment).await?;
+                $body
+            }
+        }
+    };
+}
+
+impl Source<'_> {
+    /// Finds the visible spans that match.
+    pub async fn search(&self, io: &impl Io, search: &Search, visible: &Visible) -> Result<Found> {
+        let gate = Gate::new(search, visible);
+        if matches!(self, Source::Segment(segment) if gate.shuts_out(segment)) {
+            return Ok(Found::default());
+        }
+        with_reader!(self, io, |reader| search::search(reader, search, &gate).await)
+    }
+
+    /// The snippets of each place. The places come from a search of this source with the same query.
+    pub async fn snippets(&self, io: &impl Io, query: &Query, places: &[Place]) -> Result<Vec<Vec<Snippet>>> {
+        if places.iter().all(|place| place.witnesses.is_empty()) {
+            return Ok(vec![Vec::new(); places.len()]);
+        }
+        with_reader!(self, io, |reader| search::snippets(reader, query, places).await)
+    }
+
+    /// The spans at places that a search of this source gave, byte for byte.
+    pub async fn spans(&self, io: &impl Io, places: &[Place]) -> Result<Vec<Span>> {
+        with_reader!(self, io, |reader| search::spans(reader, places).await)
+    }
+
+    /// The field names of the visible spans, sorted.
+    pub async fn fields(&self, io: &impl Io, visible: &Visible) -> Result<Vec<String>> {
+        let everything = Search::new(Query::And(Vec::new()), usize::MAX);
+        with_reader!(self, io, |reader| search::fields(reader, &Gate::new(&everything, visible)).await)
+    }
+}

@@ -1,0 +1,257 @@
+//! A tail, as a search sees it.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use super::{GAP, Tail, scan};
+use crate::budget::{Claim, Pace};
+use crate::codec::corrupt;
+use crate::names::NameList;
+use crate::recipe::{Owner, Run};
+use crate::row::Row;
+use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceText, Pieces, Reader};
+use crate::term::{Term, coalesce};
+use crate::{Error, Io, Result};
+
+/// A run of positions shares one bit in the filter that spares most runs a binary search.
+const GRAIN: u32 = 8;
+const BULKY_TEXT: usize = 256 << 10;
+
+pub(crate) struct TailReader<'a, I> {
+    io: &'a I,
+    tail: &'a Tail,
+    saved: &'a [u64],
+}
+
+impl Tail {
+    /// Fails unless every committed batch is here and indexed: a holder never answers with what it happens to have.
+    pub(crate) fn check_holds(&self, saved: &[u64]) -> Result<()> {
+        let ready = self.spans.get(self.stream.order.len()).map_or(self.batches(), |unindexed| unindexed.batch);
+        if saved.iter().skip(ready as usize).any(|&saved| saved != 0) {
+            return Err(Error::Unavailable(format!("the tail has only {ready} of its committed batches ready")));
+        }
+        Ok(())
+    }
+}
+
+impl<'a, I: Io> TailReader<'a, I> {
+    pub fn open(io: &'a I, tail: &'a Tail, saved: &'a [u64]) -> Result<Self> {
+        tail.check_holds(saved)?;
+        Ok(TailReader { io, tail, saved })
+    }
+
+    /// The numbers of the spans in some rows.
+    fn spans_in(&self, rows: &Range<u32>) -> &'a [u32] {
+        &self.tail.stream.order[rows.start as usize..rows.end as usize]
+    }
+
+    fn pieces_in(&self, range: &Range<u32>) -> impl Iterator<Item = &'a super::Piece> + use<'a, I> {
+        let (stream, end) = (&self.tail.stream, range.end);
+        stream.pieces[stream.piece_at(range.start)..].iter().take_while(move |piece| piece.start < end)
+    }
+}
+
+/// Which stretches of the stream hold an anchor.
+struct Grains(Vec<u64>);
+
+impl Grains {
+    fn of(judge: &Judge, positions: u32) -> Grains {
+        let mut words = vec![0; (positions / GRAIN / 64) as usize + 1];
+        for grain in judge.anchors().filter(|&anchor| anchor < positions).map(|anchor| anchor / GRAIN) {
+            words[grain as usize / 64] |= 1 << (grain % 64);
+        }
+        Grains(words)
+    }
+
+    /// False only if the run holds no anchor.
+    #[inline]
+    fn may_touch(&self, run: &Run) -> bool {
+        let (first, last) = (run.start / GRAIN, (run.extent().end - 1) / GRAIN);
+        let (low, high) = (u64::MAX << (first % 64), u64::MAX >> (63 - last % 64));
+        match &self.0[first as usize / 64..=last as usize / 64] {
+            [only] => only & low & high != 0,
+            [head, middle @ .., tail] => {
+                head & low != 0 || tail & high != 0 || middle.len() > 8 || middle.iter().any(|&word| word != 0)
+            }
+            [] => false,
+        }
+    }
+}
+
+impl<I: Io> Reader for TailReader<'_, I> {
+    type Io = I;
+
+    const WAVE: u64 = 256;
+
+    fn io(&self) -> &I {
+        self.io
+    }
+
+    fn rows(&self) -> u32 {
+        self.tail.stream.order.len() as u32
+    }
+
+    fn origins(&self) -> u32 {
+        self.tail.stream.origins.len()
+    }
+
+    fn positions(&self) -> u32 {
+        self.tail.stream.terms.len() as u32
+    }
+
+    async fn fields(&self) -> Result<Cow<'_, NameList>> {
+        Ok(Cow::Borrowed(&self.tail.fields.list))
+    }
+
+    async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {
+        let (order, spans) = (&self.tail.stream.order, &self.tail.spans);
+        let mut first = order.partition_point(|&span| spans[span as usize].key.start < *gate.times.start());
+        let mut end = order.partition_point(|&span| spans[span as usize].key.start <= *gate.times.end()).max(first);
+        if let Some(trace) = gate.filter.trace {
+            let is_other = |&&span: &&u32| spans[span as usize].key.trace != trace;
+            first += order[first..end].iter().take_while(is_other).count();
+            end -= order[first..end].iter().rev().take_while(is_other).count();
+        }
+        Ok(Some(first as u32..end as u32).into_iter().filter(|rows| !rows.is_empty()).collect())
+    }
+
+    fn settled(&self, _: &Gate) -> Vec<Range<u32>> {
+        Vec::new()
+    }
+
+    fn reach(&self, rows: &Range<u32>) -> Vec<Range<u32>> {
+        /// Sorting more runs than this takes longer than scanning the whole stream.
+        const MAX_RUNS: usize = 1 << 14;
+        let (mut ranges, mut last_origin) = (Vec::new(), None);
+        for &span in self.spans_in(rows) {
+            let origin = self.tail.spans[span as usize].origin;
+            let origin_runs =
+                if last_origin.replace(origin) == Some(origin) { &[] } else { self.tail.recipe(Owner::Origin(origin)) };
+            let runs = self.tail.recipe(Owner::Span(span));
+            if ranges.len() + runs.len() + origin_runs.len() > MAX_RUNS || rows.len() as u32 > self.rows() / 4 {
+                ranges.clear();
+                ranges.push(0..self.positions());
+                break;
+            }
+            ranges.extend(runs.iter().chain(origin_runs).map(|run| run.start..run.end()));
+        }
+        coalesce(&mut ranges, 256);
+        ranges
+    }
+
+    fn list(&self, term: Term) -> Option<List> {
+        let known = self.tail.stream.dictionary.find(&term)?;
+        Some(List { term, count: known.count, at: (known.id, known.first_position) })
+    }
+
+    async fn load(&self, _: &[(&List, Vec<Range<u32>>)], _: &mut Blocks<'_, I>) -> Result<()> {
+        Ok(())
+    }
+
+    fn decode(&self, _: &Blocks<I>, list: &List, range: Range<u32>, out: &mut Vec<u32>) -> Result<()> {
+        let (id, first) = (list.at.0, list.at.1.max(range.start));
+        if let Some(terms) = self.tail.stream.terms.get(first as usize..range.end.min(self.positions()) as usize)
+            && out.len() < list.count as usize
+        {
+            scan::positions_of(id, terms, first, list.count as usize, out);
+        }
+        Ok(())
+    }
+
+    fn probe(&self, _: &Blocks<I>, list: &List, anchors: &[u32], shift: i32, found: &mut [bool]) -> Result<()> {
+        for (anchor, found) in anchors.iter().zip(found) {
+            *found = self.tail.stream.terms.get(anchor.wrapping_add_signed(shift) as usize) == Some(&list.at.0);
+        }
+        Ok(())
+    }
+
+    async fn holders(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
+        let _claim = Claim::new(self.io, (self.positions() / GRAIN / 8) as usize)?;
+        let mut pace = Pace::default();
+        let first_origin = findings.origin_slot(0);
+        for judge in judges {
+            let grains = Grains::of(judge, self.positions());
+            let first_anchor = judge.next_anchor(0).unwrap_or(u32::MAX);
+            let spans = self.spans_in(&findings.rows).iter().map(|&span| Owner::Span(span));
+            let origins = (0..self.origins()).map(Owner::Origin);
+            for (slot, owner) in (0..).zip(spans).chain((first_origin..).zip(origins)) {
+                let runs = self.tail.recipe(owner);
+                // An owner's skeleton was the last of the stream when it came, so it holds nothing after that.
+                if runs.last().is_some_and(|skeleton| skeleton.start < first_anchor) {
+                    continue;
+                }
+                // The newest text of a conversation is at its end, and so is what is rare.
+                let touching = runs.iter().rev().filter(|run| run.len > 0 && grains.may_touch(run));
+                for evidence in touching.filter_map(|run| judge.evidence(run)) {
+                    findings.note(judge.leaf, slot, evidence);
+                    if matches!(evidence, Evidence::Sure { .. }) {
+                        break;
+                    }
+                }
+                pace.spent(40 + 2 * runs.len()).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {
+        Ok(self.spans_in(&rows).iter().map(|&span| self.tail.spans[span as usize].origin).collect())
+    }
+
+    async fn visit_rows(&self, rows: &[u32], mut each: impl FnMut(u32, &Row) + Send) -> Result<()> {
+        rows.iter().for_each(|&row| each(row, &self.tail.row(self.tail.stream.order[row as usize], self.saved)));
+        Ok(())
+    }
+
+    async fn visit_recipes(
+        &self,
+        owners: &[Owner],
+        mut each: impl FnMut(usize, &[Run]) -> Result<()> + Send,
+    ) -> Result<()> {
+        let mut pace = Pace::default();
+        for (index, &owner) in owners.iter().enumerate() {
+            let (Owner::Span(number) | Owner::Origin(number)) = owner;
+            if number >= if owner == Owner::Span(number) { self.rows() } else { self.origins() } {
+                return Err(corrupt("a place is of another source"));
+            }
+            let runs = self.tail.recipe(owner);
+            each(index, runs)?;
+            pace.spent(200 + 20 * runs.len()).await;
+        }
+        Ok(())
+    }
+
+    async fn spells(&self, phrase: &[Term], checks: &[Check]) -> Result<Vec<bool>> {
+        let stream = &self.tail.stream;
+        let ids: Vec<u32> =
+            phrase.iter().map(|term| stream.dictionary.find(term).map_or(GAP, |known| known.id)).collect();
+        let spells = |Check { positions, offset }: &Check| {
+            let terms = stream.terms.get(positions.start as usize..positions.end as usize);
+            terms.is_some_and(|terms| ids[*offset as usize..].starts_with(terms))
+        };
+        Ok(checks.iter().map(spells).collect())
+    }
+
+    async fn pieces(&self, ranges: &[Range<u32>]) -> Result<Pieces<'_, I>> {
+        let mut list: Vec<PieceText> = Vec::new();
+        for piece in ranges.iter().flat_map(|range| self.pieces_in(range)) {
+            if list.last().is_none_or(|last| last.extent.start < piece.start) {
+                let (text, mode) = self.tail.text(piece.text);
+                list.push(PieceText {
+                    extent: piece.start..piece.end(),
+                    mode: mode.unwrap_or_default(),
+                    text: text.into(),
+                });
+            }
+        }
+        Ok(Pieces { claim: Claim::new(self.io, size_of_val(&list[..]))?, list })
+    }
+
+    fn is_bulky(&self, range: &Range<u32>) -> bool {
+        self.pieces_in(range).any(|piece| self.tail.text(piece.text).0.len() > BULKY_TEXT)
+    }
+
+    async fn warm(&self, _: &[Range<u32>]) -> Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! A batch as a log record. It says what the batch added to the tail, so it makes sense only after those before it.
+//!
+//! ```text
+//! record  = version:u8  batch:varint  packed(entries)  packed(the new texts, end to end)
+//! packed  = len:varint  (frame length:varint, zstd frame of the next 256 KiB)*
+//! entries = fields:names  labels:names  count text*  count origin*  count span*
+//! names   = count (length, UTF-8)*                    numbered on from the records before
+//! text    = length  (0 for skeleton, else 1 + mode)
+//! origin  = service:label  values
+//! span    = trace:16  span:8  parent:8  start:8  digest:16  end-start  status:u8  name:label  origin  size  values
+//! values  = count (kind, first text as a step from the last, number of texts)*
+//! kind    = 0 for more of the same value, 1 for skeleton, else 2 + the step from the previous value's field
+//! ```
+//!
+//! Numbers without a size are varints. The journal checksums records.
+
+use bytes::Bytes;
+use tidewrack_spans::text::Mode;
+use tidewrack_spans::{SpanId, SpanKey, TraceId};
+
+use super::{OriginEntry, SpanEntry, Tail, Text, Texts, Unindexed};
+use crate::Result;
+use crate::budget::Pace;
+use crate::codec::{self, Cursor, MAX_RAW_BYTES, after_step, corrupt, put_bytes, put_len, put_varint, step, utf8};
+use crate::names::NameList;
+use crate::recipe::{Kinds, SKELETON};
+use crate::row::{parent_of, status_code, status_of};
+
+const VERSION: u8 = 1;
+/// What is compressed in one step.
+const FRAME: usize = 256 << 10;
+const LEVEL: i32 = 1;
+
+/// How much a tail held before a batch.
+pub(super) struct Counts {
+    fields: u32,
+    labels: u32,
+    texts: usize,
+    origins: usize,
+    spans: usize,
+    unindexed_origins: usize,
+    unindexed_spans: usize,
+}
+
+impl Counts {
+    pub fn of(tail: &Tail) -> Counts {
+        Counts {
+            fields: tail.fields.list.len(),
+            labels: tail.labels.list.len(),
+            texts: tail.texts.len(),
+            origins: tail.origins.len(),
+            spans: tail.spans.len(),
+            unindexed_origins: tail.unindexed_origins.ends.len(),
+            unindexed_spans: tail.unindexed_spans.ends.len(),
+        }
+    }
+}
+
+/// A record that is read and checked, but not yet part of the tail.
+struct Batch {
+    fields: NameList,
+    labels: NameList,
+    texts: Vec<Text>,
+    origins: Vec<OriginEntry>,
+    spans: Vec<SpanEntry>,
+    origin_values: Unindexed,
+    span_values: Unindexed,
+}
+
+impl Tail {
+    /// The record of the last batch.
+    pub(super) async fn record_since(&self, before: &Counts) -> Bytes {
+        let mut pace = Pace::default();
+        let out = &mut Vec::new();
+        self.fields.list.write(before.fields, out);
+        self.labels.list.write(before.labels, out);
+        put_len(out, self.texts.len() - before.texts);
+        for text in &self.texts[before.texts..] {
+            put_varint(out, text.len);
+            put_varint(out, text.mode.map_or(0, |mode| 1 + u32::from(mode.0)));
+        }
+        put_len(out, self.origins.len() - before.origins);
+        let origin_values = self.unindexed_origins.owners(before.unindexed_origins);
+        for (origin, values) in self.origins[before.origins..].iter().zip(origin_values) {
+            put_varint(out, origin.service);
+            write_values(values, out);
+        }
+        put_len(out, self.spans.len() - before.spans);
+        for (span, values) in self.spans[before.spans..].iter().zip(self.unindexed_spans.owners(before.unindexed_spans))
+        {
+            write_span(span, out);
+            write_values(values, out);
+            pace.spent(50 + 10 * values.len()).await;
+        }
+
+        let batch = self.chunks.len() - 1;
+        let mut record = vec![VERSION];
+        put_len(&mut record, batch);
+        pack(out, &mut record, &mut pace).await;
+        pack(&self.chunks[batch], &mut record, &mut pace).await;
+        record.shrink_to_fit();
+        record.into()
+    }
+
+    /// Adds the next batch from the record that [`Tail::append`] returned for it. An error leaves the tail as it was.
+    pub async fn replay(&mut self, record: &[u8]) -> Result<()> {
+        let mut record = Cursor(record);
+        if record.byte()? != VERSION {
+            return Err(corrupt("a log record has an unknown version"));
+        }
+        if record.u32()? != self.batches() {
+            return Err(corrupt("a log record is out of order"));
+        }
+        let mut pace = Pace::default();
+        let entries = unpack(&mut record, &mut pace).await?;
+        let chunk = unpack(&mut record, &mut pace).await?;
+        let batch = self.read_batch(Cursor(&entries), &chunk, &mut pace).await?;
+
+        batch.fields.iter().for_each(|field| _ = self.fields.push(field));
+        batch.labels.iter().for_each(|label| _ = self.labels.push(label));
+        self.chunk_bytes += chunk.len();
+        self.chunks.push(chunk);
+        self.texts.extend(batch.texts);
+        self.origins.extend(batch.origins);
+        self.spans.extend(batch.spans);
+        for (values, new) in
+            [(&mut self.unindexed_origins, batch.origin_values), (&mut self.unindexed_spans, batch.span_values)]
+        {
+            values.ends.extend(new.ends.iter().map(|end| values.texts.len() + end));
+            values.texts.extend(new.texts);
+        }
+        Ok(())
+    }
+
+    async fn read_batch(&self, mut entries: Cursor<'_>, chunk: &[u8], pace: &mut Pace) -> Result<Batch> {
+        let bytes = &mut entries;
+        let mut batch = Batch {
+            fields: NameList::read(bytes)?,
+            labels: NameList::read(bytes)?,
+            texts: Vec::new(),
+            origins: Vec::new(),
+            spans: Vec::new(),
+            origin_values: Unindexed::default(),
+            span_values: Unindexed::default(),
+        };
+        let mut rest = Cursor(chunk);
+        for _ in 0..bytes.count()? {
+            let (at, len) = ((chunk.len() - rest.0.len()) as u32, bytes.u32()?);
+            let mode = bytes.u32()?.checked_sub(1).map(|mode| Mode(mode as u16));
+            let text = rest.take(len as usize)?;
+            mode.map(|_| utf8(text)).transpose()?;
+            batch.texts.push(Text { chunk: self.batches(), at, len, mode });
+            pace.spent(20 + text.len() / 8).await;
+        }
+        let fields = self.fields.list.len() + batch.fields.len();
+        let texts = (self.texts.len() + batch.texts.len()) as u32;
+        for _ in 0..bytes.count()? {
+            batch.origins.push(OriginEntry { service: bytes.u32()? });
+            read_values(bytes, fields, texts, &mut batch.origin_values)?;
+        }
+        for _ in 0..bytes.count()? {
+            let span = read_span(bytes, self.batches())?;
+            if span.origin as usize >= self.origins.len() + batch.origins.len() {
+                return Err(corrupt("a span has an unknown origin"));
+            }
+            batch.spans.push(span);
+            let values = read_values(bytes, fields, texts, &mut batch.span_values)?;
+            pace.spent(50 + 10 * values).await;
+        }
+        Ok(batch)
+    }
+}
+
+fn write_span(span: &SpanEntry, out: &mut Vec<u8>) {
+    out.extend_from_slice(&span.key.trace.0);
+    out.extend_from_slice(&span.key.span.0);
+    out.extend_from_slice(&span.parent.unwrap_or_default().0);
+    out.extend_from_slice(&span.key.start.to_le_bytes());
+    out.extend_from_slice(&span.digest);
+    put_varint(out, span.end.wrapping_sub(span.key.start));
+    out.push(status_code(span.status));
+    [span.name, span.origin, span.size].into_iter().for_each(|number| put_varint(out, number));
+}
+
+fn read_span(bytes: &mut Cursor, batch: u32) -> Result<SpanEntry> {
+    let (trace, span, parent) = (TraceId(bytes.array()?), SpanId(bytes.array()?), parent_of(bytes.array()?));
+    let key = SpanKey { start: u64::from_le_bytes(bytes.array()?), trace, span };
+    Ok(SpanEntry {
+        key,
+        parent,
+        batch,
+        digest: bytes.array()?,
+        end: key.start.wrapping_add(bytes.u64()?),
+        status: status_of(bytes.byte()?.into())?,
+        name: bytes.u32()?,
+        origin: bytes.u32()?,
+        size: bytes.u32()?,
+    })
+}
+
+fn write_values(values: &[Texts], out: &mut Vec<u8>) {
+    put_len(out, values.len());
+    let (mut kinds, mut next) = (Kinds::default(), 0);
+    for texts in values {
+        put_varint(out, kinds.encode(texts.field, texts.opens));
+        put_varint(out, step(next, texts.first));
+        put_varint(out, texts.count);
+        next = texts.first + texts.count;
+    }
+}
+
+/// Adds one owner's values, which may use numbers below `fields` and `texts`. Returns how many entries they took.
+fn read_values(bytes: &mut Cursor, fields: u32, texts: u32, values: &mut Unindexed) -> Result<usize> {
+    let (mut kinds, mut next) = (Kinds::default(), 0);
+    let entries = bytes.count()?;
+    for entry in 0..entries {
+        let (field, opens) = kinds.decode(bytes.u64()?);
+        let (first, count) = (after_step(next, bytes.u32()?), bytes.u32()?);
+        next = first.saturating_add(count);
+        if next > texts || count == 0 || (field >= fields && field != SKELETON) || (entry == 0 && !opens) {
+            return Err(corrupt("a value has an unknown field or text"));
+        }
+        values.texts.push(Texts { first, count, field, opens });
+    }
+    values.ends.push(values.texts.len());
+    Ok(entries)
+}
+
+async fn pack(raw: &[u8], out: &mut Vec<u8>, pace: &mut Pace) {
+    put_len(out, raw.len());
+    let mut frame = Vec::new();
+    for part in raw.chunks(FRAME) {
+        frame.clear();
+        codec::compress(part, LEVEL, &mut frame);
+        put_bytes(out, &frame);
+        pace.spent(2 * part.len()).await;
+    }
+}
+
+async fn unpack(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<Vec<u8>> {
+    let len = record.u32()? as usize;
+    if len > MAX_RAW_BYTES {
+        return Err(corrupt("a log record is too long"));
+    }
+    // It grows with the frames that do decompress, so a false length allocates nothing.
+    let mut raw = Vec::new();
+    while raw.len() < len {
+        let part = FRAME.min(len - raw.len());
+        codec::decompress(record.bytes()?, part, &mut raw)?;
+        pace.spent(part).await;
+    }
+    raw.shrink_to_fit();
+    Ok(raw)
+}

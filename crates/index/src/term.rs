@@ -1,0 +1,193 @@
+//! Terms, and the stream of positions that they are indexed in.
+//!
+//! A source lays the tokens of its distinct pieces end to end. Each piece is preceded by the [`CONTEXT`] tokens that
+//! stand before it in its values, so the same bytes after other words are another piece. Mostly the piece before it
+//! in the stream ends in just those tokens, and nothing is added. Otherwise the piece has a [`Lead`]: an empty
+//! position and the context again. A piece without tokens is *blank* and takes one empty position.
+//!
+//! ```text
+//! values:  "a b c d | e f"    "x b c d | g"    "y c z | e f"
+//! stream:  _ a b c d e f      _ x b c d g      _ y c z e f
+//! ```
+
+use std::ops::Range;
+
+use crate::Result;
+use crate::codec::{Cursor, corrupt};
+use crate::directory::Keys;
+
+/// How many tokens before a piece belong to its identity. Phrases one longer than this are exact from postings.
+pub(crate) const CONTEXT: usize = 3;
+
+/// Positions are 32 bits; the margin lets a phrase's length be added to any of them.
+pub(crate) const MAX_POSITIONS: u32 = u32::MAX - (1 << 20);
+
+/// The longest term.
+pub(crate) const MAX_TERM: usize = 32;
+const KEPT_PREFIX: usize = MAX_TERM - 17;
+/// Never part of UTF-8, so a shortened term equals no whole token.
+const SHORTENED: u8 = 0xff;
+
+/// A token as the index knows it: itself, or if it is long, its start and 128 bits of BLAKE3.
+///
+/// That keeps terms ordered by prefix, and keeps a 20 MB token out of dictionaries and footers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Term {
+    /// Padded with zeros, so that arrays compare as the terms do.
+    bytes: [u8; MAX_TERM],
+    len: u8,
+}
+
+impl Term {
+    pub fn of_token(token: &[u8]) -> Term {
+        if token.len() <= MAX_TERM {
+            return Term::stored(token);
+        }
+        let mut term = Term { bytes: [SHORTENED; MAX_TERM], len: MAX_TERM as u8 };
+        term.bytes[..KEPT_PREFIX].copy_from_slice(&token[..KEPT_PREFIX]);
+        term.bytes[KEPT_PREFIX + 1..].copy_from_slice(&blake3::hash(token).as_bytes()[..16]);
+        term
+    }
+
+    /// A term from its stored bytes.
+    #[inline]
+    pub fn stored(bytes: &[u8]) -> Term {
+        Term::default().with_suffix(0, bytes)
+    }
+
+    /// The first `shared` bytes of this term, followed by `suffix`.
+    #[inline]
+    pub fn with_suffix(&self, shared: usize, suffix: &[u8]) -> Term {
+        let shared = shared.min(7);
+        let len = (shared + suffix.len()).min(MAX_TERM);
+        let mut term = Term { bytes: [0; MAX_TERM], len: len as u8 };
+        term.bytes[..8].copy_from_slice(&(self.prefix() & !(u64::MAX >> (8 * shared))).to_be_bytes());
+        term.bytes[shared..len].copy_from_slice(&suffix[..len - shared]);
+        term
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.len)]
+    }
+
+    /// The first eight bytes, as a number that orders terms as far as they decide.
+    #[inline]
+    pub fn prefix(&self) -> u64 {
+        u64::from_be_bytes(*self.bytes.first_chunk().unwrap_or(&[0; 8]))
+    }
+
+    /// Orders as the term does, and compares faster.
+    #[inline]
+    pub fn sort_key(&self) -> (u128, u128) {
+        let halves = self.bytes.as_chunks().0;
+        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    }
+
+    fn is_shortened(&self) -> bool {
+        self.bytes[KEPT_PREFIX] == SHORTENED
+    }
+}
+
+/// A token of a piece's context, with what a filter needs of it.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Word {
+    pub term: Term,
+    pub digest: u64,
+}
+
+/// What stands in the stream between a piece and the one before it.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Lead {
+    /// Whether it starts with an empty position, which ends the context that the stream had.
+    pub gap: bool,
+    pub words: Context,
+}
+
+impl Lead {
+    pub fn positions(&self) -> u32 {
+        u32::from(self.gap) + self.words.as_slice().len() as u32
+    }
+
+    /// Writes a byte of flags, then each term after its length. A shortened one is followed by its digest.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.push((self.words.len as u8) << 1 | u8::from(self.gap));
+        for word in self.words.as_slice() {
+            out.push(word.term.len);
+            out.extend_from_slice(word.term.as_bytes());
+            if word.term.is_shortened() {
+                out.extend_from_slice(&word.digest.to_le_bytes());
+            }
+        }
+    }
+
+    /// Takes a stored lead's bytes, and says how many positions it has.
+    #[inline]
+    pub fn skip<'a>(bytes: &mut Cursor<'a>) -> Result<(&'a [u8], u32)> {
+        let all = bytes.0;
+        let flags = bytes.byte()?;
+        for _ in 0..flags >> 1 {
+            if bytes.bytes()?.get(KEPT_PREFIX) == Some(&SHORTENED) {
+                bytes.take(8)?;
+            }
+        }
+        Ok((&all[..all.len() - bytes.0.len()], u32::from(flags >> 1) + u32::from(flags & 1)))
+    }
+
+    pub fn read(bytes: &mut Cursor) -> Result<Lead> {
+        let flags = bytes.byte()?;
+        if usize::from(flags >> 1) > CONTEXT {
+            return Err(corrupt("a piece has too much context"));
+        }
+        let mut words = Context::default();
+        for _ in 0..flags >> 1 {
+            let term = Term::stored(bytes.bytes()?);
+            let digest =
+                if term.is_shortened() { u64::from_le_bytes(bytes.array()?) } else { Keys::digest(term.as_bytes()) };
+            words.push(Word { term, digest });
+        }
+        Ok(Lead { gap: flags & 1 == 1, words })
+    }
+}
+
+/// The last words before some point of a value.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Context {
+    words: [Word; CONTEXT],
+    len: usize,
+}
+
+impl Context {
+    pub fn as_slice(&self) -> &[Word] {
+        &self.words[..self.len]
+    }
+
+    pub fn push(&mut self, word: Word) {
+        if self.len == CONTEXT {
+            self.words.copy_within(1.., 0);
+            self.len -= 1;
+        }
+        self.words[self.len] = word;
+        self.len += 1;
+    }
+
+    /// Its last `count` words.
+    pub fn last(&self, count: usize) -> Context {
+        let mut last = Context::default();
+        self.as_slice().iter().skip(self.len.saturating_sub(count)).for_each(|word| last.push(*word));
+        last
+    }
+}
+
+/// Sorts ranges, and joins those that overlap or are at most `gap` apart.
+pub(crate) fn coalesce(ranges: &mut Vec<Range<u32>>, gap: u32) {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, kept| {
+        let joins = next.start <= kept.end.saturating_add(gap);
+        if joins {
+            kept.end = kept.end.max(next.end);
+        }
+        joins
+    });
+}
