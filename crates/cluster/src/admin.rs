@@ -1,0 +1,278 @@
+//! Teams, keys, deletion, and the operator's view of the cluster.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::try_join_all, stream};
+use parking_lot::Mutex;
+use tidewrack_mesh::Addr;
+use tidewrack_spans::TraceId;
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope,
+    fault::{Fault, Outcome},
+    ledger::{
+        Answer, Command, Done, Held, Inputs, Query, Refusal, TeamCommand, TeamId,
+        root::{RootCommand, Standing},
+    },
+    node::Core,
+    upkeep::Checkpointed,
+    views::Current,
+};
+
+const POLL: Duration = Duration::from_millis(100);
+/// A flush or a drain gives up when no extent has been sealed for this long.
+const STUCK: Duration = Duration::from_secs(60);
+const MAX_NAME: usize = 128;
+
+/// The keys that this node has seen the ledger accept. It only saves asking twice: every use is checked there.
+#[derive(Default)]
+pub struct KnownKeys(Mutex<BTreeMap<[u8; 32], Scope>>);
+
+impl KnownKeys {
+    pub fn revoked(&self, caller: &Caller) -> Fault {
+        self.0.lock().remove(&caller.key);
+        Refusal::NoKey.into()
+    }
+}
+
+/// Keys are long and random, so a plain hash is enough to store them by.
+fn hash(api_key: &str) -> [u8; 32] {
+    blake3::hash(api_key.as_bytes()).into()
+}
+
+fn key_id(hash: &[u8; 32]) -> String {
+    hex::encode(&hash[..8])
+}
+
+impl Node {
+    /// Finds whose key this is, and checks that its scope covers the request.
+    pub async fn authenticate(&self, api_key: &str, needs: Scope) -> Result<Caller> {
+        let team =
+            api_key.strip_prefix("tw_").and_then(|rest| rest.split_once('_')).and_then(|(team, _)| team.parse().ok());
+        let caller = Caller { team: team.ok_or(Fault::Ledger(Refusal::NoKey))?, key: hash(api_key) };
+        let known = self.0.keys.0.lock().get(&caller.key).copied();
+        let scope = match known {
+            Some(scope) => scope,
+            None => {
+                let query = Query::Key { team: caller.team, key: caller.key };
+                let Answer::Key(scope) = self.0.query(self.0.group_of(caller.team), query).await? else {
+                    return Err(Fault::garbled().into());
+                };
+                self.0.keys.0.lock().insert(caller.key, scope);
+                scope
+            }
+        };
+        match scope {
+            Scope::Read if needs != scope => Err(Error::Unauthorized("this API key is read-only".into())),
+            Scope::Write if needs != scope => Err(Error::Unauthorized("this API key is write-only".into())),
+            _ => Ok(caller),
+        }
+    }
+
+    /// Hides a trace from every later request, and keeps its spans from ever being saved again.
+    pub async fn delete_trace(&self, caller: &Caller, trace: TraceId) -> Result<()> {
+        self.0.propose(caller.team, TeamCommand::Delete { key: caller.key, trace }).await?;
+        Ok(())
+    }
+
+    /// Makes a team and its first key.
+    pub async fn create_team(&self, name: &str) -> Result<NewKey> {
+        let core = &self.0;
+        if name.is_empty() || name.len() > MAX_NAME || name.contains(char::is_control) {
+            return Err(Error::Invalid(format!("a team's name is 1 to {MAX_NAME} bytes, with no control characters")));
+        }
+        if !*core.upkeep.formed.borrow() {
+            return Err(Error::Unavailable("this node has not joined its cluster yet".into()));
+        }
+        let command = Command::CreateTeam { name: name.into(), nonce: core.random.number() };
+        let created = match core.ledgers.propose(core.group_of_name(name), command).await.map_err(Fault::from)? {
+            Ok(Done::Id(team)) => core.add_key(team as TeamId, Scope::Full, None, true).await,
+            other => Err(other.map_or_else(Fault::from, |_| Fault::garbled())),
+        };
+        match created {
+            Err(Fault::Ledger(Refusal::Taken)) => Err(Error::Conflict("a team has that name already".into())),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// Sets how long after its start a span is kept. Spans that have expired stay expired.
+    pub async fn set_retention(&self, team: &str, retention: Option<Duration>) -> Result<()> {
+        let command = TeamCommand::Retention { retention, now: (self.0.wall_clock)(), nonce: self.0.random.number() };
+        self.0.propose(self.0.find_team(team).await?, command).await?;
+        Ok(())
+    }
+
+    /// A team's keys.
+    pub async fn keys(&self, team: &str) -> Result<Vec<KeyStatus>> {
+        let view = self.0.latest(self.0.find_team(team).await?).await?.view;
+        Ok(view.settings.keys.iter().map(|(hash, &scope)| KeyStatus { id: key_id(hash), scope }).collect())
+    }
+
+    /// Gives a team another key.
+    pub async fn create_key(&self, team: &str, scope: Scope) -> Result<NewKey> {
+        Ok(self.0.add_key(self.0.find_team(team).await?, scope, None, false).await?)
+    }
+
+    /// Revokes a key. No request that starts after this returns is served with it, on any node.
+    pub async fn revoke_key(&self, team: &str, id: &str) -> Result<()> {
+        let (team, hash, _) = self.0.find_key(team, id).await?;
+        self.0.propose(team, TeamCommand::Keys { add: None, revoke: Some(hash), first: false }).await?;
+        Ok(())
+    }
+
+    /// Revokes a key and makes one of the same scope, in one step.
+    pub async fn rotate_key(&self, team: &str, id: &str) -> Result<NewKey> {
+        let (team, hash, scope) = self.0.find_key(team, id).await?;
+        Ok(self.0.add_key(team, scope, Some(hash), false).await?)
+    }
+
+    /// The cluster's nodes and teams.
+    pub async fn status(&self) -> Result<ClusterStatus> {
+        let core = &self.0;
+        let roster = core.root.query(0, ()).map(|roster| Ok(roster?));
+        let (roster, answers) = futures::try_join!(roster, core.query_all(Query::Teams(core.upkeep.caps)))?;
+        let mut teams = Vec::new();
+        for answer in answers {
+            let Answer::Teams(more) = answer else { return Err(Fault::garbled().into()) };
+            teams.extend(more);
+        }
+        teams.sort_by(|a, b| a.name.cmp(&b.name));
+        let members = roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
+        let nodes = members.map(|(address, member)| NodeStatus {
+            url: member.profile.url.clone(),
+            address: address.to_string(),
+            zone: member.profile.zone.clone(),
+            roles: member.profile.roles,
+            up: member.up,
+            draining: member.standing == Standing::Draining,
+        });
+        Ok(ClusterStatus { nodes: nodes.collect(), teams })
+    }
+
+    /// Returns once everything saved before the call is sealed, and can be restored from the bucket alone.
+    pub async fn flush(&self) -> Result<()> {
+        let core = &self.0;
+        core.seal_all(None).await?;
+        try_join_all((0..core.charter.groups).map(|group| core.wait_for_checkpoint(group))).await?;
+        Ok(())
+    }
+
+    /// Moves a node's work to others. Once this returns, the node can be switched off for good.
+    pub async fn drain(&self, node: &str) -> Result<()> {
+        let core = &self.0;
+        let roster = core.root.query(0, ()).await.map_err(Fault::from)?;
+        let mut members = roster.members.iter();
+        let found = members
+            .find(|(address, member)| address.as_str() == node || member.profile.url == node.trim_end_matches('/'));
+        let (address, _) = found.ok_or_else(|| Error::NotFound("no node has that URL or peer address".into()))?;
+        let others = roster.members.iter().filter(|(other, member)| *other != address && member.takes_work()).count();
+        if others < core.charter.replicas.unwrap_or(3) {
+            return Err(Error::Invalid(
+                "too few working nodes would be left for the replicas; add a node first".into(),
+            ));
+        }
+        let set = async |standing| {
+            core.root.propose(0, RootCommand::Standing(address.clone(), standing)).await.map_err(Fault::from)
+        };
+        set(Standing::Draining).await?;
+        core.wait_until_unseated(address).await?;
+        core.seal_all(Some(address.clone())).await?;
+        Ok(set(Standing::Left).await?)
+    }
+}
+
+impl Core {
+    /// The newest view of the caller's team, if the caller's key is still valid in it.
+    pub async fn view_for(&self, caller: &Caller) -> Outcome<Current> {
+        let current = self.latest(caller.team).await?;
+        if current.view.settings.keys.contains_key(&caller.key) { Ok(current) } else { Err(self.keys.revoked(caller)) }
+    }
+
+    fn group_of_name(&self, name: &str) -> u32 {
+        (xxh3_64(name.as_bytes()) % u64::from(self.charter.groups)) as u32
+    }
+
+    async fn find_team(&self, name: &str) -> Outcome<TeamId> {
+        match self.query(self.group_of_name(name), Query::Find { name: name.into() }).await {
+            Ok(Answer::Find(team)) => Ok(team),
+            Err(Fault::Ledger(Refusal::NoTeam)) => Err(Error::NotFound("no team has that name".into()).into()),
+            other => Err(other.err().unwrap_or_else(Fault::garbled)),
+        }
+    }
+
+    async fn find_key(&self, team: &str, id: &str) -> Outcome<(TeamId, [u8; 32], Scope)> {
+        let view = self.latest(self.find_team(team).await?).await?.view;
+        let key = view.settings.keys.iter().find(|(hash, _)| key_id(hash) == id);
+        key.map(|(&hash, &scope)| (view.team, hash, scope))
+            .ok_or_else(|| Error::NotFound("the team has no key with that id".into()).into())
+    }
+
+    async fn add_key(&self, team: TeamId, scope: Scope, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
+        let api_key = format!("tw_{team}_{}", hex::encode(self.random.bytes::<24>()));
+        let hash = hash(&api_key);
+        self.propose(team, TeamCommand::Keys { add: Some((hash, scope)), revoke, first }).await?;
+        Ok(NewKey { id: key_id(&hash), api_key, scope })
+    }
+
+    /// Seals the extents that exist now: all of them, or those of one holder.
+    async fn seal_all(&self, holder: Option<Addr>) -> Outcome<()> {
+        let (mut waiting, mut progress) = (self.extents(holder.clone()).await?, Instant::now());
+        for round in 0.. {
+            if waiting.is_empty() {
+                break;
+            }
+            if progress.elapsed() > STUCK {
+                return Err(Fault::unavailable(format!(
+                    "{} extents can't be sealed; is the object store up?",
+                    waiting.len()
+                )));
+            }
+            // Once an extent is closed, its group's leader sees to it.
+            if round % 10 == 0 {
+                let seal = async |held: &Held| {
+                    drop(self.assign(held.team, Inputs::Extent(held.extent), held.replicas.clone()).await)
+                };
+                stream::iter(waiting.iter().filter(|held| !held.closed)).for_each_concurrent(64, seal).boxed().await;
+            }
+            sleep(POLL).await;
+            let mut now = self.extents(holder.clone()).await?;
+            now.retain(|held| waiting.iter().any(|old| (old.team, old.extent) == (held.team, held.extent)));
+            if now.len() < waiting.len() {
+                progress = Instant::now();
+            }
+            waiting = now;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_checkpoint(&self, group: u32) -> Outcome<()> {
+        let Answer::Durable(durable) = self.query(group, Query::Durable).await? else { return Err(Fault::garbled()) };
+        let mut fault = Fault::unavailable("the group has no leader");
+        for _ in 0..20 {
+            let placement = self.placement();
+            for voter in self.healthy_first(&placement, placement.roster.voters[group as usize].clone()) {
+                match self.call(&voter, &Checkpointed { group, durable }).await {
+                    Err(passing @ Fault::Elsewhere(_)) => fault = passing,
+                    outcome => return outcome,
+                }
+            }
+            sleep(2 * POLL).await;
+        }
+        Err(fault)
+    }
+
+    /// Waits until no group counts the node among its voters.
+    async fn wait_until_unseated(&self, node: &Addr) -> Outcome<()> {
+        let began = Instant::now();
+        while began.elapsed() < STUCK {
+            let roster = self.root.query(0, ()).await?;
+            if !roster.voters.iter().flatten().any(|voter| voter == node) && self.groups_have(&roster.voters).await {
+                return Ok(());
+            }
+            sleep(3 * POLL).await;
+        }
+        Err(Fault::unavailable("the node's groups have not moved yet; drain it again"))
+    }
+}

@@ -1,0 +1,194 @@
+//! The requests, replies and errors of [`Node`](crate::Node)'s public methods.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::{Overloaded, Permit, Stats};
+use tidewrack_index::{Facets, Filter, Hit, Order, Snippet};
+use tidewrack_spans::{otlp::Span, query::Query};
+
+use crate::Roles;
+
+/// Why a request was not served.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// The request is wrong.
+    #[error("{0}")]
+    Invalid(String),
+    /// The API key is unknown or revoked, or its scope does not cover the request.
+    #[error("{0}")]
+    Unauthorized(String),
+    /// There is no such team, key or node.
+    #[error("{0}")]
+    NotFound(String),
+    /// The name is taken.
+    #[error("{0}")]
+    Conflict(String),
+    /// The cursor's snapshot is gone.
+    #[error("the cursor's snapshot is gone; start again from the first page")]
+    CursorExpired,
+    /// Refused for now; worth sending again after this long.
+    #[error("overloaded")]
+    Overloaded(Duration),
+    /// No majority, or needed data is out of reach.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// The result of a request.
+pub type Result<T> = std::result::Result<T, Error>;
+
+impl From<Overloaded> for Error {
+    fn from(refusal: Overloaded) -> Self {
+        Self::Overloaded(refusal.retry_after)
+    }
+}
+
+/// What an API key may do.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scope {
+    /// Search and read traces.
+    Read,
+    /// Send spans.
+    Write,
+    /// Both, and delete traces.
+    #[default]
+    Full,
+}
+
+/// The holder of an API key. The ledger checks the key again at every use, so a revocation takes effect at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    /// The team's number, which is its account in the engine.
+    pub team: u32,
+    pub(crate) key: [u8; 32],
+}
+
+/// One search.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SearchRequest {
+    /// The text to match.
+    pub query: Query,
+    /// Conditions on a span's ids, times and status.
+    pub filter: Filter,
+    /// The order of hits.
+    pub order: Order,
+    /// The most hits to return.
+    pub limit: usize,
+    /// Whether to count all matches.
+    pub count: bool,
+    /// Whether hits get snippets.
+    pub snippets: bool,
+    /// Counts matching spans by service, name, status and time, in buckets of this many nanoseconds.
+    pub facets: Option<u64>,
+    /// One hit for each trace, and a total of traces.
+    pub by_trace: bool,
+    /// Where the previous page ended.
+    pub cursor: Option<String>,
+}
+
+impl SearchRequest {
+    /// Whether it can't stop at the first few hits, and so belongs at the engine's door for scans.
+    pub fn is_scan(&self) -> bool {
+        self.count || self.facets.is_some() || self.by_trace || self.limit > 200
+    }
+}
+
+/// The answer to a search.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SearchReply {
+    /// The hits in order, each with its snippets.
+    pub hits: Vec<(Hit, Vec<Snippet>)>,
+    /// The exact number of matches, if asked for.
+    pub total: Option<u64>,
+    /// The counts, if asked for.
+    pub facets: Option<Facets>,
+    /// Leads to the next page, if there may be one.
+    pub next_cursor: Option<String>,
+    /// Fields that the query names and that none of the team's spans has.
+    pub unknown_fields: Vec<String>,
+    /// The team's segments.
+    pub segments: u64,
+    /// Those that were searched.
+    pub segments_read: u64,
+    /// What the search cost, on all nodes.
+    pub stats: Stats,
+}
+
+/// Consecutive spans of a trace.
+pub struct TraceChunk {
+    /// The spans, oldest first.
+    pub spans: Vec<Span>,
+    /// Covers the spans and one encoded copy of them.
+    pub permit: Permit,
+}
+
+/// A team, as operators see it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TeamStatus {
+    /// Its name.
+    pub name: String,
+    /// Saved spans. Deleted and expired ones count until they have left storage.
+    pub spans: u64,
+    /// Its segments.
+    pub segments: u64,
+    /// The size of its segments and directories.
+    pub stored_bytes: u64,
+    /// Saved protobuf that is not yet sealed.
+    pub unsealed_bytes: u64,
+    /// Merges that are running or due.
+    pub compactions_pending: u64,
+    /// Deleted traces that have not yet left its segments.
+    pub deletions_pending: u64,
+    /// Names of its segment objects that are missing or corrupt.
+    pub damaged_objects: Vec<String>,
+    /// How long after its start a span is kept.
+    pub retention: Option<Duration>,
+}
+
+/// An API key, without its secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyStatus {
+    /// Names the key in revocations.
+    pub id: String,
+    /// What it may do.
+    pub scope: Scope,
+}
+
+/// A key that was just made. Its secret is not stored, and can't be shown again.
+#[derive(Debug, Clone)]
+pub struct NewKey {
+    /// Names the key in revocations.
+    pub id: String,
+    /// The bearer token.
+    pub api_key: String,
+    /// What it may do.
+    pub scope: Scope,
+}
+
+/// A node, as operators see it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Where clients reach it.
+    pub url: String,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Its failure domain.
+    pub zone: String,
+    /// The work that it takes.
+    pub roles: Roles,
+    /// Whether it has reported lately.
+    pub up: bool,
+    /// Whether its work is being moved to others.
+    pub draining: bool,
+}
+
+/// The whole cluster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Its members.
+    pub nodes: Vec<NodeStatus>,
+    /// Its teams, by name.
+    pub teams: Vec<TeamStatus>,
+}

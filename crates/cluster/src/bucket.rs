@@ -1,0 +1,167 @@
+//! The cluster's records in the bucket, beside its segments, and the checks that tie a node to them.
+//!
+//! | name | holds |
+//! |---|---|
+//! | `charter` | the [`Charter`] |
+//! | `{cluster}/founders` | the addresses of the founding nodes |
+//! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |
+//! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
+//! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
+//!
+//! A node's data folder has a copy of `charter`. Each record is a format version byte, now 1, and postcard.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidewrack_engine::{Store, StoreError};
+use tidewrack_mesh::Disk;
+
+use crate::{Config, ledger::Checkpoint, peer::NUMBERINGS, random::Random};
+
+const FORMAT: u8 = 1;
+const CHARTER: &str = "charter";
+/// How long a node that knows its cluster waits for the store before it starts without.
+const STORE_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Why a node can't start, or a bucket can't be restored.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The settings, the data folder, the bucket and the peers don't belong together.
+    #[error("{0}")]
+    Mismatch(String),
+    /// The data folder can't be used.
+    #[error("data folder: {0}")]
+    Disk(#[from] io::Error),
+    /// The object store can't be used.
+    #[error("object store: {0}")]
+    Store(#[from] StoreError),
+}
+
+/// What is fixed when a cluster is founded.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    pub id: u64,
+    pub groups: u32,
+    pub replicas: Option<usize>,
+    /// Derived from the cluster's secret.
+    proof: [u8; 32],
+}
+
+pub fn encode(record: &impl Serialize) -> Bytes {
+    postcard::to_extend(record, vec![FORMAT]).expect("records have no type that postcard refuses").into()
+}
+
+pub fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T, StoreError> {
+    match bytes.split_first() {
+        Some((&FORMAT, rest)) => {
+            postcard::from_bytes(rest).map_err(|error| StoreError::Corrupt(format!("{name}: {error}")))
+        }
+        _ => Err(StoreError::Corrupt(format!("{name} is in a format that this version doesn't know"))),
+    }
+}
+
+pub async fn get<T: DeserializeOwned>(store: &Store, name: &str) -> Result<Option<T>, StoreError> {
+    store.get_named(name).await?.map(|bytes| decode(name, &bytes)).transpose()
+}
+
+impl Charter {
+    fn new(id: u64, groups: u32, replicas: Option<usize>, secret: &str) -> Self {
+        let proof = blake3::derive_key("tidewrack charter", &[&id.to_le_bytes(), secret.as_bytes()].concat());
+        Self { id, groups, replicas, proof }
+    }
+
+    /// The charter of a cluster restored from this one. Its services are numbered differently, whatever `random` is.
+    pub fn successor(&self, random: u64, secret: &str) -> Self {
+        let id = random >> 1;
+        Self::new(id + u64::from(id % NUMBERINGS == self.id % NUMBERINGS), self.groups, self.replicas, secret)
+    }
+
+    pub async fn stored(store: &Store) -> Result<Option<Self>, StoreError> {
+        get(store, CHARTER).await
+    }
+
+    pub async fn replace_stored(&self, store: &Store) -> Result<(), StoreError> {
+        store.put_named(CHARTER, encode(self)).await
+    }
+
+    /// Finds the node's cluster, founding one if both the bucket and the data folder are empty.
+    pub async fn establish(
+        config: &Config,
+        store: &Store,
+        disk: &Arc<dyn Disk>,
+        random: &Random,
+    ) -> Result<Self, StartError> {
+        let charter = match disk.read(CHARTER, 0..u64::MAX).await {
+            Ok(bytes) => match decode::<Self>(CHARTER, &bytes) {
+                Ok(own) if own.knows(&config.secret) => return own.confirm(store).await,
+                // The bucket's copy tells a damaged file from another cluster's.
+                Ok(own) => Self::stored(store).await?.filter(|stored| stored.id == own.id || stored.proof == own.proof),
+                Err(_) => Self::stored(store).await?,
+            },
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if Self::stored(store).await?.is_none() {
+                    let new = Self::new(random.number(), config.ledger_groups.max(1), config.replicas, &config.secret);
+                    store.create_named(CHARTER, encode(&new)).await?;
+                }
+                Self::stored(store).await?
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let charter = charter.filter(|charter| charter.knows(&config.secret)).ok_or_else(|| {
+            StartError::Mismatch("the bucket or the data folder belongs to a cluster with another secret".into())
+        })?;
+        Ok(charter)
+    }
+
+    /// Ties the data folder to this cluster.
+    pub async fn keep(&self, disk: &Arc<dyn Disk>) -> io::Result<()> {
+        let bytes = encode(self);
+        if disk.read(CHARTER, 0..u64::MAX).await.is_ok_and(|kept| kept == bytes) {
+            return Ok(());
+        }
+        disk.write_atomic(CHARTER, bytes).await
+    }
+
+    fn knows(&self, secret: &str) -> bool {
+        self.proof == Self::new(self.id, self.groups, self.replicas, secret).proof
+    }
+
+    /// A store that is down must not keep a node from starting. Jobs and the collector check again before they act.
+    async fn confirm(self, store: &Store) -> Result<Self, StartError> {
+        match tokio::time::timeout(STORE_PATIENCE, self.owns(store)).await {
+            Ok(Ok(false)) => Err(StartError::Mismatch(format!(
+                "the data folder belongs to cluster {:016x}, and the bucket does not; check the store's URL, or after a \
+                 restore start with an empty data folder",
+                self.id
+            ))),
+            _ => Ok(self),
+        }
+    }
+
+    pub async fn owns(&self, store: &Store) -> Result<bool, StoreError> {
+        Ok(Self::stored(store).await?.is_some_and(|stored| stored.id == self.id))
+    }
+
+    pub fn name(&self, record: &str) -> String {
+        format!("{:016x}/{record}", self.id)
+    }
+
+    pub fn checkpoint_name(&self, group: u32, number: u64) -> String {
+        self.name(&format!("checkpoints/{group}/{number:020}"))
+    }
+
+    /// The numbers of a group's checkpoints, lowest first.
+    pub async fn checkpoints(&self, store: &Store, group: u32) -> Result<Vec<u64>, StoreError> {
+        let names = store.list_named(&self.name(&format!("checkpoints/{group}/"))).await?;
+        let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub async fn newest_checkpoint(&self, store: &Store, group: u32) -> Result<Option<Checkpoint>, StoreError> {
+        let Some(&newest) = self.checkpoints(store, group).await?.last() else { return Ok(None) };
+        let vanished = || StoreError::Unavailable("checkpoints are still being written; stop every node first".into());
+        get(store, &self.checkpoint_name(group, newest)).await?.ok_or_else(vanished).map(Some)
+    }
+}

@@ -1,0 +1,81 @@
+//! What a node is told when it starts.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::Engine;
+use tidewrack_mesh::{Addr, Disk, Network};
+
+/// A node's settings.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// Where clients reach this node, for the status report.
+    pub url: String,
+    /// Peer addresses of the nodes that found the cluster (one, three or five), the same on every node.
+    pub seeds: Vec<Addr>,
+    /// The failure domain. Copies of anything are spread over as many as there are.
+    pub zone: String,
+    /// The work that this node takes from others. Every node answers every request.
+    pub roles: Roles,
+    /// The cores that this node may use.
+    pub cores: usize,
+    /// Shared by the cluster's nodes. It signs cursors, and ties the bucket to the cluster.
+    pub secret: String,
+    /// Copies of each log record and ledger group. `None` follows the cluster's size. Fixed at founding.
+    pub replicas: Option<usize>,
+    /// The number of ledger groups that teams are spread over. Fixed at founding.
+    pub ledger_groups: u32,
+    /// The most spans that sealing or compaction puts in one segment.
+    pub segment_max_spans: u32,
+    /// How long an extent takes writes before it is sealed, unless it fills up first.
+    pub seal_after: Duration,
+    /// How long a node may be down before others take its place in the ledger groups.
+    pub replace_after: Duration,
+}
+
+impl Config {
+    /// The defaults, for a node with these essentials.
+    pub fn new(url: String, seeds: Vec<Addr>, secret: String, cores: usize) -> Self {
+        Self {
+            url,
+            seeds,
+            zone: String::new(),
+            roles: Roles { ledger: true, ingest: true, search: true, compact: true },
+            cores,
+            secret,
+            replicas: None,
+            ledger_groups: 8,
+            segment_max_spans: 1_000_000,
+            seal_after: Duration::from_secs(60),
+            replace_after: Duration::from_secs(30),
+        }
+    }
+}
+
+/// The kinds of work that a node takes. Where too few nodes have a role, the others fill in.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    /// Votes in ledger groups.
+    pub ledger: bool,
+    /// Writes, holds and seals extents.
+    pub ingest: bool,
+    /// Plans searches and searches segments.
+    pub search: bool,
+    /// Merges segments and directories.
+    pub compact: bool,
+}
+
+/// The machine under a node: real in production, simulated in tests.
+#[derive(Clone)]
+pub struct Host {
+    /// The node's data folder.
+    pub disk: Arc<dyn Disk>,
+    /// Calls to and from other nodes.
+    pub network: Arc<dyn Network>,
+    /// CPU, memory and the object store.
+    pub engine: Engine,
+    /// The source of all randomness, API keys included: secret, and new at every start.
+    pub seed: [u8; 32],
+    /// Unix nanoseconds. Only retention depends on it.
+    pub wall_clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+}

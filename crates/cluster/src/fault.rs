@@ -1,0 +1,101 @@
+//! Why a step inside the cluster failed, in enough detail to decide what to try next.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::{Overloaded, StoreError};
+use tidewrack_mesh::{JournalError, NetError, raft::Unavailable};
+
+use crate::{Error, ledger::Refusal};
+
+#[derive(Debug, Clone, PartialEq, thiserror::Error, Serialize, Deserialize)]
+pub enum Fault {
+    /// Trying elsewhere won't help.
+    #[error(transparent)]
+    Final(#[from] Error),
+    #[error("the ledger refused: {0:?}")]
+    Ledger(Refusal),
+    /// That node can't do it; another may.
+    #[error("{0}")]
+    Elsewhere(String),
+    /// The data is not where the view said. A newer view may know better.
+    #[error("{0}")]
+    Moved(String),
+    #[error("{0}")]
+    Corrupt(String),
+}
+
+pub type Outcome<T> = Result<T, Fault>;
+
+impl Fault {
+    pub fn unavailable(cause: impl ToString) -> Self {
+        Self::Final(Error::Unavailable(cause.to_string()))
+    }
+
+    pub fn elsewhere(cause: impl ToString) -> Self {
+        Self::Elsewhere(cause.to_string())
+    }
+
+    /// A reply of the wrong kind or shape, which only a node of another version would send.
+    pub fn garbled() -> Self {
+        Self::elsewhere("a message between nodes was not understood; do they run the same version?")
+    }
+}
+
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Final(error) => error,
+            Fault::Ledger(Refusal::NoKey | Refusal::NoTeam) => Self::Unauthorized("unknown API key".into()),
+            Fault::Ledger(Refusal::Backlog) => Self::Overloaded(Duration::from_secs(1)),
+            Fault::Ledger(Refusal::Repairing) => Self::Unavailable("the team is being repaired after a loss".into()),
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}
+
+impl From<Refusal> for Fault {
+    fn from(refusal: Refusal) -> Self {
+        Self::Ledger(refusal)
+    }
+}
+
+impl From<Overloaded> for Fault {
+    fn from(refusal: Overloaded) -> Self {
+        Self::Final(refusal.into())
+    }
+}
+
+impl From<Unavailable> for Fault {
+    fn from(cause: Unavailable) -> Self {
+        Self::unavailable(cause)
+    }
+}
+
+impl From<NetError> for Fault {
+    fn from(cause: NetError) -> Self {
+        Self::elsewhere(cause)
+    }
+}
+
+impl From<JournalError> for Fault {
+    fn from(cause: JournalError) -> Self {
+        Self::elsewhere(cause)
+    }
+}
+
+impl From<StoreError> for Fault {
+    fn from(cause: StoreError) -> Self {
+        crate::objects::index_error(cause).into()
+    }
+}
+
+impl From<tidewrack_index::Error> for Fault {
+    fn from(cause: tidewrack_index::Error) -> Self {
+        match cause {
+            tidewrack_index::Error::Gone(_) => Self::Moved(cause.to_string()),
+            tidewrack_index::Error::Corrupt(_) => Self::Corrupt(cause.to_string()),
+            tidewrack_index::Error::Unavailable(_) | tidewrack_index::Error::Outgrown(_) => Self::unavailable(cause),
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! All that the ledger knows of one team: its view, and the state that only commits need.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_spans::TraceId;
+
+use super::{Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View, recent::Recent};
+use crate::Scope;
+
+/// The floor trails sealing by this long, so that writers can load a new segment's fingerprints in the background.
+const FLOOR_LAG_MS: u64 = 3_000;
+/// Cursors last ten minutes.
+const HORIZON_LAG_MS: u64 = 11 * 60_000;
+const HORIZON_STEP_MS: u64 = 30_000;
+/// A staged request is dropped when nothing has been added to it for this long.
+const STAGE_EXPIRY_MS: u64 = 20_000;
+/// A request's outcome is remembered for longer than its proposal is retried.
+const MEMORY_MS: u64 = 10_000;
+/// Changes kept for nodes that are catching up: the most ever, and the most after a tick.
+const CHANGES_KEPT: (usize, usize) = (8_192, 128);
+/// Further than any counter advances in the part of a log that can be lost.
+const LEAP: u64 = 1 << 40;
+
+/// A large request on its way in.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Staged {
+    pub floor: u64,
+    pub touched: u64,
+    pub parts: BTreeMap<(u64, u32), Arc<Part>>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub view: View,
+    /// Copies saved up to this sequence number are in segments, and no longer in `recent`.
+    pub floor: u64,
+    pub recent: Recent,
+    pub staged: BTreeMap<u64, Staged>,
+    /// Kept for good, so that a retry never revives a trace or a key.
+    pub deleted: Arc<BTreeSet<TraceId>>,
+    pub revoked: Arc<BTreeSet<[u8; 32]>>,
+    /// Requests that were applied lately, in two generations.
+    pub applied: [Arc<BTreeSet<u64>>; 2],
+    /// Bytes committed since the last tick.
+    pub inflow: u64,
+    rate: u64,
+    pub width: u32,
+    /// (clock, sealed through) and (clock, sequence), oldest first.
+    floors: VecDeque<(u64, u64)>,
+    horizons: VecDeque<(u64, u64)>,
+    /// The changes that led to the view. They only shorten answers, so snapshots leave them out.
+    #[serde(skip)]
+    changes: VecDeque<Arc<Change>>,
+    #[serde(skip)]
+    changes_since_tick: usize,
+    /// Objects that the present command has replaced.
+    #[serde(skip)]
+    pub retired: Vec<u128>,
+}
+
+impl Account {
+    pub fn new(team: TeamId, name: String) -> Self {
+        let settings = Arc::new(Settings { name, ..Settings::default() });
+        Self { view: View { team, next_id: 1, settings, ..View::default() }, width: 1, ..Self::default() }
+    }
+
+    /// An account made from a checkpoint. That has no recent identities, so the team waits as it does after a loss,
+    /// until its extents are sealed.
+    pub fn restored(mut view: View, deleted: Arc<BTreeSet<TraceId>>) -> Self {
+        (view.jobs, view.staging) = Default::default();
+        Arc::make_mut(&mut view.settings).lost.insert(view.sequence + 1);
+        Self { view, deleted, width: 1, ..Self::default() }
+    }
+
+    pub fn change(&mut self, change: Change) {
+        self.view.apply(&change);
+        if self.changes.len() == CHANGES_KEPT.0 {
+            self.changes.pop_front();
+        }
+        self.changes.push_back(Arc::new(change));
+        self.changes_since_tick += 1;
+    }
+
+    pub fn change_settings(&mut self, edit: impl FnOnce(&mut Settings)) {
+        let mut settings = Settings::clone(&self.view.settings);
+        edit(&mut settings);
+        if settings != *self.view.settings {
+            self.change(Change::Settings(Arc::new(settings)));
+        }
+    }
+
+    /// The number for a new extent or job. It skips ahead at random, so that a log which has lost its end is unlikely
+    /// to give out a number again that holders and workers know as something else.
+    pub fn new_id(&self, nonce: u64) -> u64 {
+        self.view.next_id + nonce % (1 << 24)
+    }
+
+    pub fn view_since(&self, version: Option<u64>) -> Answer {
+        let missing = version.and_then(|version| self.view.version.checked_sub(version));
+        match missing.and_then(|missing| self.changes.len().checked_sub(missing as usize)) {
+            Some(known) => Answer::Changes(self.changes.range(known..).cloned().collect()),
+            None => Answer::View(self.view.clone()),
+        }
+    }
+
+    pub fn check_key(&self, key: &[u8; 32]) -> Result<Scope, Refusal> {
+        self.view.settings.keys.get(key).copied().ok_or(Refusal::NoKey)
+    }
+
+    pub fn was_applied(&self, request: u64) -> bool {
+        self.applied.iter().any(|generation| generation.contains(&request))
+    }
+
+    pub fn remember(&mut self, request: u64) {
+        Arc::make_mut(&mut self.applied[0]).insert(request);
+    }
+
+    pub fn change_keys(
+        &mut self,
+        add: Option<([u8; 32], Scope)>,
+        revoke: Option<[u8; 32]>,
+        first: bool,
+    ) -> Result<Done, Refusal> {
+        if first && self.view.version > 0 && add.is_none_or(|(key, _)| self.check_key(&key).is_err()) {
+            return Err(Refusal::Taken);
+        }
+        Arc::make_mut(&mut self.revoked).extend(revoke);
+        let add = add.filter(|(key, _)| !self.revoked.contains(key));
+        self.change_settings(|settings| {
+            settings.keys.extend(add);
+            settings.keys.retain(|key, _| Some(*key) != revoke);
+        });
+        Ok(Done::Plain)
+    }
+
+    pub fn set_retention(&mut self, retention: Option<Duration>, now: u64, nonce: u64) -> Done {
+        if !self.was_applied(nonce) {
+            self.remember(nonce);
+            self.change_settings(|settings| {
+                settings.retention = retention;
+                settings.retain_from = settings.retain_from.max(cutoff(retention, now));
+            });
+        }
+        Done::Plain
+    }
+
+    pub fn delete(&mut self, key: &[u8; 32], trace: TraceId) -> Result<Done, Refusal> {
+        self.check_key(key)?;
+        if Arc::make_mut(&mut self.deleted).insert(trace) {
+            self.change(Change::Delete(trace));
+        }
+        Ok(Done::Plain)
+    }
+
+    /// How many identities and marks the team keeps in the group's memory.
+    pub fn held(&self) -> u64 {
+        let staged = self.staged.values().flat_map(|staged| staged.parts.values()).map(|part| part.spans.len());
+        (self.recent.len() + self.view.marks.len() + staged.sum::<usize>()) as u64
+    }
+
+    pub fn leap(&mut self) {
+        self.view.version += LEAP;
+        self.view.sequence += LEAP;
+        self.view.next_id += LEAP;
+        self.changes.clear();
+        // Cursors from before may name snapshots that no longer exist.
+        let sequence = self.view.sequence;
+        self.change_settings(|settings| settings.horizon = sequence);
+    }
+
+    pub fn tick(&mut self, tick: &Tick) {
+        let now = tick.from + tick.elapsed;
+        if now / MEMORY_MS != tick.from / MEMORY_MS {
+            self.applied = [Arc::default(), std::mem::take(&mut self.applied[0])];
+        }
+        let idle = self.staged.iter().filter(|(_, staged)| staged.touched + STAGE_EXPIRY_MS < now);
+        for request in idle.map(|(&request, _)| request).collect::<Vec<_>>() {
+            self.unstage(request);
+        }
+        self.raise_floor(now);
+        self.raise_cutoffs(tick, now);
+        self.follow_rate(tick);
+        let keep = CHANGES_KEPT.1 + 4 * std::mem::take(&mut self.changes_since_tick);
+        self.changes.drain(..self.changes.len().saturating_sub(keep));
+    }
+
+    fn raise_floor(&mut self, now: u64) {
+        let sealed = self.view.sealed_through();
+        if sealed > self.floors.back().map_or(self.floor, |&(_, floor)| floor) {
+            self.floors.push_back((now, sealed));
+        }
+        let pinned = self.staged.values().map(|staged| staged.floor).min().unwrap_or(u64::MAX);
+        let before = self.floor;
+        while let Some((_, floor)) =
+            self.floors.pop_front_if(|(at, floor)| *at + FLOOR_LAG_MS <= now && *floor <= pinned)
+        {
+            self.floor = self.floor.max(floor);
+        }
+        if self.floor > before {
+            self.recent.forget_through(self.floor);
+        }
+    }
+
+    fn raise_cutoffs(&mut self, tick: &Tick, now: u64) {
+        let (mut horizon, sequence) = (self.view.settings.horizon, self.view.sequence);
+        if self.horizons.back().map_or(sequence > horizon, |&(at, last)| sequence > last && at + HORIZON_STEP_MS <= now)
+        {
+            self.horizons.push_back((now, sequence));
+        }
+        while let Some((_, sequence)) = self.horizons.pop_front_if(|(at, _)| *at + HORIZON_LAG_MS <= now) {
+            horizon = horizon.max(sequence);
+        }
+        // A leader whose clock is far ahead can't expire spans at once: the cutoff moves at twice real time at most.
+        let before = self.view.settings.retain_from;
+        let fastest = before.saturating_add(2_000_000 * tick.elapsed);
+        let retain_from = cutoff(self.view.settings.retention, tick.wall).clamp(before, fastest);
+        if (horizon, retain_from) != (self.view.settings.horizon, before) {
+            self.change_settings(|settings| (settings.horizon, settings.retain_from) = (horizon, retain_from));
+            self.drop_expired();
+        }
+    }
+
+    /// Widens at once and narrows slowly, because each change of width moves some traces to another writer.
+    fn follow_rate(&mut self, tick: &Tick) {
+        let latest = std::mem::take(&mut self.inflow) * 1_000 / tick.elapsed.max(1_000);
+        self.rate =
+            if latest > self.rate { (self.rate + latest) / 2 } else { self.rate - (self.rate - latest).div_ceil(16) };
+        let needed = self.rate.div_ceil(tick.writer_rate.max(1)).clamp(1, 4_096) as u32;
+        if needed > self.width || 2 * needed <= self.width {
+            self.width = needed;
+        }
+    }
+}
+
+fn cutoff(retention: Option<Duration>, now: u64) -> u64 {
+    retention.map_or(0, |retention| u128::from(now).saturating_sub(retention.as_nanos()) as u64)
+}

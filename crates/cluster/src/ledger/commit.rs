@@ -1,0 +1,145 @@
+//! Committing a request: the one step that makes its spans visible, and settles each against earlier copies.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidewrack_index::Mark;
+use tidewrack_mesh::Addr;
+
+use super::{
+    Advice, Change, Content, Done, Extent, Part, Refusal,
+    account::{Account, Staged},
+};
+
+/// A team's writes are refused while it has more unsealed extents than this for each of its writers.
+const EXTENTS_PER_WRITER: usize = 24;
+
+/// What a commit needs to know of the group.
+#[derive(Clone, Copy)]
+pub struct Context {
+    pub clock: u64,
+    /// The most identities and marks that this team may hold and still start a request.
+    pub allowance: u64,
+}
+
+impl Account {
+    pub fn open(&mut self, replicas: Vec<Addr>, roster: u64, nonce: u64, clock: u64) -> Done {
+        let extent = Extent {
+            replicas,
+            roster,
+            opened: clock,
+            deletions: self.view.deletions,
+            closed: false,
+            saved: Vec::new(),
+            content: Content::NONE,
+        };
+        let id = self.new_id(nonce);
+        self.change(Change::Extent(id, Arc::new(extent)));
+        Done::Id(id)
+    }
+
+    pub fn close(&mut self, id: u64) -> Done {
+        if let Some(extent) = self.view.extents.get(&id).filter(|extent| !extent.closed) {
+            self.change(Change::Extent(id, Arc::new(Extent { closed: true, ..Extent::clone(extent) })));
+        }
+        Done::Plain
+    }
+
+    fn has_room(&self, context: Context) -> Result<(), Refusal> {
+        let unsealed = self.view.extents.values().filter(|extent| !extent.saved.is_empty()).count();
+        let full = self.held() > context.allowance || unsealed > EXTENTS_PER_WRITER * self.width as usize;
+        if full { Err(Refusal::Backlog) } else { Ok(()) }
+    }
+
+    fn write_outcome(&self) -> Done {
+        Done::Write(Advice { width: self.width, floor: self.floor, layout: self.view.layout })
+    }
+
+    pub fn stage(&mut self, request: u64, parts: Vec<Arc<Part>>, context: Context) -> Result<Done, Refusal> {
+        if !self.staged.contains_key(&request) {
+            if !parts.is_empty() || self.was_applied(request) {
+                return Err(Refusal::Gone);
+            }
+            self.has_room(context)?;
+            self.change(Change::Staging(request, true));
+        }
+        let new = Staged { floor: self.floor, touched: 0, parts: BTreeMap::new() };
+        let staged = self.staged.entry(request).or_insert(new);
+        staged.touched = context.clock;
+        staged.parts.extend(parts.into_iter().map(|part| ((part.extent, part.batch), part)));
+        Ok(self.write_outcome())
+    }
+
+    pub fn unstage(&mut self, request: u64) -> Vec<Arc<Part>> {
+        let Some(staged) = self.staged.remove(&request) else { return Vec::new() };
+        self.change(Change::Staging(request, false));
+        staged.parts.into_values().collect()
+    }
+
+    pub fn commit(
+        &mut self,
+        request: u64,
+        key: &[u8; 32],
+        mut parts: Vec<Arc<Part>>,
+        staged: usize,
+        context: Context,
+    ) -> Result<Done, Refusal> {
+        if self.was_applied(request) {
+            return Ok(self.write_outcome());
+        }
+        let admitted = self.staged.contains_key(&request);
+        let earlier = self.unstage(request);
+        if earlier.len() != staged {
+            return Err(Refusal::Gone);
+        }
+        parts.extend(earlier);
+        self.check_key(key)?;
+        if !self.view.settings.lost.is_empty() {
+            return Err(Refusal::Repairing);
+        }
+        if !admitted {
+            self.has_room(context)?;
+        }
+        for part in &parts {
+            let extent = self.view.extents.get(&part.extent).filter(|extent| !extent.closed).ok_or(Refusal::Gone)?;
+            if extent.saved.get(part.batch as usize).is_some_and(|&saved| saved != 0) {
+                return Err(Refusal::Gone);
+            }
+            if part.checked_through < self.floor {
+                return Err(Refusal::Stale);
+            }
+        }
+
+        let batches = parts.iter().map(|part| (part.extent, part.batch, part.content())).collect();
+        self.inflow += parts.iter().map(|part| part.bytes).sum::<u64>();
+        let (saved, mut marks) = (self.view.sequence + 1, Vec::new());
+        // A request has each identity once, so its parts are settled against earlier requests only.
+        let stood: Vec<_> = parts.iter().map(|part| self.settle(part, saved, &mut marks)).collect();
+        for (part, stood) in parts.into_iter().zip(stood) {
+            self.recent.add(saved, part, &stood);
+        }
+        self.change(Change::Commit(batches, marks));
+        self.remember(request);
+        Ok(self.write_outcome())
+    }
+
+    /// Marks the loser wherever a span of the part meets an earlier copy, and says which of its spans stand.
+    fn settle(&self, part: &Part, saved: u64, marks: &mut Vec<Mark>) -> Vec<bool> {
+        let mut sealed = part.sealed.iter().peekable();
+        let spans = (0..).zip(&part.spans).zip(self.recent.standing(part));
+        spans
+            .map(|((index, &(key, version)), recent)| {
+                let sealed = sealed.next_if(|(at, _)| *at == index).map(|&(_, copy)| copy);
+                if key.start < self.view.settings.retain_from {
+                    return false;
+                }
+                let earlier = recent.or(sealed);
+                // An exact resend loses: nobody can tell, and its mark retires at the next seal with no rewrite.
+                let loses = self.deleted.contains(&key.trace)
+                    || earlier.is_some_and(|copy| copy.version.end > version.end || copy.version == version);
+                let loser = if loses { Some(saved) } else { earlier.map(|copy| copy.saved) };
+                marks.extend(loser.map(|loser| Mark { key, saved: loser, replaced: saved }));
+                !loses
+            })
+            .collect()
+    }
+}

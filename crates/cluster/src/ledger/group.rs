@@ -1,0 +1,241 @@
+//! A team group's state machine, and the part of it that is checkpointed to the object store.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_mesh::{Addr, raft::Machine};
+use tidewrack_spans::TraceId;
+
+use super::{
+    Answer, Change, Command, Done, Held, Query, Refusal, TeamCommand, TeamId, Tick, View, account::Account,
+    commit::Context,
+};
+use crate::{
+    TeamStatus,
+    upkeep::policy::{self, Caps},
+};
+
+/// How long the names of replaced objects are kept for the collector. What it misses, a sweep of the bucket finds.
+const RETIRED_MS: u64 = 5 * 60_000;
+
+/// The state of one team group. Cloning it is cheap.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    group: u32,
+    groups: u32,
+    /// Milliseconds of ticks.
+    pub clock: u64,
+    /// Counts the changes that a checkpoint must cover.
+    pub durable: u64,
+    /// Counts jobs that ended without a swap, and so may have left objects behind.
+    pub abandoned: u64,
+    /// Objects that swaps replaced, with the clock at that time.
+    pub retired: Arc<VecDeque<(u64, u128)>>,
+    /// How many identities and marks a team may hold.
+    pub allowance: u64,
+    names: Arc<BTreeMap<String, (TeamId, u64)>>,
+    accounts: BTreeMap<TeamId, Arc<Account>>,
+}
+
+/// What a cluster can be rebuilt from.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub durable: u64,
+    pub teams: Vec<(View, Arc<BTreeSet<TraceId>>)>,
+}
+
+impl Ledger {
+    pub fn new(group: u32, groups: u32) -> Self {
+        Self { group, groups, allowance: u64::MAX, ..Self::default() }
+    }
+
+    /// The state that a checkpoint holds. Extents' bytes were with their replicas, so they are given up.
+    pub fn restored(group: u32, groups: u32, checkpoint: Checkpoint) -> Self {
+        let mut ledger = Self::new(group, groups);
+        ledger.leap(Some(checkpoint));
+        for Held { team, extent, .. } in ledger.extents(None) {
+            ledger.edit(team, |account| account.give_up(extent, 0));
+        }
+        ledger
+    }
+
+    fn leap(&mut self, checkpoint: Option<Checkpoint>) {
+        if let Some(checkpoint) = checkpoint.filter(|checkpoint| checkpoint.durable > self.durable) {
+            *self = Self { durable: checkpoint.durable, clock: self.clock, ..Self::new(self.group, self.groups) };
+            for (view, deleted) in checkpoint.teams {
+                Arc::make_mut(&mut self.names).insert(view.settings.name.clone(), (view.team, 0));
+                self.accounts.insert(view.team, Arc::new(Account::restored(view, deleted)));
+            }
+        }
+        self.accounts.values_mut().for_each(|account| Arc::make_mut(account).leap());
+        self.durable += 1;
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        let teams = self.accounts.values().map(|account| (account.view.clone(), account.deleted.clone()));
+        Checkpoint { durable: self.durable, teams: teams.collect() }
+    }
+
+    /// Each team's view, and how many identities and marks it holds.
+    pub fn views(&self) -> impl Iterator<Item = (&View, u64)> {
+        self.accounts.values().map(|account| (&account.view, account.held()))
+    }
+
+    fn create_team(&mut self, name: String, nonce: u64) -> Result<Done, Refusal> {
+        if let Some(&(team, first)) = self.names.get(&name) {
+            // A team that never got a key is one whose creation failed halfway.
+            let unused = self.accounts.get(&team).is_some_and(|account| account.view.version == 0);
+            return if first == nonce || unused { Ok(Done::Id(team.into())) } else { Err(Refusal::Taken) };
+        }
+        let team = (self.accounts.len() as u32 + 1) * self.groups + self.group;
+        Arc::make_mut(&mut self.names).insert(name.clone(), (team, nonce));
+        self.accounts.insert(team, Arc::new(Account::new(team, name)));
+        self.durable += 1;
+        Ok(Done::Id(team.into()))
+    }
+
+    fn tick(&mut self, tick: &Tick) {
+        if tick.from != self.clock {
+            return;
+        }
+        self.clock += tick.elapsed;
+        for team in self.accounts.keys().copied().collect::<Vec<_>>() {
+            self.edit(team, |account| account.tick(tick));
+        }
+        if self.retired.front().is_some_and(|&(at, _)| at + RETIRED_MS < self.clock) {
+            Arc::make_mut(&mut self.retired).retain(|&(at, _)| at + RETIRED_MS >= self.clock);
+        }
+        self.allowance = fair_allowance(self.views().map(|(_, held)| held).collect(), tick.budget);
+    }
+
+    /// Edits an account, and notes what that means for checkpoints and the collector.
+    fn edit<T>(&mut self, team: TeamId, edit: impl FnOnce(&mut Account) -> T) -> Option<T> {
+        let account = Arc::make_mut(self.accounts.get_mut(&team)?);
+        let state = |view: &View| (view.layout, view.deletions, view.settings.clone());
+        let before = state(&account.view);
+        let outcome = edit(account);
+        self.durable += u64::from(before != state(&account.view));
+        if !account.retired.is_empty() {
+            Arc::make_mut(&mut self.retired).extend(account.retired.drain(..).map(|id| (self.clock, id)));
+        }
+        Some(outcome)
+    }
+
+    fn team_command(&mut self, team: TeamId, command: TeamCommand) -> Result<Done, Refusal> {
+        let context = Context { clock: self.clock, allowance: self.allowance };
+        let ends_job = matches!(command, TeamCommand::Abort { .. } | TeamCommand::Finish { .. });
+        let durable = self.durable;
+        let outcome = self.edit(team, |account| match command {
+            TeamCommand::Keys { add, revoke, first } => account.change_keys(add, revoke, first),
+            TeamCommand::Retention { retention, now, nonce } => Ok(account.set_retention(retention, now, nonce)),
+            TeamCommand::Open { replicas, roster, nonce } => Ok(account.open(replicas, roster, nonce, context.clock)),
+            TeamCommand::Close { extent } => Ok(account.close(extent)),
+            TeamCommand::Stage { request, parts } => account.stage(request, parts, context),
+            TeamCommand::Unstage { request } => {
+                account.unstage(request);
+                Ok(Done::Plain)
+            }
+            TeamCommand::Commit { request, key, parts, staged } => {
+                account.commit(request, &key, parts, staged, context)
+            }
+            TeamCommand::Delete { key, trace } => account.delete(&key, trace),
+            TeamCommand::Begin(job) => account.begin(job),
+            TeamCommand::Abort { job } => account.abort(job).map(|_| Done::Plain).ok_or(Refusal::Gone),
+            TeamCommand::Finish { job, outputs } => account.finish(job, outputs),
+            TeamCommand::Damaged { objects } => Ok(account.damaged(&objects)),
+            TeamCommand::Purged { through } => {
+                account.change(Change::Purged(through));
+                Ok(Done::Plain)
+            }
+            TeamCommand::GiveUp { extent, batches } => Ok(account.give_up(extent, batches)),
+            TeamCommand::Repaired { marks, last } => account.repaired(marks, last),
+        });
+        if ends_job && self.durable == durable {
+            self.abandoned += 1;
+            self.durable += 1;
+        }
+        outcome.unwrap_or(Err(Refusal::NoTeam))
+    }
+
+    fn extents(&self, holder: Option<&Addr>) -> Vec<Held> {
+        let all = self.views().flat_map(|(view, _)| view.extents.iter().map(|(&id, extent)| (view.team, id, extent)));
+        all.filter(|(_, _, extent)| holder.is_none_or(|holder| extent.replicas.contains(holder)))
+            .map(|(team, id, extent)| Held {
+                team,
+                extent: id,
+                replicas: extent.replicas.clone(),
+                closed: extent.closed,
+                batches: extent.saved.len() as u32,
+            })
+            .collect()
+    }
+}
+
+impl Machine for Ledger {
+    type Command = Command;
+    type Outcome = Result<Done, Refusal>;
+    type Query = Query;
+    type Answer = Result<Answer, Refusal>;
+
+    fn apply(&mut self, command: Command) -> Self::Outcome {
+        match command {
+            Command::CreateTeam { name, nonce } => return self.create_team(name, nonce),
+            Command::Team(team, command) => return self.team_command(team, command),
+            Command::Tick(tick) => self.tick(&tick),
+            Command::Leap(checkpoint) => self.leap(checkpoint),
+        }
+        Ok(Done::Plain)
+    }
+
+    fn answer(&self, query: &Query) -> Self::Answer {
+        let account = |team| self.accounts.get(team).ok_or(Refusal::NoTeam);
+        Ok(match query {
+            Query::View { team, since } => account(team)?.view_since(*since),
+            Query::Key { team, key } => Answer::Key(account(team)?.check_key(key)?),
+            Query::Find { name } => Answer::Find(self.names.get(name).ok_or(Refusal::NoTeam)?.0),
+            Query::Teams(caps) => Answer::Teams(self.views().map(|(view, _)| status(view, caps)).collect()),
+            Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),
+            Query::Durable => Answer::Durable(self.durable),
+        })
+    }
+}
+
+/// The max-min fair share of the budget: what the largest holder may have once all smaller ones are served.
+fn fair_allowance(mut held: Vec<u64>, mut budget: u64) -> u64 {
+    held.sort_unstable();
+    let mut share = budget;
+    for (&held, rest) in held.iter().zip((1..=held.len() as u64).rev()) {
+        share = budget / rest;
+        if held > share {
+            break;
+        }
+        budget -= held;
+    }
+    share
+}
+
+fn status(view: &View, caps: &Caps) -> TeamStatus {
+    let segments = || view.segments.values().map(|sealed| &sealed.segment);
+    let contents = || view.extents.values().map(|extent| extent.content);
+    let copies = segments()
+        .map(|segment| u64::from(segment.standing))
+        .chain(contents().map(|content| content.spans))
+        .sum::<u64>();
+    let directories = view.directories.values().map(|listing| listing.directory.object.len);
+    let merging = view.jobs.values().filter(|job| !matches!(job.inputs, super::Inputs::Extent(_))).count();
+    let damaged = view.segments.values().filter(|sealed| sealed.damaged);
+    TeamStatus {
+        name: view.settings.name.clone(),
+        spans: copies.saturating_sub(view.marks.len() as u64),
+        segments: view.segments.len() as u64,
+        stored_bytes: segments().map(|segment| segment.object.len).chain(directories).sum(),
+        unsealed_bytes: contents().map(|content| content.bytes).sum(),
+        compactions_pending: (merging + policy::merges(view, caps).len()) as u64,
+        deletions_pending: view.purging.len() as u64,
+        damaged_objects: damaged.map(|sealed| format!("{:032x}", sealed.id())).collect(),
+        retention: view.settings.retention,
+    }
+}

@@ -1,0 +1,135 @@
+//! Seals and merges as the ledger sees them: inputs are claimed, and swapped for outputs in one step.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tidewrack_index::Mark;
+
+use super::{
+    Change, Done, Extent, Inputs, Job, Listing, Outputs, Refusal, Sealed, Swap, account::Account, recent::Recent,
+};
+
+impl Account {
+    pub fn begin(&mut self, job: Job) -> Result<Done, Refusal> {
+        if let Some((&id, _)) = self.view.jobs.iter().find(|(_, listed)| **listed == job) {
+            return Ok(Done::Id(id));
+        }
+        let busy = self.view.busy();
+        if job.inputs.ids().iter().any(|id| busy.contains(id)) {
+            return Err(Refusal::Taken);
+        }
+        if !self.is_current(&job.inputs) {
+            return Err(Refusal::Gone);
+        }
+        if let Inputs::Extent(extent) = job.inputs {
+            self.close(extent);
+        }
+        let id = self.new_id(job.ticket);
+        self.change(Change::Job(id, Some(job)));
+        Ok(Done::Id(id))
+    }
+
+    fn is_current(&self, inputs: &Inputs) -> bool {
+        match inputs {
+            Inputs::Extent(extent) => self.view.extents.contains_key(extent),
+            Inputs::Segments(ids) => ids.iter().all(|id| self.view.segments.contains_key(id)),
+            Inputs::Directories(ids) => ids.iter().all(|id| self.view.directories.contains_key(id)),
+        }
+    }
+
+    pub fn abort(&mut self, job: u64) -> Option<Job> {
+        let listed = self.view.jobs.get(&job)?.clone();
+        self.change(Change::Job(job, None));
+        Some(listed)
+    }
+
+    pub fn finish(&mut self, job: u64, outputs: Outputs) -> Result<Done, Refusal> {
+        let inputs = self.abort(job).ok_or(Refusal::Gone)?.inputs;
+        if !self.is_current(&inputs) {
+            return Err(Refusal::Gone);
+        }
+        let mut swap = Swap::default();
+        match inputs {
+            Inputs::Extent(extent) => swap.extent = Some(extent),
+            Inputs::Segments(ids) | Inputs::Directories(ids) => swap.objects = ids,
+        }
+        match outputs {
+            Outputs::Directory(listing) => swap.new_directories.extend(listing),
+            Outputs::Segments { segments, applied, marked_through, purged_through } => {
+                // Marks that came while the job ran stay, and now name copies in its outputs.
+                swap.marks = applied;
+                for (segment, directory) in segments {
+                    swap.new_directories.push(Arc::new(Listing { directory, segments: vec![segment.object.id] }));
+                    swap.new_segments.push(Arc::new(Sealed {
+                        segment,
+                        marked_through,
+                        purged_through,
+                        damaged: false,
+                    }));
+                }
+            }
+        }
+        self.swap(swap);
+        Ok(Done::Plain)
+    }
+
+    /// Swaps, and with that drops the directories that are left without a segment.
+    fn swap(&mut self, mut swap: Swap) {
+        let (leaving, busy): (BTreeSet<_>, _) = (swap.objects.iter().copied().collect(), self.view.busy());
+        let stays = |segment: &u128| self.view.segments.contains_key(segment) && !leaving.contains(segment);
+        let useless =
+            self.view.directories.iter().filter(|(id, listing)| {
+                !leaving.contains(id) && !busy.contains(id) && !listing.segments.iter().any(stays)
+            });
+        swap.objects.extend(useless.map(|(&id, _)| id));
+        self.retired.extend(&swap.objects);
+        self.change(Change::Swap(Arc::new(swap)));
+    }
+
+    /// A damaged directory is dropped, as it can be made again. A damaged segment stays: its object may come back.
+    pub fn damaged(&mut self, objects: &[u128]) -> Done {
+        let segments = objects.iter().filter_map(|id| self.view.segments.get(id));
+        self.swap(Swap {
+            objects: objects.iter().copied().filter(|id| self.view.directories.contains_key(id)).collect(),
+            new_segments: segments.map(|sealed| Arc::new(Sealed { damaged: true, ..Sealed::clone(sealed) })).collect(),
+            ..Swap::default()
+        });
+        Done::Plain
+    }
+
+    pub fn drop_expired(&mut self) {
+        let (retain_from, busy) = (self.view.settings.retain_from, self.view.busy());
+        let expired = |sealed: &&Arc<Sealed>| sealed.segment.last_start < retain_from && !busy.contains(&sealed.id());
+        let objects: Vec<_> = self.view.segments.values().filter(expired).map(|sealed| sealed.id()).collect();
+        let marks = self.view.marks.iter().take_while(|((key, _), _)| key.start < retain_from);
+        let marks: Vec<_> = marks.map(|(&(key, saved), &replaced)| Mark { key, saved, replaced }).collect();
+        if !objects.is_empty() || !marks.is_empty() {
+            self.swap(Swap { objects, marks, ..Swap::default() });
+        }
+    }
+
+    pub fn give_up(&mut self, id: u64, batches: u32) -> Done {
+        let Some(extent) = self.view.extents.get(&id) else { return Done::Plain };
+        let mut extent = Extent { closed: true, ..Extent::clone(extent) };
+        let lost = extent.saved.split_off(extent.saved.len().min(batches as usize));
+        while extent.saved.pop_if(|saved| *saved == 0).is_some() {}
+        self.change_settings(|settings| settings.lost.extend(lost.into_iter().filter(|&saved| saved != 0)));
+        if extent.saved.is_empty() {
+            self.swap(Swap { extent: Some(id), ..Swap::default() });
+        } else {
+            self.change(Change::Extent(id, Arc::new(extent)));
+        }
+        Done::Plain
+    }
+
+    pub fn repaired(&mut self, marks: Vec<Mark>, last: bool) -> Result<Done, Refusal> {
+        if self.view.settings.lost.is_empty() || self.view.sealed_through() < self.view.sequence {
+            return Err(Refusal::Gone);
+        }
+        self.swap(Swap { marks, ..Swap::default() });
+        if last {
+            (self.floor, self.recent) = (self.view.sequence, Recent::default());
+            self.change_settings(|settings| settings.lost.clear());
+        }
+        Ok(Done::Plain)
+    }
+}

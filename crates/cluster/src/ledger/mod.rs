@@ -1,0 +1,33 @@
+//! The ledger: the state machines that Raft replicates. They are synchronous, and know no clock or network.
+//!
+//! The [`root`] group lists the members. Each team lives for good in one of the other groups, whose [`Ledger`] orders
+//! its writes and knows which extent or segment holds each of them. Every command is safe to apply twice or late.
+
+mod account;
+mod commit;
+mod group;
+mod jobs;
+mod recent;
+mod records;
+pub mod root;
+mod view;
+
+#[cfg(test)]
+mod tests;
+
+pub use group::{Checkpoint, Ledger};
+pub use records::*;
+pub use view::*;
+
+/// A team's number. Its remainder by the number of groups is the team's group.
+pub type TeamId = u32;
+
+/// The name of an object that a job makes: team, job, and a random part.
+pub fn object_id(team: TeamId, job: u64, nonce: u32) -> u128 {
+    u128::from(team) << 96 | u128::from(job) << 32 | u128::from(nonce)
+}
+
+/// The team and the job that made an object.
+pub fn object_maker(id: u128) -> (TeamId, u64) {
+    ((id >> 96) as TeamId, (id >> 32) as u64)
+}

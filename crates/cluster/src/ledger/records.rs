@@ -1,0 +1,243 @@
+//! What can be asked of a team group: commands, which Raft stores, and queries, which it does not.
+//!
+//! Commands are stored as postcard, so variants and fields may only be added at the end of an enum.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_index::{Mark, Segment, directory::Directory};
+use tidewrack_mesh::Addr;
+use tidewrack_spans::{SpanKey, TraceId};
+
+use super::{Change, Checkpoint, Content, Job, Listing, TeamId, View};
+use crate::{Scope, TeamStatus, upkeep::policy::Caps};
+
+/// A command to a team group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Command {
+    /// The team's number is part of its keys, so the first key follows in a command of its own. `nonce` tells a retry
+    /// from a rival.
+    CreateTeam {
+        name: String,
+        nonce: u64,
+    },
+    Team(TeamId, TeamCommand),
+    Tick(Tick),
+    /// An operator has accepted that the log may have lost its end. Numbers jump past any that the lost end used,
+    /// and the bucket's checkpoint takes the state's place if it is newer.
+    Leap(Option<Checkpoint>),
+}
+
+/// A command about one team.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum TeamCommand {
+    /// Adds one key and revokes another. A team's `first` key decides which of two rival creations has made it.
+    Keys {
+        add: Option<([u8; 32], Scope)>,
+        revoke: Option<[u8; 32]>,
+        first: bool,
+    },
+    Retention {
+        retention: Option<Duration>,
+        now: u64,
+        nonce: u64,
+    },
+    Open {
+        replicas: Vec<Addr>,
+        roster: u64,
+        nonce: u64,
+    },
+    Close {
+        extent: u64,
+    },
+    /// Holds parts of a large request for its commit. The first also keeps the floor from rising until then.
+    Stage {
+        request: u64,
+        parts: Vec<Arc<Part>>,
+    },
+    Unstage {
+        request: u64,
+    },
+    /// Saves a request: these parts and the `staged` ones.
+    Commit {
+        request: u64,
+        key: [u8; 32],
+        parts: Vec<Arc<Part>>,
+        staged: usize,
+    },
+    Delete {
+        key: [u8; 32],
+        trace: TraceId,
+    },
+    /// Claims a job's inputs. An extent among them is closed.
+    Begin(Job),
+    Abort {
+        job: u64,
+    },
+    Finish {
+        job: u64,
+        outputs: Outputs,
+    },
+    /// These objects are missing or corrupt.
+    Damaged {
+        objects: Vec<u128>,
+    },
+    Purged {
+        through: u64,
+    },
+    /// Gives up an extent's batches from `batches` on, which no holder has any more.
+    GiveUp {
+        extent: u64,
+        batches: u32,
+    },
+    /// Removes the marks that lost copies had caused, and lets the team go on.
+    Repaired {
+        marks: Vec<Mark>,
+        last: bool,
+    },
+}
+
+/// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Tick {
+    /// The group's clock before the tick, in milliseconds.
+    pub from: u64,
+    pub elapsed: u64,
+    /// The leader's Unix time in nanoseconds, for retention.
+    pub wall: u64,
+    /// How many identities and marks the group should hold at most.
+    pub budget: u64,
+    /// The bytes a second that one writer should take from one team.
+    pub writer_rate: u64,
+}
+
+/// One batch of a request, which a majority of its extent's replicas hold.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub extent: u64,
+    pub batch: u32,
+    pub bytes: u64,
+    /// In key order.
+    pub spans: Vec<(SpanKey, Version)>,
+    /// The writer looked for the spans in segments that hold everything up to this sequence number.
+    pub checked_through: u64,
+    /// What it found there, by index into `spans`.
+    pub sealed: Vec<(u32, Copy)>,
+}
+
+impl Part {
+    pub fn content(&self) -> Content {
+        let start = |span: Option<&(SpanKey, Version)>| span.map_or(0, |(key, _)| key.start);
+        Content {
+            spans: self.spans.len() as u64,
+            bytes: self.bytes,
+            first_start: start(self.spans.first()),
+            last_start: start(self.spans.last()),
+        }
+    }
+}
+
+/// What tells two copies of a span apart.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    pub end: u64,
+    pub digest: [u8; 16],
+}
+
+/// A saved copy of a span.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Copy {
+    pub saved: u64,
+    pub version: Version,
+}
+
+/// What a job made.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Outputs {
+    Segments { segments: Vec<(Segment, Directory)>, applied: Vec<Mark>, marked_through: u64, purged_through: u64 },
+    Directory(Option<Arc<Listing>>),
+}
+
+/// What a command did.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Done {
+    Plain,
+    /// The number of the new team, extent or job.
+    Id(u64),
+    Write(Advice),
+}
+
+/// What a team's next write should know.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Advice {
+    /// How many writers the team should have.
+    pub width: u32,
+    /// What its writers must have checked through.
+    pub floor: u64,
+    /// Tells them when there are new segments to check against.
+    pub layout: u64,
+}
+
+/// Why a command changed nothing, or a query has no answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    NoTeam,
+    NoKey,
+    /// The name, or a job's input, belongs to another.
+    Taken,
+    /// The extent is closed, or the job, input or staged request is no longer current.
+    Gone,
+    /// A part was checked through less than the floor.
+    Stale,
+    /// Too much of the team's data waits to be sealed.
+    Backlog,
+    /// The team waits for its marks to be repaired.
+    Repairing,
+}
+
+/// A question to a team group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Query {
+    /// The team's view, for one who has this version of it.
+    View {
+        team: TeamId,
+        since: Option<u64>,
+    },
+    Key {
+        team: TeamId,
+        key: [u8; 32],
+    },
+    Find {
+        name: String,
+    },
+    Teams(Caps),
+    /// The extents that a node holds, or all.
+    Extents {
+        holder: Option<Addr>,
+    },
+    /// Counts the changes that a checkpoint must cover.
+    Durable,
+}
+
+/// The answer to the query of the same name.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Answer {
+    View(View),
+    Changes(Vec<Arc<Change>>),
+    Key(Scope),
+    Find(TeamId),
+    Teams(Vec<TeamStatus>),
+    Extents(Vec<Held>),
+    Durable(u64),
+}
+
+/// An extent, in brief.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Held {
+    pub team: TeamId,
+    pub extent: u64,
+    pub replicas: Vec<Addr>,
+    pub closed: bool,
+    /// A holder needs this many records to have every committed batch.
+    pub batches: u32,
+}

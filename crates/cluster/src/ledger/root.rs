@@ -1,0 +1,128 @@
+//! The root group's state machine: the roster of members, and where the groups should live.
+//!
+//! The roster only steers work. A stale or wrong one costs time, and never changes an answer.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_mesh::{Addr, raft::Machine};
+
+use crate::Roles;
+
+/// What a node says about itself.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    pub url: String,
+    pub zone: String,
+    pub roles: Roles,
+    pub cores: usize,
+    /// New at every start.
+    pub boot: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    Serving,
+    Draining,
+    /// No longer a member, unless it starts again.
+    Left,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub profile: Profile,
+    pub up: bool,
+    pub standing: Standing,
+    /// The roster version of its last change.
+    pub changed: u64,
+}
+
+impl Member {
+    /// Whether new work may go to it.
+    pub fn takes_work(&self) -> bool {
+        self.up && self.standing == Standing::Serving
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    pub version: u64,
+    pub members: Arc<BTreeMap<Addr, Member>>,
+    /// The voters that each team group should have, and then the root group's.
+    pub voters: Arc<Vec<Vec<Addr>>>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum RootCommand {
+    /// Nodes that were heard from, and nodes that were not, as seen at a roster version.
+    Liveness {
+        seen_at: u64,
+        nodes: Vec<(Addr, Option<Profile>)>,
+    },
+    Standing(Addr, Standing),
+    Voters {
+        seen_at: u64,
+        voters: Vec<Vec<Addr>>,
+    },
+}
+
+impl Roster {
+    pub fn founding(founders: &[Addr], groups: u32) -> Self {
+        let voters = vec![founders.to_vec(); groups as usize + 1];
+        let members = founders.iter().map(|founder| (founder.clone(), Member { changed: 1, ..Member::default() }));
+        Self { version: 1, members: Arc::new(members.collect()), voters: Arc::new(voters) }
+    }
+
+    /// What one who has `version` lacks, if anything. A version from a log whose end was given up gets everything.
+    pub fn since(&self, version: u64) -> Option<Self> {
+        let changed = self.members.iter().filter(|(_, member)| member.changed > version || version > self.version);
+        (version != self.version).then(|| Self {
+            members: Arc::new(changed.map(|(addr, member)| (addr.clone(), member.clone())).collect()),
+            ..self.clone()
+        })
+    }
+
+    /// Takes in the result of [`Self::since`].
+    pub fn absorb(&mut self, news: Self) {
+        Arc::make_mut(&mut self.members).extend(Arc::unwrap_or_clone(news.members));
+        (self.version, self.voters) = (news.version, news.voters);
+    }
+}
+
+impl Machine for Roster {
+    type Command = RootCommand;
+    type Outcome = ();
+    type Query = ();
+    type Answer = Self;
+
+    fn apply(&mut self, command: RootCommand) {
+        let version = self.version + 1;
+        match command {
+            RootCommand::Liveness { seen_at, nodes } if seen_at == self.version => {
+                for (addr, profile) in nodes {
+                    let member = Arc::make_mut(&mut self.members).entry(addr).or_default();
+                    (member.up, member.changed) = (profile.is_some(), version);
+                    if let Some(profile) = profile {
+                        if member.standing == Standing::Left && profile.boot != member.profile.boot {
+                            member.standing = Standing::Serving;
+                        }
+                        member.profile = profile;
+                    }
+                }
+            }
+            RootCommand::Standing(addr, standing) => {
+                if let Some(member) = Arc::make_mut(&mut self.members).get_mut(&addr) {
+                    (member.standing, member.changed) = (standing, version);
+                }
+            }
+            RootCommand::Voters { seen_at, voters } if seen_at == self.version => self.voters = Arc::new(voters),
+            RootCommand::Liveness { .. } | RootCommand::Voters { .. } => return,
+        }
+        self.version = version;
+    }
+
+    fn answer(&self, (): &()) -> Self {
+        self.clone()
+    }
+}

@@ -1,0 +1,261 @@
+//! The ledger's rules, one command at a time.
+
+use std::sync::Arc;
+
+use tidewrack_index::Mark;
+use tidewrack_mesh::raft::Machine;
+use tidewrack_spans::{SpanId, SpanKey, TraceId};
+
+use super::*;
+use crate::Scope;
+
+const KEY: [u8; 32] = [7; 32];
+
+struct Team {
+    ledger: Ledger,
+    id: TeamId,
+    batches: u32,
+    requests: u64,
+}
+
+fn key(span: u64) -> SpanKey {
+    SpanKey { start: 1_000 + span, trace: TraceId([1; 16]), span: SpanId(span.to_be_bytes()) }
+}
+
+fn version(end: u64, text: u8) -> Version {
+    Version { end, digest: [text; 16] }
+}
+
+impl Team {
+    fn new() -> Self {
+        let mut ledger = Ledger::new(0, 1);
+        let Ok(Done::Id(id)) = ledger.apply(Command::CreateTeam { name: "acme".into(), nonce: 1 }) else { panic!() };
+        let mut team = Self { ledger, id: id as TeamId, batches: 0, requests: 0 };
+        team.run(TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: true }).unwrap();
+        team
+    }
+
+    fn run(&mut self, command: TeamCommand) -> Result<Done, Refusal> {
+        self.ledger.apply(Command::Team(self.id, command))
+    }
+
+    fn numbered(&mut self, command: TeamCommand) -> u64 {
+        let Ok(Done::Id(id)) = self.run(command) else { panic!("refused") };
+        id
+    }
+
+    fn view(&self) -> View {
+        self.ledger.views().next().unwrap().0.clone()
+    }
+
+    fn marks(&self) -> Vec<(u64, u64)> {
+        self.view().marks.iter().map(|(&(_, saved), &replaced)| (saved, replaced)).collect()
+    }
+
+    fn open(&mut self) -> u64 {
+        self.numbered(TeamCommand::Open { replicas: vec!["a".into()], roster: 1, nonce: 0 })
+    }
+
+    fn part(&mut self, extent: u64, spans: Vec<(SpanKey, Version)>) -> Part {
+        self.batches += 1;
+        Part { extent, batch: self.batches - 1, bytes: 100, spans, checked_through: 0, sealed: Vec::new() }
+    }
+
+    fn commit(&mut self, part: Part) -> Result<Done, Refusal> {
+        self.requests += 1;
+        self.run(TeamCommand::Commit { request: self.requests, key: KEY, parts: vec![Arc::new(part)], staged: 0 })
+    }
+
+    fn save(&mut self, extent: u64, span: u64, version: Version) -> Result<Done, Refusal> {
+        let part = self.part(extent, vec![(key(span), version)]);
+        self.commit(part)
+    }
+
+    fn begin(&mut self, extent: u64, ticket: u64) -> Result<Done, Refusal> {
+        self.run(TeamCommand::Begin(Job { inputs: Inputs::Extent(extent), worker: "a".into(), ticket }))
+    }
+
+    fn finish(&mut self, job: u64, applied: Vec<Mark>) -> Result<Done, Refusal> {
+        let outputs = Outputs::Segments { segments: Vec::new(), applied, marked_through: 0, purged_through: 0 };
+        self.run(TeamCommand::Finish { job, outputs })
+    }
+
+    fn seal(&mut self, extent: u64) {
+        let Ok(Done::Id(job)) = self.begin(extent, 0) else { panic!("refused") };
+        self.finish(job, Vec::new()).unwrap();
+    }
+
+    fn wait(&mut self, seconds: u64, wall: u64, budget: u64) {
+        for _ in 0..seconds {
+            let tick = Tick { from: self.ledger.clock, elapsed: 1_000, wall, budget, writer_rate: 1 << 20 };
+            self.ledger.apply(Command::Tick(tick)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_later_end_stands_and_then_the_later_copy() {
+    let mut team = Team::new();
+    let extent = team.open();
+    for (end, text) in [(5, 1), (9, 2), (5, 1), (9, 2), (9, 3)] {
+        team.save(extent, 1, version(end, text)).unwrap();
+    }
+    // The second replaces the first. A late retry and an exact resend never stand. The last replaces the second.
+    assert_eq!(team.marks(), [(1, 2), (2, 5), (3, 3), (4, 4)]);
+}
+
+#[test]
+fn large_parts_are_settled_like_small_ones() {
+    let mut team = Team::new();
+    let extent = team.open();
+    for text in [1, 1, 2] {
+        let part = team.part(extent, (0..1_000).map(|span| (key(span), version(5, text))).collect());
+        team.commit(part).unwrap();
+    }
+    team.save(extent, 500, version(6, 0)).unwrap();
+    let view = team.view();
+    let of =
+        |span| view.marks.range((key(span), 0)..(key(span + 1), 0)).map(|(mark, &at)| (mark.1, at)).collect::<Vec<_>>();
+    assert_eq!(of(499), [(1, 3), (2, 2)]);
+    assert_eq!(of(500), [(1, 3), (2, 2), (3, 4)]);
+}
+
+#[test]
+fn a_check_below_the_floor_is_refused() {
+    let mut team = Team::new();
+    let first = team.open();
+    team.save(first, 1, version(5, 1)).unwrap();
+    let second = team.open();
+    let racing = team.part(second, vec![(key(1), version(6, 2))]);
+    team.seal(first);
+    team.wait(5, 0, 1_000);
+    assert_eq!(team.commit(racing.clone()), Err(Refusal::Stale));
+    let sealed = vec![(0, Copy { saved: 1, version: version(5, 1) })];
+    team.commit(Part { checked_through: 1, sealed, ..racing }).unwrap();
+    assert_eq!(team.marks(), [(1, 2)]);
+}
+
+#[test]
+fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
+    let mut team = Team::new();
+    let (slow, quick) = (team.open(), team.open());
+    team.save(slow, 1, version(5, 1)).unwrap();
+    team.save(quick, 2, version(5, 1)).unwrap();
+    team.seal(quick);
+    team.wait(5, 0, 1_000);
+    team.save(slow, 1, version(6, 1)).unwrap();
+    assert_eq!(team.marks(), [(1, 3)]);
+
+    team.run(TeamCommand::Stage { request: 99, parts: Vec::new() }).unwrap();
+    team.seal(slow);
+    team.wait(10, 0, 1_000);
+    let last = team.open();
+    let parts = vec![Arc::new(team.part(last, vec![(key(2), version(7, 1))]))];
+    team.run(TeamCommand::Stage { request: 99, parts }).unwrap();
+    assert_eq!(team.view().sequence, 3, "staging shows nothing");
+    team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1 }).unwrap();
+    assert_eq!(team.marks(), [(1, 3), (2, 4)]);
+}
+
+#[test]
+fn a_request_commits_whole_and_once() {
+    let mut team = Team::new();
+    let (open, closed) = (team.open(), team.open());
+    let parts =
+        [(open, 1), (closed, 2)].map(|(extent, span)| Arc::new(team.part(extent, vec![(key(span), version(1, 1))])));
+    team.run(TeamCommand::Close { extent: closed }).unwrap();
+    let commit =
+        |request, parts: &[_], staged| TeamCommand::Commit { request, key: KEY, parts: parts.to_vec(), staged };
+    assert_eq!(team.run(commit(1, &parts, 0)), Err(Refusal::Gone));
+    assert_eq!(team.run(commit(2, &parts[..1], 1)), Err(Refusal::Gone), "its staged part has expired");
+    assert_eq!(team.view().sequence, 0);
+    team.run(commit(3, &parts[..1], 0)).unwrap();
+    team.seal(open);
+    assert!(team.run(commit(3, &parts[..1], 0)).is_ok());
+    assert_eq!(team.view().sequence, 1);
+}
+
+#[test]
+fn a_job_swaps_only_while_it_holds_its_inputs_and_keeps_later_marks() {
+    let mut team = Team::new();
+    let (extent, other) = (team.open(), team.open());
+    team.save(extent, 1, version(5, 1)).unwrap();
+    team.save(extent, 1, version(5, 1)).unwrap();
+    let Ok(Done::Id(given_up)) = team.begin(extent, 1) else { panic!() };
+    assert_eq!(team.begin(extent, 2), Err(Refusal::Taken));
+    assert_eq!(team.save(extent, 2, version(5, 1)), Err(Refusal::Gone));
+    assert!(team.view().may_need(object_id(team.id, given_up, 0)));
+    team.run(TeamCommand::Abort { job: given_up }).unwrap();
+    assert!(!team.view().may_need(object_id(team.id, given_up, 0)));
+
+    let Ok(Done::Id(job)) = team.begin(extent, 2) else { panic!() };
+    team.save(other, 1, version(6, 1)).unwrap();
+    assert_eq!(team.finish(given_up, Vec::new()), Err(Refusal::Gone));
+    team.finish(job, vec![Mark { key: key(1), saved: 2, replaced: 2 }]).unwrap();
+    assert_eq!(team.finish(job, Vec::new()), Err(Refusal::Gone));
+    assert_eq!(team.marks(), [(1, 3)]);
+}
+
+#[test]
+fn a_deleted_trace_and_a_revoked_key_stay_gone() {
+    let mut team = Team::new();
+    let extent = team.open();
+    team.run(TeamCommand::Delete { key: KEY, trace: key(1).trace }).unwrap();
+    team.run(TeamCommand::Purged { through: 1 }).unwrap();
+    team.save(extent, 1, version(5, 1)).unwrap();
+    assert_eq!(team.marks(), [(1, 1)]);
+    team.run(TeamCommand::Keys { add: None, revoke: Some(KEY), first: false }).unwrap();
+    team.run(TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: false }).unwrap();
+    assert_eq!(team.save(extent, 2, version(5, 1)), Err(Refusal::NoKey));
+}
+
+#[test]
+fn changes_lead_any_older_view_to_the_newest() {
+    let mut team = Team::new();
+    let mut views = vec![team.view()];
+    for round in 0..20 {
+        let extent = team.open();
+        let part = Part { checked_through: u64::MAX, ..team.part(extent, vec![(key(round % 3), version(round, 1))]) };
+        team.commit(part).unwrap();
+        views.push(team.view());
+        if round % 2 == 0 {
+            team.seal(extent);
+        }
+    }
+    for mut view in views {
+        let answer = team.ledger.answer(&Query::View { team: team.id, since: Some(view.version) });
+        let Ok(Answer::Changes(changes)) = answer else { panic!("no changes") };
+        changes.iter().for_each(|change| view.apply(change));
+        assert_eq!(view, team.view());
+    }
+}
+
+#[test]
+fn neither_cursors_nor_spans_expire_early_whatever_the_clocks_say() {
+    const DAY: u64 = 86_400 * 1_000_000_000;
+    let mut team = Team::new();
+    let extent = team.open();
+    team.save(extent, 1, version(5, 1)).unwrap();
+    let retention = Some(std::time::Duration::from_secs(86_400));
+    team.run(TeamCommand::Retention { retention, now: 10 * DAY, nonce: 0 }).unwrap();
+    team.wait(600, 1_000 * DAY, 1_000);
+    assert_eq!(team.view().settings.horizon, 0);
+    assert_eq!(team.view().settings.retain_from, 9 * DAY + 1_200 * 1_000_000_000);
+    team.wait(100, 0, 1_000);
+    assert_eq!(team.view().settings.horizon, 1);
+}
+
+#[test]
+fn a_team_over_its_allowance_waits_for_sealing() {
+    let mut team = Team::new();
+    let extent = team.open();
+    let part = team.part(extent, (0..50).map(|span| (key(span), version(5, 1))).collect());
+    team.commit(part).unwrap();
+    team.wait(1, 0, 10);
+    assert_eq!(team.save(extent, 60, version(5, 1)), Err(Refusal::Backlog));
+    team.seal(extent);
+    team.wait(5, 0, 10);
+    let extent = team.open();
+    let part = Part { checked_through: 1, ..team.part(extent, vec![(key(60), version(5, 1))]) };
+    assert!(team.commit(part).is_ok());
+}

@@ -1,0 +1,295 @@
+//! A team's view: everything that a search needs to know, at one position of the ledger.
+//!
+//! The ledger changes a view only through [`Change`]s, and other nodes keep theirs current by applying the same ones.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_index::{Mark, Segment, directory::Directory};
+use tidewrack_mesh::Addr;
+use tidewrack_spans::{SpanKey, TraceId};
+
+use super::TeamId;
+use crate::Scope;
+
+/// A short log with one writer. Its bytes are with its replicas; only their order is here.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The holders, writer first.
+    pub replicas: Vec<Addr>,
+    /// The roster version at which they were chosen.
+    pub roster: u64,
+    /// The group's clock at opening.
+    pub opened: u64,
+    /// The team's deletions at opening.
+    pub deletions: u64,
+    /// A closed extent takes no more commits.
+    pub closed: bool,
+    /// Each batch's sequence number, or 0 while it is not committed. The last is never 0.
+    pub saved: Vec<u64>,
+    /// What its committed batches hold.
+    pub content: Content,
+}
+
+/// A summary of some spans.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Content {
+    pub spans: u64,
+    pub bytes: u64,
+    pub first_start: u64,
+    pub last_start: u64,
+}
+
+impl Content {
+    pub const NONE: Self = Self { spans: 0, bytes: 0, first_start: u64::MAX, last_start: 0 };
+
+    pub fn add(&mut self, other: Self) {
+        self.spans += other.spans;
+        self.bytes += other.bytes;
+        self.first_start = self.first_start.min(other.first_start);
+        self.last_start = self.last_start.max(other.last_start);
+    }
+}
+
+impl Extent {
+    /// The sequence numbers of its committed batches.
+    pub fn sequences(&self) -> impl Iterator<Item = u64> + '_ {
+        self.saved.iter().copied().filter(|&saved| saved != 0)
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        Bounds {
+            starts: (self.content.first_start, self.content.last_start),
+            saved: (self.sequences().min().unwrap_or(u64::MAX), self.sequences().max().unwrap_or(0)),
+        }
+    }
+}
+
+/// A segment, and what was true of the team when it was written.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub segment: Segment,
+    /// It carries every mark of its copies up to this sequence number.
+    pub marked_through: u64,
+    /// It holds no trace of the team's deletions up to this number.
+    pub purged_through: u64,
+    /// Its object is missing or corrupt, so merges leave it alone.
+    pub damaged: bool,
+}
+
+impl Sealed {
+    pub fn id(&self) -> u128 {
+        self.segment.object.id
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        let segment = &self.segment;
+        Bounds { starts: (segment.first_start, segment.last_start), saved: (segment.first_saved, segment.last_saved) }
+    }
+}
+
+/// The least and greatest start time and sequence number in an extent or segment.
+#[derive(Debug, Clone, Copy)]
+pub struct Bounds {
+    pub starts: (u64, u64),
+    pub saved: (u64, u64),
+}
+
+/// A directory, and the segment behind each column. Columns outlive their segments until the next merge.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub directory: Directory,
+    pub segments: Vec<u128>,
+}
+
+/// What a job replaces. No two jobs have an input in common.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Inputs {
+    Extent(u64),
+    Segments(Vec<u128>),
+    Directories(Vec<u128>),
+}
+
+/// A seal or merge in progress. Only a listed job can commit, and its objects are named after it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub inputs: Inputs,
+    pub worker: Addr,
+    /// Chosen by the worker, which answers for it.
+    pub ticket: u64,
+}
+
+/// A team's settings, and its counters that change rarely.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub name: String,
+    /// By the hash of the key.
+    pub keys: BTreeMap<[u8; 32], Scope>,
+    pub retention: Option<Duration>,
+    /// Spans that start before this have expired.
+    pub retain_from: u64,
+    /// Snapshots from this one on can be read.
+    pub horizon: u64,
+    /// Sequence numbers of batches that an operator gave up. The team waits until its marks are repaired.
+    pub lost: BTreeSet<u64>,
+}
+
+/// One team at one position of the ledger. Cloning it is cheap.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub team: TeamId,
+    /// Counts changes.
+    pub version: u64,
+    /// The version of the last change to the set of segments or directories.
+    pub layout: u64,
+    /// The sequence number of the last commit, which is the newest snapshot.
+    pub sequence: u64,
+    /// Extents and jobs are numbered from this one counter.
+    pub next_id: u64,
+    /// Counts deletions.
+    pub deletions: u64,
+    pub settings: Arc<Settings>,
+    pub extents: BTreeMap<u64, Arc<Extent>>,
+    pub jobs: Arc<BTreeMap<u64, Job>>,
+    pub segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
+    pub directories: Arc<BTreeMap<u128, Arc<Listing>>>,
+    /// Replacements that the segment or extent holding the copy does not carry yet, as (key, saved) to replaced.
+    pub marks: Arc<BTreeMap<(SpanKey, u64), u64>>,
+    /// Deleted traces that may still be stored, with the number of their deletion.
+    pub purging: Arc<BTreeMap<TraceId, u64>>,
+    /// Requests that are being staged, whose batches are worth waiting for.
+    pub staging: BTreeSet<u64>,
+}
+
+/// One step from a view to the next.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Settings(Arc<Settings>),
+    /// An extent is opened, closed or cut short.
+    Extent(u64, Arc<Extent>),
+    /// A request is committed. All its batches share the next sequence number.
+    Commit(Vec<(u64, u32, Content)>, Vec<Mark>),
+    Staging(u64, bool),
+    Job(u64, Option<Job>),
+    Swap(Arc<Swap>),
+    Delete(TraceId),
+    /// The deletions up to this number have left storage.
+    Purged(u64),
+}
+
+/// What leaves a view, and what enters in the same instant.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Swap {
+    pub extent: Option<u64>,
+    /// Segments and directories.
+    pub objects: Vec<u128>,
+    pub marks: Vec<Mark>,
+    pub new_segments: Vec<Arc<Sealed>>,
+    pub new_directories: Vec<Arc<Listing>>,
+}
+
+impl View {
+    pub fn apply(&mut self, change: &Change) {
+        self.version += 1;
+        match change {
+            Change::Settings(settings) => self.settings = settings.clone(),
+            Change::Extent(id, extent) => {
+                self.next_id = self.next_id.max(id + 1);
+                self.extents.insert(*id, extent.clone());
+            }
+            Change::Commit(batches, marks) => self.commit(batches, marks),
+            Change::Staging(request, true) => drop(self.staging.insert(*request)),
+            Change::Staging(request, false) => drop(self.staging.remove(request)),
+            Change::Job(id, Some(job)) => {
+                self.next_id = self.next_id.max(id + 1);
+                Arc::make_mut(&mut self.jobs).insert(*id, job.clone());
+            }
+            Change::Job(id, None) => drop(Arc::make_mut(&mut self.jobs).remove(id)),
+            Change::Swap(swap) => self.swap(swap),
+            Change::Delete(trace) => {
+                self.deletions += 1;
+                Arc::make_mut(&mut self.purging).insert(*trace, self.deletions);
+            }
+            Change::Purged(through) => Arc::make_mut(&mut self.purging).retain(|_, number| *number > *through),
+        }
+    }
+
+    fn commit(&mut self, batches: &[(u64, u32, Content)], marks: &[Mark]) {
+        self.sequence += 1;
+        for &(extent, batch, content) in batches {
+            let Some(extent) = self.extents.get_mut(&extent).map(Arc::make_mut) else { continue };
+            let batch = batch as usize;
+            extent.saved.resize(extent.saved.len().max(batch + 1), 0);
+            extent.saved[batch] = self.sequence;
+            extent.content.add(content);
+        }
+        if !marks.is_empty() {
+            Arc::make_mut(&mut self.marks).extend(marks.iter().map(|mark| ((mark.key, mark.saved), mark.replaced)));
+        }
+    }
+
+    fn swap(&mut self, swap: &Swap) {
+        self.layout = self.version;
+        if let Some(extent) = swap.extent {
+            self.extents.remove(&extent);
+        }
+        let (segments, directories) = (Arc::make_mut(&mut self.segments), Arc::make_mut(&mut self.directories));
+        for id in &swap.objects {
+            segments.remove(id);
+            directories.remove(id);
+        }
+        segments.extend(swap.new_segments.iter().map(|sealed| (sealed.id(), sealed.clone())));
+        directories.extend(swap.new_directories.iter().map(|listing| (listing.directory.object.id, listing.clone())));
+        for mark in &swap.marks {
+            Arc::make_mut(&mut self.marks).remove(&(mark.key, mark.saved));
+        }
+    }
+
+    /// Every batch up to this sequence number is in a segment.
+    pub fn sealed_through(&self) -> u64 {
+        self.extents.values().flat_map(|extent| extent.sequences()).min().map_or(self.sequence, |first| first - 1)
+    }
+
+    /// The marks that may name a copy within these bounds, in order.
+    pub fn marks_within(&self, bounds: Bounds) -> impl Iterator<Item = Mark> + '_ {
+        let first = SpanKey { start: bounds.starts.0, ..SpanKey::default() };
+        self.marks
+            .range((first, 0)..)
+            .take_while(move |((key, _), _)| key.start <= bounds.starts.1)
+            .filter(move |((_, saved), _)| (bounds.saved.0..=bounds.saved.1).contains(saved))
+            .map(|(&(key, saved), &replaced)| Mark { key, saved, replaced })
+    }
+
+    /// The deleted traces that a source written after `purged_through` deletions may hold, in order.
+    pub fn deleted_since(&self, purged_through: u64) -> Vec<TraceId> {
+        self.purging.iter().filter(|&(_, &number)| number > purged_through).map(|(&trace, _)| trace).collect()
+    }
+
+    /// Whether this view needs the object, or a job that is or may be listed can still commit it.
+    pub fn may_need(&self, id: u128) -> bool {
+        let (_, job) = super::object_maker(id);
+        job >= self.next_id
+            || self.jobs.contains_key(&job)
+            || self.segments.contains_key(&id)
+            || self.directories.contains_key(&id)
+    }
+
+    /// The extents, segments and directories that jobs are replacing.
+    pub fn busy(&self) -> BTreeSet<u128> {
+        self.jobs.values().flat_map(|job| job.inputs.ids()).collect()
+    }
+}
+
+impl Inputs {
+    /// Object ids are far above extent numbers, so the two can share a set.
+    pub fn ids(&self) -> Vec<u128> {
+        match self {
+            Self::Extent(extent) => vec![u128::from(*extent)],
+            Self::Segments(ids) | Self::Directories(ids) => ids.clone(),
+        }
+    }
+}

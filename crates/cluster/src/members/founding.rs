@@ -1,0 +1,88 @@
+//! Founding a cluster's groups exactly once, and keeping a node out of another cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::join_all};
+use tidewrack_mesh::{Addr, Lane, NetError, Network};
+use tokio::time::timeout;
+
+use crate::{
+    Config, StartError,
+    bucket::{self, Charter},
+    fault::{Fault, Outcome},
+    ledger::{Ledger, Query, root::Roster},
+    node::Core,
+};
+
+/// The one service whose number is the same in every cluster. It answers with the cluster's id.
+const HELLO: u16 = 0;
+const HELLO_PATIENCE: Duration = Duration::from_millis(300);
+const FORMED: &str = "formed";
+
+pub fn serve_hello(core: &Core) {
+    let id = Bytes::copy_from_slice(&core.charter.id.to_le_bytes());
+    core.network.serve(HELLO, Arc::new(move |_| std::future::ready(id.clone()).boxed()));
+}
+
+/// Refuses seeds that run with another secret or, given the charter, as another cluster. Silent ones pass.
+pub async fn check_seeds(
+    config: &Config,
+    network: &Arc<dyn Network>,
+    charter: Option<&Charter>,
+) -> Result<(), StartError> {
+    if ![1, 3, 5].contains(&config.seeds.len()) {
+        return Err(StartError::Mismatch("a cluster has one, three or five seeds".into()));
+    }
+    let others = config.seeds.iter().filter(|seed| *seed != network.local());
+    let hello =
+        async |seed: &Addr| match timeout(HELLO_PATIENCE, network.call(seed, HELLO, Lane::Control, Bytes::new())).await
+        {
+            Ok(Ok(id)) if charter.is_some_and(|charter| *id != charter.id.to_le_bytes()) => {
+                Err(format!("{seed} belongs to another cluster than this node's bucket"))
+            }
+            Ok(Err(NetError::Refused(cause))) if cause.contains("secret") => Err(cause),
+            _ => Ok(()),
+        };
+    join_all(others.map(hello)).await.into_iter().collect::<Result<(), _>>().map_err(StartError::Mismatch)
+}
+
+impl Core {
+    /// Succeeds once the bucket says that the groups exist. Until then founders found them, and nothing is saved: so
+    /// a founder whose disk is empty later on can tell that it must join, and never starts a second history.
+    pub(super) async fn form(&self) -> Outcome<()> {
+        let (store, formed) = (self.engine.store(), self.charter.name(FORMED));
+        if self.disk.read(FORMED, 0..1).await.is_ok() {
+            return Ok(());
+        }
+        if store.get_named(&formed).await?.is_none() {
+            if !self.config.seeds.contains(&self.me) {
+                return Err(Fault::unavailable("waiting for the seeds to found the cluster"));
+            }
+            self.found().await?;
+            futures::try_join!(self.query_all(Query::Durable), self.root.query(0, ()).map(|roster| Ok(roster?)))?;
+            store.put_named(&formed, Bytes::new()).await?;
+        }
+        // The copy only lets the node start while the store is down.
+        self.disk.write_atomic(FORMED, Bytes::new()).await.ok();
+        Ok(())
+    }
+
+    async fn found(&self) -> Outcome<()> {
+        let (store, groups) = (self.engine.store(), self.charter.groups);
+        let mut founders = self.config.seeds.clone();
+        founders.sort();
+        if !store.create_named(&self.charter.name("founders"), bucket::encode(&founders)).await? {
+            return Err(Fault::unavailable("the cluster is being founded with other seeds; give every node the same"));
+        }
+        let restored =
+            (0..groups).map(async |group| bucket::get(store, &self.charter.name(&format!("restored/{group}"))).await);
+        for (group, checkpoint) in (0..).zip(futures::future::try_join_all(restored).await?) {
+            let ledger =
+                checkpoint.map_or_else(|| Ledger::new(group, groups), |kept| Ledger::restored(group, groups, kept));
+            self.ledgers.found(group, &founders, ledger);
+        }
+        self.root.found(0, &founders, Roster::founding(&founders, groups));
+        Ok(())
+    }
+}

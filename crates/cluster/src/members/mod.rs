@@ -1,0 +1,81 @@
+//! Who is in the cluster, and which of them does what.
+
+mod beat;
+mod founding;
+mod placement;
+mod readiness;
+mod steward;
+mod voters;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub use founding::check_seeds;
+use parking_lot::Mutex;
+pub use placement::{Placement, mix};
+use tidewrack_mesh::Addr;
+
+use crate::{Config, bucket::Charter, ledger::root::Roster, node::Core};
+
+/// The node's picture of the cluster.
+pub struct Members {
+    placement: Mutex<Arc<Placement>>,
+    /// The first step of starting that is not done yet.
+    starting: Mutex<Option<String>>,
+    /// What the root leader has heard from each node.
+    heard: Mutex<BTreeMap<Addr, beat::Heard>>,
+}
+
+impl Members {
+    pub fn new(config: &Config, charter: &Charter) -> Self {
+        let assumed = Roster { version: 0, ..Roster::founding(&config.seeds, charter.groups) };
+        Self {
+            placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
+            starting: Mutex::new(Some("starting".into())),
+            heard: Mutex::default(),
+        }
+    }
+}
+
+pub fn start(core: &Arc<Core>) {
+    core.serve::<beat::Beat>();
+    core.serve::<steward::Seats>();
+    founding::serve_hello(core);
+    core.point_at_voters();
+    core.keep_running(readiness::join(core.clone()));
+    core.keep_running(beat::beat(core.clone()));
+    core.keep_running(steward::steward(core.clone()));
+}
+
+impl Core {
+    pub fn placement(&self) -> Arc<Placement> {
+        self.members.placement.lock().clone()
+    }
+
+    /// Whether a node is worth trying first.
+    pub fn healthy(&self, placement: &Placement, node: &Addr) -> bool {
+        *node == self.me
+            || (placement.roster.members.get(node).is_some_and(|member| member.up) && !self.network.suspect(node))
+    }
+
+    /// Keeps the order, but with the nodes that seem down last.
+    pub fn healthy_first(&self, placement: &Placement, mut nodes: Vec<Addr>) -> Vec<Addr> {
+        nodes.sort_by_cached_key(|node| !self.healthy(placement, node));
+        nodes
+    }
+
+    fn point_at_voters(&self) {
+        let placement = self.placement();
+        let Some((root, groups)) = placement.roster.voters.split_last() else { return };
+        self.root.set_hints(0, root.clone());
+        (0..).zip(groups).for_each(|(group, voters)| self.ledgers.set_hints(group, voters.clone()));
+    }
+
+    fn absorb(&self, news: Roster) {
+        let mut placement = self.members.placement.lock();
+        let mut roster = if placement.roster.version == 0 { Roster::default() } else { placement.roster.clone() };
+        roster.absorb(news);
+        *placement = Arc::new(Placement::new(roster, self.charter.replicas));
+        drop(placement);
+        self.point_at_voters();
+    }
+}

@@ -1,0 +1,134 @@
+//! Which nodes a team's work goes to. Every node works that out alone, by rendezvous hashing over the roster.
+
+use std::cmp::Reverse;
+
+use tidewrack_mesh::Addr;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Roles,
+    ledger::{
+        TeamId,
+        root::{Roster, Standing},
+    },
+};
+
+/// A roster, prepared for ranking its members.
+pub struct Placement {
+    /// Version 0 is only assumed from the seeds.
+    pub roster: Roster,
+    /// The copies that an extent or a group should have.
+    pub replicas: usize,
+    serving: Vec<(Addr, u64, Roles)>,
+}
+
+/// Scores a pair of hashes.
+pub fn mix(a: u64, b: u64) -> u64 {
+    let mut x = a ^ b.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ x >> 31
+}
+
+impl Placement {
+    pub fn new(roster: Roster, replicas: Option<usize>) -> Self {
+        let serving = roster.members.iter().filter(|(_, member)| member.standing == Standing::Serving);
+        let serving: Vec<_> =
+            serving.map(|(addr, member)| (addr.clone(), Self::hash(addr), member.profile.roles)).collect();
+        let replicas = replicas.unwrap_or(if serving.len() >= 5 { 5 } else { 3 }).min(serving.len()).max(1);
+        Self { roster, replicas, serving }
+    }
+
+    pub fn hash(node: &Addr) -> u64 {
+        xxh3_64(node.as_str().as_bytes())
+    }
+
+    /// The nodes with a role in their order for `key`, followed by others if that makes too few to survive failures.
+    /// Nodes that are down keep their rank, so that their return changes little.
+    fn ranked(&self, key: u64, role: fn(Roles) -> bool) -> Vec<Addr> {
+        let mut nodes: Vec<_> =
+            self.serving.iter().map(|(addr, hash, roles)| (!role(*roles), mix(*hash, key), addr)).collect();
+        nodes.sort_unstable();
+        let with_role = nodes.partition_point(|&(lacks_role, _, _)| !lacks_role);
+        nodes.into_iter().take(with_role.max(self.replicas)).map(|(_, _, addr)| addr.clone()).collect()
+    }
+
+    pub fn writers(&self, team: TeamId) -> Vec<Addr> {
+        self.ranked(team.into(), |roles| roles.ingest)
+    }
+
+    pub fn searchers(&self, team: TeamId) -> Vec<Addr> {
+        self.ranked(mix(team.into(), 1), |roles| roles.search)
+    }
+
+    pub fn compactors(&self, object: u128) -> Vec<Addr> {
+        self.ranked(mix(object as u64, (object >> 64) as u64), |roles| roles.compact)
+    }
+
+    /// The holders of a new extent: its writer, then healthy nodes in as many zones as there are.
+    ///
+    /// Nodes that are down fill the list if need be. They won't hold the extent, but they count toward its majority.
+    pub fn holders(&self, writer: &Addr, team: TeamId, healthy: impl Fn(&Addr) -> bool) -> Vec<Addr> {
+        // A writer has only a few sets of peers, so its connections don't grow with the cluster.
+        let mut others = self.ranked(mix(Self::hash(writer), u64::from(team % 3)), |roles| roles.ingest);
+        others.retain(|node| node != writer);
+        let mut holders = vec![writer.clone()];
+        while holders.len() < self.replicas && !others.is_empty() {
+            let cost = |&at: &usize| (Reverse(healthy(&others[at])), self.neighbours(&others[at], &holders));
+            let best = (0..others.len()).min_by_key(cost).unwrap_or(0);
+            holders.push(others.remove(best));
+        }
+        holders
+    }
+
+    /// How many of `others` share the node's zone.
+    pub fn neighbours(&self, node: &Addr, others: &[Addr]) -> usize {
+        let zone = |node| self.roster.members.get(node).map(|member| &member.profile.zone);
+        others.iter().filter(|other| *other != node && zone(other) == zone(node)).count()
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::ledger::root::{Member, Profile};
+
+    /// `nodes` members that are up, in `zones` zones, with the first three as every group's voters.
+    pub fn placement(nodes: usize, zones: usize, groups: u32) -> Placement {
+        let addr = |node: usize| Addr::from(format!("n{node:04}"));
+        let mut roster = Roster::founding(&[addr(0), addr(1), addr(2)], groups);
+        let roles = Roles { ledger: true, ingest: true, search: true, compact: true };
+        let members = (0..nodes).map(|node| {
+            let profile = Profile { zone: (node % zones).to_string(), roles, ..Profile::default() };
+            (addr(node), Member { profile, up: true, ..Member::default() })
+        });
+        roster.members = Arc::new(members.collect());
+        Placement::new(roster, None)
+    }
+
+    #[test]
+    fn no_zone_holds_a_majority_of_an_extent() {
+        let placement = placement(30, 3, 1);
+        for writer in placement.roster.members.keys() {
+            let holders = placement.holders(writer, 7, |_| true);
+            assert_eq!((holders.len(), &holders[0]), (5, writer));
+            assert!(holders.iter().all(|holder| placement.neighbours(holder, &holders) < 2));
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_down_still_counts_toward_the_majority() {
+        let (writer, down) = (Addr::from("n0000"), Addr::from("n0001"));
+        assert_eq!(placement(3, 1, 1).holders(&writer, 7, |node| *node != down).len(), 3);
+        assert!(!placement(4, 1, 1).holders(&writer, 7, |node| *node != down).contains(&down));
+    }
+
+    #[test]
+    fn a_new_node_takes_only_its_share_of_teams() {
+        let (before, after) = (placement(20, 1, 1), placement(21, 1, 1));
+        let moved = (0..2_100).filter(|&team| before.writers(team)[0] != after.writers(team)[0]).count();
+        assert!((60..150).contains(&moved), "{moved}");
+    }
+}

@@ -1,0 +1,106 @@
+//! Chooses each group's voters: healthy, spread over zones, and few groups to a node.
+
+use std::collections::BTreeMap;
+
+use tidewrack_mesh::Addr;
+
+use super::{Placement, mix};
+use crate::ledger::root::Standing;
+
+/// The voters that the groups should have next. Each group gains or loses at most one, so that callers who know the
+/// new list can still find the old leader.
+///
+/// `settled` says which groups have reached their present list; the others change only to shed a voter that is `dead`
+/// or leaving. Voters move for balance alone only if the roster is `calm`.
+pub fn next(
+    placement: &Placement,
+    settled: impl Fn(usize) -> bool,
+    dead: impl Fn(&Addr) -> bool,
+    calm: bool,
+) -> Vec<Vec<Addr>> {
+    let members = &placement.roster.members;
+    let mut all = Vec::clone(&placement.roster.voters);
+    let mut load = BTreeMap::<Addr, usize>::new();
+    all.iter().flatten().for_each(|voter| *load.entry(voter.clone()).or_default() += 1);
+    for (group, voters) in all.iter_mut().enumerate() {
+        let leaving = |node: &Addr| members.get(node).is_none_or(|member| member.standing != Standing::Serving);
+        // What speaks against a node, worst first. Its own seat in this group is not counted as load.
+        let cost = |node: &Addr, voters: &[Addr]| {
+            let lacks_role = members.get(node).is_none_or(|member| !member.profile.roles.ledger);
+            let load = load.get(node).copied().unwrap_or(0) - usize::from(voters.contains(node));
+            (leaving(node), dead(node), lacks_role, placement.neighbours(node, voters), load)
+        };
+        let best_beside = |others: &[Addr]| {
+            let free = members.iter().filter(|(node, member)| member.takes_work() && !voters.contains(node));
+            free.map(|(node, _)| (cost(node, others), mix(Placement::hash(node), group as u64), node.clone())).min()
+        };
+        let mut worst_first: Vec<_> = voters.iter().map(|voter| (cost(voter, voters), voter.clone())).collect();
+        worst_first.sort_by(|a, b| b.cmp(a));
+        let (settled, urgent) =
+            (settled(group), |(leaving, dead, ..): (bool, bool, bool, usize, usize)| leaving || dead);
+        let movable = worst_first.into_iter().filter(|&(cost, _)| urgent(cost) || (settled && calm));
+        let mut swaps = movable.clone().filter_map(|(own, voter)| {
+            let rest: Vec<_> = voters.iter().filter(|other| **other != voter).cloned().collect();
+            best_beside(&rest).filter(|(cost, _, _)| *cost < own).map(|(_, _, best)| (voter, best))
+        });
+        let short = voters.len() < placement.replicas && settled;
+        let (leaves, joins) = if voters.len() > placement.replicas {
+            (movable.clone().next().map(|(_, worst)| worst), None)
+        } else if let Some((_, _, best)) = short.then(|| best_beside(voters)).flatten() {
+            (None, Some(best))
+        } else {
+            swaps.next().unzip()
+        };
+        if let Some(leaves) = leaves {
+            voters.retain(|voter| *voter != leaves);
+            *load.entry(leaves).or_insert(1) -= 1;
+        }
+        if let Some(joins) = joins {
+            *load.entry(joins.clone()).or_default() += 1;
+            voters.push(joins);
+        }
+    }
+    all
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::members::placement::tests::placement;
+
+    fn converge(placement: &mut Placement, dead: impl Fn(&Addr) -> bool) {
+        for _ in 0..50 {
+            let voters = Arc::new(next(placement, |_| true, &dead, true));
+            if std::mem::replace(&mut placement.roster.voters, voters) == placement.roster.voters {
+                return;
+            }
+        }
+        panic!("the voters keep moving");
+    }
+
+    #[test]
+    fn groups_spread_over_nodes_and_zones() {
+        let mut placement = placement(99, 3, 16);
+        converge(&mut placement, |_| false);
+        let mut all: Vec<_> = placement.roster.voters.iter().flatten().collect();
+        all.sort();
+        all.dedup();
+        assert_eq!(all.len(), 17 * 5, "no node votes twice");
+        for voters in placement.roster.voters.iter() {
+            assert!(voters.iter().all(|voter| placement.neighbours(voter, voters) < 2));
+        }
+    }
+
+    #[test]
+    fn a_dead_voter_is_replaced_only_if_there_is_a_substitute() {
+        let dead = Addr::from("n0001");
+        for (nodes, stays) in [(3, true), (4, false)] {
+            let mut placement = placement(nodes, 1, 4);
+            Arc::make_mut(&mut placement.roster.members).get_mut(&dead).unwrap().up = false;
+            converge(&mut placement, |node| *node == dead);
+            assert!(placement.roster.voters.iter().all(|voters| voters.len() == 3 && voters.contains(&dead) == stays));
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! The cluster's own figures for `/metrics`. The engine reports its budgets itself.
+
+use prometheus_client::{
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
+
+#[derive(Default)]
+pub struct Metrics {
+    pub saved_spans: Counter,
+    pub write_retries: Counter,
+    pub replans: Counter,
+    pub hedges: Counter,
+    pub seals: Counter,
+    pub merges: Counter,
+    pub merged_bytes: Counter,
+    pub failed_jobs: Counter,
+    pub deleted_objects: Counter,
+    pub tail_replays: Counter,
+    pub tail_bytes: Gauge,
+    pub journal_bytes: Gauge,
+}
+
+impl Metrics {
+    pub fn register(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("tidewrack");
+        for (name, help, counter) in [
+            ("saved_spans", "Spans that this node acknowledged", &self.saved_spans),
+            ("write_retries", "Requests written again because the ledger refused their parts", &self.write_retries),
+            ("search_replans", "Searches planned again because data had moved", &self.replans),
+            ("search_hedges", "Times that a slow searcher's work was also sent to another", &self.hedges),
+            ("seals", "Extents that this node sealed", &self.seals),
+            ("merges", "Merges of segments or directories that this node finished", &self.merges),
+            ("merged_bytes", "Stored bytes that those merges wrote", &self.merged_bytes),
+            ("failed_jobs", "Seals and merges that failed, and will be tried again", &self.failed_jobs),
+            ("deleted_objects", "Objects that this node deleted", &self.deleted_objects),
+            ("tail_replays", "Times that a tail was caught up from the log on disk", &self.tail_replays),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        registry.register("tail_bytes", "Memory of unsealed extents", self.tail_bytes.clone());
+        registry.register("journal_bytes", "Disk used by unsealed extents", self.journal_bytes.clone());
+    }
+}

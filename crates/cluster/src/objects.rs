@@ -1,0 +1,137 @@
+//! Joins index operations to the engine: their reads, their memory and their uploads.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewrack_engine::{self as engine, Permit, StoreError, Upload, Work};
+use tidewrack_index::{self as index, Io, Object, Output, Reuse};
+use tokio::task::JoinSet;
+
+use crate::{
+    fault::{Fault, Outcome},
+    ledger::{TeamId, object_id},
+};
+
+/// What most operations on one segment need. Those that need more grow, or start again with more.
+pub const USUAL_MEMORY: usize = 192 << 10;
+/// Finished objects of one job that may be uploading at once, by number and by bytes.
+const UPLOADS: (usize, u64) = (64, 8 << 20);
+/// The memory of an [`Uploader`].
+pub const UPLOAD_MEMORY: usize = Upload::MEMORY + UPLOADS.1 as usize;
+
+pub fn index_error(error: StoreError) -> index::Error {
+    match error {
+        StoreError::Gone(id) => index::Error::Gone(id),
+        StoreError::Corrupt(cause) => index::Error::Corrupt(cause),
+        StoreError::Unavailable(cause) => index::Error::Unavailable(cause),
+    }
+}
+
+/// One operation's reads and memory.
+pub struct Reader {
+    work: Work,
+    /// The reservation, and how much of it is claimed.
+    memory: Mutex<(Permit, usize)>,
+}
+
+impl Io for Reader {
+    async fn read(&self, object: Object, ranges: &[Range<u64>], reuse: Reuse) -> index::Result<Vec<Bytes>> {
+        let reuse = match reuse {
+            Reuse::Always => engine::Reuse::Always,
+            Reuse::Maybe => engine::Reuse::Maybe,
+            Reuse::Never => engine::Reuse::Never,
+        };
+        self.work.read(object.id, object.len, ranges, reuse).await.map_err(index_error)
+    }
+
+    fn claim(&self, bytes: usize) -> index::Result<()> {
+        let (permit, claimed) = &mut *self.memory.lock();
+        let needed = claimed.saturating_add(bytes);
+        if needed > permit.bytes() && !permit.try_grow(needed - permit.bytes()) {
+            return Err(index::Error::Outgrown(needed));
+        }
+        *claimed = needed;
+        Ok(())
+    }
+
+    fn release(&self, bytes: usize) {
+        let claimed = &mut self.memory.lock().1;
+        *claimed = claimed.saturating_sub(bytes);
+    }
+}
+
+/// Runs an operation on the CPU pool inside a reservation. One that outgrows it lets go of everything before it waits
+/// for a larger one, so that no two operations can wait for each other's memory.
+pub async fn metered<T, F>(work: &Work, mut memory: usize, operation: impl Fn(Arc<Reader>) -> F) -> Outcome<T>
+where
+    T: Send + 'static,
+    F: Future<Output = index::Result<T>> + Send + 'static,
+{
+    loop {
+        let permit = work.reserve(memory).await?;
+        let got_all = permit.bytes() >= memory;
+        match work.run(operation(Arc::new(Reader { work: work.clone(), memory: Mutex::new((permit, 0)) }))).await {
+            Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),
+            Err(index::Error::Outgrown(needed)) => {
+                return Err(Fault::unavailable(format!(
+                    "this needs {needed} bytes, more than --memory-limit allows it"
+                )));
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+/// Uploads a job's objects under fresh names.
+pub struct Uploader {
+    work: Work,
+    next_id: u128,
+    current: Option<(Upload, u64)>,
+    finishing: JoinSet<Result<u64, StoreError>>,
+    finishing_bytes: u64,
+}
+
+impl Uploader {
+    /// `nonce` keeps a second try of one job from using the names of the first.
+    pub fn new(work: &Work, team: TeamId, job: u64, nonce: u64) -> Self {
+        let next_id = object_id(team, job, nonce as u32 >> 1);
+        Self { work: work.clone(), next_id, current: None, finishing: JoinSet::new(), finishing_bytes: 0 }
+    }
+
+    async fn wait_for_one(&mut self) -> index::Result<()> {
+        if let Some(joined) = self.finishing.join_next().await {
+            let uploaded = joined.map_err(|error| index::Error::Unavailable(error.to_string()))?;
+            self.finishing_bytes -= uploaded.map_err(index_error)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every object is in the store.
+    pub async fn stored(mut self) -> index::Result<()> {
+        while !self.finishing.is_empty() {
+            self.wait_for_one().await?;
+        }
+        Ok(())
+    }
+}
+
+impl Output for Uploader {
+    async fn write(&mut self, bytes: Bytes) -> index::Result<()> {
+        let (upload, len) = self.current.get_or_insert_with(|| (self.work.upload(self.next_id), 0));
+        *len += bytes.len() as u64;
+        upload.write(bytes).await.map_err(index_error)
+    }
+
+    async fn finish(&mut self) -> index::Result<Object> {
+        let (upload, len) = self.current.take().unwrap_or_else(|| (self.work.upload(self.next_id), 0));
+        let object = Object { id: self.next_id, len };
+        self.next_id += 1;
+        self.finishing_bytes += len;
+        self.finishing.spawn(upload.finish());
+        while self.finishing.len() > UPLOADS.0 || self.finishing_bytes > UPLOADS.1 {
+            self.wait_for_one().await?;
+        }
+        Ok(object)
+    }
+}

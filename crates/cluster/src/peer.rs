@@ -1,0 +1,130 @@
+//! Typed calls between nodes, and to the ledger.
+//!
+//! A message is a payload of raw bytes, then a postcard header, then the header's length as four bytes. The payload
+//! comes first so that spans and log records are not copied to frame them or to take them out.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use serde::{Serialize, de::DeserializeOwned};
+use tidewrack_mesh::{Addr, Lane};
+
+use crate::{
+    fault::{Fault, Outcome},
+    ledger::{Answer, Command, Done, Query, TeamCommand, TeamId},
+    node::Core,
+};
+
+/// Larger messages take the bulk lane, so that they don't delay small ones.
+const SMALL_MESSAGE: usize = 256 << 10;
+
+/// How many ways there are to number the services.
+pub const NUMBERINGS: u64 = 2_047;
+
+/// Every kind of call. Raft's two come first, and have room for services of their own.
+#[derive(Clone, Copy)]
+pub enum Service {
+    RootGroup = 0,
+    TeamGroups = 4,
+    Beat = 8,
+    Write,
+    Append,
+    Holds,
+    Coordinate,
+    Ask,
+    Warm,
+    Assign,
+    Running,
+    Checkpoint,
+    Seats,
+}
+
+impl Service {
+    /// Each cluster numbers its services differently, so a node of an earlier one on the same address is not heard.
+    pub fn number(self, cluster: u64) -> u16 {
+        (1 + cluster % NUMBERINGS) as u16 * 32 + self as u16
+    }
+}
+
+/// A request that one node makes of another.
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const SERVICE: Service;
+    const LANE: Lane = Lane::Call;
+    type Reply: Serialize + DeserializeOwned + Send;
+
+    /// Answers on the node that was called. It is dropped if the caller leaves.
+    fn serve(self, core: Arc<Core>, payload: Bytes) -> impl Future<Output = Outcome<(Self::Reply, Vec<u8>)>> + Send;
+}
+
+pub fn frame(header: &impl Serialize, payload: Vec<u8>) -> Bytes {
+    let start = payload.len();
+    let mut message = postcard::to_extend(header, payload).expect("messages have no type that postcard refuses");
+    message.extend(((message.len() - start) as u32).to_le_bytes());
+    message.into()
+}
+
+fn unframe<T: DeserializeOwned>(message: &Bytes) -> Outcome<(T, Bytes)> {
+    let (rest, length) = message.split_last_chunk().ok_or_else(Fault::garbled)?;
+    let start = rest.len().checked_sub(u32::from_le_bytes(*length) as usize).ok_or_else(Fault::garbled)?;
+    Ok((postcard::from_bytes(&rest[start..]).map_err(|_| Fault::garbled())?, message.slice(..start)))
+}
+
+impl Core {
+    pub fn serve<C: Call>(self: &Arc<Self>) {
+        let core = Arc::downgrade(self);
+        let handler = move |message: Bytes| {
+            let core = core.upgrade();
+            let served = async move {
+                let (call, payload) = unframe::<C>(&message)?;
+                call.serve(core.ok_or_else(|| Fault::elsewhere("the node has stopped"))?, payload).await
+            };
+            let reply = served.map(|outcome| match outcome {
+                Ok((reply, payload)) => frame(&Outcome::Ok(reply), payload),
+                Err(fault) => frame(&Outcome::<C::Reply>::Err(fault), Vec::new()),
+            });
+            reply.boxed()
+        };
+        self.network.serve(C::SERVICE.number(self.charter.id), Arc::new(handler));
+    }
+
+    /// Sends a call that was framed already.
+    pub async fn send<C: Call>(&self, to: &Addr, message: Bytes) -> Outcome<(C::Reply, Bytes)> {
+        let lane = if message.len() > SMALL_MESSAGE { Lane::Bulk } else { C::LANE };
+        self.send_on::<C>(to, lane, message).await
+    }
+
+    pub async fn send_on<C: Call>(&self, to: &Addr, lane: Lane, message: Bytes) -> Outcome<(C::Reply, Bytes)> {
+        let reply = self.network.call(to, C::SERVICE.number(self.charter.id), lane, message).await?;
+        let (outcome, payload) = unframe::<Outcome<C::Reply>>(&reply)?;
+        Ok((outcome?, payload))
+    }
+
+    pub async fn call<C: Call>(&self, to: &Addr, call: &C) -> Outcome<C::Reply> {
+        Ok(self.send::<C>(to, frame(call, Vec::new())).await?.0)
+    }
+
+    pub fn group_of(&self, team: TeamId) -> u32 {
+        team % self.charter.groups
+    }
+
+    pub async fn propose(&self, team: TeamId, command: TeamCommand) -> Outcome<Done> {
+        Ok(self.ledgers.propose(self.group_of(team), Command::Team(team, command)).await??)
+    }
+
+    /// Proposes a command that numbers something.
+    pub async fn propose_new(&self, team: TeamId, command: TeamCommand) -> Outcome<u64> {
+        let Done::Id(id) = self.propose(team, command).await? else { return Err(Fault::garbled()) };
+        Ok(id)
+    }
+
+    /// Asks a group's leader. The answer reflects every command that was acknowledged before the call.
+    pub async fn query(&self, group: u32, query: Query) -> Outcome<Answer> {
+        Ok(self.ledgers.query(group, query).await??)
+    }
+
+    /// Asks every group at once.
+    pub async fn query_all(&self, query: Query) -> Outcome<Vec<Answer>> {
+        futures::future::try_join_all((0..self.charter.groups).map(|group| self.query(group, query.clone()))).await
+    }
+}

@@ -1,0 +1,93 @@
+//! Cursors: a snapshot and the last hit's key, signed together with the team and the search that they belong to.
+//!
+//! The text is hex of postcard, followed by 16 bytes of keyed BLAKE3. A cursor pins nothing, because every copy of a
+//! span carries the sequence numbers that saved and replaced it.
+
+use serde::{Deserialize, Serialize};
+use tidewrack_spans::SpanKey;
+
+use crate::{Error, Result, SearchRequest, ledger::TeamId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub snapshot: u64,
+    pub after: SpanKey,
+}
+
+/// Signs and checks the cursors of one search.
+pub struct Signer(blake3::Hasher);
+
+impl Signer {
+    pub fn new(secret: &str, cluster: u64, team: TeamId, request: &SearchRequest) -> Self {
+        let hasher = blake3::Hasher::new_keyed(&blake3::derive_key("tidewrack cursor", secret.as_bytes()));
+        let search = (cluster, team, &request.query, &request.filter, request.order, request.by_trace);
+        Self(postcard::to_io(&search, hasher).expect("hashing can't fail"))
+    }
+
+    fn signature(&self, body: &[u8]) -> [u8; 16] {
+        let mut signature = [0; 16];
+        self.0.clone().update(body).finalize_xof().fill(&mut signature);
+        signature
+    }
+
+    pub fn sign(&self, cursor: Cursor) -> String {
+        let mut bytes = postcard::to_stdvec(&cursor).expect("a cursor is plain numbers");
+        bytes.extend(self.signature(&bytes));
+        hex::encode(bytes)
+    }
+
+    pub fn open(&self, text: &str) -> Result<Cursor> {
+        let opened = hex::decode(text).ok().and_then(|bytes| {
+            let (body, signature) = bytes.split_last_chunk()?;
+            postcard::from_bytes(body).ok().filter(|_| *signature == self.signature(body))
+        });
+        opened.ok_or_else(|| {
+            Error::Invalid("the cursor is not from this team's search with this query, order and filters".into())
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewrack_index::{Filter, Order};
+    use tidewrack_spans::query::Query;
+
+    use super::*;
+    use crate::random::Random;
+
+    fn signer(team: TeamId, query: &str) -> Signer {
+        let request = SearchRequest {
+            query: Query::parse(query).unwrap(),
+            filter: Filter::default(),
+            order: Order::Newest,
+            limit: 20,
+            count: false,
+            snippets: true,
+            facets: None,
+            by_trace: false,
+            cursor: None,
+        };
+        Signer::new("secret", 1, team, &request)
+    }
+
+    #[test]
+    fn a_cursor_opens_only_unchanged_and_for_its_own_search() {
+        let cursor = Cursor { snapshot: 7, after: SpanKey { start: 9, ..SpanKey::default() } };
+        let own = signer(1, "timeout");
+        let text = own.sign(cursor);
+        assert_eq!(own.open(&text), Ok(cursor));
+        assert!(signer(2, "timeout").open(&text).is_err());
+        assert!(signer(1, "reset").open(&text).is_err());
+        let random = Random::new(&[1; 32]);
+        for _ in 0..5_000 {
+            let mut bytes = hex::decode(&text).unwrap();
+            let at = random.number() as usize % bytes.len();
+            match random.number() % 3 {
+                0 => bytes.truncate(at),
+                1 => bytes[at] ^= 1 << (random.number() % 8),
+                _ => bytes.insert(at, random.number() as u8),
+            }
+            assert!(own.open(&hex::encode(bytes)).is_err());
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The read path: a coordinator takes a snapshot and decides which extents and segments to search; searchers and
+//! holders search exactly those, and keep no state but caches.
+
+mod best;
+mod catalog;
+mod coordinator;
+mod cursor;
+mod plan;
+mod scatter;
+mod searcher;
+mod snapshot;
+mod trace;
+mod warm;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+pub use catalog::Catalog;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+pub use trace::TraceReader;
+
+use crate::{ledger::TeamId, node::Core};
+
+/// Hedges that one node has under way at most, so that they can't double the load of a cluster that is slow all over.
+const HEDGES: usize = 16;
+
+/// The read path's state on one node.
+pub struct Reading {
+    hedges: Semaphore,
+    /// Hashes of fields that a team is known to have sent.
+    known_fields: Mutex<BTreeSet<(TeamId, u64)>>,
+    warming: warm::Queue,
+}
+
+impl Default for Reading {
+    fn default() -> Self {
+        Self { hedges: Semaphore::new(HEDGES), known_fields: Mutex::default(), warming: warm::Queue::default() }
+    }
+}
+
+pub fn start(core: &Arc<Core>) {
+    core.serve::<coordinator::Coordinate>();
+    core.serve::<searcher::Ask>();
+    core.serve::<warm::Warm>();
+    core.keep_running(warm::prefetch(core.clone()));
+}

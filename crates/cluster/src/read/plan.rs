@@ -1,0 +1,187 @@
+//! Decides which segments a search reads, and in how many waves. Most must not be read at all.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
+use tidewrack_index::{Facets, Hit, Search, directory::can_prune};
+use tokio::{sync::OnceCell, time::timeout};
+
+use super::{best::Best, searcher::Operation, snapshot::Snapshot};
+use crate::{
+    fault::{Fault, Outcome},
+    ledger::{Listing, TeamCommand},
+    objects::{USUAL_MEMORY, metered},
+};
+
+/// Tails often hold the whole page, and answer in a small part of one store read. They get this much head start.
+const TAILS_FIRST: Duration = Duration::from_millis(8);
+/// The first segments are searched beside the directory read: this many at most, and fewer if they hold enough spans.
+const PROBE: (usize, u64) = (3, 2_000);
+/// A wave has at least this many segments, because another wave costs far more time than a few more reads.
+const WAVE: usize = 32;
+
+/// One search of one snapshot.
+pub struct Plan<'a> {
+    snapshot: &'a Snapshot,
+    search: Search,
+    extents: Vec<u32>,
+    segments: Vec<u32>,
+    /// For each of the catalog's segments, whether the directories leave it in.
+    candidates: OnceCell<Vec<bool>>,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(snapshot: &'a Snapshot, mut search: Search) -> Self {
+        search.filter = snapshot.retained(&search.filter);
+        let (extents, segments) = snapshot.sources(&search.filter, search.order);
+        Self { snapshot, search, extents, segments, candidates: OnceCell::new() }
+    }
+
+    /// The page of hits, each with its source. It stops as soon as no unread segment can enter the page.
+    pub async fn page(&self) -> Outcome<Vec<(u32, Hit)>> {
+        let search = Search { count: false, facets: None, ..self.search.clone() };
+        let mut best = Best::new(&search);
+        if search.limit == 0 {
+            return Ok(Vec::new());
+        }
+        let wave = async |sources: Vec<u32>, until| {
+            self.snapshot
+                .scatter(Operation::Search(Search { until, ..search.clone() }), &sources)
+                .await
+                .map(|told| told.hits)
+        };
+        let may_enter = |best: &Best<u32>, source: u32| best.may_enter(self.snapshot.bounds(source).starts);
+        let mut running = FuturesUnordered::new();
+        running.push(wave(self.extents.iter().copied().filter(|&extent| may_enter(&best, extent)).collect(), None));
+        if let Ok(hits) = timeout(TAILS_FIRST, running.try_next()).await {
+            best.add(hits?.into_iter().flatten());
+        }
+
+        let mut unread = self.segments.clone();
+        let probe = self.take_probe(&mut unread, |segment| may_enter(&best, segment));
+        running.push(wave(probe, best.until()));
+        let mut pruning = pin!(self.candidates());
+        while unread.iter().any(|&segment| may_enter(&best, segment)) || !running.is_empty() {
+            tokio::select! {
+                biased;
+                hits = running.try_next(), if !running.is_empty() => best.add(hits?.into_iter().flatten()),
+                candidates = &mut pruning, if unread.iter().any(|&segment| may_enter(&best, segment)) => {
+                    let candidates = candidates?;
+                    unread.retain(|&segment| candidates[segment as usize]);
+                    break;
+                }
+            }
+        }
+        // With many candidates the probe is likely to fill the page. With few, waiting for it only adds a round.
+        let mut wait = unread.len() > 2 * WAVE;
+        let (mut searched, missing_before) = (0, best.missing());
+        loop {
+            while wait && let Some(hits) = running.try_next().await? {
+                best.add(hits);
+            }
+            let size = wave_size(searched, missing_before.saturating_sub(best.missing()), best.missing());
+            let mut next = Vec::new();
+            unread.retain(|&segment| {
+                !(next.len() < size && may_enter(&best, segment) && {
+                    next.push(segment);
+                    true
+                })
+            });
+            if next.is_empty() && running.is_empty() {
+                return Ok(best.into_page());
+            }
+            searched += next.len();
+            running.push(wave(next, best.until()));
+            wait = true;
+        }
+    }
+
+    fn take_probe(&self, unread: &mut Vec<u32>, may_enter: impl Fn(u32) -> bool) -> Vec<u32> {
+        let catalog = self.snapshot.current.catalog();
+        // One trace is rarely in the first segments. But with only a few, reading them all saves a round.
+        let most = if self.search.filter.trace.is_some() && unread.len() > PROBE.0 { 0 } else { PROBE.0 };
+        let mut spans = 0;
+        let probe = unread.iter().copied().filter(|&segment| may_enter(segment)).take(most).take_while(|&segment| {
+            let enough = spans >= PROBE.1;
+            spans += u64::from(catalog.segments[segment as usize].segment.spans);
+            !enough
+        });
+        let probe: Vec<_> = probe.collect();
+        unread.retain(|segment| !probe.contains(segment));
+        probe
+    }
+
+    /// The number of matching spans or traces, and the facets. Every candidate is read.
+    pub async fn tally(&self) -> Outcome<(u64, Facets)> {
+        let by_trace = self.search.by_trace && self.search.count;
+        let search = Search { limit: 0, after: None, count: true, by_trace, ..self.search.clone() };
+        let count = async |sources: &[u32]| self.snapshot.scatter(Operation::Search(search.clone()), sources).await;
+        let segments = async {
+            let candidates = self.candidates().await?;
+            count(&self.segments.iter().copied().filter(|&segment| candidates[segment as usize]).collect::<Vec<_>>())
+                .await
+        };
+        let (mut told, more) = futures::try_join!(count(&self.extents), segments)?;
+        told.add(more);
+        if by_trace {
+            told.total =
+                told.hits.iter().map(|(_, hit)| hit.key.trace).collect::<std::collections::HashSet<_>>().len() as u64;
+        }
+        Ok((told.total, told.facets))
+    }
+
+    async fn candidates(&self) -> Outcome<&Vec<bool>> {
+        let prune = async || {
+            let catalog = self.snapshot.current.catalog();
+            let mut candidates = vec![false; catalog.segments.len()];
+            self.segments.iter().for_each(|&segment| candidates[segment as usize] = true);
+            if can_prune(&self.search.query, self.search.filter.trace) {
+                let useful = catalog
+                    .listings
+                    .iter()
+                    .filter(|(_, columns)| columns.iter().flatten().any(|&at| candidates[at as usize]));
+                let useful: Vec<_> = useful.collect();
+                let search = Arc::new(self.search.clone());
+                let answers = try_join_all(useful.iter().map(|(listing, _)| self.look_up(listing, &search))).await?;
+                for ((_, columns), passed) in useful.into_iter().zip(answers) {
+                    let ruled_out =
+                        columns.iter().zip(passed).filter_map(|(segment, passed)| segment.filter(|_| !passed));
+                    ruled_out.for_each(|segment| candidates[segment as usize] = false);
+                }
+            }
+            Ok(candidates)
+        };
+        self.candidates.get_or_try_init(prune).await
+    }
+
+    /// Which columns may match. A directory that is damaged rules nothing out.
+    async fn look_up(&self, listing: &Arc<Listing>, search: &Arc<Search>) -> Outcome<Vec<bool>> {
+        let look_up = |io: Arc<_>| {
+            let (listing, search) = (listing.clone(), search.clone());
+            async move { listing.directory.candidates(&*io, &search.query, search.filter.trace).await }
+        };
+        match metered(&self.snapshot.work, USUAL_MEMORY, look_up).await {
+            Err(Fault::Moved(_) | Fault::Corrupt(_)) => {
+                if self.snapshot.first_report() {
+                    let (core, team) = (self.snapshot.core.clone(), self.snapshot.current.view.team);
+                    let objects = vec![listing.directory.object.id];
+                    tokio::spawn(async move { core.propose(team, TeamCommand::Damaged { objects }).await });
+                }
+                Ok(Vec::new())
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+/// How many candidates to search next, given that `searched` of them gave `found` hits and the page lacks `missing`.
+fn wave_size(searched: usize, found: usize, missing: usize) -> usize {
+    match (searched, missing) {
+        // Nearly every candidate holds a hit, and most hold several.
+        (0, _) => (WAVE + missing.min(8 * WAVE)).max(2 * WAVE * usize::from(missing == 0)),
+        // The page is full, but these overlap it in time.
+        (_, 0) => 8 * searched,
+        // Twice what the rate so far suggests.
+        _ => WAVE + 4 * missing * searched / (2 * found).max(1),
+    }
+}

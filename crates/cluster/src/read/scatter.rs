@@ -1,0 +1,146 @@
+//! Puts one question to many sources, each on the node best placed for it, and on another if that one fails or is slow.
+
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{BoxFuture, Either, select},
+    stream::FuturesUnordered,
+};
+use tidewrack_engine::Stats;
+use tidewrack_index::{Hit, Place};
+use tidewrack_mesh::Addr;
+use tokio::time::{Instant, timeout};
+
+use super::{
+    searcher::{Ask, Operation, Question, Stored, Target, Told},
+    snapshot::Snapshot,
+};
+use crate::{
+    Error,
+    fault::{Fault, Outcome},
+    members::{Placement, mix},
+};
+
+/// Longer than a cold search of a few segments takes. A searcher that has died is noticed sooner, by the network.
+const HEDGE_AFTER: Duration = Duration::from_millis(700);
+/// More targets than this are slow for their own reasons, and are not hedged.
+const HEDGE_TARGETS: usize = 64;
+/// A searcher that could not reach the store is worth replacing only if it said so quickly.
+const QUICKLY: Duration = Duration::from_millis(1_200);
+
+impl Snapshot {
+    pub async fn scatter(&self, operation: Operation, sources: &[u32]) -> Outcome<Told> {
+        self.read.lock().extend(sources.iter().filter(|&&source| source < self.segments()));
+        let targets = sources.iter().map(|&source| self.target(source, Vec::new())).collect();
+        self.gather(operation, targets).await
+    }
+
+    /// Asks about hits, each of the source that found it. A source's places keep the order of its hits.
+    pub async fn scatter_hits(&self, operation: Operation, hits: &[(u32, Hit)]) -> Outcome<Told> {
+        let mut places = BTreeMap::<u32, Vec<Place>>::new();
+        hits.iter().for_each(|(source, hit)| places.entry(*source).or_default().push(hit.place.clone()));
+        let targets = places.into_iter().map(|(source, places)| self.target(source, places)).collect();
+        self.gather(operation, targets).await
+    }
+
+    async fn gather(&self, operation: Operation, targets: Vec<Arc<Target>>) -> Outcome<Told> {
+        if targets.is_empty() {
+            return Ok(Told::default());
+        }
+        let rounds = self.stats().read_rounds;
+        let told = self.send(self.question(operation), targets, Vec::new()).await?;
+        // Other nodes' rounds of reads come after those made so far.
+        self.remote.lock().add(Stats { read_rounds: rounds + told.remote.read_rounds, ..told.remote });
+        Ok(told)
+    }
+
+    fn send(
+        &self,
+        question: Arc<Question>,
+        targets: Vec<Arc<Target>>,
+        tried: Vec<Addr>,
+    ) -> BoxFuture<'_, Outcome<Told>> {
+        async move {
+            let groups = self.assign(targets, &tried)?.into_iter();
+            let asked = groups
+                .map(|(node, targets)| self.ask_or_pass_on(node, Ask { question: question.clone(), targets }, &tried));
+            let (mut asked, mut told) = (asked.collect::<FuturesUnordered<_>>(), Told::default());
+            while let Some(one) = asked.try_next().await? {
+                told.add(one);
+            }
+            Ok(told)
+        }
+        .boxed()
+    }
+
+    /// Groups segments by searcher. Each extent goes alone, since a holder may have one and lack another.
+    fn assign(&self, targets: Vec<Arc<Target>>, tried: &[Addr]) -> Outcome<Vec<(Addr, Vec<Arc<Target>>)>> {
+        let healthy = |node: &Addr| self.core.healthy(&self.placement, node);
+        let searchers = self.searchers.only(|node| !tried.contains(node) && healthy(node));
+        let (mut extents, mut segments) = (Vec::new(), BTreeMap::<Addr, Vec<_>>::new());
+        for target in targets {
+            match &target.stored {
+                Stored::Segment(segment) => {
+                    let itself = Some(&self.core.me).filter(|me| !tried.contains(me));
+                    let owner = searchers.as_ref().and_then(|searchers| searchers.owner(segment.object.id)).or(itself);
+                    let owner = owner.ok_or_else(|| Fault::elsewhere("no searcher is left to try"))?;
+                    segments.entry(owner.clone()).or_default().push(target);
+                }
+                Stored::Extent { id, .. } => {
+                    // The writer has the tail in memory. Failing that, all coordinators pick the same holder to rebuild it.
+                    let holders = self.extent(target.tag).map_or(&[][..], |extent| &extent.replicas).iter().enumerate();
+                    let rank = |&(at, node): &(usize, &Addr)| (!healthy(node), at > 0, mix(Placement::hash(node), *id));
+                    let holder = holders.filter(|(_, node)| !tried.contains(node)).min_by_key(rank);
+                    let (_, holder) =
+                        holder.ok_or_else(|| Fault::Moved(format!("no holder of extent {id} can answer")))?;
+                    extents.push((holder.clone(), vec![target]));
+                }
+            }
+        }
+        Ok(extents.into_iter().chain(segments).collect())
+    }
+
+    async fn ask_or_pass_on(&self, node: Addr, ask: Ask, tried: &[Addr]) -> Outcome<Told> {
+        let began = Instant::now();
+        let pass_on =
+            || self.send(ask.question.clone(), ask.targets.clone(), [tried, std::slice::from_ref(&node)].concat());
+        let mut asked = pin!(self.core.ask(&node, &ask, &self.work));
+        let outcome = match timeout(HEDGE_AFTER, &mut asked).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                match self.core.reading.hedges.try_acquire().ok().filter(|_| tried.is_empty() && is_light(&ask)) {
+                    None => asked.await,
+                    Some(_turn) => {
+                        self.core.metrics.hedges.inc();
+                        return match select(asked, pass_on()).await {
+                            Either::Left((Ok(told), _)) | Either::Right((Ok(told), _)) => Ok(told),
+                            Either::Left((Err(Fault::Elsewhere(_)), hedge)) => hedge.await,
+                            Either::Left((Err(fault), _)) => Err(fault),
+                            Either::Right((Err(_), asked)) => asked.await,
+                        };
+                    }
+                }
+            }
+        };
+        match outcome {
+            Err(Fault::Elsewhere(_)) => pass_on().await,
+            Err(first @ Fault::Final(Error::Unavailable(_))) if began.elapsed() < QUICKLY && tried.is_empty() => {
+                pass_on().await.map_err(|_| first)
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+/// Whether asking twice costs little. A tail's second holder would have to rebuild it first.
+fn is_light(ask: &Ask) -> bool {
+    let light = match &ask.question.operation {
+        Operation::Search(search) => !search.count && search.facets.is_none() && search.limit <= HEDGE_TARGETS,
+        Operation::Snippets(_) => ask.targets.iter().map(|target| target.places.len()).sum::<usize>() <= HEDGE_TARGETS,
+        Operation::Spans | Operation::Fields => false,
+    };
+    light
+        && ask.targets.len() <= HEDGE_TARGETS
+        && ask.targets.iter().all(|target| matches!(target.stored, Stored::Segment(_)))
+}

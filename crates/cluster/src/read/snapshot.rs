@@ -1,0 +1,156 @@
+//! One request's snapshot, and the extents and segments that hold it.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tidewrack_engine::{Stats, Work};
+use tidewrack_index::{Filter, Order, Place};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    catalog::Searchers,
+    searcher::{Operation, Question, Stored, Target},
+};
+use crate::{
+    Caller, Error,
+    fault::{Fault, Outcome},
+    ledger::{Bounds, Extent, Refusal},
+    members::Placement,
+    node::Core,
+    views::Current,
+};
+
+/// Planning again stops after this long, unless the team's layout keeps changing.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+const REPLANS: usize = 8;
+
+/// The team's spans as of one sequence number, and where they are according to one view. A later view does as well.
+///
+/// Sources are numbered: the catalog's segments first, then the extents.
+pub struct Snapshot {
+    pub core: Arc<Core>,
+    pub work: Work,
+    pub sequence: u64,
+    pub current: Current,
+    pub placement: Arc<Placement>,
+    pub searchers: Searchers,
+    caller: Caller,
+    extents: Vec<(u64, Arc<Extent>, Bounds)>,
+    /// The segments that were searched.
+    pub read: Mutex<BTreeSet<u32>>,
+    /// What other nodes have spent.
+    pub remote: Mutex<Stats>,
+    /// Whether a directory was reported as damaged.
+    pub reported: AtomicBool,
+}
+
+impl Snapshot {
+    /// Takes the newest snapshot, or an earlier one that a cursor names.
+    pub async fn take(core: &Arc<Core>, caller: &Caller, work: &Work, sequence: Option<u64>) -> Outcome<Self> {
+        let current = core.view_for(caller).await?;
+        let (view, placement) = (&current.view, core.placement());
+        let sequence = sequence.unwrap_or(view.sequence);
+        if !(view.settings.horizon..=view.sequence).contains(&sequence) {
+            return Err(Error::CursorExpired.into());
+        }
+        if !view.settings.lost.is_empty() {
+            return Err(Refusal::Repairing.into());
+        }
+        Ok(Self {
+            core: core.clone(),
+            work: work.clone(),
+            sequence,
+            searchers: current.catalog().searchers(&placement, view),
+            extents: view.extents.iter().map(|(&id, extent)| (id, extent.clone(), extent.bounds())).collect(),
+            caller: *caller,
+            read: Mutex::default(),
+            remote: Mutex::default(),
+            reported: AtomicBool::new(false),
+            placement,
+            current,
+        })
+    }
+
+    /// Called with the fault of a read. If the data may only have moved, it returns the same snapshot in a newer view.
+    pub async fn replan(&self, fault: Fault, began: Instant, replans: usize) -> Outcome<Self> {
+        if !matches!(fault, Fault::Moved(_)) || replans >= REPLANS {
+            return Err(fault);
+        }
+        self.core.metrics.replans.inc();
+        let newer = Self::take(&self.core, &self.caller, &self.work, Some(self.sequence)).await?;
+        if newer.current.view.layout == self.current.view.layout {
+            if began.elapsed() > PATIENCE {
+                return Err(fault);
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok(newer)
+    }
+
+    pub fn segments(&self) -> u32 {
+        self.current.catalog().segments.len() as u32
+    }
+
+    pub fn extent(&self, source: u32) -> Option<&Extent> {
+        Some(&self.extents[source.checked_sub(self.segments())? as usize].1)
+    }
+
+    pub fn bounds(&self, source: u32) -> Bounds {
+        match source.checked_sub(self.segments()) {
+            Some(extent) => self.extents[extent as usize].2,
+            None => self.current.catalog().segments[source as usize].bounds(),
+        }
+    }
+
+    /// The filter, without the times that have expired.
+    pub fn retained(&self, filter: &Filter) -> Filter {
+        Filter { start: filter.start.max(self.current.view.settings.retain_from), ..filter.clone() }
+    }
+
+    /// The extents, and the segments in `order`, that can hold a span of this snapshot within the filter's times.
+    pub fn sources(&self, filter: &Filter, order: Order) -> (Vec<u32>, Vec<u32>) {
+        let relevant = |&source: &u32| {
+            let Bounds { starts, saved } = self.bounds(source);
+            saved.0 <= self.sequence && starts.1 >= filter.start && filter.end.is_none_or(|end| starts.0 < end)
+        };
+        let mut segments = self.current.catalog().in_order(order);
+        segments.retain(relevant);
+        ((self.segments()..).take(self.extents.len()).filter(relevant).collect(), segments)
+    }
+
+    pub fn question(&self, operation: Operation) -> Arc<Question> {
+        let view = &self.current.view;
+        Arc::new(Question { team: view.team, snapshot: self.sequence, deleted: view.deleted_since(0), operation })
+    }
+
+    pub fn target(&self, source: u32, places: Vec<Place>) -> Arc<Target> {
+        let stored = match source.checked_sub(self.segments()) {
+            Some(extent) => {
+                let (id, extent, _) = &self.extents[extent as usize];
+                Stored::Extent { id: *id, saved: extent.saved.clone() }
+            }
+            None => Stored::Segment(self.current.catalog().segments[source as usize].segment.clone()),
+        };
+        let marks = self.current.view.marks_within(self.bounds(source)).filter(|mark| mark.replaced <= self.sequence);
+        let marks = if places.is_empty() { marks.collect() } else { Vec::new() };
+        Arc::new(Target { tag: source, stored, marks, places })
+    }
+
+    /// What the request has cost on all nodes.
+    pub fn stats(&self) -> Stats {
+        let mut stats = self.work.stats();
+        stats.add(*self.remote.lock());
+        stats
+    }
+
+    pub fn first_report(&self) -> bool {
+        !self.reported.swap(true, Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,124 @@
+//! Reads a whole trace of any size from one snapshot, in chunks, a few ahead of the client.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use futures::FutureExt;
+use tidewrack_engine::{Permit, Work};
+use tidewrack_index::{Filter, Hit, Order, Search};
+use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
+use crate::{
+    Caller, Node, Result, TraceChunk,
+    fault::{Fault, Outcome},
+};
+
+/// Spans that are located at a time.
+const PAGE: usize = 8_192;
+/// A chunk is no larger, unless one span is.
+const CHUNK_BYTES: u64 = 4 << 20;
+/// Chunks under way at once, if there is memory to spare. Each takes one or two store reads' time.
+const AHEAD: usize = 8;
+/// What a span takes beside its bytes.
+const SPAN_MEMORY: u64 = 512;
+
+/// The spans of one trace, oldest first.
+pub struct TraceReader {
+    snapshot: Arc<Snapshot>,
+    search: Search,
+    /// Hits that are located but not yet asked for, and the key after which to locate more, unless there are no more.
+    located: VecDeque<(u32, Hit)>,
+    more: Option<Option<SpanKey>>,
+    fetching: VecDeque<AbortOnDropHandle<Outcome<TraceChunk>>>,
+    delivered: Option<SpanKey>,
+}
+
+impl Node {
+    /// Starts reading a trace, or only its spans with one id.
+    pub async fn read_trace(
+        &self,
+        caller: &Caller,
+        work: &Work,
+        trace: TraceId,
+        span: Option<SpanId>,
+    ) -> Result<TraceReader> {
+        let filter = Filter { trace: Some(trace), span, ..Filter::default() };
+        Ok(TraceReader {
+            snapshot: Arc::new(Snapshot::take(&self.0, caller, work, None).await?),
+            search: plain_search(Query::And(Vec::new()), filter, Order::Oldest, PAGE),
+            located: VecDeque::new(),
+            more: Some(None),
+            fetching: VecDeque::new(),
+            delivered: None,
+        })
+    }
+}
+
+impl TraceReader {
+    /// The next spans, or `None` at the end of the trace.
+    pub async fn next(&mut self) -> Result<Option<TraceChunk>> {
+        let began = Instant::now();
+        for replans in 0.. {
+            match self.fetch_next().await {
+                Ok(chunk) => {
+                    self.delivered =
+                        chunk.iter().filter_map(|chunk| Some(chunk.spans.last()?.key)).next().or(self.delivered);
+                    return Ok(chunk);
+                }
+                Err(fault) => {
+                    (self.located, self.fetching, self.more) = (VecDeque::new(), VecDeque::new(), Some(self.delivered));
+                    let newer = self.snapshot.replan(fault, began, replans).await?;
+                    // Spans that left in between would make a cut trace look whole.
+                    let (old, new) = (&self.snapshot.current.view, &newer.current.view);
+                    let expired = self.delivered.is_some_and(|key| key.start < new.settings.retain_from);
+                    if self.delivered.is_some() && (old.deletions != new.deletions || expired) {
+                        return Err(Fault::unavailable("spans were deleted while the trace was being read").into());
+                    }
+                    self.snapshot = Arc::new(newer);
+                }
+            }
+        }
+        unreachable!("replanning gives up")
+    }
+
+    async fn fetch_next(&mut self) -> Outcome<Option<TraceChunk>> {
+        while self.fetching.len() < AHEAD {
+            if self.located.is_empty() {
+                let Some(after) = self.more else { break };
+                let hits = Plan::new(&self.snapshot, Search { after, ..self.search.clone() }).page().await?;
+                self.more = hits.last().filter(|_| hits.len() == PAGE).map(|(_, hit)| Some(hit.key));
+                self.located = hits.into();
+                continue;
+            }
+            let (mut count, mut bytes) = (0, 0);
+            while let Some((_, hit)) =
+                self.located.get(count).filter(|(_, hit)| count == 0 || bytes + hit.size <= CHUNK_BYTES)
+            {
+                (count, bytes) = (count + 1, bytes + hit.size + SPAN_MEMORY);
+            }
+            // Only the chunk that is needed next waits for memory, so a reader never waits while it holds some.
+            let reserve = self.snapshot.work.reserve(2 * bytes as usize);
+            let permit = if self.fetching.is_empty() {
+                Some(reserve.await?)
+            } else {
+                reserve.now_or_never().and_then(|got| got.ok())
+            };
+            let Some(permit) = permit else { break };
+            let fetch = fetch(self.snapshot.clone(), self.located.drain(..count).collect(), permit);
+            self.fetching.push_back(AbortOnDropHandle::new(tokio::spawn(fetch)));
+        }
+        let Some(first) = self.fetching.front_mut() else { return Ok(None) };
+        let chunk = first.await.map_err(Fault::unavailable);
+        self.fetching.pop_front();
+        chunk?.map(Some)
+    }
+}
+
+async fn fetch(snapshot: Arc<Snapshot>, hits: Vec<(u32, Hit)>, permit: Permit) -> Outcome<TraceChunk> {
+    let mut spans = snapshot.scatter_hits(Operation::Spans, &hits).await?.spans;
+    spans.sort_unstable_by_key(|span| span.key);
+    let complete = spans.iter().map(|span| span.key).eq(hits.iter().map(|(_, hit)| hit.key));
+    if complete { Ok(TraceChunk { spans, permit }) } else { Err(Fault::garbled()) }
+}

@@ -1,0 +1,203 @@
+//! The searchable form of unsealed extents, in memory.
+//!
+//! The writer builds a tail as it goes. Any holder can build it again from its journal, so apart from the open ones
+//! tails are a cache, and are dropped when memory is short.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tidewrack_engine::Class;
+use tidewrack_index::Tail;
+use tokio::{
+    sync::{Notify, OwnedRwLockReadGuard, RwLock, Semaphore},
+    time::{Instant, timeout},
+};
+
+use crate::{
+    Error,
+    fault::{Fault, Outcome},
+    ledger::TeamId,
+    node::Core,
+};
+
+/// How much of the journal a replay reads at a time.
+const REPLAY_BYTES: usize = 2 << 20;
+/// How long a write waits for sealing to free memory.
+const ROOM_PATIENCE: Duration = Duration::from_millis(1_500);
+
+/// Names an extent in the journal and among the tails.
+pub fn stream(team: TeamId, extent: u64) -> u128 {
+    u128::from(team) << 64 | u128::from(extent)
+}
+
+pub fn team_of(stream: u128) -> TeamId {
+    (stream >> 64) as TeamId
+}
+
+#[derive(Default)]
+pub struct Held {
+    pub tail: Arc<RwLock<Tail>>,
+    memory: AtomicUsize,
+}
+
+struct Entry {
+    held: Arc<Held>,
+    used: Instant,
+    /// When it may be dropped to make room. An open extent's never may.
+    spare_from: Option<Instant>,
+}
+
+pub struct Tails {
+    pub budget: usize,
+    entries: Mutex<BTreeMap<u128, Entry>>,
+    freed: Notify,
+    replays: Semaphore,
+}
+
+impl Tails {
+    pub fn new(budget: usize) -> Self {
+        // A tail that is being built can't be dropped, so only as many are as the budget has room for.
+        let replays = Semaphore::new((budget >> 26).clamp(2, 16));
+        Self { budget, entries: Mutex::default(), freed: Notify::new(), replays }
+    }
+
+    /// An extent's tail, which is empty if the node had none. An `open` one stays until [`Self::spare`].
+    pub fn entry(&self, stream: u128, open: bool) -> Arc<Held> {
+        let (mut entries, now) = (self.entries.lock(), Instant::now());
+        let entry =
+            entries.entry(stream).or_insert_with(|| Entry { held: Arc::default(), used: now, spare_from: Some(now) });
+        entry.used = now;
+        entry.spare_from = entry.spare_from.filter(|_| !open);
+        entry.held.clone()
+    }
+
+    /// Lets a tail be dropped after a while, which is long enough to seal it unless something is stuck.
+    pub fn spare(&self, stream: u128, after: Duration) {
+        if let Some(entry) = self.entries.lock().get_mut(&stream) {
+            entry.spare_from = Some(Instant::now() + after);
+        }
+    }
+
+    pub fn remove(&self, stream: u128) {
+        self.entries.lock().remove(&stream);
+        self.freed.notify_waiters();
+    }
+
+    pub fn streams(&self) -> Vec<u128> {
+        self.entries.lock().keys().copied().collect()
+    }
+
+    /// Drops spare tails while over budget, least lately used first. Returns the memory of each team's tails.
+    fn trim(&self) -> BTreeMap<TeamId, usize> {
+        let (mut entries, now) = (self.entries.lock(), Instant::now());
+        let memory = |entry: &Entry| entry.held.memory.load(Ordering::Relaxed);
+        let mut total: usize = entries.values().map(memory).sum();
+        while total > self.budget {
+            let unused = |held: &Arc<Held>| Arc::strong_count(held) == 1 && Arc::strong_count(&held.tail) == 1;
+            let spare =
+                entries.iter().filter(|(_, entry)| entry.spare_from.is_some_and(|at| at <= now) && unused(&entry.held));
+            let Some((&stream, _)) = spare.min_by_key(|(_, entry)| entry.used) else { break };
+            total -= entries.remove(&stream).as_ref().map_or(0, memory);
+        }
+        let mut teams = BTreeMap::new();
+        entries.iter().for_each(|(&stream, entry)| *teams.entry(team_of(stream)).or_default() += memory(entry));
+        teams
+    }
+}
+
+impl Core {
+    /// Records a tail's size after it grew.
+    pub fn weigh(&self, held: &Held, tail: &Tail) {
+        let (now, before) = (tail.memory(), held.memory.swap(tail.memory(), Ordering::Relaxed));
+        self.metrics.tail_bytes.inc_by(now as i64 - before as i64);
+        if self.metrics.tail_bytes.get() as usize > self.tails.budget {
+            self.trim_tails();
+        }
+    }
+
+    pub fn trim_tails(&self) -> BTreeMap<TeamId, usize> {
+        let teams = self.tails.trim();
+        self.metrics.tail_bytes.set(teams.values().sum::<usize>() as i64);
+        teams
+    }
+
+    /// Waits until the team may add to its tails. Past the budget only those with less than their share may.
+    pub async fn room_in_tails(&self, team: TeamId) -> Outcome<()> {
+        let (budget, deadline) = (self.tails.budget, Instant::now() + ROOM_PATIENCE);
+        while self.metrics.tail_bytes.get() as usize > budget {
+            let freed = self.tails.freed.notified();
+            let teams = self.trim_tails();
+            let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
+            if total <= budget || (own <= budget / 4 / teams.len() && total < budget + budget / 2) {
+                break;
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::Overloaded(Duration::from_secs(1)).into());
+            }
+            timeout(Duration::from_millis(100), freed).await.ok();
+        }
+        Ok(())
+    }
+
+    /// An extent's tail with at least its first `batches`, or an error: never just what this node happens to have.
+    pub async fn tail(
+        self: &Arc<Self>,
+        team: TeamId,
+        extent: u64,
+        batches: u32,
+    ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
+        let stream = stream(team, extent);
+        let held = self.tails.entry(stream, false);
+        let tail = held.tail.clone().read_owned().await;
+        if tail.batches() >= batches && tail.is_indexed() {
+            return Ok(tail);
+        }
+        drop(tail);
+        if self.journal.len(stream) < batches {
+            return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.me)));
+        }
+        // A task of its own, because a tail can't be left halfway through a record.
+        tokio::spawn(self.clone().replay(stream, held, batches)).await.map_err(Fault::elsewhere)?
+    }
+
+    async fn replay(
+        self: Arc<Self>,
+        stream: u128,
+        held: Arc<Held>,
+        batches: u32,
+    ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
+        let work = self.engine.work(team_of(stream), Class::Search);
+        let mut tail = held.tail.clone().write_owned().await;
+        if tail.batches() >= batches && tail.is_indexed() {
+            return Ok(tail.downgrade());
+        }
+        let _turn = self.tails.replays.acquire().await;
+        self.metrics.tail_replays.inc();
+        while tail.batches() < batches {
+            let records = self.journal.read(stream, tail.batches(), REPLAY_BYTES).await?;
+            if records.is_empty() {
+                return Err(Fault::elsewhere("the extent has left the journal"));
+            }
+            let replayed = work.run(async move {
+                for record in &records {
+                    if let Err(error) = tail.replay(record).await {
+                        *tail = Tail::new();
+                        return Err(Fault::elsewhere(error));
+                    }
+                }
+                tail.index().await;
+                Ok(tail)
+            });
+            tail = replayed.await?;
+            self.weigh(&held, &tail);
+        }
+        Ok(tail.downgrade())
+    }
+}

@@ -1,0 +1,95 @@
+//! Starts a group's duties when this node becomes its leader, and keeps the group's clock.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+use super::{collector, planner, purge};
+use crate::{
+    ledger::{Command, Tick},
+    members::{Placement, mix},
+    node::Core,
+    read::Catalog,
+};
+
+const TICK: Duration = Duration::from_secs(1);
+/// What an identity or a mark takes in memory, with its share of the Raft log.
+const HELD_BYTES: usize = 110;
+/// A group may use this part of a node's memory for ledgers, although the node may host more groups: it takes a flood
+/// of tiny spans to fill one.
+const SHARE_OF_LEDGERS: usize = 4;
+/// The bytes a second that one writer should take from one team: for each of its cores, and at most.
+const WRITER_RATE: (u64, u64) = (3 << 20, 30 << 20);
+
+pub async fn lead(core: Arc<Core>) {
+    core.upkeep.formed.subscribe().wait_for(|&formed| formed).await.ok();
+    let mut led = BTreeMap::new();
+    loop {
+        for group in 0..core.charter.groups {
+            if core.ledgers.leading(group).is_none() {
+                led.remove(&group);
+                continue;
+            }
+            led.entry(group).or_insert_with(|| {
+                let mut duties = JoinSet::new();
+                duties.spawn(tick(core.clone(), group));
+                duties.spawn(planner::plan(core.clone(), group));
+                duties.spawn(purge::purge(core.clone(), group));
+                duties.spawn(collector::collect(core.clone(), group));
+                duties.spawn(rewarm(core.clone(), group));
+                duties
+            });
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+}
+
+async fn tick(core: Arc<Core>, group: u32) {
+    loop {
+        let Some(from) = core.ledgers.leading(group).map(|ledger| ledger.clock) else {
+            sleep(TICK).await;
+            continue;
+        };
+        let began = Instant::now();
+        sleep(TICK).await;
+        let tick = Tick {
+            from,
+            // A leader that was paused, or whose clock jumped, must not age everything at once.
+            elapsed: began.elapsed().min(2 * TICK).as_millis() as u64,
+            wall: (core.wall_clock)(),
+            budget: (core.engine.shares().ledger / SHARE_OF_LEDGERS / HELD_BYTES) as u64,
+            writer_rate: (WRITER_RATE.0 * core.config.cores as u64).min(WRITER_RATE.1),
+        };
+        core.ledgers.propose(group, Command::Tick(tick)).await.ok();
+    }
+}
+
+/// When searchers come, go or restart, tells them all which segments are now theirs.
+async fn rewarm(core: Arc<Core>, group: u32) {
+    let (mut seen, mut warmed) = (0, 0);
+    loop {
+        sleep(Duration::from_secs(5)).await;
+        let placement = core.placement();
+        let searchers =
+            placement.roster.members.iter().filter(|(_, member)| member.takes_work() && member.profile.roles.search);
+        let now = searchers.fold(1, |all, (node, member)| mix(all, Placement::hash(node) ^ member.profile.boot));
+        if std::mem::replace(&mut seen, now) == now && std::mem::replace(&mut warmed, now) != now {
+            for view in core.led_views(group) {
+                let catalog = Catalog::new(&view);
+                core.warm(&view, &catalog, catalog.segments.iter().map(|sealed| &sealed.segment)).await;
+            }
+        }
+    }
+}
+
+impl Core {
+    /// The views of a group's teams, or none if this node doesn't lead it.
+    pub fn led_views(&self, group: u32) -> Vec<crate::ledger::View> {
+        self.ledgers
+            .leading(group)
+            .map_or_else(Vec::new, |ledger| ledger.views().map(|(view, _)| view.clone()).collect())
+    }
+}

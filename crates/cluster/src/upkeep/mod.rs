@@ -1,0 +1,80 @@
+//! Sealing, compaction, checkpoints and the collection of garbage.
+//!
+//! A group's leader decides what is due, and other nodes do it. Every step is checked by the ledger, so a leader that
+//! is deposed or a worker that is presumed dead can waste effort and nothing more.
+
+mod collector;
+mod leader;
+mod planner;
+pub mod policy;
+mod purge;
+mod worker;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub use collector::Checkpointed;
+use parking_lot::Mutex;
+use tidewrack_engine::Engine;
+use tokio::{
+    sync::{Semaphore, watch},
+    time::Instant,
+};
+
+use crate::{
+    Config,
+    ledger::{Inputs, TeamId},
+    node::Core,
+    objects::UPLOAD_MEMORY,
+};
+
+/// Upkeep's state on one node.
+pub struct Upkeep {
+    /// Whether the cluster has been founded. Nothing is saved before.
+    pub formed: watch::Sender<bool>,
+    pub caps: policy::Caps,
+    /// The jobs that this node has taken on, with their tickets.
+    running: Mutex<BTreeMap<(TeamId, Inputs), u64>>,
+    /// Those that failed here lately.
+    failed: Mutex<BTreeMap<(TeamId, Inputs), Instant>>,
+    /// The KiB of upkeep's memory that merges may take. The rest is sealing's own, since only sealing frees tails.
+    merging: Semaphore,
+    merging_bytes: usize,
+    merge_slots: Arc<Semaphore>,
+    seal_slots: Semaphore,
+    /// For each group, the last checkpoint that this node stored.
+    checkpoints: Vec<tokio::sync::Mutex<Option<u64>>>,
+    /// When the bucket was last seen to be this cluster's.
+    bucket_checked: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Upkeep {
+    pub fn new(config: &Config, groups: u32, engine: &Engine) -> Self {
+        let merging = engine.shares().upkeep * 3 / 5;
+        Self {
+            formed: watch::Sender::new(false),
+            caps: policy::Caps {
+                spans: config.segment_max_spans.max(1),
+                memory: merging.saturating_sub(UPLOAD_MEMORY).max(merging / 2),
+            },
+            running: Mutex::default(),
+            failed: Mutex::default(),
+            merging: Semaphore::new(merging >> 10),
+            merging_bytes: merging,
+            merge_slots: Arc::new(Semaphore::new(2 * config.cores + 2)),
+            seal_slots: Semaphore::new(32),
+            checkpoints: (0..groups).map(|_| tokio::sync::Mutex::default()).collect(),
+            bucket_checked: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub fn is_sealing(&self) -> bool {
+        self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Extent(_)))
+    }
+}
+
+pub fn start(core: &Arc<Core>) {
+    core.serve::<worker::Assign>();
+    core.serve::<worker::Running>();
+    core.serve::<Checkpointed>();
+    core.keep_running(leader::lead(core.clone()));
+}

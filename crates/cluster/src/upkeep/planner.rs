@@ -1,0 +1,148 @@
+//! A leader's round: gives up jobs whose workers are gone, and finds workers for the seals and merges that are due.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use tidewrack_mesh::Addr;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    policy,
+    worker::{Assign, Running},
+};
+use crate::{
+    fault::{Fault, Outcome},
+    ledger::{Extent, Inputs, TeamCommand, TeamId, View},
+    members::Placement,
+    node::Core,
+};
+
+const ROUND: Duration = Duration::from_millis(400);
+/// How long a worker may be silent before its seal, or its merge, is given to another.
+const SILENCE: (Duration, Duration) = (Duration::from_millis(800), Duration::from_secs(5));
+/// The writer retires an extent by itself. The leader steps in when it is this much overdue.
+const OVERDUE: Duration = Duration::from_secs(3);
+const MERGES_PER_TEAM: usize = 8;
+
+pub async fn plan(core: Arc<Core>, group: u32) {
+    let seals = async {
+        let mut silent = BTreeMap::new();
+        loop {
+            sleep(ROUND).await;
+            futures::join!(core.start_seals(group), core.check_jobs(group, &mut silent));
+        }
+    };
+    let merges = async {
+        let mut settled = BTreeMap::new();
+        loop {
+            sleep(ROUND).await;
+            core.start_merges(group, &mut settled).await;
+        }
+    };
+    futures::join!(seals, merges);
+}
+
+/// Whether an extent has fewer working holders than it was opened with, or than the cluster now calls for.
+fn is_at_risk(extent: &Extent, placement: &Placement) -> bool {
+    let troubled = |node| {
+        placement.roster.members.get(node).is_some_and(|member| !member.takes_work() && member.changed > extent.roster)
+    };
+    extent.replicas.len() < placement.replicas || extent.replicas.iter().any(troubled)
+}
+
+impl Core {
+    async fn start_seals(&self, group: u32) {
+        let (placement, mut due) = (self.placement(), Vec::new());
+        let Some(ledger) = self.ledgers.leading(group) else { return };
+        let oldest = ledger.clock.saturating_sub((self.config.seal_after + OVERDUE).as_millis() as u64);
+        for (view, held) in ledger.views() {
+            let (busy, crowded) = (view.busy(), held > ledger.allowance / 2);
+            for (&id, extent) in view.extents.iter().filter(|(id, _)| !busy.contains(&u128::from(**id))) {
+                let frees_memory = crowded && extent.content.spans > held / 16;
+                let needed =
+                    extent.closed || frees_memory || !view.settings.lost.is_empty() || is_at_risk(extent, &placement);
+                if needed || extent.opened < oldest {
+                    due.push((view.team, id, extent.replicas.clone()));
+                }
+            }
+        }
+        drop(ledger);
+        let seal = async |(team, id, holders)| drop(self.assign(team, Inputs::Extent(id), holders).await);
+        stream::iter(due).for_each_concurrent(64, seal).boxed().await;
+    }
+
+    /// Offers a job to each of the nodes in turn, healthy ones first.
+    pub async fn assign(&self, team: TeamId, inputs: Inputs, nodes: Vec<Addr>) -> Outcome<()> {
+        let (call, mut outcome) = (Assign { team, inputs }, Err(Fault::elsewhere("no node takes the job")));
+        for node in self.healthy_first(&self.placement(), nodes) {
+            outcome = self.call(&node, &call).await;
+            if !matches!(outcome, Err(Fault::Elsewhere(_))) {
+                break;
+            }
+        }
+        outcome
+    }
+
+    pub(super) async fn assign_merge(&self, team: TeamId, inputs: Inputs) -> Outcome<()> {
+        let placement = self.placement();
+        let mut nodes =
+            placement.compactors(inputs.ids().first().map_or(0, |id| id ^ u128::from(self.random.number())));
+        nodes.retain(|node| self.healthy(&placement, node));
+        nodes.truncate(3);
+        self.assign(team, inputs, nodes).await
+    }
+
+    /// `settled` remembers the states in which a team had nothing due, so that its plan is not made again.
+    async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 5]>) {
+        let state = |view: &View| {
+            let (settings, jobs) = (&view.settings, view.jobs.len() as u64);
+            [view.layout, view.next_id, jobs, settings.horizon, settings.retain_from / 10_000_000_000]
+        };
+        let mut due = Vec::new();
+        for view in self.led_views(group) {
+            if settled.get(&view.team) != Some(&state(&view)) && view.settings.lost.is_empty() {
+                let merges = policy::merges(&view, &self.upkeep.caps);
+                if merges.is_empty() {
+                    settled.insert(view.team, state(&view));
+                }
+                due.push((self.random.number(), view.team, merges));
+            }
+        }
+        // In a new order each round, so that no team's merges always come last.
+        due.sort_unstable_by_key(|&(turn, _, _)| turn);
+        let start = async |(_, team, merges): (u64, TeamId, Vec<Inputs>)| {
+            for inputs in merges.into_iter().take(MERGES_PER_TEAM) {
+                self.assign_merge(team, inputs).await.ok();
+            }
+        };
+        stream::iter(due).for_each_concurrent(8, start).boxed().await;
+    }
+
+    async fn check_jobs(&self, group: u32, silent: &mut BTreeMap<Addr, Instant>) {
+        let mut jobs = BTreeMap::<Addr, Vec<_>>::new();
+        for view in self.led_views(group) {
+            view.jobs
+                .iter()
+                .for_each(|(&id, job)| jobs.entry(job.worker.clone()).or_default().push((view.team, id, job.clone())));
+        }
+        let answers = join_all(jobs.keys().map(|worker| self.call(worker, &Running))).await;
+        silent.retain(|worker, _| jobs.contains_key(worker));
+        let mut lost = Vec::new();
+        for ((worker, jobs), answer) in jobs.into_iter().zip(answers) {
+            if answer.is_ok() {
+                silent.remove(&worker);
+            }
+            lost.extend(jobs.into_iter().filter(|(_, _, job)| match &answer {
+                Ok(tickets) => !tickets.contains(&job.ticket),
+                Err(_) => {
+                    let patience = if matches!(job.inputs, Inputs::Extent(_)) { SILENCE.0 } else { SILENCE.1 };
+                    silent.entry(worker.clone()).or_insert_with(Instant::now).elapsed() >= patience
+                }
+            }));
+        }
+        // A job that finished while its worker was asked is not lost.
+        let views = self.led_views(group);
+        lost.retain(|(team, id, _)| views.iter().any(|view| view.team == *team && view.jobs.contains_key(id)));
+        join_all(lost.into_iter().map(|(team, job, _)| self.propose(team, TeamCommand::Abort { job }))).await;
+    }
+}

@@ -1,0 +1,163 @@
+//! Which segments and directories to merge. It is a pure function of a team's view.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_index::{Segment, directory::Directory, merge_memory};
+
+use crate::ledger::{Inputs, Listing, Sealed, View};
+
+/// The distinct text of the largest segment. Positions within one are 32 bits.
+const MAX_TEXT: u64 = 3 << 30;
+const MAX_INPUTS: usize = 32;
+/// Tiers of distinct text: each one's upper end, and how many of its segments are merged at once. Small merges cost
+/// little and are done early. Sealing makes segments of up to about 16 MB, whose bytes are then merged twice.
+const TIERS: [(u64, usize); 5] = [(512 << 10, 4), (4 << 20, 6), (40 << 20, 12), (600 << 20, 8), (u64::MAX, 3)];
+/// Marks that a team may leave in the ledger before the segments that they name are rewritten.
+const MAX_MARKS: usize = 1_000;
+/// How many directories a team keeps of segments that will not be merged again, and of others. A search reads each.
+const DIRECTORIES: (usize, usize) = (3, 10);
+const MAX_DIRECTORY_INPUTS: usize = 64;
+const MAX_DIRECTORY_BYTES: u64 = 16 << 30;
+
+/// The limits on one merge.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Caps {
+    pub spans: u32,
+    pub memory: usize,
+}
+
+impl Caps {
+    fn fit(&self, segments: &[Segment]) -> bool {
+        segments.len() <= MAX_INPUTS
+            && segments.iter().map(|segment| u64::from(segment.spans)).sum::<u64>() <= self.spans.into()
+            && segments.iter().map(|segment| segment.text_bytes).sum::<u64>() <= MAX_TEXT
+            && merge_memory(segments) <= self.memory
+    }
+
+    /// Whether it is too large to be merged with its like.
+    fn is_final(&self, segment: &Segment) -> bool {
+        2 * u64::from(segment.spans) > self.spans.into() || !self.fit(&[segment.clone(), segment.clone()])
+    }
+}
+
+/// The merges that are due, most urgent first. No two share an input, with each other or with a running job.
+pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
+    let mut busy = view.busy();
+    let mut due = directory_merges(view, caps, &busy);
+    let mut free: Vec<&Sealed> = view.segments.values().map(|sealed| &**sealed).collect();
+    free.retain(|sealed| !sealed.damaged && !busy.contains(&sealed.id()));
+    for run in runs(&free, caps) {
+        busy.extend(&run);
+        due.push(Inputs::Segments(run));
+    }
+    free.retain(|sealed| !busy.contains(&sealed.id()));
+    due.extend(rewrites(view, &free).into_iter().map(|id| Inputs::Segments(vec![id])));
+    due
+}
+
+/// Runs of segments of one tier that are neighbours in time.
+fn runs(free: &[&Sealed], caps: &Caps) -> Vec<Vec<u128>> {
+    let mut tiers = BTreeMap::<usize, Vec<&Segment>>::new();
+    for sealed in free.iter().filter(|sealed| !caps.is_final(&sealed.segment)) {
+        tiers
+            .entry(TIERS.partition_point(|&(end, _)| end < sealed.segment.text_bytes))
+            .or_default()
+            .push(&sealed.segment);
+    }
+    let ids = |run: &[Segment]| run.iter().map(|segment| segment.object.id).collect();
+    let mut runs = Vec::new();
+    for (tier, mut segments) in tiers {
+        segments.sort_by_key(|segment| segment.last_start);
+        let mut run = Vec::new();
+        for segment in segments {
+            run.push(segment.clone());
+            if !caps.fit(&run) {
+                let full: Vec<_> = run.drain(..run.len() - 1).collect();
+                runs.extend((full.len() > 1).then(|| ids(&full)));
+            }
+        }
+        runs.extend((run.len() >= TIERS[tier].1).then(|| ids(&run)));
+    }
+    runs
+}
+
+/// Segments that should be written again by themselves.
+fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
+    let settings = &view.settings;
+    let listed: BTreeSet<u128> =
+        view.directories.values().flat_map(|listing| listing.segments.iter().copied()).collect();
+    // Expired spans are hidden at once. They leave a segment that is only partly expired this much later.
+    let slack = settings.retention.map_or(0, |retention| (retention.as_secs() / 4).clamp(60, 86_400) * 1_000_000_000);
+    let stale = |sealed: &Sealed| {
+        let segment = &sealed.segment;
+        let mostly_replaced =
+            segment.standing < segment.spans - segment.spans / 4 && segment.last_replaced <= settings.horizon;
+        mostly_replaced
+            || segment.first_start.saturating_add(slack) < settings.retain_from
+            || !listed.contains(&sealed.id())
+    };
+    let mut due: BTreeSet<_> = free.iter().filter(|sealed| stale(sealed)).map(|sealed| sealed.id()).collect();
+    if view.marks.len() > MAX_MARKS {
+        let sealed_through = view.sealed_through();
+        let marks = |sealed: &Sealed| {
+            let new = |replaced| replaced > sealed.marked_through && replaced <= sealed_through;
+            view.marks_within(sealed.bounds()).filter(|mark| new(mark.replaced) && mark.replaced != mark.saved).count()
+        };
+        let mut marked: Vec<_> =
+            free.iter().map(|sealed| (marks(sealed), sealed.id())).filter(|&(marks, _)| marks > 0).collect();
+        marked.sort_unstable();
+        let mut left: usize = marked.iter().map(|&(marks, _)| marks).sum();
+        while let Some((marks, id)) = marked.pop().filter(|_| left > MAX_MARKS) {
+            due.insert(id);
+            left -= marks;
+        }
+    }
+    due.into_iter().collect()
+}
+
+fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) -> Vec<Inputs> {
+    let (mut due, mut settled, mut others) = (Vec::new(), Vec::new(), Vec::new());
+    for (&id, listing) in view.directories.iter().filter(|(id, _)| !busy.contains(id)) {
+        let live: Vec<_> = listing.segments.iter().filter_map(|id| view.segments.get(id)).collect();
+        if 2 * live.len() <= listing.segments.len() {
+            due.push(Inputs::Directories(vec![id]));
+        } else if listing.directory.object.len < MAX_DIRECTORY_BYTES / 2 {
+            let finals = live.iter().filter(|sealed| caps.is_final(&sealed.segment)).count();
+            if 2 * finals > live.len() { &mut settled } else { &mut others }.push(&**listing);
+        }
+    }
+    for (mut pool, most) in [(settled, DIRECTORIES.0), (others, DIRECTORIES.1)] {
+        pool.sort_by_key(|listing| listing.directory.object.len);
+        let mut pool = &pool[..];
+        while pool.len() > most {
+            let count = smallest(view, pool, pool.len() - most + 1, caps);
+            if count < 2 {
+                break;
+            }
+            due.push(Inputs::Directories(pool[..count].iter().map(|listing| listing.directory.object.id).collect()));
+            pool = &pool[count..];
+        }
+    }
+    due
+}
+
+/// How many of the smallest directories to merge: `wanted`, and more while the next is no larger than those together.
+fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize {
+    let (mut inputs, mut bytes) = (Vec::new(), 0);
+    for listing in pool.iter().take(MAX_DIRECTORY_INPUTS) {
+        let len = listing.directory.object.len;
+        inputs.push(live_columns(view, listing));
+        let worthwhile = inputs.len() <= wanted || len <= bytes.max(256 << 10);
+        if !worthwhile || bytes + len > MAX_DIRECTORY_BYTES || Directory::merge_memory(&inputs) > caps.memory {
+            return inputs.len() - 1;
+        }
+        bytes += len;
+    }
+    inputs.len()
+}
+
+/// A directory, and which of its columns still have a segment.
+pub fn live_columns(view: &View, listing: &Listing) -> (Directory, Vec<bool>) {
+    (listing.directory.clone(), listing.segments.iter().map(|id| view.segments.contains_key(id)).collect())
+}

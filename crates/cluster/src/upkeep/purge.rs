@@ -1,0 +1,120 @@
+//! Gets deleted traces out of storage, and repairs a team whose operator gave up some of its extents.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tidewrack_engine::Class;
+use tidewrack_index::Mark;
+use tidewrack_spans::{SpanKey, TraceId};
+use tokio::time::sleep;
+
+use crate::{
+    fault::{Fault, Outcome},
+    ledger::{Inputs, TeamCommand, TeamId},
+    node::Core,
+    objects::{USUAL_MEMORY, metered},
+    write::sealed_copies,
+};
+
+const ROUND: Duration = Duration::from_secs(2);
+const REWRITES_PER_ROUND: usize = 32;
+const MARKS_PER_RECORD: usize = 4_096;
+
+pub async fn purge(core: Arc<Core>, group: u32) {
+    loop {
+        for view in core.led_views(group) {
+            let outcome = match (view.settings.lost.is_empty(), view.purging.is_empty()) {
+                (false, _) => core.repair(view.team).await,
+                (true, false) => core.purge(view.team).await,
+                (true, true) => Ok(()),
+            };
+            if let Err(fault) = outcome {
+                tracing::warn!(team = view.team, %fault, "purging or repairing failed, and will be tried again");
+            }
+        }
+        sleep(ROUND).await;
+    }
+}
+
+impl Core {
+    /// A deletion is done when, in one view, no extent is older than it and no segment may hold its trace. Every later
+    /// segment is made of those, or of extents in which the ledger marked the trace's spans as never saved.
+    async fn purge(&self, team: TeamId) -> Outcome<()> {
+        let view = self.latest(team).await?.view;
+        let through = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
+        let traces = |since: u64| -> Arc<[TraceId]> {
+            view.purging
+                .iter()
+                .filter(|&(_, &number)| since < number && number <= through)
+                .map(|(&trace, _)| trace)
+                .collect()
+        };
+        if traces(0).is_empty() {
+            return Ok(());
+        }
+        let behind = view.segments.values().filter(|sealed| sealed.purged_through < through);
+        let mut doubtful: BTreeMap<_, _> = behind.map(|sealed| (sealed.id(), sealed.purged_through)).collect();
+        let work = self.engine.work(team, Class::Upkeep);
+        for listing in view.directories.values() {
+            let Some(&since) = listing.segments.iter().filter_map(|id| doubtful.get(id)).min() else { continue };
+            let traces = traces(since);
+            let look_up = |io: Arc<_>| {
+                let (listing, traces) = (listing.clone(), traces.clone());
+                async move { listing.directory.with_traces(&*io, &traces).await }
+            };
+            let may_hold = match metered(&work, USUAL_MEMORY, look_up).await {
+                Err(Fault::Moved(_) | Fault::Corrupt(_)) => continue,
+                outcome => outcome?,
+            };
+            for (id, _) in listing.segments.iter().zip(may_hold).filter(|&(_, may_hold)| !may_hold) {
+                doubtful.remove(id);
+            }
+        }
+        if doubtful.is_empty() {
+            return self.propose(team, TeamCommand::Purged { through }).await.map(drop);
+        }
+        let busy = view.busy();
+        let free = doubtful.into_keys().filter(|id| !busy.contains(id) && !view.segments[id].damaged);
+        for id in free.take(REWRITES_PER_ROUND).collect::<Vec<_>>() {
+            self.assign_merge(team, Inputs::Segments(vec![id])).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Once all that is left is sealed, brings back each copy whose replacement was lost.
+    async fn repair(&self, team: TeamId) -> Outcome<()> {
+        let view = self.latest(team).await?.view;
+        if view.sealed_through() < view.sequence || view.settings.lost.is_empty() {
+            return Ok(());
+        }
+        let lost = &view.settings.lost;
+        let marks = view.marks.iter().map(|(&(key, saved), &replaced)| Mark { key, saved, replaced });
+        let doubtful: Vec<_> =
+            marks.filter(|mark| lost.contains(&mark.saved) || lost.contains(&mark.replaced)).collect();
+        let keys: BTreeSet<SpanKey> = doubtful.iter().map(|mark| mark.key).collect();
+        let (work, mut newest) = (self.engine.work(team, Class::Upkeep), BTreeMap::<SpanKey, u64>::new());
+        for sealed in view.segments.values() {
+            let starts = sealed.segment.first_start..=sealed.segment.last_start;
+            let covered: Vec<_> = keys.iter().copied().filter(|key| starts.contains(&key.start)).collect();
+            for keys in covered.chunks(MARKS_PER_RECORD) {
+                let copies = keys.iter().zip(sealed_copies(sealed, keys.to_vec(), &work).await?);
+                for (&key, saved) in copies.filter_map(|(key, copy)| Some((key, copy?.saved))) {
+                    newest.entry(key).and_modify(|newest| *newest = saved.max(*newest)).or_insert(saved);
+                }
+            }
+        }
+        // A mark stays only if a newer copy survived.
+        let void = |mark: &Mark| {
+            let superseded = newest.get(&mark.key).is_some_and(|&newest| newest > mark.saved);
+            !superseded || mark.saved == mark.replaced
+        };
+        let void: Vec<_> = doubtful.into_iter().filter(void).collect();
+        for marks in void.chunks(MARKS_PER_RECORD) {
+            self.propose(team, TeamCommand::Repaired { marks: marks.to_vec(), last: false }).await?;
+        }
+        self.propose(team, TeamCommand::Repaired { marks: Vec::new(), last: true }).await.map(drop)
+    }
+}

@@ -1,0 +1,284 @@
+//! Does one seal or merge: claims the inputs, uploads under fresh names, and swaps.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::{Class, Reuse, Work};
+use tidewrack_index::{self as index, Keep, Object, Written, directory::Directory};
+use tokio::time::{Instant, sleep};
+
+use super::policy::live_columns;
+use crate::{
+    Error,
+    fault::{Fault, Outcome},
+    ledger::{Bounds, Inputs, Job, Listing, Outputs, Refusal, TeamCommand, TeamId, View},
+    node::Core,
+    objects::{UPLOAD_MEMORY, Uploader, metered},
+    peer::{Call, Service},
+    tails::stream,
+};
+
+/// A node does not take a job again for this long after it failed there, so that another gets its turn.
+const REST: Duration = Duration::from_secs(3);
+/// The step in which an input that may be damaged is read through.
+const PROBE_BYTES: u64 = 4 << 20;
+
+/// Asks a node to do a job. It answers once the job has begun, or will begin by itself.
+#[derive(Serialize, Deserialize)]
+pub struct Assign {
+    pub team: TeamId,
+    pub inputs: Inputs,
+}
+
+impl Call for Assign {
+    const SERVICE: Service = Service::Assign;
+    type Reply = ();
+
+    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        if !matches!(self.inputs, Inputs::Extent(extent) if core.retire_if_own(self.team, extent)) {
+            // A task of its own, so that a job which has begun is also done.
+            tokio::spawn(async move { core.begin_job(self.team, self.inputs).await })
+                .await
+                .map_err(Fault::elsewhere)??;
+        }
+        Ok(((), Vec::new()))
+    }
+}
+
+/// Asks a node for the tickets of its jobs.
+#[derive(Serialize, Deserialize)]
+pub struct Running;
+
+impl Call for Running {
+    const SERVICE: Service = Service::Running;
+    type Reply = BTreeSet<u64>;
+
+    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        Ok((core.upkeep.running.lock().values().copied().collect(), Vec::new()))
+    }
+}
+
+/// A job that this node answers for, until this is dropped.
+struct Taken {
+    core: Arc<Core>,
+    team: TeamId,
+    inputs: Inputs,
+    work: Work,
+}
+
+impl Drop for Taken {
+    fn drop(&mut self) {
+        self.core.upkeep.running.lock().remove(&(self.team, self.inputs.clone()));
+    }
+}
+
+impl Core {
+    /// Claims the inputs in the ledger, and leaves the rest of the job running.
+    pub async fn begin_job(self: &Arc<Self>, team: TeamId, inputs: Inputs) -> Outcome<()> {
+        let (key, ticket) = ((team, inputs.clone()), self.random.number());
+        self.upkeep.failed.lock().retain(|_, at| at.elapsed() < REST);
+        if self.upkeep.failed.lock().contains_key(&key) {
+            return Err(Fault::elsewhere("the job has just failed here"));
+        }
+        if *self.upkeep.running.lock().entry(key).or_insert(ticket) != ticket {
+            return Ok(());
+        }
+        let taken =
+            Taken { core: self.clone(), team, inputs: inputs.clone(), work: self.engine.work(team, Class::Upkeep) };
+        let slot = match inputs {
+            Inputs::Extent(_) => None,
+            _ => Some(self.upkeep.merge_slots.clone().try_acquire_owned().map_err(Fault::elsewhere)?),
+        };
+        let job = self.propose_new(team, TeamCommand::Begin(Job { inputs, worker: self.me.clone(), ticket })).await?;
+        tokio::spawn(async move {
+            if let Err(fault) = taken.run(job).await {
+                taken.fail(job, fault).await;
+            }
+            drop(slot);
+        });
+        Ok(())
+    }
+}
+
+impl Taken {
+    async fn run(&self, job: u64) -> Outcome<()> {
+        let core = &self.core;
+        let view = core.latest(self.team).await?.view;
+        core.check_bucket().await?;
+        let outputs = match &self.inputs {
+            Inputs::Extent(extent) => self.seal(job, &view, *extent).await?,
+            Inputs::Segments(ids) => self.merge_segments(job, &view, ids).await?,
+            Inputs::Directories(ids) => self.merge_directories(job, &view, ids).await?,
+        };
+        // The work is worth keeping through a change of leader.
+        let finish = TeamCommand::Finish { job, outputs: outputs.clone() };
+        while let Err(fault) = core.propose(self.team, finish.clone()).await {
+            match fault {
+                Fault::Final(Error::Unavailable(_)) => sleep(Duration::from_millis(200)).await,
+                // An earlier try got through, or the job was given up.
+                Fault::Ledger(Refusal::Gone) => return Ok(()),
+                other => return Err(other),
+            }
+        }
+        if let Inputs::Extent(extent) = self.inputs {
+            core.metrics.seals.inc();
+            core.drop_extent(stream(self.team, extent));
+        } else {
+            core.metrics.merges.inc();
+        }
+        if let (Outputs::Segments { segments, .. }, Ok(current)) = (outputs, core.latest(self.team).await) {
+            if !matches!(self.inputs, Inputs::Extent(_)) {
+                core.metrics.merged_bytes.inc_by(segments.iter().map(|(segment, _)| segment.object.len).sum());
+            }
+            core.refresh_checker(self.team);
+            core.warm(&current.view, current.catalog(), segments.iter().map(|(segment, _)| segment)).await;
+        }
+        Ok(())
+    }
+
+    async fn fail(&self, job: u64, fault: Fault) {
+        let core = &self.core;
+        tracing::warn!(team = self.team, job, %fault, "a seal or merge failed, and will be tried again");
+        core.metrics.failed_jobs.inc();
+        if matches!(fault, Fault::Moved(_) | Fault::Corrupt(_)) {
+            self.report_damage().await.ok();
+        }
+        core.upkeep.failed.lock().insert((self.team, self.inputs.clone()), Instant::now());
+        core.propose(self.team, TeamCommand::Abort { job }).await.ok();
+    }
+
+    /// Finds the inputs that can't be read, so that they don't hold up the others for good.
+    async fn report_damage(&self) -> Outcome<()> {
+        let view = self.core.latest(self.team).await?.view;
+        let object = |id: &u128| {
+            let directory = || view.directories.get(id).map(|listing| listing.directory.object);
+            view.segments.get(id).map(|sealed| sealed.segment.object).or_else(directory)
+        };
+        let mut objects = Vec::new();
+        for Object { id, len } in self.inputs.ids().iter().filter_map(object).collect::<Vec<_>>() {
+            let _memory = self.work.reserve(PROBE_BYTES as usize).await?;
+            for start in (0..len).step_by(PROBE_BYTES as usize) {
+                let range = start..len.min(start + PROBE_BYTES);
+                match self.work.read(id, len, &[range], Reuse::Never).await.map_err(Fault::from) {
+                    Ok(_) => continue,
+                    Err(Fault::Moved(_) | Fault::Corrupt(_)) => objects.push(id),
+                    Err(fault) => return Err(fault),
+                }
+                tracing::error!(team = self.team, object = format!("{id:032x}"), "an object is missing or corrupt");
+                break;
+            }
+        }
+        self.core.propose(self.team, TeamCommand::Damaged { objects }).await.map(drop)
+    }
+
+    fn uploader(&self, job: u64) -> Uploader {
+        Uploader::new(&self.work, self.team, job, self.core.random.number())
+    }
+
+    /// What a job on sources with these bounds keeps, and the sequence number through which it applies all marks.
+    ///
+    /// A replacement that is itself unsealed is not applied, so that a restore from the bucket can bring the old copy back.
+    fn keep(&self, view: &View, bounds: &[Bounds], own_extent: Option<u64>) -> (Keep, u64) {
+        let others =
+            view.extents.iter().filter(|(id, _)| Some(**id) != own_extent).flat_map(|(_, extent)| extent.sequences());
+        let unsealed: BTreeSet<u64> = others.chain(view.settings.lost.iter().copied()).collect();
+        let marks = bounds.iter().flat_map(|&bounds| view.marks_within(bounds));
+        let mut marks: Vec<_> =
+            marks.filter(|mark| mark.replaced == mark.saved || !unsealed.contains(&mark.replaced)).collect();
+        marks.sort_by_key(|mark| (mark.key, mark.saved));
+        marks.dedup();
+        let keep = Keep {
+            marks,
+            deleted: view.deleted_since(0),
+            horizon: view.settings.horizon,
+            retain_from: view.settings.retain_from,
+            max_spans: self.core.upkeep.caps.spans,
+        };
+        (keep, unsealed.first().map_or(view.sequence, |first| first - 1))
+    }
+
+    async fn seal(&self, job: u64, view: &View, id: u64) -> Outcome<Outputs> {
+        let extent = view.extents.get(&id).ok_or(Refusal::Gone)?.clone();
+        let (keep, marked_through) = self.keep(view, &[extent.bounds()], Some(id));
+        if extent.saved.is_empty() {
+            return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
+        }
+        let _slot = self.core.upkeep.seal_slots.acquire().await;
+        let tail = async || self.core.tail(self.team, id, extent.saved.len() as u32).await;
+        // The tail is let go in between, so that it can be dropped while this waits for memory.
+        let memory = index::seal_memory(&*tail().await?);
+        let _memory = self.work.reserve(memory + UPLOAD_MEMORY.min(memory)).await?;
+        let (tail, mut uploader) = (tail().await?, self.uploader(job));
+        let written = self.work.run(async move {
+            let written = index::seal(&tail, &extent.saved, &keep, &mut uploader).await?;
+            drop(tail);
+            uploader.stored().await.map(|()| written)
+        });
+        Ok(outputs(written.await?, marked_through, view))
+    }
+
+    async fn merge_segments(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
+        let inputs: Vec<_> =
+            ids.iter().map(|id| view.segments.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
+        let (keep, marked_through) =
+            self.keep(view, &inputs.iter().map(|sealed| sealed.bounds()).collect::<Vec<_>>(), None);
+        let shared = Arc::new((inputs.iter().map(|sealed| sealed.segment.clone()).collect::<Vec<_>>(), keep));
+        let stored = shared.0.iter().map(|segment| segment.object.len).sum();
+        let merge = |io: Arc<_>| {
+            let (shared, mut uploader) = (shared.clone(), self.uploader(job));
+            async move {
+                let written = index::merge(&*io, &shared.0, &shared.1, &mut uploader).await?;
+                uploader.stored().await.map(|()| written)
+            }
+        };
+        Ok(outputs(self.merge(index::merge_memory(&shared.0), stored, merge).await?, marked_through, view))
+    }
+
+    async fn merge_directories(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
+        let listings: Vec<_> =
+            ids.iter().map(|id| view.directories.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
+        let mut segments: Vec<u128> = listings.iter().flat_map(|listing| listing.segments.iter().copied()).collect();
+        segments.retain(|id| view.segments.contains_key(id));
+        if segments.is_empty() {
+            return Ok(Outputs::Directory(None));
+        }
+        let inputs: Arc<Vec<_>> = Arc::new(listings.iter().map(|listing| live_columns(view, listing)).collect());
+        let stored = inputs.iter().map(|(directory, _)| directory.object.len).sum();
+        let merge = |io: Arc<_>| {
+            let (inputs, mut uploader) = (inputs.clone(), self.uploader(job));
+            async move {
+                let directory = Directory::merge(&*io, &inputs, &mut uploader).await?;
+                uploader.stored().await.map(|()| directory)
+            }
+        };
+        let directory = self.merge(Directory::merge_memory(&inputs), stored, merge).await?;
+        Ok(Outputs::Directory(Some(Arc::new(Listing { directory, segments }))))
+    }
+
+    /// Runs a merge of `stored` bytes within the part of upkeep's memory that merges may take.
+    async fn merge<T, F>(
+        &self,
+        memory: usize,
+        stored: u64,
+        merge: impl Fn(Arc<crate::objects::Reader>) -> F,
+    ) -> Outcome<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = index::Result<T>> + Send + 'static,
+    {
+        let memory = memory + UPLOAD_MEMORY.min(2 * stored as usize);
+        let upkeep = &self.core.upkeep;
+        let _share = upkeep.merging.acquire_many((memory.min(upkeep.merging_bytes) >> 10) as u32).await;
+        metered(&self.work, memory, merge).await
+    }
+}
+
+fn outputs(written: Written, marked_through: u64, view: &View) -> Outputs {
+    Outputs::Segments {
+        segments: written.segments,
+        applied: written.applied,
+        marked_through,
+        purged_through: view.deletions,
+    }
+}

@@ -1,0 +1,96 @@
+//! The node's copies of teams' views, and the read barrier that makes one current.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    fault::{Fault, Outcome},
+    ledger::{Answer, Query, TeamId, View},
+    node::Core,
+    read::Catalog,
+};
+
+/// Leaves time to refuse within five seconds.
+const BARRIER_PATIENCE: Duration = Duration::from_millis(3_500);
+/// A view that nobody has asked for this long is dropped.
+const IDLE: Duration = Duration::from_secs(30 * 60);
+
+/// A view, with what searches derive from its segments.
+#[derive(Clone, Default)]
+pub struct Current {
+    pub view: Arc<View>,
+    catalog: Arc<OnceLock<Catalog>>,
+}
+
+impl Current {
+    pub fn catalog(&self) -> &Catalog {
+        self.catalog.get_or_init(|| Catalog::new(&self.view))
+    }
+}
+
+#[derive(Default)]
+pub struct Views(Mutex<BTreeMap<TeamId, (Arc<Slot>, Instant)>>);
+
+#[derive(Default)]
+struct Slot {
+    /// How many barriers have been started.
+    started: AtomicU64,
+    /// The view, and the number of the barrier that it comes from.
+    last: tokio::sync::Mutex<Option<(Current, u64)>>,
+}
+
+impl Views {
+    fn slot(&self, team: TeamId) -> Arc<Slot> {
+        let mut slots = self.0.lock();
+        let (slot, used) = slots.entry(team).or_insert_with(|| (Arc::default(), Instant::now()));
+        *used = Instant::now();
+        slot.clone()
+    }
+
+    pub fn forget_idle(&self) {
+        self.0.lock().retain(|_, (_, used)| used.elapsed() < IDLE);
+    }
+}
+
+impl Core {
+    /// The team's view, with every change that was acknowledged before this call.
+    pub async fn latest(&self, team: TeamId) -> Outcome<Current> {
+        let slot = self.views.slot(team);
+        let arrived = slot.started.load(Ordering::SeqCst);
+        let barrier = async {
+            let mut last = slot.last.lock().await;
+            // Callers share a barrier, but only one that started after they arrived.
+            if let Some((current, _)) = last.as_ref().filter(|(_, number)| *number > arrived) {
+                return Ok(current.clone());
+            }
+            let number = slot.started.fetch_add(1, Ordering::SeqCst) + 1;
+            let since = last.as_ref().map(|(current, _)| current.view.version);
+            let answer = self.query(self.group_of(team), Query::View { team, since }).await?;
+            let mut current = last.take().map(|(current, _)| current).unwrap_or_default();
+            let layout = current.view.layout;
+            match answer {
+                Answer::View(view) => current = Current { view: Arc::new(view), catalog: Arc::default() },
+                Answer::Changes(changes) => {
+                    changes.iter().for_each(|change| Arc::make_mut(&mut current.view).apply(change))
+                }
+                _ => return Err(Fault::garbled()),
+            }
+            if current.view.layout != layout {
+                current.catalog = Arc::default();
+            }
+            *last = Some((current.clone(), number));
+            Ok(current)
+        };
+        let silent = || Fault::unavailable("no majority of the team's ledger group answers");
+        timeout(BARRIER_PATIENCE, barrier).await.unwrap_or_else(|_| Err(silent()))
+    }
+}

@@ -1,0 +1,214 @@
+//! Finds the sealed copies of a part's spans. The ledger knows the unsealed ones itself.
+//!
+//! Only segments whose start times cover a span can hold it, and their fingerprints rule nearly all of those out. So
+//! the store is read before an acknowledgment only for a true resend, or for fingerprints that are not in memory.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tidewrack_engine::{Class, Work};
+use tidewrack_index::{Fingerprints, pause};
+use tidewrack_spans::SpanKey;
+
+use crate::{
+    fault::{Fault, Outcome},
+    ledger::{Advice, Copy, Sealed, TeamId, Version, View},
+    node::Core,
+    objects::{USUAL_MEMORY, metered},
+};
+
+/// Fingerprints get this part of the memory for tails, on top of it.
+const SHARE_OF_TAILS: usize = 6;
+/// One team's fingerprints are loaded ahead of need, newest first, up to this part of their memory.
+const SHARE_AHEAD: usize = 4;
+const READS_AT_ONCE: usize = 64;
+
+/// Segments that hold every copy saved up to `through`. They need not be the newest.
+struct Checker {
+    layout: u64,
+    through: u64,
+    segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
+}
+
+#[derive(Default)]
+pub struct Checkers {
+    published: Mutex<BTreeMap<TeamId, Arc<Checker>>>,
+    refreshing: Mutex<BTreeSet<TeamId>>,
+    prints: Mutex<Prints>,
+}
+
+/// Fingerprints in two generations. Those not used during one are dropped at the end of the next.
+#[derive(Default)]
+struct Prints {
+    generations: [BTreeMap<u128, Arc<Fingerprints>>; 2],
+    young_bytes: usize,
+}
+
+impl Prints {
+    fn get(&mut self, segment: u128, budget: usize) -> Option<Arc<Fingerprints>> {
+        if let Some(prints) = self.generations[0].get(&segment) {
+            return Some(prints.clone());
+        }
+        let prints = self.generations[1].remove(&segment)?;
+        self.insert(segment, prints.clone(), budget);
+        Some(prints)
+    }
+
+    fn insert(&mut self, segment: u128, prints: Arc<Fingerprints>, budget: usize) {
+        if self.young_bytes > budget / 2 {
+            *self = Self { generations: [BTreeMap::new(), std::mem::take(&mut self.generations[0])], young_bytes: 0 };
+        }
+        self.young_bytes += prints.memory() + 128;
+        self.generations[0].insert(segment, prints);
+    }
+}
+
+impl Checkers {
+    pub fn publish(&self, view: &View) {
+        let new =
+            Arc::new(Checker { layout: view.layout, through: view.sealed_through(), segments: view.segments.clone() });
+        let mut published = self.published.lock();
+        let checker = published.entry(view.team).or_insert_with(|| new.clone());
+        if (new.layout, new.through) > (checker.layout, checker.through) {
+            *checker = new;
+        }
+    }
+
+    fn get(&self, team: TeamId) -> Option<Arc<Checker>> {
+        self.published.lock().get(&team).cloned()
+    }
+}
+
+impl Core {
+    /// Returns the sequence number checked through, and the standing sealed copy of each span that has one.
+    pub(super) async fn find_sealed(
+        self: &Arc<Self>,
+        team: TeamId,
+        advice: Advice,
+        spans: &[(SpanKey, Version)],
+    ) -> Outcome<(u64, Vec<(u32, Copy)>)> {
+        let keys: Arc<[SpanKey]> = spans.iter().map(|(key, _)| *key).collect();
+        // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
+        let (checkers, work) = (&self.writing.checkers, &self.engine.work(team, Class::Search));
+        if let Some(checker) = checkers.get(team).filter(|checker| checker.through >= advice.floor) {
+            if checker.layout < advice.layout {
+                self.refresh_checker(team);
+            }
+            match self.check(&checker, &keys, work).await {
+                Err(Fault::Moved(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        checkers.publish(&self.latest(team).await?.view);
+        self.refresh_checker(team);
+        self.check(&*checkers.get(team).ok_or_else(Fault::garbled)?, &keys, work).await
+    }
+
+    async fn check(
+        self: &Arc<Self>,
+        checker: &Checker,
+        keys: &Arc<[SpanKey]>,
+        work: &Work,
+    ) -> Outcome<(u64, Vec<(u32, Copy)>)> {
+        let covered = |sealed: &Sealed| {
+            let from = keys.partition_point(|key| key.start < sealed.segment.first_start);
+            from..keys.partition_point(|key| key.start <= sealed.segment.last_start)
+        };
+        let near: Vec<_> = checker.segments.values().filter(|sealed| !covered(sealed).is_empty()).cloned().collect();
+        let mut found = BTreeMap::<u32, Copy>::new();
+        for segments in near.chunks(8 * READS_AT_ONCE) {
+            let loaded = stream::iter(segments).map(|sealed| self.fingerprints(sealed, work)).buffered(READS_AT_ONCE);
+            let prints: Vec<_> = loaded.boxed().try_collect().await?;
+            let (ranges, shared): (Vec<_>, _) = (segments.iter().map(|sealed| covered(sealed)).collect(), keys.clone());
+            let suspects = work.run(async move {
+                let mut suspects = Vec::<Vec<usize>>::new();
+                for (prints, range) in prints.iter().zip(ranges) {
+                    suspects.push(range.filter(|&at| prints.may_hold(&shared[at])).collect());
+                    pause().await;
+                }
+                suspects
+            });
+            let suspects = segments.iter().zip(suspects.await).filter(|(_, suspects)| !suspects.is_empty());
+            let lookups = stream::iter(suspects).map(|(sealed, suspects)| look_up(sealed, keys, suspects, work));
+            let mut lookups = lookups.buffer_unordered(READS_AT_ONCE).boxed();
+            while let Some(copies) = lookups.try_next().await? {
+                for (at, copy) in copies {
+                    let standing = found.entry(at).or_insert(copy);
+                    *standing = std::cmp::max_by_key(*standing, copy, |copy| copy.saved);
+                }
+            }
+        }
+        Ok((checker.through, found.into_iter().collect()))
+    }
+
+    async fn fingerprints(&self, sealed: &Arc<Sealed>, work: &Work) -> Outcome<Arc<Fingerprints>> {
+        let (cache, budget) = (&self.writing.checkers.prints, self.tails.budget / SHARE_OF_TAILS);
+        if let Some(prints) = cache.lock().get(sealed.id(), budget) {
+            return Ok(prints);
+        }
+        let load = |io: Arc<_>| {
+            let sealed = sealed.clone();
+            async move { sealed.segment.fingerprints(&*io).await }
+        };
+        let prints = Arc::new(metered(work, USUAL_MEMORY, load).await?);
+        cache.lock().insert(sealed.id(), prints.clone(), budget);
+        Ok(prints)
+    }
+
+    /// Loads the fingerprints of the team's new segments in the background, and only then checks against them.
+    pub fn refresh_checker(self: &Arc<Self>, team: TeamId) {
+        let checkers = &self.writing.checkers;
+        if checkers.get(team).is_none() || !checkers.refreshing.lock().insert(team) {
+            return;
+        }
+        let core = self.clone();
+        tokio::spawn(async move {
+            if let Ok(current) = core.latest(team).await {
+                let mut newest: Vec<_> = current.view.segments.values().collect();
+                newest.sort_by_key(|sealed| Reverse(sealed.segment.last_start));
+                let mut room = (core.tails.budget / SHARE_OF_TAILS / SHARE_AHEAD) as i64;
+                newest.retain(|sealed| {
+                    room -= 256 + 5 * i64::from(sealed.segment.spans);
+                    room > 0
+                });
+                let work = core.engine.work(team, Class::Search);
+                let loads =
+                    stream::iter(newest).map(|sealed| core.fingerprints(sealed, &work)).buffer_unordered(READS_AT_ONCE);
+                loads.boxed().try_all(|_| async { true }).await.ok();
+                core.writing.checkers.publish(&current.view);
+            }
+            core.writing.checkers.refreshing.lock().remove(&team);
+        });
+    }
+}
+
+async fn look_up(
+    sealed: &Arc<Sealed>,
+    keys: &[SpanKey],
+    suspects: Vec<usize>,
+    work: &Work,
+) -> Outcome<Vec<(u32, Copy)>> {
+    let keys: Vec<_> = suspects.iter().map(|&at| keys[at]).collect();
+    let copies = sealed_copies(sealed, keys, work).await?;
+    Ok(suspects.into_iter().zip(copies).filter_map(|(at, copy)| Some((at as u32, copy?))).collect())
+}
+
+/// For each key, the newest copy in the segment.
+pub async fn sealed_copies(sealed: &Arc<Sealed>, keys: Vec<SpanKey>, work: &Work) -> Outcome<Vec<Option<Copy>>> {
+    let standing = |io: Arc<_>| {
+        let (sealed, keys) = (sealed.clone(), keys.clone());
+        async move { sealed.segment.standing(&*io, &keys).await }
+    };
+    let copies = metered(work, USUAL_MEMORY, standing).await?.into_iter().map(|copy| {
+        copy.map(|copy| Copy {
+            saved: copy.saved,
+            version: Version { end: copy.end, digest: copy.digest.to_le_bytes() },
+        })
+    });
+    Ok(copies.collect())
+}

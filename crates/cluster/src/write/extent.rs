@@ -1,0 +1,222 @@
+//! The life of an extent at its writer: opened, written until it is full, old or broken, then retired and sealed.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tidewrack_index::Tail;
+use tidewrack_mesh::Addr;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    fault::Outcome,
+    ledger::{Inputs, TeamCommand, TeamId},
+    node::Core,
+    tails::{Held, stream},
+};
+
+/// Distinct text in one extent. Another holder can rebuild a tail of this size well within the failover target.
+const MAX_TEXT: usize = 16 << 20;
+/// Distinct text in all of a writer's open extents, for each of its cores; for the same reason.
+const OPEN_TEXT_PER_CORE: usize = 32 << 20;
+/// Every search of an extent is sent the sequence number of each batch.
+const MAX_BATCHES: u32 = 8_192;
+const MAX_SPANS: usize = 32_768;
+/// The most segments that one seal should put in one ledger record.
+const MAX_SEGMENTS: usize = 256;
+/// How long a retired extent waits for its last batches to be committed: ordinarily, and for staged requests.
+const COMMIT_PATIENCE: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(300));
+/// A retired tail that is not sealed after this long is stuck, and may be dropped from memory.
+const SEAL_PATIENCE: Duration = Duration::from_secs(5);
+
+/// An extent that this node writes.
+pub struct Own {
+    pub team: TeamId,
+    pub id: u64,
+    /// Each holder, and whether it has missed a record and so can take no more.
+    pub replicas: Vec<(Addr, AtomicBool)>,
+    held: Weak<Held>,
+    due: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    retired: bool,
+    in_flight: usize,
+    /// The batches that a majority holds, which their gateways are about to commit.
+    written: Vec<u32>,
+    staged: BTreeSet<u64>,
+    text: usize,
+    memory: usize,
+}
+
+/// The right to add one batch.
+pub struct Claim {
+    pub own: Arc<Own>,
+    pub held: Arc<Held>,
+}
+
+impl Own {
+    /// `None` once the extent is retired.
+    pub fn claim(self: &Arc<Self>, staged: Option<u64>) -> Option<Claim> {
+        let mut state = self.state.lock();
+        let held = self.held.upgrade().filter(|_| !state.retired)?;
+        state.in_flight += 1;
+        state.staged.extend(staged);
+        Some(Claim { own: self.clone(), held })
+    }
+}
+
+impl Claim {
+    pub fn finish(self, written: Option<u32>) {
+        self.own.state.lock().written.extend(written);
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.own.state.lock().in_flight -= 1;
+    }
+}
+
+impl Core {
+    pub(super) async fn open_extent(&self, team: TeamId) -> Outcome<Arc<Own>> {
+        let placement = self.placement();
+        let replicas = placement.holders(&self.me, team, |node| self.healthy(&placement, node));
+        let id = self
+            .propose_new(
+                team,
+                TeamCommand::Open {
+                    replicas: replicas.clone(),
+                    roster: placement.roster.version,
+                    nonce: self.random.number(),
+                },
+            )
+            .await?;
+        // Extents that opened together should not all be sealed together.
+        let life = self.config.seal_after.mul_f64(1.0 - (self.random.number() % 200) as f64 / 1_000.0);
+        let own = Arc::new(Own {
+            team,
+            id,
+            replicas: replicas.into_iter().map(|node| (node, AtomicBool::new(false))).collect(),
+            held: Arc::downgrade(&self.tails.entry(stream(team, id), true)),
+            due: Instant::now() + life,
+            state: Mutex::default(),
+        });
+        self.writing.own.lock().insert(stream(team, id), own.clone());
+        Ok(own)
+    }
+
+    pub(super) fn is_full(&self, own: &Own, tail: &Tail) -> bool {
+        let mut state = own.state.lock();
+        (state.text, state.memory) = (tail.text_bytes(), tail.memory());
+        state.text >= MAX_TEXT
+            || state.memory >= self.tails.budget / 3
+            || tail.batches() >= MAX_BATCHES
+            || tail.spans() >= MAX_SPANS.min(MAX_SEGMENTS * self.config.segment_max_spans as usize)
+    }
+
+    /// Stops writing to an extent, and seals it once its last batches have had their chance to be committed.
+    pub(super) fn retire(self: &Arc<Self>, own: &Arc<Own>) {
+        let mut state = own.state.lock();
+        if std::mem::replace(&mut state.retired, true) {
+            return;
+        }
+        let stream = stream(own.team, own.id);
+        self.tails.spare(stream, if state.staged.is_empty() { SEAL_PATIENCE } else { Duration::ZERO });
+        let (core, own) = (self.clone(), own.clone());
+        tokio::spawn(async move {
+            core.wait_for_commits(&own).await;
+            // If this fails, the group's leader will see an extent that is due and have a holder seal it.
+            core.begin_job(own.team, Inputs::Extent(own.id)).await.ok();
+            core.writing.own.lock().remove(&stream);
+        });
+    }
+
+    async fn wait_for_commits(&self, own: &Own) {
+        let mut pause = Duration::from_millis(4);
+        while own.state.lock().in_flight > 0 {
+            sleep(pause).await;
+        }
+        let began = Instant::now();
+        while let Ok(current) = self.latest(own.team).await {
+            let Some(extent) = current.view.extents.get(&own.id).filter(|extent| !extent.closed) else { return };
+            let patience = {
+                let state = own.state.lock();
+                if state.written.iter().all(|&batch| extent.saved.get(batch as usize).is_some_and(|&saved| saved != 0))
+                {
+                    return;
+                }
+                if state.staged.is_disjoint(&current.view.staging) { COMMIT_PATIENCE.0 } else { COMMIT_PATIENCE.1 }
+            };
+            if began.elapsed() > patience {
+                return;
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_millis(100));
+        }
+    }
+
+    /// Retires an extent if this node is its writer, and says whether it is.
+    pub fn retire_if_own(self: &Arc<Self>, team: TeamId, extent: u64) -> bool {
+        let own = self.writing.own.lock().get(&stream(team, extent)).cloned();
+        own.inspect(|own| self.retire(own)).is_some()
+    }
+
+    /// Learns from the ledger what made it refuse a part: an extent that another node closed, or new segments.
+    pub(super) async fn notice_changes(self: &Arc<Self>, team: TeamId) -> Outcome<()> {
+        let own: Vec<_> = self
+            .writing
+            .own
+            .lock()
+            .range(stream(team, 0)..=stream(team, u64::MAX))
+            .map(|(_, own)| own.clone())
+            .collect();
+        let current = self.latest(team).await?;
+        let closed = own.iter().filter(|own| current.view.extents.get(&own.id).is_none_or(|extent| extent.closed));
+        closed.for_each(|own| self.retire(own));
+        self.writing.checkers.publish(&current.view);
+        Ok(())
+    }
+
+    pub async fn retire_all(self: &Arc<Self>) {
+        loop {
+            let own: Vec<_> = self.writing.own.lock().values().cloned().collect();
+            if own.is_empty() && !self.upkeep.is_sealing() {
+                return;
+            }
+            own.iter().for_each(|own| self.retire(own));
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+/// Retires extents that are old, and the largest while the open ones together are too large.
+pub async fn retire_when_due(core: Arc<Core>) {
+    loop {
+        sleep(Duration::from_millis(250)).await;
+        let mut open: Vec<_> = core.writing.own.lock().values().cloned().collect();
+        open.retain(|own| !own.state.lock().retired);
+        open.sort_by_cached_key(|own| own.state.lock().memory);
+        let (mut text, mut memory) = (0, 0);
+        for own in &open {
+            let size = {
+                let state = own.state.lock();
+                (state.text, state.memory)
+            };
+            (text, memory) = (text + size.0, memory + size.1);
+            let crowded = text > OPEN_TEXT_PER_CORE * core.config.cores || memory > core.tails.budget / 2;
+            let alive = own.replicas.iter().filter(|(_, lost)| !lost.load(Ordering::Relaxed)).count();
+            if crowded || own.due <= Instant::now() || alive <= own.replicas.len() / 2 {
+                core.retire(own);
+            }
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Saves one request, on the node that received it.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tidewrack_engine::Work;
+use tidewrack_mesh::Addr;
+use tidewrack_spans::otlp::Span;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+
+use super::{
+    split::{self, PART_BYTES, PART_SPANS, Piece},
+    writer::Write,
+};
+use crate::{
+    Caller, Error, Node, Result,
+    fault::{Fault, Outcome},
+    ledger::{Advice, Done, Part, Refusal, TeamCommand, TeamId},
+    node::Core,
+};
+
+/// Leaves time to refuse within five seconds.
+const PATIENCE: Duration = Duration::from_millis(4_400);
+/// A large request gets another second for each of these many bytes or spans.
+const SLOWEST: (usize, usize) = (2 << 20, 10_000);
+/// Bytes of one team that a gateway has with writers at once, so that a flood can't fill the links between nodes.
+const IN_FLIGHT: usize = 24 << 20;
+const PARTS_AT_ONCE: usize = 4;
+/// After the ledger refused a team for its backlog, the gateway refuses it for this long without asking.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
+
+/// What a gateway keeps for one team.
+pub struct Gate {
+    advice: Mutex<Advice>,
+    closed_until: Mutex<Option<Instant>>,
+    in_flight: Semaphore,
+}
+
+/// One try at saving a request.
+struct Attempt {
+    core: Arc<Core>,
+    caller: Caller,
+    work: Work,
+    gate: Arc<Gate>,
+    request: u64,
+    /// Whether the ledger may hold a stage for it.
+    staged: bool,
+    /// Whether an earlier try was refused, so that writers should look at the ledger before they write.
+    again: bool,
+}
+
+impl Node {
+    /// The memory that parsing and saving a request takes, beside the request itself.
+    pub fn ingest_memory(bytes: usize, spans: usize) -> usize {
+        2 * bytes.min(PARTS_AT_ONCE * 2 * PART_BYTES) + spans * (2 * size_of::<Span>() + 32) + (32 << 10)
+    }
+
+    /// Saves all of the spans or none. On success, a majority of replicas has them on disk and searches find them.
+    pub async fn ingest(&self, caller: &Caller, work: &Work, mut spans: Vec<Span>) -> Result<()> {
+        if spans.is_empty() {
+            return self.0.view_for(caller).await.map(drop).map_err(Error::from);
+        }
+        let bytes: usize = spans.iter().map(|span| span.body.len()).sum();
+        let deadline =
+            Instant::now() + PATIENCE + Duration::from_secs((bytes / SLOWEST.0 + spans.len() / SLOWEST.1) as u64);
+        let spans = cpu_if(spans.len() > 256, work, move || {
+            split::settle(&mut spans);
+            Arc::new(spans)
+        });
+        let spans = spans.await;
+        let saved = timeout_at(deadline, self.0.save(caller, work, &spans)).await;
+        saved.unwrap_or_else(|_| Err(Fault::unavailable("the spans were not saved in time")))?;
+        self.0.metrics.saved_spans.inc_by(spans.len() as u64);
+        Ok(())
+    }
+}
+
+/// Small steps are cheaper than the hop to the CPU pool.
+async fn cpu_if<T: Send + 'static>(large: bool, work: &Work, step: impl FnOnce() -> T + Send + 'static) -> T {
+    if large { work.run(async move { step() }).await } else { step() }
+}
+
+impl Core {
+    fn gate(&self, team: TeamId) -> Arc<Gate> {
+        let new =
+            || Gate { advice: Mutex::default(), closed_until: Mutex::default(), in_flight: Semaphore::new(IN_FLIGHT) };
+        self.writing.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
+    }
+
+    async fn save(self: &Arc<Self>, caller: &Caller, work: &Work, spans: &Arc<Vec<Span>>) -> Outcome<()> {
+        let gate = self.gate(caller.team);
+        if gate.closed_until.lock().is_some_and(|until| Instant::now() < until) {
+            return Err(Refusal::Backlog.into());
+        }
+        let mut again = false;
+        loop {
+            let (core, request) = (self.clone(), self.random.number());
+            let mut attempt = Attempt {
+                core,
+                caller: *caller,
+                work: work.clone(),
+                gate: gate.clone(),
+                request,
+                staged: false,
+                again,
+            };
+            match attempt.run(spans).await {
+                // The ledger has said that it did not commit, so writing again can't save anything twice.
+                Err(Fault::Ledger(Refusal::Gone | Refusal::Stale)) => again = true,
+                Err(Fault::Ledger(Refusal::Backlog)) => {
+                    *gate.closed_until.lock() = Some(Instant::now() + BACKLOG_PAUSE);
+                    return Err(Refusal::Backlog.into());
+                }
+                Err(Fault::Ledger(Refusal::NoKey)) => return Err(self.keys.revoked(caller)),
+                outcome => return outcome,
+            }
+            self.metrics.write_retries.inc();
+        }
+    }
+}
+
+impl Attempt {
+    async fn run(&mut self, spans: &Arc<Vec<Span>>) -> Outcome<()> {
+        let placement = self.core.placement();
+        let writers = self.core.healthy_first(&placement, placement.writers(self.caller.team));
+        let healthy = writers.iter().take_while(|node| self.core.healthy(&placement, node)).count();
+        let usable = writers.get(..healthy.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
+        let (slots, shared) = (split::slots(&placement, usable, self.gate.advice.lock().width), spans.clone());
+        let pieces = cpu_if(spans.len() > 256, &self.work, move || split::split(&shared, &slots)).await;
+
+        // One record of a million identities would stall the group's other teams, and a slow request could never
+        // pass a floor that keeps rising. Staging answers both.
+        let bytes: usize = pieces.iter().map(|piece| piece.bytes).sum();
+        let request = self.request;
+        if spans.len() > PART_SPANS || bytes > 2 * PART_BYTES {
+            self.staged = true;
+            self.propose(TeamCommand::Stage { request, parts: Vec::new() }).await?;
+        }
+        let (count, at_once) = (pieces.len(), if self.staged { PARTS_AT_ONCE } else { pieces.len() });
+        let written = stream::iter(pieces).map(|piece| self.write(piece, &writers)).buffer_unordered(at_once);
+        let parts: Vec<_> = written.boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        self.propose(TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts }).await?;
+        self.staged = false;
+        Ok(())
+    }
+
+    async fn propose(&self, command: TeamCommand) -> Outcome<()> {
+        let Done::Write(advice) = self.core.propose(self.caller.team, command).await? else {
+            return Err(Fault::garbled());
+        };
+        *self.gate.advice.lock() = advice;
+        Ok(())
+    }
+
+    /// Has a piece written, by its own writer or else the next. Returns its part, unless that was staged.
+    async fn write(&self, piece: Piece, writers: &[Addr]) -> Outcome<Option<Arc<Part>>> {
+        let turn = self.gate.in_flight.acquire_many(piece.bytes.clamp(64 << 10, IN_FLIGHT) as u32).await;
+        let write = Write {
+            team: self.caller.team,
+            lane: piece.slot.lane,
+            bytes: piece.bytes,
+            advice: *self.gate.advice.lock(),
+            staged: self.staged.then_some(self.request),
+            again: self.again,
+            inflated: None,
+        };
+        let spans = Arc::new(piece.spans);
+        let first = writers.iter().position(|node| *node == piece.slot.node).unwrap_or(0);
+        let mut outcome = Err(Fault::unavailable("no node takes writes"));
+        for node in writers.iter().cycle().skip(first).take(writers.len().min(4)) {
+            outcome = self.core.write_at(node, write.clone(), &spans, &self.work).await;
+            if !matches!(outcome, Err(Fault::Elsewhere(_))) {
+                break;
+            }
+        }
+        drop(turn);
+        let part = Arc::new(outcome?);
+        if !self.staged {
+            return Ok(Some(part));
+        }
+        self.propose(TeamCommand::Stage { request: self.request, parts: vec![part] }).await?;
+        Ok(None)
+    }
+}
+
+impl Drop for Attempt {
+    /// A stage would expire by itself, but until then it holds memory and delays sealing.
+    fn drop(&mut self) {
+        if let (true, Ok(runtime)) = (self.staged, tokio::runtime::Handle::try_current()) {
+            let (core, team, request) = (self.core.clone(), self.caller.team, self.request);
+            runtime.spawn(async move { core.propose(team, TeamCommand::Unstage { request }).await });
+        }
+    }
+}

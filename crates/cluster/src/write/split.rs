@@ -1,0 +1,83 @@
+//! Cuts a request into parts: each identity once, each trace to one writer, and no part too large for one record.
+
+use std::{cmp::Reverse, collections::HashMap, sync::Arc};
+
+use tidewrack_mesh::Addr;
+use tidewrack_spans::otlp::Span;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::members::{Placement, mix};
+
+/// A part's identities make one ledger record of at most about 230 KB.
+pub const PART_SPANS: usize = 4_096;
+/// A part is no larger, unless one span is.
+pub const PART_BYTES: usize = 4 << 20;
+
+/// One of a team's open extents: a node, and one of its lanes.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Slot {
+    pub node: Addr,
+    pub lane: u32,
+}
+
+pub struct Piece {
+    pub slot: Slot,
+    /// Ordered by origin and then by key.
+    pub spans: Vec<Span>,
+    /// As protobuf.
+    pub bytes: usize,
+}
+
+/// The team's first `width` slots: one on each node, then a second on each, up to one a core.
+pub fn slots(placement: &Placement, writers: &[Addr], width: u32) -> Vec<Slot> {
+    let cores = |node| placement.roster.members.get(node).map_or(1, |member| member.profile.cores.max(1)) as u32;
+    let lane = |lane: u32| {
+        writers.iter().filter(move |node| lane < cores(node)).map(move |node| Slot { node: node.clone(), lane })
+    };
+    (0..width.max(1).div_ceil(writers.len().max(1) as u32)).flat_map(lane).take(width.max(1) as usize).collect()
+}
+
+/// Leaves the copy of each identity that stands: the latest end, and of those the last in the request.
+pub fn settle(spans: &mut Vec<Span>) {
+    spans.reverse();
+    spans.sort_by_key(|span| (span.key, Reverse(span.end)));
+    spans.dedup_by_key(|span| span.key);
+}
+
+/// Splits settled spans among the slots, of which there must be one at least.
+pub fn split(spans: &[Span], slots: &[Slot]) -> Vec<Piece> {
+    let slot_hashes: Vec<_> = slots.iter().map(|slot| mix(Placement::hash(&slot.node), slot.lane.into())).collect();
+    let mut origins = HashMap::new();
+    let mut order: Vec<(u32, u32, u32)> = (0..)
+        .zip(spans)
+        .map(|(at, span)| {
+            let trace = xxh3_64(&span.key.trace.0);
+            let slot = (0..slots.len()).max_by_key(|&slot| mix(slot_hashes[slot], trace)).unwrap_or(0);
+            let next = origins.len() as u32;
+            (slot as u32, *origins.entry(Arc::as_ptr(&span.origin)).or_insert(next), at)
+        })
+        .collect();
+    order.sort_unstable();
+
+    let (mut pieces, mut last) = (Vec::<Piece>::new(), None);
+    for (slot, origin, at) in order {
+        let span = &spans[at as usize];
+        let origin_bytes = span.origin.resource.len() + span.origin.scope.len();
+        let added = span.body.len() + if last == Some((slot, origin)) { 0 } else { origin_bytes };
+        // A huge origin would otherwise be sent again with every span.
+        let fits =
+            |piece: &&mut Piece| piece.spans.len() < PART_SPANS && piece.bytes + added <= PART_BYTES + origin_bytes;
+        match pieces.last_mut().filter(|_| last.is_some_and(|(last, _)| last == slot)).filter(fits) {
+            Some(piece) => {
+                piece.spans.push(span.clone());
+                piece.bytes += added;
+            }
+            None => {
+                let slot = slots[slot as usize].clone();
+                pieces.push(Piece { slot, spans: vec![span.clone()], bytes: span.body.len() + origin_bytes });
+            }
+        }
+        last = Some((slot, origin));
+    }
+    pieces
+}

@@ -1,0 +1,207 @@
+//! Writes one part of a request to one of its team's open extents.
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::{Class, Work};
+use tidewrack_mesh::Addr;
+use tidewrack_spans::otlp::{self, Span};
+use tokio::{
+    sync::{OwnedMutexGuard, Semaphore, oneshot},
+    time::timeout,
+};
+
+use super::extent::{Claim, Own};
+use crate::{
+    Error,
+    fault::{Fault, Outcome},
+    ledger::{Advice, Part, TeamId, Version},
+    node::Core,
+    peer::{Call, Service, frame},
+};
+
+/// How long a part waits for its turn in a lane.
+const TURN_PATIENCE: Duration = Duration::from_secs(2);
+/// The memory for parts that arrive compressed.
+const INFLATING_BYTES: usize = 64 << 20;
+/// Long enough to reach the same history in a part's previous span.
+const WIRE_WINDOW_LOG: u32 = 22;
+
+/// Parts go through a lane one at a time, into its open extent.
+pub type Lane = Arc<tokio::sync::Mutex<Option<Arc<Own>>>>;
+
+/// This is not the engine's ingest memory: gateways hold that while they wait for writers.
+pub struct Inflating(Semaphore);
+
+impl Default for Inflating {
+    fn default() -> Self {
+        Self(Semaphore::new(INFLATING_BYTES))
+    }
+}
+
+/// Asks a writer to take the spans in the payload, which is an OTLP request.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Write {
+    pub team: TeamId,
+    pub lane: u32,
+    pub bytes: usize,
+    pub advice: Advice,
+    /// The staged request that the part belongs to.
+    pub staged: Option<u64>,
+    pub again: bool,
+    /// The payload's length after decompression, if it is compressed.
+    pub inflated: Option<usize>,
+}
+
+impl Call for Write {
+    const SERVICE: Service = Service::Write;
+    type Reply = Part;
+
+    async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Part, Vec<u8>)> {
+        let (work, inflated) = (core.engine.work(self.team, Class::Ingest), self.inflated);
+        // Small parts are covered by the slack in the budgets, and must not queue behind a flood of large ones.
+        let large = inflated.filter(|&bytes| bytes > 1 << 20).map_or(0, |bytes| bytes.min(INFLATING_BYTES));
+        let _memory = if large > 0 { core.writing.inflating.0.acquire_many(large as u32).await.ok() } else { None };
+        let spans = work.run(async move {
+            let protobuf = match inflated {
+                Some(bytes) => zstd::bulk::decompress(&payload, bytes).map_err(Fault::elsewhere)?.into(),
+                None => payload,
+            };
+            otlp::parse(protobuf).map(|request| Arc::new(request.spans)).map_err(Fault::elsewhere)
+        });
+        Ok((core.write(self, &spans.await?, &work).await?, Vec::new()))
+    }
+}
+
+fn compress(protobuf: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.window_log(WIRE_WINDOW_LOG)?;
+    compressor.compress(protobuf)
+}
+
+impl Core {
+    pub(super) async fn write_at(
+        self: &Arc<Self>,
+        node: &Addr,
+        mut write: Write,
+        spans: &Arc<Vec<Span>>,
+        work: &Work,
+    ) -> Outcome<Part> {
+        if *node == self.me {
+            return self.write(write, spans, work).await;
+        }
+        // Loopback moves a byte for less CPU than compressing it takes; a real link does not.
+        let remote = !node.as_str().parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
+        let shared = spans.clone();
+        let message = work.run(async move {
+            let mut payload = otlp::encode(&shared);
+            if remote && payload.len() > 4 << 10 {
+                write.inflated = Some(payload.len());
+                payload = compress(&payload).map_err(Fault::elsewhere)?;
+            }
+            Outcome::Ok(frame(&write, payload))
+        });
+        let (part, _) = self.send::<Write>(node, message.await?).await?;
+        if part.spans.len() == spans.len() { Ok(part) } else { Err(Fault::garbled()) }
+    }
+
+    async fn write(self: &Arc<Self>, write: Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Part> {
+        if self.stopping.load(Ordering::Relaxed) || self.placement().roster.version == 0 {
+            return Err(Fault::elsewhere(format!("{} is starting or stopping", self.me)));
+        }
+        if write.again {
+            self.notice_changes(write.team).await?;
+        }
+        let shared = spans.clone();
+        let check = async {
+            let identities = work.run(async move {
+                let version = |span: &Span| Version { end: span.end, digest: span.digest().to_le_bytes() };
+                let mut identities: Vec<_> = shared.iter().map(|span| (span.key, version(span))).collect();
+                identities.sort_unstable_by_key(|(key, _)| *key);
+                identities
+            });
+            let identities = identities.await;
+            let checked = self.find_sealed(write.team, write.advice, &identities).await?;
+            Outcome::Ok((identities, checked))
+        };
+        let append = async {
+            // An extent that fails takes no more parts, so the second try is on a new one.
+            match self.append(&write, spans, work).await {
+                Err(Fault::Moved(_)) => self.append(&write, spans, work).await,
+                outcome => outcome,
+            }
+        };
+        let ((extent, batch), (spans, (checked_through, sealed))) =
+            futures::try_join!(append, check).map_err(|fault| match fault {
+                Fault::Moved(cause) => Fault::Elsewhere(cause),
+                other => other,
+            })?;
+        Ok(Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, sealed })
+    }
+
+    /// Returns the extent and the batch once a majority of its replicas has the spans on disk.
+    async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<(u64, u32)> {
+        let lane = self.writing.lanes.lock().entry((write.team, write.lane)).or_default().clone();
+        let busy = |_| Error::Overloaded(Duration::from_secs(1));
+        let mut lane = timeout(TURN_PATIENCE, lane.lock_owned()).await.map_err(busy)?;
+        self.room_in_tails(write.team).await?;
+        let claim = loop {
+            match lane.as_ref().and_then(|own| own.claim(write.staged)) {
+                Some(claim) => break claim,
+                None => *lane = Some(self.open_extent(write.team).await?),
+            }
+        };
+        // A task of its own, because a batch that was begun must reach the tail and the replicas even if its caller
+        // leaves: the batches after it refer to its text.
+        let (done, outcome) = oneshot::channel();
+        tokio::spawn(self.clone().append_claimed(lane, claim, spans.clone(), work.clone(), done));
+        outcome.await.map_err(Fault::elsewhere)?
+    }
+
+    async fn append_claimed(
+        self: Arc<Self>,
+        mut lane: OwnedMutexGuard<Option<Arc<Own>>>,
+        claim: Claim,
+        spans: Arc<Vec<Span>>,
+        work: Work,
+        done: oneshot::Sender<Outcome<(u64, u32)>>,
+    ) {
+        let (own, held) = (claim.own.clone(), claim.held.clone());
+        let mut tail = held.tail.clone().write_owned().await;
+        let batch = tail.batches();
+        let (mut tail, record) = work
+            .run(async move {
+                let record = tail.append(&spans).await;
+                (tail, record)
+            })
+            .await;
+        let replicated = async {
+            let outcome = self.replicate(&own, batch, record).await;
+            claim.finish(outcome.is_ok().then_some(batch));
+            if outcome.is_err() {
+                self.retire(&own);
+            }
+            done.send(outcome.map(|()| (own.id, batch))).ok();
+        };
+        let indexed = async {
+            let tail = work
+                .run(async move {
+                    tail.index().await;
+                    tail
+                })
+                .await;
+            self.weigh(&held, &tail);
+            if self.is_full(&own, &tail) {
+                self.retire(&own);
+                *lane = None;
+            }
+            drop((tail, lane));
+        };
+        futures::join!(replicated, indexed);
+    }
+}
