@@ -1,1 +1,3 @@
 //! A trace store with exact phrase search.
+
+pub mod api;

@@ -1,0 +1,179 @@
+//! `/v1/admin`: teams, keys and the cluster.
+
+use std::time::Duration;
+
+use axum::Json;
+use tidewrack_cluster::{self as cluster, NodeStatus, TeamStatus};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Api,
+    error::{Error, Result},
+    extract::{Admin, InPath, JsonBody},
+    types::{
+        AcceptLoss, ClusterReport, CreatedTeam, Done, Drain, Key, KeyList, LossReport, NewKey, NewTeam, NodeReport,
+        Retention, TeamList, TeamReport,
+    },
+};
+
+/// Times are 64-bit nanoseconds.
+const MAX_RETENTION_SECONDS: u64 = u64::MAX / 1_000_000_000;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(list_teams, create_team))
+        .routes(routes!(set_retention))
+        .routes(routes!(list_keys, create_key))
+        .routes(routes!(revoke_key))
+        .routes(routes!(rotate_key))
+        .routes(routes!(status))
+        .routes(routes!(flush))
+        .routes(routes!(drain))
+        .routes(routes!(accept_loss))
+}
+
+/// Creates a team with its first key.
+#[utoipa::path(post, path = "/v1/admin/teams", request_body = NewTeam, responses((status = OK, body = CreatedTeam)))]
+async fn create_team(Admin(node): Admin, JsonBody(team): JsonBody<NewTeam>) -> Result<Json<CreatedTeam>> {
+    let key = node.create_team(&team.name).await?;
+    Ok(Json(CreatedTeam { name: team.name, api_key: key.api_key, key_id: key.id }))
+}
+
+/// Lists the teams.
+#[utoipa::path(get, path = "/v1/admin/teams", responses((status = OK, body = TeamList)))]
+async fn list_teams(Admin(node): Admin) -> Result<Json<TeamList>> {
+    Ok(Json(TeamList { teams: node.status().await?.teams.into_iter().map(team_report).collect() }))
+}
+
+/// Sets how long a team's spans are kept.
+#[utoipa::path(
+    put,
+    path = "/v1/admin/teams/{team}/retention",
+    params(("team" = String, Path)),
+    request_body = Retention,
+    responses((status = OK, body = Retention))
+)]
+async fn set_retention(
+    Admin(node): Admin,
+    InPath(team): InPath<String>,
+    JsonBody(retention): JsonBody<Retention>,
+) -> Result<Json<Retention>> {
+    if retention.seconds.is_some_and(|seconds| !(1..=MAX_RETENTION_SECONDS).contains(&seconds)) {
+        return Err(Error::invalid(format!(
+            "seconds is from 1 to {MAX_RETENTION_SECONDS}, or null to keep everything"
+        )));
+    }
+    node.set_retention(&team, retention.seconds.map(Duration::from_secs)).await?;
+    Ok(Json(retention))
+}
+
+/// Lists a team's keys, without their secrets.
+#[utoipa::path(
+    get,
+    path = "/v1/admin/teams/{team}/keys",
+    params(("team" = String, Path)),
+    responses((status = OK, body = KeyList))
+)]
+async fn list_keys(Admin(node): Admin, InPath(team): InPath<String>) -> Result<Json<KeyList>> {
+    let keys = node.keys(&team).await?.into_iter().map(|key| Key { id: key.id, scope: key.scope, api_key: None });
+    Ok(Json(KeyList { keys: keys.collect() }))
+}
+
+/// Gives a team another key.
+#[utoipa::path(
+    post,
+    path = "/v1/admin/teams/{team}/keys",
+    params(("team" = String, Path)),
+    request_body = NewKey,
+    responses((status = OK, body = Key))
+)]
+async fn create_key(
+    Admin(node): Admin,
+    InPath(team): InPath<String>,
+    JsonBody(key): JsonBody<NewKey>,
+) -> Result<Json<Key>> {
+    Ok(new_key(node.create_key(&team, key.scope).await?))
+}
+
+/// Revokes a key, at once and on every node.
+#[utoipa::path(
+    delete,
+    path = "/v1/admin/teams/{team}/keys/{id}",
+    params(("team" = String, Path), ("id" = String, Path)),
+    responses((status = OK, body = Done))
+)]
+async fn revoke_key(Admin(node): Admin, InPath((team, id)): InPath<(String, String)>) -> Result<Json<Done>> {
+    node.revoke_key(&team, &id).await?;
+    Ok(Json(Done {}))
+}
+
+/// Replaces a key with a new one of the same scope.
+#[utoipa::path(
+    post,
+    path = "/v1/admin/teams/{team}/keys/{id}/rotate",
+    params(("team" = String, Path), ("id" = String, Path)),
+    responses((status = OK, body = Key))
+)]
+async fn rotate_key(Admin(node): Admin, InPath((team, id)): InPath<(String, String)>) -> Result<Json<Key>> {
+    Ok(new_key(node.rotate_key(&team, &id).await?))
+}
+
+/// Reports the nodes, the teams and the backlog.
+#[utoipa::path(get, path = "/v1/admin/status", responses((status = OK, body = ClusterReport)))]
+async fn status(Admin(node): Admin) -> Result<Json<ClusterReport>> {
+    let status = node.status().await?;
+    Ok(Json(ClusterReport {
+        nodes: status.nodes.into_iter().map(node_report).collect(),
+        unsealed_bytes: status.teams.iter().map(|team| team.unsealed_bytes).sum(),
+        compactions_pending: status.teams.iter().map(|team| team.compactions_pending).sum(),
+        teams: status.teams.into_iter().map(|team| (team.name.clone(), team_report(team))).collect(),
+    }))
+}
+
+/// Returns once all that was saved before is sealed on object storage.
+#[utoipa::path(post, path = "/v1/admin/flush", responses((status = OK, body = Done)))]
+async fn flush(Admin(node): Admin) -> Result<Json<Done>> {
+    node.flush().await?;
+    Ok(Json(Done {}))
+}
+
+/// Moves a node's work to others, and returns once it can be switched off.
+#[utoipa::path(post, path = "/v1/admin/drain", request_body = Drain, responses((status = OK, body = Done)))]
+async fn drain(Admin(node): Admin, JsonBody(request): JsonBody<Drain>) -> Result<Json<Done>> {
+    node.drain(&request.node).await?;
+    Ok(Json(Done {}))
+}
+
+/// Carries on without a majority that is lost for good, or reports what that would lose.
+#[utoipa::path(
+    post,
+    path = "/v1/admin/accept-loss",
+    request_body = AcceptLoss,
+    responses((status = OK, body = LossReport))
+)]
+async fn accept_loss(Admin(node): Admin, JsonBody(request): JsonBody<AcceptLoss>) -> Result<Json<LossReport>> {
+    Ok(Json(LossReport { report: node.accept_loss(request.confirm).await? }))
+}
+
+fn new_key(key: cluster::NewKey) -> Json<Key> {
+    Json(Key { id: key.id, scope: key.scope, api_key: Some(key.api_key) })
+}
+
+fn node_report(node: NodeStatus) -> NodeReport {
+    let NodeStatus { url, address, zone, roles, up, draining } = node;
+    NodeReport { url, up, address, zone, roles, draining }
+}
+
+fn team_report(team: TeamStatus) -> TeamReport {
+    TeamReport {
+        name: team.name,
+        spans: team.spans,
+        segments: team.segments,
+        stored_bytes: team.stored_bytes,
+        unsealed_bytes: team.unsealed_bytes,
+        compactions_pending: team.compactions_pending,
+        deletions_pending: team.deletions_pending,
+        damaged_objects: team.damaged_objects,
+        retention_seconds: team.retention.map(|retention| retention.as_secs()),
+    }
+}

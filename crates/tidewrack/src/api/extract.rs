@@ -1,0 +1,143 @@
+//! The parts of a request that handlers take: who sent it, and its arguments. Every refusal has the API's error form.
+
+use axum::{
+    body::Body,
+    extract::{FromRequest, FromRequestParts, Request},
+    http::{HeaderMap, StatusCode, header, request::Parts},
+};
+use bytes::Bytes;
+use http_body::Body as _;
+use serde::de::DeserializeOwned;
+use tidewrack_cluster::{Caller, Node, Scope};
+use tidewrack_engine::{Class, Work};
+
+use super::{
+    Api,
+    error::{Error, Result},
+};
+
+/// Room for the longest query with every character escaped.
+const MAX_ARGUMENT_BYTES: usize = 128 << 10;
+
+fn bearer(headers: &HeaderMap) -> Result<&str> {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
+        _ => Err(Error::new(StatusCode::UNAUTHORIZED, "send the header `Authorization: Bearer <key>`")),
+    }
+}
+
+/// A team whose key has been checked. As an extractor, the key must allow reading.
+#[derive(Clone)]
+pub struct Team {
+    pub api: Api,
+    pub caller: Caller,
+}
+
+impl Team {
+    pub async fn authenticate(api: &Api, headers: &HeaderMap, needs: Scope) -> Result<Team> {
+        Ok(Team { api: api.clone(), caller: api.node.authenticate(bearer(headers)?, needs).await? })
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.api.node
+    }
+
+    /// Passes the door.
+    pub async fn admit(&self, class: Class) -> Result<Work> {
+        Ok(self.node().engine().admit(self.caller.team, class).await?)
+    }
+
+    /// Passes the door for reads; if `scan`, the one for reads that can't stop early.
+    pub async fn admit_read(&self, scan: bool) -> Result<Work> {
+        if scan {
+            Ok(self.node().engine().admit_scan(self.caller.team).await?)
+        } else {
+            self.admit(Class::Search).await
+        }
+    }
+}
+
+impl FromRequestParts<Api> for Team {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Team> {
+        Team::authenticate(api, &parts.headers, Scope::Read).await
+    }
+}
+
+/// The node, for the holder of the admin token.
+pub struct Admin(pub Node);
+
+impl FromRequestParts<Api> for Admin {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Admin> {
+        // These hashes compare in constant time.
+        let token = bearer(&parts.headers)?;
+        if token.is_empty() || blake3::hash(token.as_bytes()) != api.admin_token {
+            return Err(Error::new(StatusCode::UNAUTHORIZED, "that is not the admin token"));
+        }
+        Ok(Admin(api.node.clone()))
+    }
+}
+
+/// Reads a body of arguments. It is small enough for the connection's own allowance, and so needs no permit.
+pub async fn small_body(body: Body) -> Result<Bytes> {
+    let too_large = || Error::invalid("the body is over the limit of 128 KiB, and a query's limit is 16 KiB");
+    if body.size_hint().lower() > MAX_ARGUMENT_BYTES as u64 {
+        return Err(too_large());
+    }
+    axum::body::to_bytes(body, MAX_ARGUMENT_BYTES).await.map_err(|error| {
+        let over_limit = error.into_inner().is::<http_body_util::LengthLimitError>();
+        if over_limit { too_large() } else { Error::invalid("the body could not be read") }
+    })
+}
+
+/// Reads arguments from a JSON object, naming the member at fault.
+pub fn arguments<T: DeserializeOwned>(object: serde_json::Map<String, serde_json::Value>) -> Result<T> {
+    serde_path_to_error::deserialize(serde_json::Value::Object(object)).map_err(Error::invalid)
+}
+
+/// A JSON object as the body, whatever the content type says, since `curl -d` sends a wrong one. No body is `{}`.
+pub struct JsonBody<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, _: &Api) -> Result<Self> {
+        let body = small_body(request.into_body()).await?;
+        let object = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body })
+            .map_err(|error| Error::invalid(format!("the body is not a JSON object: {error}")))?;
+        arguments(object).map(JsonBody)
+    }
+}
+
+/// The variable parts of the path.
+pub struct InPath<T>(pub T);
+
+impl<T: DeserializeOwned + Send> FromRequestParts<Api> for InPath<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
+        let path = axum::extract::Path::from_request_parts(parts, api).await;
+        path.map(|path| InPath(path.0)).map_err(|rejection| Error::invalid(rejection.body_text()))
+    }
+}
+
+/// The query string.
+pub struct InUrl<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequestParts<Api> for InUrl<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| InUrl(query.0)).map_err(|rejection| Error::invalid(rejection.body_text()))
+    }
+}
+
+/// Reads an id, or anything else that has a text form.
+pub fn parse<T: std::str::FromStr<Err: std::fmt::Display>>(text: &str) -> Result<T> {
+    text.parse().map_err(Error::invalid)
+}

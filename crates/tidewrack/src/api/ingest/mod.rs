@@ -1,0 +1,123 @@
+//! OTLP ingest: what its two transports share.
+//!
+//! A request reserves all the memory that it is likely to need before its body is read. It asks for more only when it
+//! turns out to be unusual: of unknown length, highly compressed, or made of very many spans.
+
+mod decompress;
+mod grpc;
+mod http;
+mod messages;
+mod receive;
+
+use axum::routing::post;
+use bytes::Bytes;
+use tidewrack_cluster::Node;
+use tidewrack_engine::Work;
+use tidewrack_index::pause;
+use tidewrack_spans::otlp::{self, JsonReader, Parser};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Api,
+    error::{Error, Result},
+    extract::Team,
+    memory::Hold,
+};
+use decompress::Compression;
+use messages::{ExportResponse, PartialSuccess};
+
+pub const HTTP_PATH: &str = "/v1/traces";
+/// What the first reservation assumes.
+const USUAL_SPAN_BYTES: usize = 2048;
+const USUAL_COMPRESSION: usize = 6;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(http::export)).route(grpc::PATH, post(grpc::export))
+}
+
+/// How a body is written.
+#[derive(Clone, Copy)]
+struct Format {
+    json: bool,
+    compression: Option<Compression>,
+}
+
+impl Format {
+    /// The memory that a body of this length is likely to need in all.
+    fn estimate(self, len: usize) -> usize {
+        match self.compression {
+            None => memory_for(len),
+            Some(_) => len + memory_for((len * USUAL_COMPRESSION).min(decompress::ONE_PASS_BYTES)),
+        }
+    }
+}
+
+/// The memory that an uncompressed body of this length is likely to need in all.
+fn memory_for(len: usize) -> usize {
+    len + Node::ingest_memory(len, len / USUAL_SPAN_BYTES + 1)
+}
+
+/// Decodes a body that `hold` covers, and saves its spans.
+async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold: Hold) -> Result<ExportResponse> {
+    let inner = work.clone();
+    let decoding = async move { decode(body, format, &inner, &mut hold).await.map(|request| (request, hold)) };
+    let (request, _hold) = work.run(decoding).await?;
+    team.node().ingest(&team.caller, work, request.spans).await?;
+    let partial_success = request.cause.map(|cause| PartialSuccess {
+        rejected_spans: request.rejected as i64,
+        error_message: format!("invalid spans were not saved; the first cause: {cause}"),
+    });
+    Ok(ExportResponse { partial_success })
+}
+
+async fn decode(mut body: Vec<u8>, format: Format, work: &Work, hold: &mut Hold) -> Result<otlp::Request> {
+    if let Some(compression) = format.compression {
+        body = decompress::decompress(compression, body, work, hold).await?;
+    }
+    let buffer = body.len();
+    if format.json {
+        body = convert(body).await?;
+    }
+    let spans = otlp::count_spans(&body)?;
+    let need = buffer + Node::ingest_memory(body.len(), spans);
+    let limit = hold.limit();
+    let beyond_limit = || {
+        let limit = limit >> 20;
+        Error::too_large(format!(
+            "saving these {spans} spans takes more than the {limit} MiB of this node's --memory-limit that is for \
+             ingest; send them in smaller requests"
+        ))
+    };
+    if need > limit {
+        return Err(beyond_limit());
+    }
+    hold.ensure(work, need, buffer).await?;
+    hold.shrink_to(need);
+
+    let mut parser = Parser::new(Bytes::from(body))?;
+    loop {
+        let request = parser.step()?;
+        // The reservation covers the spans themselves, but not their origins or the copies that repairs make.
+        let extra = parser.memory().saturating_sub(spans * size_of::<otlp::Span>());
+        if need + extra > limit {
+            return Err(beyond_limit());
+        }
+        if extra > 64 << 10 {
+            hold.ensure(work, need + extra, buffer + parser.memory()).await?;
+        }
+        match request {
+            Some(request) => return Ok(request),
+            None => pause().await,
+        }
+    }
+}
+
+async fn convert(json: Vec<u8>) -> Result<Vec<u8>> {
+    let mut reader = JsonReader::new(json)?;
+    loop {
+        match reader.step()? {
+            Some(protobuf) => return Ok(protobuf),
+            None => pause().await,
+        }
+    }
+}

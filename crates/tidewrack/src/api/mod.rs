@@ -1,0 +1,90 @@
+//! The public API over a [`Node`]: HTTP, OTLP/gRPC and MCP, all on every listener.
+//!
+//! A request is authenticated, passes the engine's door, and only then gets memory and CPU, both through its `Work`.
+//! The runtime's threads move bytes and nothing more. Dropping a handler, as happens when its client leaves, stops
+//! all of its work.
+
+mod admin;
+mod error;
+mod extract;
+mod health;
+mod ingest;
+mod mcp;
+mod memory;
+mod openapi;
+mod reply;
+mod search;
+mod server;
+mod traces;
+pub mod types;
+mod values;
+
+use std::{io, net::TcpListener, sync::Arc};
+
+use axum::{Router, http::StatusCode, middleware};
+use prometheus_client::registry::Registry;
+use tidewrack_cluster::Node;
+use utoipa_axum::router::OpenApiRouter;
+
+use error::Error;
+use memory::Memory;
+pub use server::Tls;
+
+/// How a node meets its clients.
+pub struct Config {
+    /// Each of them serves everything, over HTTP/1 and HTTP/2.
+    pub listeners: Vec<TcpListener>,
+    /// The bearer token of `/v1/admin`.
+    pub admin_token: String,
+    /// With it, every listener speaks TLS only.
+    pub tls: Option<Tls>,
+    /// What `/metrics` shows, besides the API's own.
+    pub registry: Registry,
+}
+
+/// What handlers share.
+#[derive(Clone)]
+struct Api {
+    node: Node,
+    admin_token: blake3::Hash,
+    registry: Arc<Registry>,
+    memory: Memory,
+}
+
+/// Serves until `shutdown` ends, then stops accepting and gives the requests in flight ten seconds to finish.
+pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+    let Config { listeners, admin_token, tls, mut registry } = config;
+    let own = registry.sub_registry_with_prefix("tidewrack_http");
+    let (timings, metrics) = (health::Timings::register(own), server::Metrics::default());
+    metrics.register(own);
+
+    let shares = node.engine().shares();
+    let api = Api {
+        node,
+        admin_token: blake3::hash(admin_token.as_bytes()),
+        registry: Arc::new(registry),
+        memory: Memory::new(shares),
+    };
+    let router = router(api).layer(middleware::from_fn_with_state(timings, health::time));
+    // About a twelfth of the memory limit, out of the eighth that the shares leave.
+    server::Server::new(router, tls, shares.search / 2, metrics).run(listeners, shutdown).await
+}
+
+fn router(api: Api) -> Router {
+    let (router, description) = OpenApiRouter::new()
+        .merge(ingest::routes())
+        .merge(search::routes())
+        .merge(traces::routes())
+        .merge(values::routes())
+        .merge(admin::routes())
+        .merge(health::routes())
+        .split_for_parts();
+    router
+        .merge(mcp::routes())
+        .merge(openapi::routes(description))
+        .with_state(api)
+        .fallback(async || Error::not_found("there is no such path; /openapi.json lists them"))
+        .method_not_allowed_fallback(async || {
+            Error::new(StatusCode::METHOD_NOT_ALLOWED, "this path has no such method")
+        })
+}

@@ -1,0 +1,48 @@
+//! `/openapi.json`, generated from the routes and their types.
+
+use axum::{Json, Router, routing::get};
+use utoipa::{
+    OpenApi as _,
+    openapi::{
+        Content, OpenApi, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
+    },
+};
+
+use super::{Api, ingest, types::ErrorReply};
+
+#[derive(utoipa::OpenApi)]
+#[openapi(info(title = "Tidewrack"), components(schemas(ErrorReply)))]
+struct Base;
+
+pub fn routes(paths: OpenApi) -> Router<Api> {
+    let description = std::sync::Arc::new(complete(paths));
+    Router::new().route("/openapi.json", get(async move || Json(description)))
+}
+
+/// Adds what follows from a route's path: its kind of token and its form of errors.
+fn complete(paths: OpenApi) -> OpenApi {
+    let mut api = Base::openapi().merge_from(paths);
+    api.info.license = None;
+    for name in ["api_key", "admin_token"] {
+        let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        api.components.get_or_insert_default().add_security_scheme(name, scheme);
+    }
+    let refusal = ResponseBuilder::new()
+        .description("A refusal. After a 429 or 503, wait `error.retry_after_ms` and try again.")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorReply"))))
+        .build();
+    for (path, item) in &mut api.paths.paths {
+        let token = match path {
+            _ if path.starts_with("/v1/admin/") => Some("admin_token"),
+            _ => path.starts_with("/v1/").then_some("api_key"),
+        };
+        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
+            operation.security = token.map(|name| vec![SecurityRequirement::new(name, [""; 0])]);
+            if path != ingest::HTTP_PATH {
+                operation.responses.responses.insert("default".into(), refusal.clone().into());
+            }
+        }
+    }
+    api
+}

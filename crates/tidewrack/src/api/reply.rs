@@ -1,0 +1,110 @@
+//! Replies that may be large: encoded on the CPU pool, and counted against memory until the client has them.
+
+use std::io;
+
+use axum::{
+    body::Body,
+    http::header,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
+use serde::Serialize;
+use tidewrack_engine::Work;
+use tokio::sync::mpsc;
+
+use super::{
+    error::{Error, Result},
+    memory::{Hold, Memory},
+    server::QUANTUM,
+};
+
+pub const JSON: &str = "application/json";
+pub const PROTOBUF: &str = "application/x-protobuf";
+
+/// A stream is sent in parts of about this size.
+pub const PART: usize = 2 * QUANTUM;
+
+/// Encodes a value that takes about `size` bytes of memory.
+pub async fn encode<T: Serialize + Send + 'static>(
+    memory: &Memory,
+    work: &Work,
+    size: usize,
+    value: T,
+) -> Result<Bytes> {
+    // That is less work than handing it to the pool, and the connection's own allowance covers it.
+    if size <= QUANTUM / 2 {
+        return Ok(serde_json::to_vec(&value).map_err(Error::unavailable)?.into());
+    }
+    let mut hold = memory.hold(work).await?;
+    hold.ensure(work, 2 * size, size).await?;
+    let inner = work.clone();
+    work.run(async move {
+        let len = json_len(&value);
+        hold.ensure(&inner, size + len, size).await?;
+        let mut bytes = Vec::with_capacity(len);
+        serde_json::to_writer(&mut bytes, &value).map_err(Error::unavailable)?;
+        drop(value);
+        hold.shrink_to(len);
+        Ok(Bytes::from_owner(Held { bytes, _hold: hold }))
+    })
+    .await
+}
+
+pub fn json(bytes: Bytes) -> Response {
+    ([(header::CONTENT_TYPE, JSON)], bytes).into_response()
+}
+
+/// The length of a value's JSON.
+pub fn json_len(value: &impl Serialize) -> usize {
+    struct Counter(usize);
+
+    impl io::Write for Counter {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut counter = Counter(0);
+    serde_json::to_writer(&mut counter, value).map_or(0, |()| counter.0)
+}
+
+struct Held {
+    bytes: Vec<u8>,
+    _hold: Hold,
+}
+
+impl AsRef<[u8]> for Held {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Where the producer of a streamed reply puts its parts.
+pub struct Parts(mpsc::Sender<Bytes>);
+
+impl Parts {
+    /// Waits until the client has taken the parts before.
+    pub async fn send(&self, part: impl Into<Bytes>) -> Result<()> {
+        self.0.send(part.into()).await.map_err(|_| Error::unavailable("the client has left"))
+    }
+}
+
+/// A reply whose producer runs on the CPU pool for as long as the client reads. Its failure breaks the connection.
+pub fn streamed<F>(work: Work, content_type: &'static str, produce: impl FnOnce(Parts) -> F) -> Response
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let (sender, mut receiver) = mpsc::channel(1);
+    let producer = produce(Parts(sender));
+    let failure = async move { work.run(producer).await }.into_stream().filter_map(async |outcome| {
+        outcome.inspect_err(|error| tracing::warn!(%error, "breaking off a streamed reply")).err().map(Err)
+    });
+    let parts = stream::poll_fn(move |cx| receiver.poll_recv(cx)).map(Ok::<_, Error>);
+    ([(header::CONTENT_TYPE, content_type)], Body::from_stream(stream::select(parts, failure))).into_response()
+}

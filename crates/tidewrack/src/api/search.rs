@@ -1,0 +1,209 @@
+//! `POST /v1/search` and `GET /v1/fields`.
+
+use std::{collections::BTreeMap, time::Instant};
+
+use axum::response::Response;
+use tidewrack_cluster::{SearchReply, SearchRequest};
+use tidewrack_engine::Work;
+use tidewrack_index::{self as index, Facets, Filter};
+use tidewrack_spans::{
+    Status,
+    query::{self, Query},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Api,
+    error::{Error, Result},
+    extract::{JsonBody, Team, parse},
+    reply,
+    types::{Bucket, Count, Counts, Dimension, FieldList, Hit, Search, SearchResults, SearchStats, Snippet},
+};
+
+pub const MAX_LIMIT: usize = 10_000;
+pub const DEFAULT_LIMIT: usize = 20;
+const MAX_BUCKETS: usize = 10_000;
+const MAX_COUNTED_VALUES: usize = 1000;
+/// A longer query is parsed on the CPU pool, after the door.
+const SHORT_QUERY: usize = 1024;
+/// A hit's memory, or its JSON, apart from its names and snippets.
+const HIT_BYTES: usize = 384;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(search)).routes(routes!(list_fields))
+}
+
+/// Searches the team's spans.
+#[utoipa::path(post, path = "/v1/search", request_body = Search, responses((status = OK, body = SearchResults)))]
+async fn search(team: Team, JsonBody(search): JsonBody<Search>) -> Result<Response> {
+    let (work, results) = run(&team, search).await?;
+    let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 48);
+    let buckets = results.histogram.as_ref().map_or(0, Vec::len);
+    let size = hits_size(&results.hits) + counted.sum::<usize>() + 64 * buckets + results.query.len();
+    reply::encode(&team.api.memory, &work, size, results).await.map(reply::json)
+}
+
+/// Lists the field names of the team's spans.
+#[utoipa::path(get, path = "/v1/fields", responses((status = OK, body = FieldList)))]
+async fn list_fields(team: Team) -> Result<Response> {
+    let work = team.admit_read(true).await?;
+    let fields = team.node().fields(&team.caller, &work).await?;
+    let size = fields.iter().map(|field| field.len() + size_of::<String>()).sum();
+    reply::encode(&team.api.memory, &work, size, FieldList { fields }).await.map(reply::json)
+}
+
+/// Checks a search, takes it through the door and answers it.
+pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults)> {
+    let arrived = Instant::now();
+    let (text, mut request) = (search.q.take().unwrap_or_default(), request(&search)?);
+    // A query that is over the limit is refused without being read.
+    let costly = (SHORT_QUERY..=query::MAX_BYTES).contains(&text.len());
+    if !costly {
+        request.query = Query::parse(&text).map_err(Error::invalid)?;
+    }
+    let work = team.admit_read(request.is_scan()).await?;
+    if costly {
+        request.query = work.run(async move { Query::parse(&text) }).await.map_err(Error::invalid)?;
+    }
+    let query = request.query.to_string();
+    let reply = team.node().search(&team.caller, &work, request).await?;
+    let large = reply.hits.len() > 100 || reply.facets.is_some();
+    let convert = async move { results(reply, &search, query, arrived) };
+    let results = if large { work.run(convert).await } else { convert.await }?;
+    Ok((work, results))
+}
+
+/// All of a search but its query.
+pub fn request(search: &Search) -> Result<SearchRequest> {
+    let limit = search.limit.unwrap_or(DEFAULT_LIMIT);
+    if limit > MAX_LIMIT {
+        return Err(Error::invalid("limit is from 0 to 10,000"));
+    }
+    let min_duration_ms = search.min_duration_ms.unwrap_or(0.0);
+    if min_duration_ms < 0.0 {
+        return Err(Error::invalid("min_duration_ms can't be negative"));
+    }
+    let interval = match search.histogram_interval_ms {
+        Some(0) => return Err(Error::invalid("histogram_interval_ms is at least 1")),
+        Some(ms) => Some(ms.saturating_mul(1_000_000)),
+        None => search.count_by.as_ref().filter(|by| !by.is_empty()).map(|_| u64::MAX),
+    };
+    let start = search.start.as_deref().map_or(Ok(0), |start| time("start", start))?;
+    let end = search.end.as_deref().map(|end| time("end", end)).transpose()?;
+    // Spans have unsigned 64-bit times. An end past them all bounds nothing, and a start past them all leaves nothing.
+    let (start, end) = match u64::try_from(start.max(0)) {
+        Ok(start) => (start, end.and_then(|end| u64::try_from(end.max(0)).ok())),
+        Err(_) => (u64::MAX, Some(u64::MAX)),
+    };
+    let filter = Filter {
+        start,
+        end,
+        trace: search.trace_id.as_deref().map(parse).transpose()?,
+        span: search.span_id.as_deref().map(parse).transpose()?,
+        status: search.status,
+        min_duration_ns: (min_duration_ms * 1e6).round() as u64,
+    };
+    Ok(SearchRequest {
+        query: Query::And(Vec::new()),
+        filter,
+        order: search.order.unwrap_or_default(),
+        limit,
+        count: search.count.unwrap_or(false),
+        snippets: search.snippets.unwrap_or(true),
+        facets: interval,
+        by_trace: search.group_by.is_some(),
+        cursor: search.cursor.clone(),
+    })
+}
+
+/// Unix nanoseconds, from their decimal text or from RFC 3339.
+fn time(member: &str, text: &str) -> Result<i128> {
+    let rfc_3339 = || chrono::DateTime::parse_from_rfc3339(text).ok();
+    let nanoseconds = |time: chrono::DateTime<_>| {
+        i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos())
+    };
+    text.parse().ok().or_else(|| rfc_3339().map(nanoseconds)).ok_or_else(|| {
+        Error::invalid(format!("{member} is RFC 3339, such as 2027-01-01T00:00:00Z, or a string of Unix nanoseconds"))
+    })
+}
+
+fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant) -> Result<SearchResults> {
+    let mut facets = reply.facets.unwrap_or_default();
+    if facets.time.len() > MAX_BUCKETS {
+        return Err(Error::invalid("the histogram has over 10,000 buckets; make histogram_interval_ms longer"));
+    }
+    let bucket = |(start, count): (&u64, &u64)| Bucket { start_time_unix_nano: start.to_string(), count: *count };
+    let histogram = search.histogram_interval_ms.map(|_| facets.time.iter().map(bucket).collect());
+    let mut by = BTreeMap::new();
+    for &dimension in search.count_by.iter().flatten() {
+        by.entry(dimension).or_insert_with(|| counts(dimension, &mut facets));
+    }
+    let with_snippets = |(found, snippets): (index::Hit, Vec<index::Snippet>)| {
+        let snippets = snippets.into_iter().map(|index::Snippet { field, text }| Snippet { field, text });
+        Hit { snippets: Some(snippets.collect()), ..hit(found) }
+    };
+    Ok(SearchResults {
+        hits: reply.hits.into_iter().map(with_snippets).collect(),
+        total: reply.total,
+        next_cursor: reply.next_cursor,
+        query,
+        unknown_fields: reply.unknown_fields,
+        histogram,
+        counts: by,
+        stats: SearchStats {
+            took_ms: arrived.elapsed().as_millis() as u64,
+            queued_ms: reply.stats.queued.as_millis() as u64,
+            cpu_ms: reply.stats.cpu.as_millis() as u64,
+            segments: reply.segments,
+            segments_read: reply.segments_read,
+            store_requests: reply.stats.store_requests,
+            store_bytes: reply.stats.store_bytes,
+            read_rounds: reply.stats.read_rounds.into(),
+        },
+    })
+}
+
+fn counts(dimension: Dimension, facets: &mut Facets) -> Counts {
+    let name = |status: &Status| match status {
+        Status::Unset => "unset",
+        Status::Ok => "ok",
+        Status::Error => "error",
+    };
+    let all = match dimension {
+        Dimension::Service => std::mem::take(&mut facets.service),
+        Dimension::Name => std::mem::take(&mut facets.name),
+        Dimension::Status => facets.status.iter().map(|(status, count)| (name(status).to_owned(), *count)).collect(),
+    };
+    let mut counts =
+        Counts { values: all.into_iter().map(|(value, count)| Count { value, count }).collect(), other: 0 };
+    counts.values.sort_by_key(|value| std::cmp::Reverse(value.count));
+    keep_commonest(&mut counts, MAX_COUNTED_VALUES);
+    counts
+}
+
+/// Folds all values after the first `keep` into `other`.
+pub fn keep_commonest(counts: &mut Counts, keep: usize) {
+    counts.other += counts.values.drain(keep.min(counts.values.len())..).map(|value| value.count).sum::<u64>();
+}
+
+/// A hit with neither snippets nor size.
+pub fn hit(hit: index::Hit) -> Hit {
+    Hit {
+        trace_id: hit.key.trace.to_string(),
+        span_id: hit.key.span.to_string(),
+        parent_span_id: hit.parent.map(|parent| parent.to_string()),
+        name: hit.name,
+        service: hit.service,
+        start_time_unix_nano: hit.key.start.to_string(),
+        end_time_unix_nano: hit.end.to_string(),
+        status: hit.status,
+        snippets: None,
+        size_bytes: None,
+    }
+}
+
+/// About how much memory hits take.
+pub fn hits_size(hits: &[Hit]) -> usize {
+    let snippets = |hit: &Hit| hit.snippets.iter().flatten().map(|s| s.field.len() + s.text.len() + 48).sum::<usize>();
+    hits.iter().map(|hit| HIT_BYTES + hit.name.len() + hit.service.len() + snippets(hit)).sum()
+}

@@ -1,0 +1,161 @@
+//! Request and reply bodies that record what their client owes.
+
+use std::{
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use http_body::{Body, Frame, SizeHint};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use tidewrack_spans::otlp::MAX_REQUEST_BYTES;
+
+use super::{
+    QUANTUM,
+    lobby::{Busy, Debt},
+};
+
+/// A request's body.
+pub struct Upload {
+    /// `None` once it has ended or failed.
+    open: Option<(Incoming, Busy)>,
+    debt: Option<Debt>,
+    received: usize,
+    unread: Unread,
+}
+
+/// What becomes of a body that its handler leaves unread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unread {
+    /// Most HTTP/1 clients look at the reply only when they have sent everything, and would see a reset connection in
+    /// place of the refusal. So the rest is read and thrown away.
+    Drain,
+    /// The client waits for `100 Continue`, and sends nothing unless the handler starts to read.
+    DrainIfStarted,
+    /// HTTP/2 can stop one stream.
+    Abandon,
+}
+
+impl Upload {
+    pub fn new(body: Incoming, busy: Busy, unread: Unread) -> Upload {
+        Upload { open: (!body.is_end_stream()).then_some((body, busy)), debt: None, received: 0, unread }
+    }
+
+    async fn drain(mut self) {
+        // Well past the limit, so that a client whose request is too large gets to hear that.
+        while self.received < 4 * MAX_REQUEST_BYTES && self.frame().await.is_some() {}
+    }
+}
+
+impl Body for Upload {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, hyper::Error>>> {
+        let this = self.get_mut();
+        let Some((body, busy)) = &mut this.open else { return Poll::Ready(None) };
+        if this.unread == Unread::DrainIfStarted {
+            this.unread = Unread::Drain;
+        }
+        let Poll::Ready(frame) = Pin::new(&mut *body).poll_frame(cx) else {
+            this.debt.get_or_insert_with(|| busy.0.debt());
+            return Poll::Pending;
+        };
+        match &frame {
+            Some(Ok(frame)) if !body.is_end_stream() => {
+                let before = this.received;
+                this.received += frame.data_ref().map_or(0, Bytes::len);
+                if this.received / QUANTUM > before / QUANTUM {
+                    this.debt = None;
+                }
+            }
+            _ => {
+                if matches!(frame, Some(Err(_))) {
+                    busy.0.left_mid_body();
+                }
+                (this.debt, this.open) = (None, None);
+            }
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.open.is_none()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.open.as_ref().map_or(SizeHint::with_exact(0), |(body, _)| body.size_hint())
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        let Some((body, busy)) = self.open.take() else { return };
+        match tokio::runtime::Handle::try_current() {
+            Ok(runtime) if self.unread == Unread::Drain => {
+                drop(runtime.spawn(Upload::new(body, busy, Unread::Abandon).drain()));
+            }
+            _ => busy.0.left_mid_body(),
+        }
+    }
+}
+
+/// A reply's body, handed to hyper a quantum at a time.
+pub struct Download {
+    body: axum::body::Body,
+    /// What is left of the body's current frame.
+    rest: Bytes,
+    /// Open while hyper is not asking for more, which it doesn't when the client isn't reading.
+    debt: Option<Debt>,
+    busy: Busy,
+}
+
+/// Bytes that hyper holds until they are written.
+struct Unsent {
+    bytes: Bytes,
+    _debt: Debt,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Download {
+    pub fn new(body: axum::body::Body, busy: Busy) -> Download {
+        Download { body, rest: Bytes::new(), debt: Some(busy.0.debt()), busy }
+    }
+}
+
+impl Body for Download {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let this = self.get_mut();
+        this.debt = None;
+        while this.rest.is_empty() {
+            match ready!(Pin::new(&mut this.body).poll_frame(cx)?).map(Frame::into_data) {
+                Some(Ok(data)) => this.rest = data,
+                Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
+                None => return Poll::Ready(None),
+            }
+        }
+        // Taking the last part whole leaves no handle on the frame, so its permit is free before the next is made.
+        let bytes =
+            if this.rest.len() > QUANTUM { this.rest.split_to(QUANTUM) } else { std::mem::take(&mut this.rest) };
+        this.debt = Some(this.busy.0.debt());
+        Poll::Ready(Some(Ok(Frame::data(Bytes::from_owner(Unsent { bytes, _debt: this.busy.0.debt() })))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty() && self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let exact = self.body.size_hint().exact();
+        exact.map_or_else(SizeHint::new, |len| SizeHint::with_exact(len + self.rest.len() as u64))
+    }
+}

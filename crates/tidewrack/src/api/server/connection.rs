@@ -1,0 +1,204 @@
+//! The life of one connection.
+
+use std::{
+    convert::Infallible,
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::Poll,
+    time::Duration,
+};
+
+use axum::http::{Request, Response, Version, header};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use hyper::{
+    body::Incoming,
+    server::conn::{http1, http2},
+    service::Service,
+};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::AsyncReadExt,
+    net::TcpStream,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    PATIENCE, QUANTUM, Server,
+    bodies::{Download, Unread, Upload},
+    lobby::Client,
+    socket::{Socket, Stream},
+};
+
+/// Longer than clients keep idle connections, so that they are the ones to close.
+const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
+/// How often a waiting connection's debts are looked at.
+const TICK: Duration = Duration::from_secs(1);
+/// Enough of the HTTP/2 preface to tell it from any HTTP/1 request.
+const PREFACE: &[u8; 4] = b"PRI ";
+
+pub async fn serve(stream: TcpStream, server: Arc<Server>) {
+    server.metrics.open.inc();
+    let _open = scopeguard::guard((), |()| _ = server.metrics.open.dec());
+    // The futures that hold hyper or a handshake are boxed, so that a parked connection's task stays small.
+    let Some(mut socket) = open(stream, &server).await else { return };
+    loop {
+        if socket.unread.is_empty() {
+            let mut first = [0; PREFACE.len()];
+            if until_idle_limit(&server, socket.stream.read_exact(&mut first)).await.is_none() {
+                return;
+            }
+            socket.unread = Bytes::copy_from_slice(&first);
+        }
+        if socket.unread.starts_with(PREFACE) {
+            return Box::pin(serve_http2(socket, &server)).await;
+        }
+        let Some(idle) = Box::pin(serve_http1(socket, &server)).await else { return };
+        socket = idle;
+    }
+}
+
+async fn until_idle_limit<T>(server: &Server, wait: impl Future<Output = std::io::Result<T>>) -> Option<T> {
+    tokio::select! {
+        biased;
+        outcome = timeout(IDLE_LIMIT, wait) => outcome.ok()?.ok(),
+        () = server.stopping.cancelled() => None,
+    }
+}
+
+async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
+    stream.set_nodelay(true).ok()?;
+    let stream: Box<dyn Stream> = match &server.tls {
+        None => Box::new(stream),
+        Some(tls) => {
+            until_idle_limit(server, stream.readable()).await?;
+            let client = Arc::new(Client::default());
+            let mut seat = server.lobby.seat(client.clone());
+            seat.update(1, true);
+            tokio::select! {
+                stream = Box::pin(timeout(PATIENCE, tls.0.accept(stream))) => Box::new(stream.ok()?.ok()?),
+                () = client.changed.notified() => return None,
+            }
+        }
+    };
+    Some(Socket { stream, unread: Bytes::new(), blocked: Arc::default() })
+}
+
+/// Returns the socket once it is between requests.
+async fn serve_http1(socket: Socket, server: &Server) -> Option<Socket> {
+    let (client, blocked) = (Arc::new(Client::default()), socket.blocked.clone());
+    let mut connection = http1::Builder::new()
+        .header_read_timeout(None)
+        .max_buf_size(2 * QUANTUM)
+        .serve_connection(TokioIo::new(socket), Routes { router: server.router.clone(), client: client.clone() });
+    if !drive(&mut connection, http1::Connection::graceful_shutdown, Some(&blocked), &client, server).await {
+        return None;
+    }
+    let parts = connection.into_parts();
+    let socket = parts.io.into_inner();
+    Some(Socket { unread: [parts.read_buf, socket.unread].concat().into(), ..socket })
+}
+
+async fn serve_http2(socket: Socket, server: &Server) {
+    let client = Arc::new(Client::default());
+    let mut connection = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(256)
+        // What a client may send before its request has a permit.
+        .initial_stream_window_size(4 * QUANTUM as u32)
+        .initial_connection_window_size(16 * QUANTUM as u32)
+        .max_frame_size(QUANTUM as u32)
+        .max_send_buf_size(2 * QUANTUM)
+        // Data still in flight for a refused request counts as an error, and overload makes many of those.
+        .max_local_error_reset_streams(None)
+        .serve_connection(TokioIo::new(socket), Routes { router: server.router.clone(), client: client.clone() });
+    drive(&mut connection, http2::Connection::graceful_shutdown, None, &client, server).await;
+}
+
+/// Polls a hyper connection until it ends, or must be dropped, or (returning true) can be parked. Only HTTP/1 can, and
+/// passes its socket's `blocked` flag.
+async fn drive<C: Future + Unpin>(
+    connection: &mut C,
+    wind_down: fn(Pin<&mut C>),
+    blocked: Option<&AtomicBool>,
+    client: &Arc<Client>,
+    server: &Server,
+) -> bool {
+    let mut seat = server.lobby.seat(client.clone());
+    let (mut stopping, mut changed) = (pin!(server.stopping.cancelled()), pin!(client.changed.notified()));
+    let mut tick = pin!(sleep(TICK));
+    let (mut idle_since, mut closing) = (Instant::now(), false);
+    poll_fn(|cx| {
+        while changed.as_mut().poll(cx).is_ready() {
+            changed.set(client.changed.notified());
+        }
+        let (now, mut ticked) = (Instant::now(), false);
+        while tick.as_mut().poll(cx).is_ready() {
+            tick.as_mut().reset(Instant::now() + TICK);
+            ticked = true;
+        }
+        if Pin::new(&mut *connection).poll(cx).is_pending() {
+            let activity = client.activity();
+            let idle = activity.busy == 0 && activity.debts == 0;
+            if !idle {
+                idle_since = now;
+            }
+            let reusable = idle && activity.served && !activity.mid_body && !closing;
+            if reusable && blocked.is_some_and(|blocked| !blocked.load(Ordering::Relaxed)) {
+                return Poll::Ready(true);
+            }
+            let evicted = client.take_eviction();
+            server.metrics.evicted.inc_by(evicted.into());
+            // An idle HTTP/2 client is told to go away, so that it loses no request that it is just sending.
+            let ask_nicely = idle && blocked.is_none() && !closing;
+            if evicted && !ask_nicely {
+                return Poll::Ready(false);
+            }
+            let dismissed = ask_nicely && (evicted || now > idle_since + IDLE_LIMIT);
+            if !closing && (dismissed || stopping.as_mut().poll(cx).is_ready()) {
+                wind_down(Pin::new(&mut *connection));
+                (idle_since, closing) = (now, true);
+                cx.waker().wake_by_ref();
+            }
+            let waiting_since = if idle && !ask_nicely { Some(idle_since) } else { activity.oldest_debt };
+            if waiting_since.is_none_or(|since| now < since + if idle && closing { TICK } else { PATIENCE }) {
+                seat.update(activity.debts + usize::from(idle && !closing), !ticked);
+                return Poll::Pending;
+            }
+            server.metrics.stalled.inc_by((!closing).into());
+        }
+        Poll::Ready(false)
+    })
+    .await
+}
+
+/// The router, with bodies that report to the connection.
+struct Routes {
+    router: axum::Router,
+    client: Arc<Client>,
+}
+
+impl Service<Request<Incoming>> for Routes {
+    type Response = Response<Download>;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Response<Download>, Infallible>>;
+
+    fn call(&self, request: Request<Incoming>) -> Self::Future {
+        let busy = self.client.busy();
+        let unread = match request.version() {
+            Version::HTTP_2 => Unread::Abandon,
+            _ if request.headers().contains_key(header::EXPECT) => Unread::DrainIfStarted,
+            _ => Unread::Drain,
+        };
+        let request = request.map(|body| Upload::new(body, self.client.busy(), unread));
+        let response = TowerToHyperService::new(self.router.clone()).call(request);
+        Box::pin(async move { Ok(response.await?.map(|body| Download::new(body, busy))) })
+    }
+}

@@ -1,0 +1,196 @@
+//! Keeps count of what the server is waiting for from its clients.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::{sync::Notify, time::Instant};
+
+use super::QUANTUM;
+
+/// The state of one connection, shared with its requests and their bodies.
+#[derive(Default)]
+pub struct Client {
+    state: Mutex<State>,
+    evicted: AtomicBool,
+    /// Tells the connection's task to look at the state again.
+    pub changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    activity: Activity,
+    /// When each open debt began, oldest first.
+    debts: VecDeque<Instant>,
+}
+
+/// What a connection is doing.
+#[derive(Clone, Copy, Default)]
+pub struct Activity {
+    /// Whether any request has arrived.
+    pub served: bool,
+    /// Handlers and bodies that have not ended.
+    pub busy: usize,
+    /// A request's body was left half read, so the next bytes are not the start of a request.
+    pub mid_body: bool,
+    pub debts: usize,
+    pub oldest_debt: Option<Instant>,
+}
+
+/// Held by a handler or a body while it lasts.
+pub struct Busy(pub Arc<Client>);
+
+/// Held while the client has a quantum to send or to take.
+pub struct Debt(Arc<Client>, Instant);
+
+impl Client {
+    pub fn activity(&self) -> Activity {
+        let state = self.state.lock();
+        Activity { debts: state.debts.len(), oldest_debt: state.debts.front().copied(), ..state.activity }
+    }
+
+    pub fn busy(self: &Arc<Self>) -> Busy {
+        let activity = &mut self.state.lock().activity;
+        activity.busy += 1;
+        activity.served = true;
+        Busy(self.clone())
+    }
+
+    pub fn debt(self: &Arc<Self>) -> Debt {
+        let mut state = self.state.lock();
+        let now = Instant::now();
+        state.debts.push_back(now);
+        Debt(self.clone(), now)
+    }
+
+    pub fn left_mid_body(&self) {
+        self.state.lock().activity.mid_body = true;
+    }
+
+    /// Whether the lobby has put it out since the last call.
+    pub fn take_eviction(&self) -> bool {
+        self.evicted.swap(false, Ordering::Relaxed)
+    }
+}
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.activity.busy -= 1;
+        if state.activity.busy == 0 {
+            drop(state);
+            self.0.changed.notify_one();
+        }
+    }
+}
+
+impl Drop for Debt {
+    fn drop(&mut self) {
+        let debts = &mut self.0.state.lock().debts;
+        if let Ok(index) = debts.binary_search(&self.1) {
+            debts.remove(index);
+        }
+    }
+}
+
+/// The connections that hold buffers while they wait for their clients, in order of their last sign of life.
+pub struct Lobby {
+    capacity: usize,
+    queue: Mutex<Queue>,
+    bytes: Gauge,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: BTreeMap<u64, (Arc<Client>, usize)>,
+    quanta: usize,
+    next_ticket: u64,
+}
+
+/// One connection's standing in the lobby. It leaves when this drops.
+pub struct Seat<'a> {
+    lobby: &'a Lobby,
+    client: Arc<Client>,
+    ticket: Option<u64>,
+    quanta: usize,
+}
+
+impl Lobby {
+    /// With room for this many quanta.
+    pub fn new(capacity: usize, bytes: Gauge) -> Lobby {
+        Lobby { capacity, queue: Mutex::default(), bytes }
+    }
+
+    pub fn seat(&self, client: Arc<Client>) -> Seat<'_> {
+        Seat { lobby: self, client, ticket: None, quanta: 0 }
+    }
+}
+
+impl Seat<'_> {
+    /// States how many quanta the connection is waiting with, and whether its client has just shown life.
+    pub fn update(&mut self, quanta: usize, alive: bool) {
+        if quanta == self.quanta && (quanta == 0 || !alive) {
+            return;
+        }
+        self.quanta = quanta;
+        let mut queue = self.lobby.queue.lock();
+        if let Some((_, old)) = self.ticket.take().and_then(|ticket| queue.waiting.remove(&ticket)) {
+            queue.quanta -= old;
+        }
+        if quanta > 0 {
+            let ticket = queue.next_ticket;
+            queue.next_ticket += 1;
+            queue.quanta += quanta;
+            queue.waiting.insert(ticket, (self.client.clone(), quanta));
+            self.ticket = Some(ticket);
+        }
+        while queue.quanta > self.lobby.capacity
+            && let Some((_, (client, quanta))) = queue.waiting.pop_first()
+        {
+            queue.quanta -= quanta;
+            client.evicted.store(true, Ordering::Relaxed);
+            client.changed.notify_one();
+        }
+        self.lobby.bytes.set((queue.quanta * QUANTUM) as i64);
+    }
+}
+
+impl Drop for Seat<'_> {
+    fn drop(&mut self) {
+        self.update(0, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_lobby_evicts_the_longest_silent() {
+        let lobby = Lobby::new(3, Gauge::default());
+        let clients: [Arc<Client>; 4] = Default::default();
+        let mut seats = clients.clone().map(|client| lobby.seat(client));
+        seats[..3].iter_mut().for_each(|seat| seat.update(1, true));
+        seats[0].update(1, true);
+        seats[1].update(1, false);
+        seats[3].update(1, true);
+        assert_eq!(clients.each_ref().map(|client| client.take_eviction()), [false, true, false, false]);
+        drop(seats);
+        assert_eq!(lobby.bytes.get(), 0);
+    }
+
+    #[test]
+    fn the_oldest_open_debt_is_known() {
+        let client = Arc::new(Client::default());
+        let (first, second) = (client.debt(), client.debt());
+        assert_eq!(client.activity().oldest_debt, Some(first.1));
+        drop(first);
+        assert_eq!((client.activity().debts, client.activity().oldest_debt), (1, Some(second.1)));
+    }
+}

@@ -1,0 +1,107 @@
+//! Connections, and what keeps slow or idle clients from costing memory.
+//!
+//! * An idle HTTP/1 connection is *parked*: hyper and its buffers are dropped, and only the socket waits.
+//! * Whenever the server waits for a client to send or take the next [`QUANTUM`] of a body, it records a *debt*. A
+//!   connection with a debt older than [`PATIENCE`] is closed, which frees whatever its requests held.
+//! * Connections that hold buffers while waiting for their client stand in the *lobby*, which has a fixed size. When
+//!   it is full, the one that has been silent longest is closed, so a newcomer never waits.
+
+mod bodies;
+mod connection;
+mod lobby;
+mod socket;
+mod tls;
+
+use std::{io, sync::Arc, time::Duration};
+
+use axum::Router;
+use prometheus_client::{
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
+use tokio::net::TcpListener;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use lobby::Lobby;
+pub use tls::Tls;
+
+/// The unit of progress and of buffer space: about the most that one debt keeps in memory.
+pub const QUANTUM: usize = 64 << 10;
+/// How long a client may take over a request's head, or one quantum of a body.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+/// How long requests in flight get to finish at shutdown.
+const GRACE: Duration = Duration::from_secs(10);
+
+/// What all connections share.
+pub struct Server {
+    router: Router,
+    tls: Option<Tls>,
+    lobby: Lobby,
+    stopping: CancellationToken,
+    metrics: Metrics,
+}
+
+#[derive(Clone, Default)]
+pub struct Metrics {
+    open: Gauge,
+    lobby_bytes: Gauge,
+    stalled: Counter,
+    evicted: Counter,
+}
+
+impl Metrics {
+    pub fn register(&self, registry: &mut Registry) {
+        registry.register("connections", "Open client connections", self.open.clone());
+        registry.register(
+            "lobby_bytes",
+            "Buffer space of connections waiting for their client",
+            self.lobby_bytes.clone(),
+        );
+        registry.register("stalled", "Connections closed because their client stalled", self.stalled.clone());
+        registry.register("evicted", "Waiting connections closed to make room for others", self.evicted.clone());
+    }
+}
+
+impl Server {
+    /// `memory` is for the buffers of connections that wait for their clients.
+    pub fn new(router: Router, tls: Option<Tls>, memory: usize, metrics: Metrics) -> Server {
+        let lobby = Lobby::new(memory / QUANTUM, metrics.lobby_bytes.clone());
+        Server { router, tls, lobby, stopping: CancellationToken::new(), metrics }
+    }
+
+    /// Serves until `shutdown`, then lets the requests in flight finish.
+    pub async fn run(
+        self,
+        listeners: Vec<std::net::TcpListener>,
+        shutdown: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let (server, tasks) = (Arc::new(self), TaskTracker::new());
+        let _stop_if_dropped = server.stopping.clone().drop_guard();
+        for listener in listeners {
+            // The standard backlog of 128 would drop most of a burst's connections for a second.
+            socket2::SockRef::from(&listener).listen(8192)?;
+            listener.set_nonblocking(true)?;
+            tasks.spawn(accept(TcpListener::from_std(listener)?, server.clone(), tasks.clone()));
+        }
+        shutdown.await;
+        server.stopping.cancel();
+        tasks.close();
+        if tokio::time::timeout(GRACE, tasks.wait()).await.is_err() {
+            tracing::warn!(connections = tasks.len(), "stopping with requests still in flight");
+        }
+        Ok(())
+    }
+}
+
+async fn accept(listener: TcpListener, server: Arc<Server>, tasks: TaskTracker) {
+    while let Some(accepted) = server.stopping.run_until_cancelled(listener.accept()).await {
+        match accepted {
+            Ok((stream, _)) => drop(tasks.spawn(connection::serve(stream, server.clone()))),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "can't accept connections; is the limit on open files too low?");
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Reading and deleting a trace, and reading one span.
+
+use axum::{
+    Json,
+    extract::State,
+    http::{HeaderMap, header},
+    response::Response,
+};
+use tidewrack_cluster::{Scope, TraceChunk, TraceReader};
+use tidewrack_engine::{Class, Work};
+use tidewrack_index::{Order, pause};
+use tidewrack_spans::{
+    SpanId, TraceId,
+    otlp::{self, JsonWriter},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Api,
+    error::{Error, Result},
+    extract::{InPath, InUrl, Team, parse},
+    reply::{self, JSON, PART, PROTOBUF, Parts},
+    search::{self, MAX_LIMIT, hits_size},
+    types::{Done, Hit, Outline, Search, TraceOptions},
+};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(read_trace, delete_trace)).routes(routes!(read_span))
+}
+
+/// Streams a trace as OTLP, or its outline.
+///
+/// A failure midway breaks the connection, so a cut reply never looks whole.
+#[utoipa::path(
+    get,
+    path = "/v1/traces/{trace_id}",
+    params(("trace_id" = String, Path), TraceOptions),
+    responses((
+        status = OK,
+        description = "An OTLP ExportTraceServiceRequest; with `view=outline`, the outline.",
+        content((Outline = "application/json"), ("application/x-protobuf"))
+    ))
+)]
+async fn read_trace(
+    team: Team,
+    InPath(trace): InPath<String>,
+    InUrl(options): InUrl<TraceOptions>,
+    headers: HeaderMap,
+) -> Result<Response> {
+    let trace = parse(&trace)?;
+    let paged = options.limit.is_some() || options.cursor.is_some();
+    match options.view {
+        None if paged => Err(Error::invalid("limit and cursor go with view=outline")),
+        None => otlp_reply(&team, trace, None, &headers).await,
+        Some(_) => {
+            let work = team.admit_read(options.limit.is_none_or(|limit| limit > 1000)).await?;
+            let page = outline(&team, &work, trace, options.limit.unwrap_or(MAX_LIMIT), options.cursor).await?;
+            if paged || page.next_cursor.is_none() {
+                return reply::encode(&team.api.memory, &work, hits_size(&page.spans), page).await.map(reply::json);
+            }
+            Ok(reply::streamed(work.clone(), JSON, |parts| whole_outline(team, work, trace, page, parts)))
+        }
+    }
+}
+
+/// Streams the spans with this id as OTLP. There are several only if their start times differ.
+#[utoipa::path(
+    get,
+    path = "/v1/traces/{trace_id}/spans/{span_id}",
+    params(("trace_id" = String, Path), ("span_id" = String, Path)),
+    responses((
+        status = OK,
+        description = "An OTLP ExportTraceServiceRequest.",
+        content((Object = "application/json"), ("application/x-protobuf"))
+    ))
+)]
+async fn read_span(
+    team: Team,
+    InPath((trace, span)): InPath<(String, String)>,
+    headers: HeaderMap,
+) -> Result<Response> {
+    otlp_reply(&team, parse(&trace)?, Some(parse(&span)?), &headers).await
+}
+
+/// Deletes a trace for good. It needs a key of full scope.
+#[utoipa::path(
+    delete,
+    path = "/v1/traces/{trace_id}",
+    params(("trace_id" = String, Path)),
+    responses((status = OK, body = Done))
+)]
+async fn delete_trace(State(api): State<Api>, headers: HeaderMap, trace: Result<InPath<String>>) -> Result<Json<Done>> {
+    let team = Team::authenticate(&api, &headers, Scope::Full).await?;
+    let trace = parse(&trace?.0)?;
+    let _turn = team.admit(Class::Ingest).await?;
+    team.node().delete_trace(&team.caller, trace).await?;
+    Ok(Json(Done {}))
+}
+
+/// One page of a trace's outline.
+pub async fn outline(
+    team: &Team,
+    work: &Work,
+    trace: TraceId,
+    limit: usize,
+    cursor: Option<String>,
+) -> Result<Outline> {
+    if !(1..=MAX_LIMIT).contains(&limit) {
+        return Err(Error::invalid("limit is from 1 to 10,000"));
+    }
+    let first = cursor.is_none();
+    let search =
+        Search { limit: Some(limit), order: Some(Order::Oldest), snippets: Some(false), cursor, ..Search::default() };
+    let mut request = search::request(&search)?;
+    request.filter.trace = Some(trace);
+    let reply = team.node().search(&team.caller, work, request).await?;
+    if first && reply.hits.is_empty() {
+        return Err(Error::not_found("there is no such trace"));
+    }
+    let spans = reply.hits.into_iter().map(|(hit, _)| Hit { size_bytes: Some(hit.size), ..search::hit(hit) });
+    Ok(Outline { spans: work.run(async move { spans.collect() }).await, next_cursor: reply.next_cursor })
+}
+
+async fn whole_outline(team: Team, work: Work, trace: TraceId, mut page: Outline, parts: Parts) -> Result<()> {
+    let mut before: &[u8] = br#"{"spans":["#;
+    loop {
+        if !page.spans.is_empty() {
+            let array = reply::encode(&team.api.memory, &work, hits_size(&page.spans), page.spans).await?;
+            parts.send(std::mem::replace(&mut before, b",")).await?;
+            parts.send(array.slice(1..array.len() - 1)).await?;
+        }
+        if page.next_cursor.is_none() {
+            return parts.send(r#"],"next_cursor":null}"#).await;
+        }
+        page = outline(&team, &work, trace, MAX_LIMIT, page.next_cursor).await?;
+    }
+}
+
+/// Starts reading a trace or span, and gets its first chunk.
+pub async fn open(team: &Team, work: &Work, trace: TraceId, span: Option<SpanId>) -> Result<(TraceReader, TraceChunk)> {
+    let mut reader = team.node().read_trace(&team.caller, work, trace, span).await?;
+    let missing = || Error::not_found(if span.is_some() { "there is no such span" } else { "there is no such trace" });
+    let first = reader.next().await?.ok_or_else(missing)?;
+    Ok((reader, first))
+}
+
+async fn otlp_reply(team: &Team, trace: TraceId, span: Option<SpanId>, headers: &HeaderMap) -> Result<Response> {
+    let work = team.admit_read(span.is_none()).await?;
+    let (reader, first) = open(team, &work, trace, span).await?;
+    Ok(match wants_protobuf(headers) {
+        true => reply::streamed(work, PROTOBUF, |parts| send_protobuf(reader, first, parts)),
+        false => reply::streamed(work, JSON, |parts| send_json(reader, first, parts)),
+    })
+}
+
+/// Whether `Accept` ranks protobuf above JSON, or first of the two.
+fn wants_protobuf(headers: &HeaderMap) -> bool {
+    let ranges =
+        headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok()).flat_map(|v| v.split(','));
+    let mut best = (0.0, false);
+    for range in ranges.map(str::to_ascii_lowercase) {
+        let mut words = range.split(';').map(str::trim);
+        let protobuf = match words.next() {
+            Some(PROTOBUF | "application/protobuf") => true,
+            Some(JSON) => false,
+            _ => continue,
+        };
+        let quality = words.find_map(|word| word.strip_prefix("q=")?.parse().ok()).unwrap_or(1.0);
+        if quality > best.0 {
+            best = (quality, protobuf);
+        }
+    }
+    best.1
+}
+
+async fn send_protobuf(mut reader: TraceReader, mut chunk: TraceChunk, parts: Parts) -> Result<()> {
+    let mut part = Vec::new();
+    loop {
+        // One origin at a time: spans that alternate between two large resources are far longer once encoded.
+        for run in chunk.spans.chunk_by(|a, b| a.origin == b.origin) {
+            // The parts are copies, so that the chunk's memory is free before the next one asks for its own.
+            for bytes in otlp::encode(run).chunks(PART / 2) {
+                part.extend_from_slice(bytes);
+                if part.len() > PART / 2 {
+                    parts.send(std::mem::replace(&mut part, Vec::with_capacity(PART))).await?;
+                    pause().await;
+                }
+            }
+        }
+        drop(chunk);
+        let Some(next) = reader.next().await? else { return parts.send(part).await };
+        chunk = next;
+    }
+}
+
+async fn send_json(mut reader: TraceReader, mut chunk: TraceChunk, parts: Parts) -> Result<()> {
+    let (mut part, mut any) = (br#"{"resourceSpans":["#.to_vec(), false);
+    loop {
+        if !chunk.spans.is_empty() && std::mem::replace(&mut any, true) {
+            part.push(b',');
+        }
+        let mut writer = JsonWriter::new(&chunk.spans);
+        while writer.fill(&mut part, PART - PART / 8) {
+            parts.send(std::mem::replace(&mut part, Vec::with_capacity(PART))).await?;
+            pause().await;
+        }
+        drop(writer);
+        drop(chunk);
+        let Some(next) = reader.next().await? else { break };
+        chunk = next;
+    }
+    part.extend_from_slice(b"]}");
+    parts.send(part).await
+}

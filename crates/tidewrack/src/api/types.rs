@@ -1,0 +1,471 @@
+//! The JSON of the HTTP API. Doc comments here are also the descriptions in `/openapi.json` and in the MCP tools.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidewrack_cluster::{Roles, Scope};
+use tidewrack_index::Order;
+use tidewrack_spans::Status;
+use utoipa::{
+    IntoParams, ToSchema,
+    openapi::{Object, ObjectBuilder, Type},
+};
+
+fn one_of(words: &[&str], description: &str) -> Object {
+    let schema = ObjectBuilder::new().schema_type(Type::String).enum_values(Some(words.iter().copied()));
+    schema.description(Some(description)).build()
+}
+
+fn order_schema() -> Object {
+    one_of(&["newest", "oldest"], "By start time, trace id and span id. The default is `newest`.")
+}
+
+fn status_schema() -> Object {
+    one_of(&["unset", "ok", "error"], "The span's status code.")
+}
+
+fn scope_schema() -> Object {
+    one_of(&["read", "write", "full"], "`read` searches, `write` sends spans, `full` does both and deletes traces.")
+}
+
+/// The body of every refusal, except those of `POST /v1/traces`.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ErrorReply {
+    /// What went wrong.
+    pub error: ErrorBody,
+}
+
+/// What went wrong.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    /// A stable name for the kind of failure, such as `overloaded`.
+    pub code: String,
+    /// The cause, for people.
+    pub message: String,
+    /// If present, the request may succeed when sent again after this long.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+/// A search. Every member is optional.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Search {
+    /// Words, "quoted phrases", AND, OR, NOT, brackets and @field:word. Empty matches every span.
+    pub q: Option<String>,
+    /// The most hits to return, up to 10,000. The default is 20.
+    pub limit: Option<usize>,
+    /// The order of hits.
+    #[schema(schema_with = order_schema, required = false)]
+    pub order: Option<Order>,
+    /// Whether to count all matches.
+    pub count: Option<bool>,
+    /// Whether hits get snippets. The default is true.
+    pub snippets: Option<bool>,
+    /// The earliest start time of a span: RFC 3339, or Unix nanoseconds as a string.
+    pub start: Option<String>,
+    /// Spans must start before this time: RFC 3339, or Unix nanoseconds as a string.
+    pub end: Option<String>,
+    /// Only spans of this trace (32 hex digits).
+    pub trace_id: Option<String>,
+    /// Only spans with this id (16 hex digits).
+    pub span_id: Option<String>,
+    /// Only spans with this status.
+    #[schema(schema_with = status_schema, required = false)]
+    pub status: Option<Status>,
+    /// Only spans that lasted at least this many milliseconds.
+    pub min_duration_ms: Option<f64>,
+    /// The previous page's `next_cursor`. The other members must be as they were.
+    pub cursor: Option<String>,
+    /// `trace` gives one hit for each trace, and makes `total` count traces.
+    #[schema(inline)]
+    pub group_by: Option<GroupBy>,
+    /// Counts matching spans by start time, in buckets of this many milliseconds.
+    pub histogram_interval_ms: Option<u64>,
+    /// Counts matching spans by each of these.
+    #[schema(inline)]
+    pub count_by: Option<Vec<Dimension>>,
+}
+
+/// What one hit stands for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum GroupBy {
+    /// A trace, shown by its first match in the order asked for.
+    Trace,
+}
+
+/// Something that spans can be counted by.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Dimension {
+    /// The resource's `service.name`.
+    Service,
+    /// The span's name.
+    Name,
+    /// The span's status code.
+    Status,
+}
+
+/// The answer to a search, all from one snapshot.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct SearchResults {
+    /// The first matches, in order.
+    pub hits: Vec<Hit>,
+    /// The exact number of matches, if `count` was true.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub total: Option<u64>,
+    /// Leads to the next page, which may be empty. Null after the last one.
+    pub next_cursor: Option<String>,
+    /// The query as it was understood.
+    pub query: String,
+    /// Fields that the query names and that none of the team's spans has.
+    pub unknown_fields: Vec<String>,
+    /// The buckets that are not empty, oldest first, if `histogram_interval_ms` was given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub histogram: Option<Vec<Bucket>>,
+    /// The counts that `count_by` asked for.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub counts: BTreeMap<Dimension, Counts>,
+    /// What the search cost.
+    pub stats: SearchStats,
+}
+
+/// A span without its attributes.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Hit {
+    /// 32 hex digits.
+    pub trace_id: String,
+    /// 16 hex digits.
+    pub span_id: String,
+    /// Null for a root span.
+    pub parent_span_id: Option<String>,
+    /// The span's name.
+    pub name: String,
+    /// The resource's `service.name`.
+    pub service: String,
+    /// A decimal number.
+    pub start_time_unix_nano: String,
+    /// A decimal number.
+    pub end_time_unix_nano: String,
+    /// The span's status code.
+    #[schema(schema_with = status_schema)]
+    pub status: Status,
+    /// In a search: up to three places where it matched.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snippets: Option<Vec<Snippet>>,
+    /// In an outline: its size as protobuf.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub size_bytes: Option<u64>,
+}
+
+/// Decoded text around a match.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Snippet {
+    /// The field of the value.
+    pub field: String,
+    /// At most 400 characters, unless the match is longer.
+    pub text: String,
+}
+
+/// One interval of a histogram.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Bucket {
+    /// A multiple of the interval.
+    pub start_time_unix_nano: String,
+    /// Matching spans that start in it.
+    pub count: u64,
+}
+
+/// Matching spans by one dimension.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Counts {
+    /// The 1,000 commonest values, commonest first.
+    pub values: Vec<Count>,
+    /// Spans with any other value.
+    pub other: u64,
+}
+
+/// How many matching spans have a value.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Count {
+    /// The service, name or status.
+    pub value: String,
+    /// The number of spans.
+    pub count: u64,
+}
+
+/// What a search cost, on all nodes.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct SearchStats {
+    /// From arrival to answer.
+    pub took_ms: u64,
+    /// Waiting for its turn.
+    pub queued_ms: u64,
+    /// On the CPU.
+    pub cpu_ms: u64,
+    /// The team's segments.
+    pub segments: u64,
+    /// Those that were searched.
+    pub segments_read: u64,
+    /// Requests to the object store.
+    pub store_requests: u64,
+    /// Bytes read from the object store.
+    pub store_bytes: u64,
+    /// The longest chain of dependent reads.
+    pub read_rounds: u64,
+}
+
+/// A team's field names.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct FieldList {
+    /// In order.
+    pub fields: Vec<String>,
+}
+
+/// How to read a trace.
+#[derive(Debug, Clone, Default, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TraceOptions {
+    /// `outline` lists the spans without their attributes.
+    #[param(inline)]
+    pub view: Option<View>,
+    /// Makes the outline a page of at most this many spans, from 1 to 10,000.
+    pub limit: Option<usize>,
+    /// The previous page's `next_cursor`.
+    pub cursor: Option<String>,
+}
+
+/// A form of a trace other than OTLP.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum View {
+    /// The spans without their attributes.
+    Outline,
+}
+
+/// A trace's spans, or a page of them.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Outline {
+    /// Oldest first.
+    pub spans: Vec<Hit>,
+    /// Leads to the next page, which may be empty. Null after the last one.
+    pub next_cursor: Option<String>,
+}
+
+/// Which of a span's values to list.
+#[derive(Debug, Clone, Default, Deserialize, ToSchema, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ValueListOptions {
+    /// How many values to pass over: the previous page's `next_skip`.
+    pub skip: Option<usize>,
+    /// The most values to list, from 1 to 1,000. The default is 200.
+    pub limit: Option<usize>,
+    /// Chooses among spans with the same ids. The default is the one that started last.
+    pub start_time_unix_nano: Option<String>,
+}
+
+/// The searchable values of a span, then those of its resource.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ValueList {
+    /// In the order that they were sent.
+    pub values: Vec<ValueSummary>,
+    /// The `skip` of the next page. Null after the last one.
+    pub next_skip: Option<usize>,
+}
+
+/// One value, in short.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ValueSummary {
+    /// Its field.
+    pub field: String,
+    /// Which of that field's values it is, from 0.
+    pub index: usize,
+    /// Its length as UTF-8.
+    pub size_bytes: usize,
+    /// Its first 200 bytes.
+    pub preview: String,
+}
+
+/// Which part of which value to read.
+#[derive(Debug, Clone, Default, Deserialize, ToSchema, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ValueOptions {
+    /// The value's field, such as `output.value`.
+    pub field: String,
+    /// Which of that field's values, from 0.
+    pub index: Option<usize>,
+    /// The byte to start at: the previous part's `next_offset`.
+    pub offset: Option<usize>,
+    /// The most bytes to return, from 4 to 1,048,576. The default is 65,536.
+    pub length: Option<usize>,
+    /// Reads the value as snippets show it, with escapes decoded and colour codes dropped. Offsets are then in that text.
+    pub decode: Option<bool>,
+    /// Starts at the first occurrence of this exact text from `offset` on.
+    pub find: Option<String>,
+    /// Chooses among spans with the same ids. The default is the one that started last.
+    pub start_time_unix_nano: Option<String>,
+}
+
+/// Part of a value, cut between characters.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ValuePart {
+    /// The part.
+    pub text: String,
+    /// The byte that it starts at.
+    pub offset: usize,
+    /// The length of the whole value.
+    pub size_bytes: usize,
+    /// Where the next part starts. Null at the value's end.
+    pub next_offset: Option<usize>,
+}
+
+/// A team to create.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewTeam {
+    /// Its name.
+    pub name: String,
+}
+
+/// A team that was just created.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct CreatedTeam {
+    /// Its name.
+    pub name: String,
+    /// Its first key, of full scope. It can't be shown again.
+    pub api_key: String,
+    /// That key's id.
+    pub key_id: String,
+}
+
+/// All teams.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct TeamList {
+    /// By name.
+    pub teams: Vec<TeamReport>,
+}
+
+/// A team's size and backlog.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct TeamReport {
+    /// Its name.
+    pub name: String,
+    /// Saved spans. Deleted and expired ones count until they have left storage.
+    pub spans: u64,
+    /// Its segments.
+    pub segments: u64,
+    /// The size of its segments and directories.
+    pub stored_bytes: u64,
+    /// Saved protobuf that is not yet sealed.
+    pub unsealed_bytes: u64,
+    /// Merges that are running or due.
+    pub compactions_pending: u64,
+    /// Deleted traces that have not yet left its segments.
+    pub deletions_pending: u64,
+    /// Its objects that are missing or corrupt.
+    pub damaged_objects: Vec<String>,
+    /// How long after its start a span is kept. Null is for ever.
+    pub retention_seconds: Option<u64>,
+}
+
+/// A team's retention.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Retention {
+    /// How long after its start a span is kept. Null is for ever.
+    // Naming a deserializer makes the member required, so that an empty body can't switch retention off.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    pub seconds: Option<u64>,
+}
+
+/// A key to create.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewKey {
+    /// What it may do.
+    #[schema(schema_with = scope_schema)]
+    pub scope: Scope,
+}
+
+/// An API key.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Key {
+    /// Names it in rotations and revocations.
+    pub id: String,
+    /// What it may do.
+    #[schema(schema_with = scope_schema)]
+    pub scope: Scope,
+    /// The bearer token, shown only when the key is made.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_key: Option<String>,
+}
+
+/// A team's keys.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct KeyList {
+    /// Without their secrets.
+    pub keys: Vec<Key>,
+}
+
+/// The whole cluster.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ClusterReport {
+    /// Its members.
+    pub nodes: Vec<NodeReport>,
+    /// Saved protobuf that is not yet on object storage.
+    pub unsealed_bytes: u64,
+    /// Merges that are running or due.
+    pub compactions_pending: u64,
+    /// Its teams, by name.
+    pub teams: BTreeMap<String, TeamReport>,
+}
+
+/// A member of the cluster.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct NodeReport {
+    /// Where clients reach it.
+    pub url: String,
+    /// Whether it has reported lately.
+    pub up: bool,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Its failure domain.
+    pub zone: String,
+    /// Whether it takes each kind of work: `ledger`, `ingest`, `search` and `compact`.
+    #[schema(value_type = BTreeMap<String, bool>)]
+    pub roles: Roles,
+    /// Whether its work is being moved to others.
+    pub draining: bool,
+}
+
+/// A node to take out of the cluster.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Drain {
+    /// Its URL or peer address.
+    pub node: String,
+}
+
+/// The override for a majority that is lost for good.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct AcceptLoss {
+    /// Without it nothing changes, and the report says what would be lost.
+    pub confirm: bool,
+}
+
+/// What the override loses.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct LossReport {
+    /// For the operator.
+    pub report: String,
+}
+
+/// The reply to a request that has nothing to tell.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Done {}

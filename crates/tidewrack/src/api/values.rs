@@ -1,0 +1,185 @@
+//! A span's values in small replies: the list of them, and ranges of one.
+
+use std::{borrow::Cow, collections::BTreeMap};
+
+use axum::response::Response;
+use tidewrack_cluster::TraceChunk;
+use tidewrack_engine::Work;
+use tidewrack_index::pause;
+use tidewrack_spans::{
+    otlp::{Span, Value},
+    text::{Tokenizer, cut},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Api,
+    error::{Error, Result},
+    extract::{InPath, InUrl, Team, parse},
+    reply, traces,
+    types::{ValueList, ValueListOptions, ValueOptions, ValuePart, ValueSummary},
+};
+
+const PREVIEW_BYTES: usize = 200;
+/// A page of the list ends early once its field names come to this.
+const MAX_NAME_BYTES: usize = 1 << 20;
+pub const MAX_LENGTH: usize = 1 << 20;
+/// Any character fits, so that reading always advances.
+const MIN_LENGTH: usize = 4;
+
+/// A trace id and a span id, as text.
+pub type Ids = (String, String);
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(list_values)).routes(routes!(read_value))
+}
+
+/// Lists a span's searchable values, each with its size and its start.
+#[utoipa::path(
+    get,
+    path = "/v1/traces/{trace_id}/spans/{span_id}/values",
+    params(("trace_id" = String, Path), ("span_id" = String, Path), ValueListOptions),
+    responses((status = OK, body = ValueList))
+)]
+async fn list_values(
+    team: Team,
+    InPath(ids): InPath<Ids>,
+    InUrl(options): InUrl<ValueListOptions>,
+) -> Result<Response> {
+    let (work, list) = list(&team, &ids, options).await?;
+    let size =
+        list.values.iter().map(|value| size_of::<ValueSummary>() + value.field.len() + value.preview.len()).sum();
+    reply::encode(&team.api.memory, &work, size, list).await.map(reply::json)
+}
+
+/// Reads part of one value.
+#[utoipa::path(
+    get,
+    path = "/v1/traces/{trace_id}/spans/{span_id}/value",
+    params(("trace_id" = String, Path), ("span_id" = String, Path), ValueOptions),
+    responses((status = OK, body = ValuePart))
+)]
+async fn read_value(team: Team, InPath(ids): InPath<Ids>, InUrl(options): InUrl<ValueOptions>) -> Result<Response> {
+    let (work, part) = read(&team, &ids, options).await?;
+    reply::encode(&team.api.memory, &work, part.text.len(), part).await.map(reply::json)
+}
+
+pub async fn list(team: &Team, ids: &Ids, options: ValueListOptions) -> Result<(Work, ValueList)> {
+    let (skip, limit) = (options.skip.unwrap_or(0), options.limit.unwrap_or(200));
+    if !(1..=1000).contains(&limit) {
+        return Err(Error::invalid("limit is from 1 to 1,000"));
+    }
+    let (work, chunk, at) = load(team, ids, options.start_time_unix_nano.as_deref()).await?;
+    let list = work.run(async move { page(&{ chunk }.spans[at], skip, limit) }).await;
+    Ok((work, list))
+}
+
+pub async fn read(team: &Team, ids: &Ids, options: ValueOptions) -> Result<(Work, ValuePart)> {
+    let length = options.length.unwrap_or(64 << 10);
+    if !(MIN_LENGTH..=MAX_LENGTH).contains(&length) {
+        return Err(Error::invalid("length is from 4 to 1,048,576"));
+    }
+    let (work, chunk, at) = load(team, ids, options.start_time_unix_nano.as_deref()).await?;
+    let read = async move {
+        // The whole chunk moves here, since its permit covers the decoded copy.
+        let chunk = chunk;
+        let value = find(&chunk.spans[at], &options.field, options.index.unwrap_or(0))?;
+        let value = if options.decode == Some(true) { decode(&value).await.into() } else { value };
+        range(&value, options.offset.unwrap_or(0), length, options.find.as_deref())
+    };
+    let part = work.run(read).await?;
+    Ok((work, part))
+}
+
+/// Passes the door, and returns the chunk that holds the span, with its place there.
+async fn load(team: &Team, (trace, span): &Ids, start: Option<&str>) -> Result<(Work, TraceChunk, usize)> {
+    let (trace, span, start) = (parse(trace)?, parse(span)?, start.map(parse::<u64>).transpose()?);
+    let work = team.admit_read(false).await?;
+    let (mut reader, first) = traces::open(team, &work, trace, Some(span)).await?;
+    let (mut next, mut chosen) = (Some(first), None);
+    while let Some(chunk) = next {
+        if let Some(at) = chunk.spans.iter().rposition(|span| start.is_none_or(|start| start == span.key.start)) {
+            chosen = Some((chunk, at));
+        }
+        next = reader.next().await?;
+    }
+    let (chunk, at) = chosen.ok_or_else(|| Error::not_found("no span with that id starts at that time"))?;
+    Ok((work, chunk, at))
+}
+
+fn each_value<'a>(span: &'a Span, mut each: impl FnMut(&str, Value<'a>)) {
+    span.values(&mut each);
+    span.origin.values(each);
+}
+
+fn as_text(value: Value<'_>) -> Cow<'_, str> {
+    match value {
+        Value::Text { text, .. } => text.into(),
+        Value::Int(int) => int.to_string().into(),
+        Value::Bool(bool) => bool.to_string().into(),
+    }
+}
+
+fn page(span: &Span, skip: usize, limit: usize) -> ValueList {
+    let (mut values, mut total, mut name_bytes) = (Vec::new(), 0, 0);
+    each_value(span, |field, value| {
+        if total >= skip && values.len() < limit && name_bytes < MAX_NAME_BYTES {
+            let text = as_text(value);
+            let preview = text[..text.floor_char_boundary(PREVIEW_BYTES)].to_owned();
+            values.push(ValueSummary { field: field.to_owned(), index: 0, size_bytes: text.len(), preview });
+            name_bytes += field.len();
+        }
+        total += 1;
+    });
+
+    // Only the page's own fields are counted, since a span may have millions.
+    let mut seen: BTreeMap<String, usize> = values.iter().map(|value| (value.field.clone(), 0)).collect();
+    let mut position = 0usize;
+    each_value(span, |field, _| {
+        if let Some(count) = seen.get_mut(field) {
+            if let Some(value) = position.checked_sub(skip).and_then(|at| values.get_mut(at)) {
+                value.index = *count;
+            }
+            *count += 1;
+        }
+        position += 1;
+    });
+    let end = skip.saturating_add(values.len());
+    ValueList { values, next_skip: (end < total).then_some(end) }
+}
+
+fn find<'a>(span: &'a Span, field: &str, index: usize) -> Result<Cow<'a, str>> {
+    let (mut count, mut found) = (0, None);
+    each_value(span, |name, value| {
+        if name == field {
+            found = found.or((count == index).then_some(value));
+            count += 1;
+        }
+    });
+    found.map(as_text).ok_or_else(|| Error::not_found(format!("the span has {count} values of that field")))
+}
+
+async fn decode(value: &str) -> String {
+    let mut pieces = Vec::new();
+    cut(value, |range, mode| pieces.push((range, mode)));
+    let (mut tokenizer, mut decoded, mut paused_at) = (Tokenizer::new(), String::with_capacity(value.len()), 0);
+    for (range, mode) in pieces {
+        if range.start > paused_at + (512 << 10) {
+            paused_at = range.start;
+            pause().await;
+        }
+        tokenizer.decode(&value[range], mode, &mut decoded);
+    }
+    decoded
+}
+
+fn range(value: &str, offset: usize, length: usize, find: Option<&str>) -> Result<ValuePart> {
+    let mut offset = value.floor_char_boundary(offset);
+    if let Some(needle) = find {
+        let found = memchr::memmem::find(&value.as_bytes()[offset..], needle.as_bytes());
+        offset += found.ok_or_else(|| Error::not_found("that text is not in the value from that offset on"))?;
+    }
+    let end = value.floor_char_boundary(offset + length);
+    let next_offset = (end < value.len()).then_some(end);
+    Ok(ValuePart { text: value[offset..end].to_owned(), offset, size_bytes: value.len(), next_offset })
+}
