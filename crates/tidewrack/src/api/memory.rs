@@ -33,7 +33,7 @@ struct Share {
 /// One request's memory, which is freed on drop.
 pub struct Hold {
     share: Arc<Share>,
-    permits: Vec<Permit>,
+    permit: Permit,
 }
 
 impl Memory {
@@ -42,10 +42,10 @@ impl Memory {
         Memory { search: share(shares.search), ingest: share(shares.ingest) }
     }
 
-    /// An empty hold.
-    pub async fn hold(&self, work: &Work) -> Result<Hold> {
+    /// Waits its turn for `bytes`, for a request that has nothing allocated yet.
+    pub async fn reserve(&self, work: &Work, bytes: usize) -> Result<Hold> {
         let share = if work.class() == Class::Ingest { &self.ingest } else { &self.search };
-        Ok(Hold { share: share.clone(), permits: vec![work.reserve(0).await?] })
+        Ok(Hold { share: share.clone(), permit: work.reserve(bytes).await? })
     }
 }
 
@@ -55,21 +55,16 @@ impl Hold {
         self.share.bytes
     }
 
-    fn bytes(&self) -> usize {
-        self.permits.iter().map(Permit::bytes).sum()
-    }
-
     /// Holds at least `bytes`, if that takes no waiting.
     pub fn try_ensure(&mut self, bytes: usize) -> bool {
-        let missing = bytes.saturating_sub(self.bytes());
-        missing == 0 || self.permits[0].try_grow(missing)
+        let missing = bytes.saturating_sub(self.permit.bytes());
+        missing == 0 || self.permit.try_grow(missing)
     }
 
     /// Holds at least `bytes`, or the whole share. `in_use` is what the request has allocated so far.
     pub async fn ensure(&mut self, work: &Work, bytes: usize, in_use: usize) -> Result<()> {
         let bytes = bytes.min(self.limit());
-        // A request that has nothing yet takes its turn. Growth may pass the queue, since it has had one.
-        if in_use > 0 && self.try_ensure(bytes) {
+        if self.try_ensure(bytes) {
             return Ok(());
         }
         self.shrink_to(in_use);
@@ -79,20 +74,17 @@ impl Hold {
         if in_use > TRIFLE && others > 0 && others + in_use > for_waiters {
             return Err(Error::overloaded(Duration::from_secs(1)));
         }
-        let missing = bytes.min(self.limit() - for_waiters).saturating_sub(self.bytes());
-        self.permits.push(work.reserve(missing).await?);
-        // The last eighth is taken if it is free. If not, the cache's loan and the slack in the limit absorb it.
+        let missing = bytes.min(self.limit() - for_waiters).saturating_sub(self.permit.bytes());
+        work.grow(&mut self.permit, missing).await?;
+        // The last eighth is taken if it is free. If not, the slack in the memory limit absorbs it.
         self.try_ensure(bytes);
         Ok(())
     }
 
     /// Gives back all but `bytes`.
-    pub fn shrink_to(&mut self, mut bytes: usize) {
-        for permit in &mut self.permits {
-            if permit.bytes() > bytes {
-                permit.shrink_to(bytes);
-            }
-            bytes -= permit.bytes();
+    pub fn shrink_to(&mut self, bytes: usize) {
+        if self.permit.bytes() > bytes {
+            self.permit.shrink_to(bytes);
         }
     }
 }

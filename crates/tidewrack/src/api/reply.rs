@@ -36,7 +36,7 @@ pub async fn encode<T: Serialize + Send + 'static>(
     if size <= QUANTUM / 2 {
         return Ok(serde_json::to_vec(&value).map_err(Error::unavailable)?.into());
     }
-    let mut hold = memory.hold(work).await?;
+    let mut hold = memory.reserve(work, 0).await?;
     hold.ensure(work, 2 * size, size).await?;
     let inner = work.clone();
     work.run(async move {

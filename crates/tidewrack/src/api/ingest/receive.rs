@@ -46,8 +46,7 @@ pub async fn receive(
     format: Format,
     (memory, work): (&Memory, &Work),
 ) -> Result<(Vec<u8>, Hold)> {
-    let mut hold = memory.hold(work).await?;
-    hold.ensure(work, format.estimate(declared.unwrap_or(GUESSED_BYTES)), 0).await?;
+    let mut hold = memory.reserve(work, format.estimate(declared.unwrap_or(GUESSED_BYTES))).await?;
     // Capacity that is never written to takes no memory, so only the length counts.
     let mut body = Vec::with_capacity(declared.unwrap_or(GUESSED_BYTES));
     let (start, mut part, mut lapsed) = (Instant::now(), first, false);
