@@ -1,3 +1,5 @@
 //! A trace store with exact phrase search.
 
 pub mod api;
+pub mod cli;
+mod web;

@@ -83,6 +83,7 @@ fn router(api: Api) -> Router {
         .merge(mcp::routes())
         .merge(openapi::routes(description))
         .with_state(api)
+        .merge(crate::web::router())
         .fallback(async || Error::not_found("there is no such path; /openapi.json lists them"))
         .method_not_allowed_fallback(async || {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "this path has no such method")

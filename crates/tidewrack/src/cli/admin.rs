@@ -1,0 +1,227 @@
+//! The commands that take the admin token.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use reqwest::Method;
+use serde::Serialize;
+use tidewrack_cluster::Scope;
+
+use super::{
+    client::{AsAdmin, Client},
+    terminal::{self, count, line, note, print, table},
+};
+use crate::api::types::{
+    AcceptLoss, ClusterReport, CreatedTeam, Done, Drain, Key, KeyList, LossReport, NewKey, NewTeam, NodeReport,
+    Retention, TeamList, TeamReport,
+};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Show the nodes, the backlog and the teams
+    Status {
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Create and list teams, and set their retention
+    Team {
+        #[command(subcommand)]
+        command: TeamCommand,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Create, list, rotate and revoke API keys
+    Key {
+        #[command(subcommand)]
+        command: KeyCommand,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Wait until everything saved so far is sealed on object storage
+    Flush {
+        #[command(flatten)]
+        admin: AsAdmin,
+    },
+    /// Move a node's work to the others, so that it can be switched off for good
+    Drain {
+        /// The node's URL or peer address, as `status` shows it
+        node: String,
+        #[command(flatten)]
+        admin: AsAdmin,
+    },
+    /// Go on without a majority that is lost for good
+    AcceptLoss {
+        /// Do it. Without this, it only says what would be lost
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        admin: AsAdmin,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Common {
+    /// Print the reply as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    admin: AsAdmin,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum TeamCommand {
+    /// Create a team, and print its first API key
+    Create { name: String },
+    /// List the teams
+    List,
+    /// Set how long a team's spans are kept after they start. Older ones are deleted
+    Retention {
+        name: String,
+        /// A time such as 30d, or `forever`
+        #[arg(value_parser = retention)]
+        keep: Retention,
+    },
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum KeyCommand {
+    /// Create a key, and print it
+    Create {
+        team: String,
+        /// `read` searches, `write` sends spans, `full` does both and deletes traces
+        #[arg(long, default_value = "full", value_parser = super::word::<Scope>)]
+        scope: Scope,
+    },
+    /// List a team's keys, without their secrets
+    List { team: String },
+    /// Replace a key with a new one of the same scope, and print that
+    Rotate { team: String, id: String },
+    /// Make a key stop working at once
+    Revoke { team: String, id: String },
+}
+
+fn retention(text: &str) -> Result<Retention> {
+    Ok(Retention { seconds: if text == "forever" { None } else { Some(humantime::parse_duration(text)?.as_secs()) } })
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Status { common } => common.show(&common.admin.connect()?.get(&["admin", "status"]).await?, status),
+        Command::Team { command, common } => team(command, &common.admin.connect()?, &common).await,
+        Command::Key { command, common } => key(command, &common.admin.connect()?, &common).await,
+        Command::Flush { admin } => {
+            admin.connect()?.patient().send(Method::POST, &["admin", "flush"], |request| request).await?;
+            print("Everything saved so far is on object storage.")
+        }
+        Command::Drain { node, admin } => {
+            admin.connect()?.patient().post::<Done>(&["admin", "drain"], &Drain { node: node.clone() }).await?;
+            print(&format!("{} is drained, and can be switched off.", line(&node)))
+        }
+        Command::AcceptLoss { yes, admin } => {
+            let client = admin.connect()?.patient();
+            let reply: LossReport = client.post(&["admin", "accept-loss"], &AcceptLoss { confirm: yes }).await?;
+            terminal::print_text(&reply.report)?;
+            ensure!(yes, "nothing was changed; add --yes to accept this");
+            Ok(())
+        }
+    }
+}
+
+impl Common {
+    fn show<T: Serialize>(&self, reply: &T, readable: impl FnOnce(&T) -> Result<()>) -> Result<()> {
+        if self.json { terminal::print_text(&serde_json::to_string(reply)?) } else { readable(reply) }
+    }
+}
+
+async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<()> {
+    match command {
+        TeamCommand::Create { name } => {
+            let created: CreatedTeam = client.post(&["admin", "teams"], &NewTeam { name }).await?;
+            common.show(&created, |team| new_key(&team.key_id, &team.api_key))
+        }
+        TeamCommand::List => common.show(&client.get(&["admin", "teams"]).await?, |list: &TeamList| teams(&list.teams)),
+        TeamCommand::Retention { name, keep } => {
+            client.send(Method::PUT, &["admin", "teams", &name, "retention"], |request| request.json(&keep)).await?;
+            common.show(&keep, |keep| print(&format!("Retention of {}: {}.", line(&name), kept_for(keep.seconds))))
+        }
+    }
+}
+
+async fn key(command: KeyCommand, client: &Client, common: &Common) -> Result<()> {
+    let created = |key: &Key| new_key(&key.id, key.api_key.as_deref().unwrap_or_default());
+    match command {
+        KeyCommand::Create { team, scope } => {
+            common.show(&client.post(&["admin", "teams", &team, "keys"], &NewKey { scope }).await?, created)
+        }
+        KeyCommand::Rotate { team, id } => {
+            common.show(&client.post(&["admin", "teams", &team, "keys", &id, "rotate"], &Done {}).await?, created)
+        }
+        KeyCommand::List { team } => {
+            let row = |key: &Key| [key.id.clone(), format!("{:?}", key.scope).to_lowercase()];
+            let list: KeyList = client.get(&["admin", "teams", &team, "keys"]).await?;
+            common.show(&list, |list| table(["ID", "SCOPE"], list.keys.iter().map(row)))
+        }
+        KeyCommand::Revoke { team, id } => {
+            client.send(Method::DELETE, &["admin", "teams", &team, "keys", &id], |request| request).await?;
+            common.show(&Done {}, |_| print(&format!("Key {} is revoked.", line(&id))))
+        }
+    }
+}
+
+/// Only the key goes to standard output, so that a script can capture it.
+fn new_key(id: &str, api_key: &str) -> Result<()> {
+    note(&format!("This is key {id}. It can't be shown again:"));
+    terminal::print_text(api_key)
+}
+
+fn status(report: &ClusterReport) -> Result<()> {
+    let up = report.nodes.iter().filter(|node| node.up).count();
+    print(&format!(
+        "{up} of {} up, {} unsealed, {} pending\n",
+        count(report.nodes.len() as u64, "node"),
+        ByteSize(report.unsealed_bytes),
+        count(report.compactions_pending, "compaction"),
+    ))?;
+    table(["NODE", "STATE", "PEER ADDRESS", "ZONE", "ROLES"], report.nodes.iter().map(node_row))?;
+    print("")?;
+    teams(&Vec::from_iter(report.teams.values().cloned()))
+}
+
+fn node_row(node: &NodeReport) -> [String; 5] {
+    let state = format!("{}{}", if node.up { "up" } else { "DOWN" }, if node.draining { ", draining" } else { "" });
+    let zone = if node.zone.is_empty() { "-" } else { &node.zone };
+    let has = node.roles;
+    let roles = [(has.ledger, "ledger"), (has.ingest, "ingest"), (has.search, "search"), (has.compact, "compact")];
+    let roles = Vec::from_iter(roles.into_iter().filter(|role| role.0).map(|role| role.1));
+    let roles = if roles.is_empty() { "gateway".to_owned() } else { roles.join(",") };
+    [node.url.clone(), state, node.address.clone(), zone.to_owned(), roles]
+}
+
+fn teams(teams: &[TeamReport]) -> Result<()> {
+    let row = |team: &TeamReport| {
+        [
+            team.name.clone(),
+            team.spans.to_string(),
+            team.segments.to_string(),
+            ByteSize(team.stored_bytes).to_string(),
+            ByteSize(team.unsealed_bytes).to_string(),
+            team.deletions_pending.to_string(),
+            kept_for(team.retention_seconds),
+        ]
+    };
+    table(["TEAM", "SPANS", "SEGMENTS", "STORED", "UNSEALED", "DELETING", "RETENTION"], teams.iter().map(row))?;
+    for team in teams.iter().filter(|team| !team.damaged_objects.is_empty()) {
+        let warning = format!("{} has missing or corrupt objects: {}", team.name, team.damaged_objects.join(", "));
+        print(&terminal::Style::Bad.paint(&warning))?;
+    }
+    Ok(())
+}
+
+fn kept_for(seconds: Option<u64>) -> String {
+    match seconds {
+        None => "forever".to_owned(),
+        Some(seconds) if seconds % 86_400 == 0 => count(seconds / 86_400, "day"),
+        Some(seconds) => humantime::format_duration(Duration::from_secs(seconds)).to_string(),
+    }
+}

@@ -1,0 +1,109 @@
+//! The command line, which `docs/cli.md` describes.
+
+mod admin;
+mod client;
+mod demo;
+mod import;
+mod node;
+mod process;
+mod restore;
+mod samples;
+mod search;
+mod settings;
+mod terminal;
+mod trace;
+mod up;
+
+use std::{io, process::ExitCode};
+
+use anyhow::Result;
+use clap::Parser;
+use serde::de::DeserializeOwned;
+
+/// A trace store with exact phrase search
+#[derive(Debug, Parser)]
+#[command(name = "tidewrack", version, max_term_width = 120)]
+enum Command {
+    /// Start a local cluster with sample traces, and show a search
+    Demo(demo::Args),
+    /// Run a cluster on this machine, each node in a process of its own
+    Up(up::Args),
+    /// Run one node
+    Node(node::Args),
+    /// Run the S3-compatible test store, with injected latency and failures
+    Store(tidewrack_store::Args),
+    /// Send files of OTLP JSON or JSON Lines, plain, .gz or .zst
+    Import(import::Args),
+    /// Search a team's spans
+    Search(search::Args),
+    /// Show a trace as a tree, or one of its spans
+    Trace(trace::Args),
+    /// List the fields of a team's spans
+    Fields(search::FieldsArgs),
+    /// Delete a trace for good
+    DeleteTrace(trace::DeleteArgs),
+    #[command(flatten)]
+    Admin(admin::Command),
+    /// Ready a bucket for a new cluster, after the old one's disks are gone
+    Restore(restore::Args),
+}
+
+/// Runs the command that the process's arguments name.
+pub fn main() -> ExitCode {
+    match run(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        // The reader has what it wanted, as in `tidewrack search | head`.
+        Err(error) if error.is::<terminal::Closed>() => ExitCode::SUCCESS,
+        Err(error) => {
+            terminal::note(&format!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    let cores = match &command {
+        Command::Node(args) => args.cores(),
+        Command::Store(_) | Command::Import(_) => process::cores(),
+        _ => 1,
+    };
+    process::prepare();
+    let runtime = runtime(cores)?;
+    let outcome = runtime.block_on(async {
+        match command {
+            Command::Demo(args) => demo::run(args).await,
+            Command::Up(args) => up::run(args).await,
+            Command::Node(args) => node::run(args).await,
+            Command::Store(args) => tidewrack_store::run(args).await,
+            Command::Import(args) => import::run(args).await,
+            Command::Search(args) => search::run(args).await,
+            Command::Trace(args) => trace::run(args).await,
+            Command::Fields(args) => search::fields(args).await,
+            Command::DeleteTrace(args) => trace::delete(args).await,
+            Command::Admin(command) => admin::run(command).await,
+            Command::Restore(args) => restore::run(args).await,
+        }
+    });
+    // A thread may be blocked on standard input or on a stuck disk.
+    runtime.shutdown_background();
+    outcome
+}
+
+fn runtime(cores: usize) -> io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(cores).thread_name("io").enable_all().build()
+}
+
+/// Parses an option whose values are the words that the HTTP API uses.
+fn word<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    serde_json::from_value(text.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn no_two_options_clash() {
+        super::Command::command().debug_assert();
+    }
+}

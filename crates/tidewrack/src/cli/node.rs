@@ -1,0 +1,205 @@
+//! `tidewrack node`: puts a node on this machine's disk, network and clock.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use prometheus_client::registry::Registry;
+use tidewrack_cluster::{Config, Host, Node, Roles};
+use tidewrack_engine::{Engine, Limits};
+use tidewrack_mesh::{Addr, LocalDisk, NetConfig, TcpNetwork};
+
+use super::{
+    process,
+    settings::{self, Bucket, Tuning},
+};
+use crate::api;
+
+const DEFAULT_DISK_CACHE: u64 = 8 << 30;
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Secrets come from the environment: TIDEWRACK_SECRET, TIDEWRACK_ADMIN_TOKEN, AWS_ACCESS_KEY_ID and \
+                        AWS_SECRET_ACCESS_KEY. Add _FILE to a name to read its value from a file."
+)]
+pub struct Args {
+    /// Folder for the log, the ledger and the disk cache
+    #[arg(long, env = "TIDEWRACK_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    #[command(flatten)]
+    bucket: Bucket,
+    /// The one, three or five nodes that found the cluster, as HOST[:PEER_PORT]; the same on every node [default: this node]
+    #[arg(long, env = "TIDEWRACK_SEEDS", value_name = "HOSTS", value_delimiter = ',')]
+    seeds: Vec<String>,
+    /// The name or address at which others reach this node. With the peer port, it is the node's identity
+    #[arg(long, env = "TIDEWRACK_HOST", default_value = "127.0.0.1")]
+    host: String,
+    /// The address to listen on, such as 0.0.0.0 [default: that of --host]
+    #[arg(long, value_name = "IP")]
+    bind: Option<IpAddr>,
+    /// Port for clients: HTTP and gRPC
+    #[arg(long, default_value_t = 4318)]
+    port: u16,
+    /// A second port for clients, for SDKs that expect gRPC on 4317
+    #[arg(long, value_name = "PORT")]
+    grpc_port: Option<u16>,
+    /// Port for other nodes
+    #[arg(long, value_name = "PORT", default_value_t = 4320)]
+    peer_port: u16,
+    /// The node's URL in status reports [default: from --host and --port]
+    #[arg(long)]
+    url: Option<String>,
+    /// Failure domain; copies are spread over as many as there are
+    #[arg(long, env = "TIDEWRACK_ZONE")]
+    zone: Option<String>,
+    /// The work that it takes from other nodes; any node answers any request
+    #[arg(long, value_delimiter = ',', default_value = "ledger,ingest,search,compact")]
+    roles: Vec<Role>,
+    /// Serve clients over TLS, with this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Role {
+    Ledger,
+    Ingest,
+    Search,
+    Compact,
+    /// Only takes requests and passes their work on
+    Gateway,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut stop = Box::pin(process::stop_signal()?);
+    let secret = settings::secret(settings::SECRET)?;
+    let admin_token = settings::secret(settings::ADMIN_TOKEN)?;
+    let tls = args.tls_cert.as_ref().zip(args.tls_key.as_ref()).map(|(cert, key)| api::Tls::load(cert, key));
+    let tls = tls.transpose().context("can't load the TLS certificate and key")?;
+    let ip = args.listen_ip().await?;
+    let host = args.machine(ip, &secret).await?;
+    let ports = [Some(args.port), args.grpc_port].into_iter().flatten();
+    let listeners = ports.map(|port| process::listen(SocketAddr::new(ip, port))).collect::<Result<_>>()?;
+    if tls.is_none() && !ip.is_loopback() {
+        tracing::warn!("API keys and spans reach this node unencrypted; see --tls-cert");
+    }
+
+    let config = args.config(secret);
+    let url = config.url.clone();
+    let node = tokio::select! {
+        node = Node::start(config, host) => node?,
+        () = &mut stop => return Ok(()),
+    };
+    let mut registry = Registry::default();
+    node.register(&mut registry);
+    tracing::info!(url, "listening");
+    let served = api::serve(node.clone(), api::Config { listeners, admin_token, tls, registry }, stop).await;
+    tracing::info!("stopping");
+    node.shutdown().await;
+    Ok(served?)
+}
+
+impl Args {
+    pub fn cores(&self) -> usize {
+        self.tuning.cores.map_or_else(process::cores, Into::into)
+    }
+
+    fn address(&self) -> Addr {
+        with_port(&self.host, self.peer_port).as_str().into()
+    }
+
+    async fn listen_ip(&self) -> Result<IpAddr> {
+        if let Some(ip) = self.bind {
+            return Ok(ip);
+        }
+        let unknown = || format!("--host {} is not a name or address of this machine (and takes no port)", self.host);
+        let found = tokio::net::lookup_host((self.host.as_str(), 0)).await.with_context(unknown)?;
+        let ip = found.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6).with_context(unknown)?;
+        anyhow::ensure!(!ip.is_unspecified(), "others can't reach a node at {ip}: give that to --bind, not to --host");
+        Ok(ip)
+    }
+
+    async fn machine(&self, ip: IpAddr, secret: &str) -> Result<Host> {
+        let store = self.bucket.open()?;
+        // The folder's lock comes first, so that a second process never touches the cache of the first.
+        let disk = LocalDisk::open(&self.data_dir).with_context(|| format!("can't use {}", self.data_dir.display()))?;
+        // The rest is left to the kernel, whose page cache and socket buffers count against a container too.
+        let memory = self.tuning.memory_limit.map_or_else(|| process::memory().map(|all| all / 5 * 4), Ok)?;
+        anyhow::ensure!(
+            memory >= settings::MIN_MEMORY,
+            "a node needs 1GiB of memory, and {} is here for it",
+            ByteSize(memory)
+        );
+        let disk_cache = self.tuning.disk_cache.unwrap_or(DEFAULT_DISK_CACHE);
+        let limits = Limits {
+            memory: memory.try_into()?,
+            cores: self.cores(),
+            disk_cache: (disk_cache > 0).then(|| (self.data_dir.join("cache"), disk_cache)),
+            memory_cache: self.tuning.memory_cache.map(usize::try_from).transpose()?,
+            inline: false,
+            seed: getrandom::u64()?,
+        };
+        tracing::info!(version = env!("CARGO_PKG_VERSION"), cores = limits.cores, memory = %ByteSize(memory), "starting");
+        let engine = Engine::new(limits, store).context("can't start the engine")?;
+        let listen = SocketAddr::new(ip, self.peer_port);
+        let peers =
+            NetConfig { listen, advertise: self.address(), secret: secret.to_owned(), tls: self.tuning.peer_tls };
+        let network = TcpNetwork::bind(peers).await.with_context(|| format!("can't listen on {listen}"))?;
+        let wall_clock = || process::now().as_nanos() as u64;
+        Ok(Host { disk, network, engine, seed: process::random()?, wall_clock: Arc::new(wall_clock) })
+    }
+
+    fn config(&self, secret: String) -> Config {
+        let scheme = if self.tls_cert.is_some() { "https" } else { "http" };
+        let url = self.url.clone().unwrap_or_else(|| format!("{scheme}://{}", with_port(&self.host, self.port)));
+        let mut seeds =
+            Vec::from_iter(self.seeds.iter().map(|seed| with_port(seed.trim(), self.peer_port).as_str().into()));
+        if seeds.is_empty() {
+            seeds.push(self.address());
+        }
+        let usual = Config::new(url, seeds, secret, self.cores());
+        let has = |role| self.roles.contains(&role);
+        Config {
+            zone: self.zone.clone().unwrap_or_default(),
+            roles: Roles {
+                ledger: has(Role::Ledger),
+                ingest: has(Role::Ingest),
+                search: has(Role::Search),
+                compact: has(Role::Compact),
+            },
+            replicas: self.tuning.replicas,
+            ledger_groups: self.tuning.ledger_groups.unwrap_or(usual.ledger_groups),
+            segment_max_spans: self.tuning.segment_max_spans.map_or(usual.segment_max_spans, Into::into),
+            seal_after: self.tuning.seal_after.unwrap_or(usual.seal_after),
+            replace_after: self.tuning.replace_after.unwrap_or(usual.replace_after),
+            ..usual
+        }
+    }
+}
+
+/// `host:port`, unless `host` has a port already.
+fn with_port(host: &str, port: u16) -> String {
+    match host.parse() {
+        Ok(ip) => SocketAddr::new(ip, port).to_string(),
+        Err(_) if host.contains(':') => host.to_owned(),
+        Err(_) => format!("{host}:{port}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn seeds_get_the_peer_port_unless_they_have_one() {
+        let full = ["node0", "node0:1", "10.0.0.1", "::1", "[::1]:1"].map(|host| super::with_port(host, 9));
+        assert_eq!(full, ["node0:9", "node0:1", "10.0.0.1:9", "[::1]:9", "[::1]:1"]);
+    }
+}

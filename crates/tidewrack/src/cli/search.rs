@@ -1,0 +1,175 @@
+//! `tidewrack search` and `tidewrack fields`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use chrono::{DateTime, SecondsFormat};
+use tidewrack_index::Order;
+use tidewrack_spans::{Status, query::Query, text::first_match};
+
+use super::{
+    client::{AsTeam, Client},
+    terminal::{self, Style, count, line, note, print},
+};
+use crate::api::types::{Dimension, FieldList, GroupBy, Hit, Search, SearchResults};
+
+/// The most hits in one reply.
+const PAGE: usize = 10_000;
+/// How much of a snippet is shown on each side of the match, in characters.
+const CONTEXT: usize = 70;
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "The shell removes one layer of quotes, so write a phrase as '\"connection reset\"'.")]
+pub struct Args {
+    /// Words, "phrases", AND, OR, NOT, brackets and @field:word. Empty matches every span
+    query: Vec<String>,
+    /// The most hits to show; over 10,000 they are fetched in pages of one snapshot
+    #[arg(long, short = 'n', default_value_t = 20)]
+    limit: usize,
+    /// `newest` or `oldest` first
+    #[arg(long, default_value = "newest", value_parser = super::word::<Order>)]
+    order: Order,
+    /// Count all matches
+    #[arg(long, short)]
+    count: bool,
+    /// Count matching spans by `service`, `name` or `status`
+    #[arg(long, value_name = "WHAT", value_delimiter = ',', value_parser = super::word::<Dimension>)]
+    count_by: Vec<Dimension>,
+    /// Show one hit for each trace
+    #[arg(long)]
+    by_trace: bool,
+    /// Only spans that started within this time, such as 90m
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "start")]
+    since: Option<Duration>,
+    /// Only spans that start at or after this time: RFC 3339, or Unix nanoseconds
+    #[arg(long)]
+    start: Option<String>,
+    /// Only spans that start before this time
+    #[arg(long)]
+    end: Option<String>,
+    /// Only spans of this trace
+    #[arg(long, value_name = "ID")]
+    trace_id: Option<String>,
+    /// Only spans whose status is `unset`, `ok` or `error`
+    #[arg(long, value_parser = super::word::<Status>)]
+    status: Option<Status>,
+    /// Only spans that lasted at least this long, such as 500ms
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    min_duration: Option<Duration>,
+    /// Leave out the text around matches
+    #[arg(long)]
+    no_snippets: bool,
+    /// Print each reply as a line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    team: AsTeam,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let since = args.since.map(|ago| super::process::now().saturating_sub(ago));
+    let search = Search {
+        q: Some(args.query.join(" ")),
+        order: Some(args.order),
+        count: Some(args.count),
+        snippets: Some(!args.no_snippets),
+        start: since.map(|start| start.as_nanos().to_string()).or(args.start),
+        end: args.end,
+        trace_id: args.trace_id,
+        status: args.status,
+        min_duration_ms: args.min_duration.map(|time| time.as_secs_f64() * 1e3),
+        group_by: args.by_trace.then_some(GroupBy::Trace),
+        count_by: Some(args.count_by),
+        ..Search::default()
+    };
+    show(&args.team.connect(false).await?, search, args.limit, args.json).await
+}
+
+/// Prints the first `limit` hits.
+pub async fn show(client: &Client, mut search: Search, limit: usize, json: bool) -> Result<()> {
+    let query = Query::parse(search.q.as_deref().unwrap_or_default())?;
+    let mut shown = 0;
+    loop {
+        search.limit = Some(PAGE.min(limit - shown));
+        let page: SearchResults = client.post(&["search"], &search).await?;
+        shown += page.hits.len();
+        if json {
+            terminal::print_text(&serde_json::to_string(&page)?)?;
+        } else {
+            page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?;
+        }
+        if shown >= limit || page.next_cursor.is_none() {
+            return if json { Ok(()) } else { summarise(&page, shown, search.group_by.map_or("span", |_| "trace")) };
+        }
+        search.cursor = page.next_cursor;
+    }
+}
+
+fn print_hit(hit: &Hit, query: &Query) -> Result<()> {
+    let start = DateTime::UNIX_EPOCH + Duration::from_nanos(nanos(&hit.start_time_unix_nano));
+    print(&format!("{}  {}", start.to_rfc3339_opts(SecondsFormat::Millis, true), headline(hit)))?;
+    print(&Style::Faint.paint(&format!("  trace {}  span {}", hit.trace_id, hit.span_id)))?;
+    for snippet in hit.snippets.iter().flatten() {
+        print(&format!("  {}: {}", Style::Faint.paint(&snippet.field), highlight(&snippet.text, query)))?;
+    }
+    print("")
+}
+
+/// A span's name, service, duration and failure.
+pub fn headline(hit: &Hit) -> String {
+    let took = Duration::from_nanos(nanos(&hit.end_time_unix_nano).saturating_sub(nanos(&hit.start_time_unix_nano)));
+    let failed = if hit.status == Status::Error { Style::Bad.paint("  error") } else { String::new() };
+    format!("{}  {}  {}{failed}", Style::Strong.paint(&hit.name), line(&hit.service), terminal::duration(took))
+}
+
+fn nanos(decimal: &str) -> u64 {
+    decimal.parse().unwrap_or(0)
+}
+
+/// The snippet on one line, trimmed to the surroundings of its first match.
+fn highlight(text: &str, query: &Query) -> String {
+    let text = Vec::from_iter(text.split_whitespace()).join(" ");
+    let places = query.positive_phrases().into_iter().filter_map(|phrase| first_match(&text, &phrase.tokens));
+    let Some(found) = places.min_by_key(|place| place.start) else { return line(&text) };
+    let (before, after) = (&text[..found.start], &text[found.end..]);
+    let before =
+        before.char_indices().nth_back(CONTEXT).map_or(before.to_owned(), |(at, _)| format!("…{}", &before[at..]));
+    let after = after.char_indices().nth(CONTEXT).map_or(after.to_owned(), |(at, _)| format!("{}…", &after[..at]));
+    line(&before) + &Style::Match.paint(&text[found]) + &line(&after)
+}
+
+fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
+    for (dimension, counts) in &page.counts {
+        let rows = counts.values.iter().map(|row| [row.count.to_string(), row.value.clone()]);
+        let other = (counts.other > 0).then(|| [counts.other.to_string(), "(others)".to_owned()]);
+        terminal::table(["SPANS", &format!("{dimension:?}").to_uppercase()], rows.chain(other))?;
+        print("")?;
+    }
+    for field in &page.unknown_fields {
+        note(&format!("No span of this team has the field {field}; `tidewrack fields` lists them."));
+    }
+    let found = match (page.total, &page.next_cursor) {
+        (Some(total), _) => format!("{shown} of {}", count(total, noun)),
+        (None, Some(_)) => format!("The first {}", count(shown as u64, noun)),
+        (None, None) => count(shown as u64, noun),
+    };
+    let matching = if page.query.is_empty() { String::new() } else { format!(" matching {}", line(&page.query)) };
+    let stats = &page.stats;
+    print(&format!(
+        "{found}{matching} ({} ms, {} of {} read)",
+        stats.took_ms,
+        stats.segments_read,
+        count(stats.segments, "segment")
+    ))
+}
+
+#[derive(Debug, clap::Args)]
+pub struct FieldsArgs {
+    #[command(flatten)]
+    team: AsTeam,
+}
+
+pub async fn fields(args: FieldsArgs) -> Result<()> {
+    let list: FieldList = args.team.connect(false).await?.get(&["fields"]).await?;
+    list.fields.iter().try_for_each(|field| print(&line(field)))
+}

@@ -1,0 +1,172 @@
+//! Options that several commands share, and secrets.
+
+use std::{env, fs, num::NonZero, path::Path, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use tidewrack_engine::{Store, StoreConfig};
+
+/// The variable that holds the cluster secret.
+pub const SECRET: &str = "TIDEWRACK_SECRET";
+/// The variable that holds the admin token.
+pub const ADMIN_TOKEN: &str = "TIDEWRACK_ADMIN_TOKEN";
+/// The variables that say how to sign requests to the object store.
+pub const STORE_VARIABLES: [&str; 5] =
+    ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_REGION", "AWS_DEFAULT_REGION"];
+
+/// The least memory that a node can work in.
+pub const MIN_MEMORY: u64 = 1 << 30;
+const MIN_SECRET_BYTES: usize = 16;
+
+/// Options of a node that `up` passes on.
+#[derive(Debug, Clone, Default, clap::Args)]
+#[command(next_help_heading = "Tuning")]
+pub struct Tuning {
+    /// Resident memory of a node, at least 1GiB [default: 80% of the machine's or cgroup's; with `up`, 2GiB]
+    #[arg(long, value_name = "SIZE", value_parser = memory_limit)]
+    pub memory_limit: Option<u64>,
+    /// Cores of a node [default: the machine's or cgroup's; with `up`, an equal share of them]
+    #[arg(long, value_name = "N")]
+    pub cores: Option<NonZero<usize>>,
+    /// Hold the memory cache below its share of the memory limit; 0 for none
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub memory_cache: Option<u64>,
+    /// Size of the cache in the data folder; 0 for none [default: 8GiB]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub disk_cache: Option<u64>,
+    /// The most spans that sealing or compaction puts in a segment [default: 1000000]
+    #[arg(long, value_name = "N")]
+    pub segment_max_spans: Option<NonZero<u32>>,
+    /// Age at which a log extent that has not filled up is sealed [default: 60s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub seal_after: Option<Duration>,
+    /// How long a node may be down before others take its place [default: 30s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub replace_after: Option<Duration>,
+    /// Copies of the log and the ledger, fixed at founding [default: 5 with five nodes, 3 with three, else 1]
+    #[arg(long, value_name = "N", value_parser = replicas)]
+    pub replicas: Option<usize>,
+    /// Raft groups that teams are spread over, fixed at founding [default: 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub ledger_groups: Option<u32>,
+    /// Encrypt traffic between nodes, with keys derived from the cluster secret; on all nodes or on none
+    #[arg(long)]
+    pub peer_tls: bool,
+}
+
+impl Tuning {
+    /// The arguments that parse back into these options.
+    pub fn to_argv(&self) -> Vec<String> {
+        let size = |bytes: u64| bytes.to_string();
+        let time = |time: Duration| format!("{}ms", time.as_millis());
+        let options = [
+            ("--memory-limit", self.memory_limit.map(size)),
+            ("--cores", self.cores.map(|n| n.to_string())),
+            ("--memory-cache", self.memory_cache.map(size)),
+            ("--disk-cache", self.disk_cache.map(size)),
+            ("--segment-max-spans", self.segment_max_spans.map(|n| n.to_string())),
+            ("--seal-after", self.seal_after.map(time)),
+            ("--replace-after", self.replace_after.map(time)),
+            ("--replicas", self.replicas.map(|n| n.to_string())),
+            ("--ledger-groups", self.ledger_groups.map(|n| n.to_string())),
+        ];
+        let given = options.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?]));
+        given.flatten().chain(self.peer_tls.then(|| "--peer-tls".to_owned())).collect()
+    }
+}
+
+fn size(text: &str) -> Result<u64, String> {
+    text.parse().map(|size: ByteSize| size.0).map_err(|_| "expected a size such as 512MiB or 2GiB".to_owned())
+}
+
+fn memory_limit(text: &str) -> Result<u64, String> {
+    Some(size(text)?).filter(|&bytes| bytes >= MIN_MEMORY).ok_or_else(|| "a node needs at least 1GiB".to_owned())
+}
+
+fn replicas(text: &str) -> Result<usize, &'static str> {
+    text.parse().ok().filter(|n| [1, 3, 5].contains(n)).ok_or("expected 1, 3 or 5")
+}
+
+/// Where segments are kept.
+#[derive(Debug, clap::Args)]
+pub struct Bucket {
+    /// The bucket, as http(s)://host[:port]/bucket[/prefix]. With several, objects are spread over them
+    #[arg(long, env = "TIDEWRACK_STORE_URL", value_name = "URL", value_delimiter = ',', required = true)]
+    store_url: Vec<String>,
+}
+
+impl Bucket {
+    /// A client for it. Keys must be given: left to find its own, an S3 client would ask the cloud's metadata service.
+    pub fn open(&self) -> Result<Store> {
+        let [access_key, secret_key, session_token, region, default_region] = STORE_VARIABLES;
+        Ok(Store::s3(&StoreConfig {
+            urls: self.store_url.clone(),
+            access_key: required(access_key)?,
+            secret_key: required(secret_key)?,
+            session_token: variable(session_token)?,
+            region: variable(region)?.or(variable(default_region)?).unwrap_or_else(|| "us-east-1".to_owned()),
+        })?)
+    }
+}
+
+/// The variable `name`, or else the content of the file that `name_FILE` names.
+pub fn variable(name: &str) -> Result<Option<String>> {
+    let value = match (env::var(name), env::var_os(format!("{name}_FILE"))) {
+        (Ok(value), _) if !value.is_empty() => value,
+        (Err(env::VarError::NotUnicode(_)), _) => bail!("{name} is not UTF-8"),
+        (_, Some(path)) => fs::read_to_string(&path)
+            .with_context(|| format!("can't read {}, which {name}_FILE names", Path::new(&path).display()))?,
+        (_, None) => return Ok(None),
+    };
+    Ok(Some(value.trim().to_owned()).filter(|value| !value.is_empty()))
+}
+
+/// A [`variable`] that must be set.
+pub fn required(name: &str) -> Result<String> {
+    variable(name)?.with_context(|| format!("set {name}, or {name}_FILE to a file that holds it"))
+}
+
+/// A [`required`] variable that must be too long to guess.
+pub fn secret(name: &str) -> Result<String> {
+    let value = required(name)?;
+    ensure!(
+        value.len() >= MIN_SECRET_BYTES,
+        "{name} needs {MIN_SECRET_BYTES} characters or more; try `openssl rand -hex 32`"
+    );
+    Ok(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    #[derive(Parser)]
+    struct Only {
+        #[command(flatten)]
+        tuning: super::Tuning,
+    }
+
+    fn passed_on(line: &str) -> Result<String, clap::Error> {
+        Ok(Only::try_parse_from(format!("up {line}").split_whitespace())?.tuning.to_argv().join(" "))
+    }
+
+    #[test]
+    fn every_option_is_passed_on() {
+        let line = "--memory-limit 1073741824 --cores 2 --memory-cache 0 --disk-cache 5 --segment-max-spans 7 \
+                    --seal-after 1500ms --replace-after 9000ms --replicas 3 --ledger-groups 2 --peer-tls";
+        assert_eq!(passed_on(line).unwrap(), line);
+        assert_eq!(
+            passed_on("--memory-limit 1.5GiB --seal-after 2m").unwrap(),
+            "--memory-limit 1610612736 --seal-after 120000ms"
+        );
+    }
+
+    #[test]
+    fn unusable_values_are_refused() {
+        for line in
+            ["--memory-limit 1000MiB", "--disk-cache lots", "--cores 0", "--replicas 2", "--segment-max-spans 0"]
+        {
+            assert!(passed_on(line).is_err(), "{line}");
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! `tidewrack trace` and `tidewrack delete-trace`.
+
+use std::{
+    collections::HashMap,
+    io::{self, IsTerminal},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use reqwest::{Method, Response, header};
+use tidewrack_spans::{
+    otlp::{self, Value},
+    text::{Mode, Tokenizer},
+};
+
+use super::{
+    client::AsTeam,
+    search::headline,
+    terminal::{self, Style, print},
+};
+use crate::api::types::{Hit, Outline};
+
+/// Deeper spans are not indented further.
+const MAX_INDENT: usize = 40;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// 32 hex digits
+    trace_id: String,
+    /// Show this span's values instead of the tree
+    span_id: Option<String>,
+    /// Print OTLP JSON, which `import` reads
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    team: AsTeam,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = args.team.connect(false).await?;
+    let mut path = vec!["traces", &args.trace_id];
+    path.extend(args.span_id.iter().flat_map(|span| ["spans", span]));
+    if args.json {
+        return copy_out(client.send(Method::GET, &path, |request| request).await?).await;
+    }
+    if args.span_id.is_some() {
+        let reply = client.send(Method::GET, &path, |request| request.header(header::ACCEPT, "application/x-protobuf"));
+        return otlp::parse(reply.await?.bytes().await?)?.spans.iter().try_for_each(print_values);
+    }
+    let reply = client.send(Method::GET, &path, |request| request.query(&[("view", "outline")])).await?;
+    let Outline { spans, .. } = super::client::json(reply).await?;
+    for (index, depth) in tree_order(&spans) {
+        let span = &spans[index];
+        let size = Style::Faint.paint(&ByteSize(span.size_bytes.unwrap_or(0)).to_string());
+        let indent = "  ".repeat(depth.min(MAX_INDENT));
+        print(&format!("{}  {indent}{}  {size}", Style::Faint.paint(&span.span_id), headline(span)))?;
+    }
+    Ok(())
+}
+
+async fn copy_out(mut reply: Response) -> Result<()> {
+    const CUT: &str = "the reply broke off, so the output is not the whole trace";
+    if io::stdout().is_terminal() {
+        return terminal::print_text(&reply.text().await.context(CUT)?);
+    }
+    while let Some(chunk) = reply.chunk().await.context(CUT)? {
+        terminal::write(&chunk)?;
+    }
+    print("")
+}
+
+fn print_values(span: &otlp::Span) -> Result<()> {
+    let mut tokenizer = Tokenizer::new();
+    let mut values = Vec::new();
+    let mut add = |field: &str, value: Value<'_>| {
+        let mut shown = String::new();
+        match value {
+            Value::Text { text, .. } => tokenizer.decode(text, Mode::of_whole(text), &mut shown),
+            Value::Int(number) => shown = number.to_string(),
+            Value::Bool(truth) => shown = truth.to_string(),
+        }
+        values.push((Style::Strong.paint(field), terminal::text(&shown).replace('\n', "\n    ")));
+    };
+    span.values(&mut add);
+    span.origin.values(&mut add);
+    values.iter().try_for_each(|(field, value)| print(&format!("{field}: {value}")))
+}
+
+/// Every span once, with its depth, each after its parent. A span whose parent is missing is a root, and so is one
+/// span of each cycle of parents.
+fn tree_order(spans: &[Hit]) -> Vec<(usize, usize)> {
+    let by_id: HashMap<&str, usize> = spans.iter().enumerate().rev().map(|(i, span)| (&*span.span_id, i)).collect();
+    let parent = |i: usize| spans[i].parent_span_id.as_deref().and_then(|id| by_id.get(id)).copied();
+    let mut children = vec![Vec::new(); spans.len()];
+    (0..spans.len()).filter_map(|i| Some((parent(i)?, i))).for_each(|(parent, i)| children[parent].push(i));
+    let (mut order, mut placed, mut climbed) = (Vec::new(), vec![false; spans.len()], vec![false; spans.len()]);
+    for mut root in 0..spans.len() {
+        if placed[root] {
+            continue;
+        }
+        while let Some(above) = parent(root).filter(|_| !std::mem::replace(&mut climbed[root], true)) {
+            root = above;
+        }
+        let mut stack = vec![(root, 0)];
+        while let Some((i, depth)) = stack.pop() {
+            if !std::mem::replace(&mut placed[i], true) {
+                order.push((i, depth));
+                stack.extend(children[i].iter().rev().map(|&child| (child, depth + 1)));
+            }
+        }
+    }
+    order
+}
+
+#[derive(Debug, clap::Args)]
+pub struct DeleteArgs {
+    /// 32 hex digits
+    trace_id: String,
+    /// Do it
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    team: AsTeam,
+}
+
+pub async fn delete(args: DeleteArgs) -> Result<()> {
+    ensure!(args.yes, "this deletes every span of the trace for good; add --yes to do it");
+    args.team.connect(false).await?.send(Method::DELETE, &["traces", &args.trace_id], |request| request).await?;
+    print("Deleted.")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn order(parents: impl IntoIterator<Item = Option<usize>>) -> Vec<(usize, usize)> {
+        let span = |(id, parent): (usize, Option<usize>)| {
+            serde_json::from_value(serde_json::json!({
+                "trace_id": "", "span_id": id.to_string(), "parent_span_id": parent.map(|id| id.to_string()), "name": "",
+                "service": "", "start_time_unix_nano": "0", "end_time_unix_nano": "0", "status": "unset",
+            }))
+            .unwrap()
+        };
+        tree_order(&Vec::from_iter(parents.into_iter().enumerate().map(span)))
+    }
+
+    #[test]
+    fn orphans_and_cycles_are_shown_once() {
+        assert_eq!(order([Some(2), Some(99), None, Some(0)]), [(2, 0), (0, 1), (3, 2), (1, 0)]);
+        assert_eq!(order([Some(1), Some(2), Some(1), Some(3)]), [(1, 0), (0, 1), (2, 1), (3, 0)]);
+    }
+
+    #[test]
+    fn a_deep_chain_needs_no_deep_stack() {
+        assert_eq!(order((1..=100_000).map(Some)).last(), Some(&(0, 99_999)));
+    }
+}

@@ -1,0 +1,90 @@
+//! The files in a local cluster's folder. All but the logs and the data hold secrets.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+/// `cluster.json`: the running cluster, for scripts and for `--dir`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cluster {
+    pub admin_token: String,
+    pub store: Store,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Store {
+    pub url: String,
+    /// Null for a store that `up` did not start.
+    pub pid: Option<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub url: String,
+    pub grpc_url: String,
+    pub pid: u32,
+    pub data_dir: String,
+    /// Run with `env` added to the environment, this starts the node again.
+    pub argv: Vec<String>,
+    pub env: BTreeMap<String, String>,
+}
+
+impl Cluster {
+    pub fn path(dir: &Path) -> PathBuf {
+        dir.join("cluster.json")
+    }
+
+    pub fn read(dir: &Path) -> Result<Cluster> {
+        read(&Cluster::path(dir))?.with_context(|| {
+            format!("no cluster is serving in {0}; start one with `tidewrack up --dir {0}`", dir.display())
+        })
+    }
+}
+
+/// `founding.json`: what must stay the same from one start to the next.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Founding {
+    pub secret: String,
+    pub admin_token: String,
+    /// A node's peer address is its identity, so peer ports stay with the first base port.
+    pub base_port: u16,
+    /// How many of the nodes founded the cluster.
+    pub seeds: u16,
+    /// How many nodes have joined.
+    pub nodes: u16,
+    pub store_url: Option<String>,
+}
+
+/// The JSON in a file, if the file exists.
+pub fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let parse = || match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => anyhow::Ok(None),
+        bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
+    };
+    parse().with_context(|| format!("can't read {}", path.display()))
+}
+
+/// Where `--dir` keeps a team's key. The name is in hex because it may hold any character.
+pub fn key_path(dir: &Path, team: &str) -> PathBuf {
+    dir.join(format!("team-{}.key", hex::encode(team)))
+}
+
+/// Replaces a file, durably and in one step, with one that only its owner can read.
+pub fn write_private(path: &Path, content: &[u8]) -> Result<()> {
+    let write = || {
+        let dir = path.parent().unwrap_or(Path::new("."));
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(dir)?.sync_all()
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}

@@ -1,0 +1,171 @@
+//! The commands, as a user runs them.
+
+mod running;
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use running::{Cluster, fails, pid, succeeds, tidewrack, wait_until};
+use rustix::process::{Signal, kill_process, test_kill_process};
+use serde_json::{Value, json};
+
+const TRACE: &str = "0000000000000000000000000000abcd";
+
+/// A request with one span. Span 1 is the parent of the others.
+fn request(id: u64, name: &str, text: &str) -> Value {
+    let span = json!({
+        "traceId": TRACE, "spanId": format!("{id:016x}"), "parentSpanId": if id > 1 { "0000000000000001" } else { "" },
+        "name": name, "startTimeUnixNano": 1_700_000_000_000_000_000 + id, "endTimeUnixNano": "1700000001500000000",
+        "attributes": [{"key": "output.value", "value": {"stringValue": text}}],
+    });
+    json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]})
+}
+
+fn total(cluster: &Cluster, query: &str) -> Value {
+    cluster.json(&["search", query, "--count"])["total"].clone()
+}
+
+#[test]
+fn a_cluster_outlives_its_nodes_and_up_itself() {
+    let cluster = Cluster::new("3");
+    assert_eq!(fs::metadata(cluster.dir.path().join("cluster.json")).unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(fails(cluster.run(&["up"])).contains("another `tidewrack up`"));
+    cluster.write("a.json", request(1, "first", "").to_string());
+    succeeds(cluster.run(&["import", "a.json"]));
+
+    let node = &cluster.described["nodes"][0];
+    assert!(!node["argv"].to_string().contains(node["env"]["TIDEWRACK_SECRET"].as_str().unwrap()));
+    kill_process(pid(&node["pid"]), Signal::KILL).unwrap();
+    wait_until(|| test_kill_process(pid(&node["pid"])).is_err());
+    assert_eq!(total(&cluster, "first"), 1);
+    let restarted = cluster.restart(0);
+    let token = cluster.described["admin_token"].as_str().unwrap();
+    let mut status = tidewrack();
+    status.args(["status", "--url", node["url"].as_str().unwrap()]).env("TIDEWRACK_ADMIN_TOKEN", token);
+    wait_until(|| status.output().unwrap().stdout.starts_with(b"3 of 3 nodes up"));
+    drop(restarted);
+
+    let Cluster { up, described, dir } = cluster;
+    drop(up);
+    for process in described["nodes"].as_array().unwrap().iter().chain([&described["store"]]) {
+        assert!(test_kill_process(pid(&process["pid"])).is_err(), "{process} is still running");
+    }
+    assert_eq!(total(&Cluster::start(dir, &["--cores", "1"]), "first"), 1);
+}
+
+#[test]
+fn import_names_bad_lines_and_keeps_the_order_of_copies() {
+    let cluster = Cluster::new("1");
+    let mut no_id = request(3, "lost", "");
+    no_id["resourceSpans"][0]["scopeSpans"][0]["spans"][0]["spanId"] = "".into();
+    let (good, last) = (request(1, "good", ""), request(2, "good", ""));
+    cluster.write("bad.jsonl", format!("{good}\n{{\"resourceSpans\": [{{\"sco\n\n{no_id}\n{{\"data\": []}}\n{last}\n"));
+    cluster.write("pretty.json", format!("{good:#}").replace("\"good\"", "good"));
+    let complaints = fails(cluster.run(&["import", "bad.jsonl", "pretty.json"]));
+    let name_line = format!("{good:#}").lines().position(|line| line.contains("good")).unwrap() + 1;
+    let pretty = format!("pretty.json: line {name_line}: not OTLP JSON");
+    for expected in ["bad.jsonl: line 2: not OTLP JSON", "line 4: 1 invalid span", "line 5: this JSON is not", &pretty]
+    {
+        assert!(complaints.contains(expected), "{expected} is not in {complaints}");
+    }
+    assert_eq!(total(&cluster, "good"), 2);
+
+    // A small last copy would overtake the large ones, each of which is a batch of its own.
+    let large = "filler ".repeat(700_000);
+    let mut copies = String::from_iter((0..4).map(|n| format!("{}\n", request(9, &format!("copy{n}"), &large))));
+    copies += &request(9, "final", "").to_string();
+    cluster.write("copies.zst", zstd::encode_all(copies.as_bytes(), 1).unwrap());
+    assert!(succeeds(cluster.run(&["import", "copies.zst"])).starts_with("Imported 5 spans"));
+    assert_eq!((total(&cluster, "final"), total(&cluster, "filler")), (1.into(), 0.into()));
+}
+
+#[test]
+fn spans_are_shown_without_their_control_characters_and_exported_whole() {
+    let cluster = Cluster::new("1");
+    let hostile = "evil\u{1b}]0;title\u{7}\u{9b}2J\rname";
+    cluster.write("t.jsonl", format!("{}\n{}", request(2, hostile, hostile), request(1, "root", r#"{"a":"b\nc"}"#)));
+    succeeds(cluster.run(&["import", "t.jsonl"]));
+    for args in [
+        &["search", "evil"][..],
+        &["search", "evil", "--json"],
+        &["trace", TRACE],
+        &["trace", TRACE, "0000000000000002"],
+    ] {
+        let shown = succeeds(cluster.run(args));
+        assert!(
+            shown.contains(r"evil\u001b]0;title") && !shown.contains(|c: char| c.is_control() && c != '\n'),
+            "{shown}"
+        );
+    }
+    assert!(succeeds(cluster.run(&["trace", TRACE])).contains("\n0000000000000002    evil"));
+    assert_eq!(cluster.json(&["search", "@output:\"b c\""])["hits"][0]["name"], "root");
+    assert!(fails(cluster.run(&["search", "time*"])).contains("wildcards"));
+    assert!(succeeds(cluster.run(&["fields"])).contains("output.value\n"));
+
+    let exported = cluster.json(&["trace", TRACE]);
+    cluster.write("exported.json", exported.to_string());
+    succeeds(cluster.run(&["import", "exported.json", "--team", "copy"]));
+    assert!(fails(cluster.run(&["delete-trace", TRACE])).contains("--yes"));
+    succeeds(cluster.run(&["delete-trace", TRACE, "--yes"]));
+    assert!(fails(cluster.run(&["trace", TRACE])).contains("404"));
+    assert_eq!(cluster.json(&["trace", TRACE, "--team", "copy"]), exported);
+}
+
+#[test]
+fn teams_and_keys_are_managed() {
+    let cluster = Cluster::new("1");
+    cluster.write("a.json", request(1, "first", "").to_string());
+    let first = succeeds(cluster.run(&["team", "create", "acme"]));
+    assert!(fails(cluster.run(&["team", "create", "acme"])).contains("409"));
+    assert!(fails(cluster.run(&["search", "--team", "acne"])).contains("no team"));
+    succeeds(cluster.run(&["import", "a.json", "--key", first.trim()]));
+
+    let text = |key: &Value, member: &str| key[member].as_str().unwrap().to_owned();
+    let reader = cluster.json(&["key", "create", "acme", "--scope", "read"]);
+    assert!(fails(cluster.run(&["import", "a.json", "--key", &text(&reader, "api_key")])).contains("401"));
+    let rotated = cluster.json(&["key", "rotate", "acme", &text(&reader, "id")]);
+    assert!(fails(cluster.run(&["search", "--key", &text(&reader, "api_key")])).contains("401"));
+    assert!(succeeds(cluster.run(&["search", "--key", &text(&rotated, "api_key")])).contains("first"));
+    succeeds(cluster.run(&["key", "revoke", "acme", &text(&rotated, "id")]));
+    assert!(!succeeds(cluster.run(&["key", "list", "acme"])).contains("read"));
+
+    succeeds(cluster.run(&["team", "retention", "acme", "36500d"]));
+    assert!(succeeds(cluster.run(&["team", "list"])).contains("36500 days"));
+}
+
+#[test]
+fn restore_acts_only_when_confirmed_and_brings_back_what_was_flushed() {
+    let cluster = Cluster::new("1");
+    cluster.write("a.json", request(1, "flushed", "").to_string());
+    succeeds(cluster.run(&["import", "a.json"]));
+    succeeds(cluster.run(&["flush"]));
+    let node = &cluster.described["nodes"][0];
+    kill_process(pid(&node["pid"]), Signal::KILL).unwrap();
+    wait_until(|| test_kill_process(pid(&node["pid"])).is_err());
+    fs::remove_dir_all(node["data_dir"].as_str().unwrap()).unwrap();
+
+    let mut restore = cluster.environment_of(0);
+    restore.args([
+        "restore",
+        "--store-url",
+        &format!("{}/tidewrack", cluster.described["store"]["url"].as_str().unwrap()),
+    ]);
+    assert!(fails(restore.output().unwrap()).contains("add --yes"));
+    succeeds(restore.arg("--yes").output().unwrap());
+    let _node = cluster.restart(0);
+    wait_until(|| cluster.run(&["status"]).status.success());
+    assert_eq!(total(&cluster, "flushed"), 1);
+}
+
+#[test]
+fn a_node_starts_only_with_its_secrets() {
+    let dir = tempfile::tempdir().unwrap();
+    let port = running::free_ports();
+    let mut node = tidewrack();
+    node.args(["node", "--store-url", &format!("http://127.0.0.1:{port}/bucket"), "--data-dir"]).arg(dir.path());
+    assert!(fails(node.output().unwrap()).contains("set TIDEWRACK_SECRET"));
+    assert!(fails(node.env("TIDEWRACK_SECRET", "short").output().unwrap()).contains("16 characters"));
+    fs::write(dir.path().join("secret"), "long enough to be a secret\n").unwrap();
+    node.env_remove("TIDEWRACK_SECRET").env("TIDEWRACK_SECRET_FILE", dir.path().join("secret"));
+    node.env("TIDEWRACK_ADMIN_TOKEN", "long enough to be a token");
+    assert!(fails(node.output().unwrap()).contains("set AWS_ACCESS_KEY_ID"));
+}

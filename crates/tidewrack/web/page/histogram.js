@@ -1,0 +1,47 @@
+/** Matching spans over time. Each bar links to its own interval. */
+
+import { count, div, duration, instant, make, span } from "./dom.js";
+import { linkTo } from "./route.js";
+
+const MAX_BARS = 100;
+const DAY = 86400e3;
+const ROUND_MILLIS = [1, 10, 100, 1e3, 5e3, 15e3, 60e3, 300e3, 900e3, 1800e3, 3600e3, 10800e3, 21600e3, DAY, 7 * DAY];
+
+/**
+ * A round number of milliseconds that divides the time from `first` to `last` into few enough bars.
+ * @param {bigint} first
+ * @param {bigint} last
+ */
+export function intervalFor(first, last) {
+  const least = Number(last - first) / 1e6 / MAX_BARS;
+  return ROUND_MILLIS.find((millis) => millis >= least) ?? Math.ceil(least / DAY) * DAY;
+}
+
+/**
+ * @param {import("./api.js").Bucket[]} buckets those that are not empty, oldest first
+ * @param {number} millis
+ */
+export function histogram(buckets, millis) {
+  const step = BigInt(millis) * 1000000n;
+  const first = BigInt(buckets[0]?.start_time_unix_nano ?? 0);
+  const end = BigInt(buckets.at(-1)?.start_time_unix_nano ?? 0) + step;
+  const slots = Number((end - first) / step);
+  const tallest = Math.max(...buckets.map((bucket) => bucket.count));
+  const bars = buckets.map((bucket) => {
+    const start = BigInt(bucket.start_time_unix_nano);
+    const label = `${instant(start)} UTC: ${count(bucket.count, "span")}`;
+    const fill = div("fill");
+    fill.style.height = `${(100 * bucket.count) / tallest}%`;
+    const href = linkTo({ since: "", start: String(start), end: String(start + step) });
+    const bar = make("a", { className: "slot", href, title: label, ariaLabel: label }, fill);
+    bar.style.left = `${(100 * Number((start - first) / step)) / slots}%`;
+    bar.style.width = `${100 / slots}%`;
+    return bar;
+  });
+  const scale = `${duration(millis * 1e6)} a bar, up to ${count(tallest, "span")}`;
+  return div(
+    "histogram",
+    div("bars", ...bars),
+    div("axis", span("", instant(first)), span("", scale), span("", `${instant(end)} UTC`)),
+  );
+}

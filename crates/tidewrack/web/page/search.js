@@ -1,0 +1,144 @@
+/** The hits of a search. They are shown first; the counts, which must read everything, follow. */
+
+import { search } from "./api.js";
+import { attempt, button, clip, count, div, duration, instant, make, span } from "./dom.js";
+import { highlighted, highlighter } from "./highlight.js";
+import { histogram, intervalFor } from "./histogram.js";
+import { currentRoute, linkTo } from "./route.js";
+
+/** @import { Counts, Hit } from "./api.js" */
+/** @import { Route } from "./route.js" */
+
+const PAGE = 30;
+const FACET_ROWS = 8;
+/** How much of a snippet stands before its match, so that the match is among the lines shown. */
+const LEAD = 110;
+
+/**
+ * @param {HTMLElement} view
+ * @param {Route} route
+ * @param {AbortSignal} signal
+ */
+export function showSearch(view, route, signal) {
+  const [summary, chart, hits, facets] = [div("summary", "Searching…"), div("chart"), div("hits"), div("facets")];
+  view.replaceChildren(div("results", summary, chart, hits, facets));
+  attempt(summary, signal, async () => {
+    const request = requestOf(route);
+    const first = await search({ ...request, limit: PAGE }, signal);
+    const total = make("strong", {}, first.hits.length ? "Counting…" : "No spans");
+    summary.replaceChildren(...describe(route, first, total));
+    const phrases = highlighter(first.query);
+    /** @param {import("./api.js").Results} page */
+    const append = (page) => {
+      hits.append(...page.hits.map((hit) => hitCard(hit, phrases)));
+      if (!page.next_cursor) return;
+      const next = async () => {
+        more.replaceChildren("Loading…");
+        append(await search({ ...request, limit: PAGE, cursor: page.next_cursor }, signal));
+        more.remove();
+      };
+      const more = div(
+        "more",
+        button("Show more", () => attempt(more, signal, next)),
+      );
+      hits.append(more);
+    };
+    append(first);
+    const top = first.hits[0];
+    if (!top) return chart.remove();
+    attempt(chart, signal, async () => {
+      const counted = await countAll(request, top, signal).finally(() => total.replaceChildren("Spans"));
+      total.textContent = count(counted.total ?? 0, route.group ? "trace" : "span");
+      if (counted.histogram?.length) chart.append(histogram(counted.histogram, counted.interval));
+      facets.append(...Object.entries(counted.counts ?? {}).map(([dimension, counts]) => facet(dimension, counts)));
+    });
+  });
+}
+
+/** @param {Route} route */
+function requestOf(route) {
+  const since = route.since && new Date(Date.now() - Number(route.since) * 60e3).toISOString();
+  return {
+    q: route.q,
+    start: route.start || since || undefined,
+    end: route.end || undefined,
+    status: route.status || undefined,
+    group_by: route.group || undefined,
+    order: route.order || "newest",
+  };
+}
+
+/**
+ * The histogram's interval comes from the first and the last match.
+ * @param {ReturnType<typeof requestOf>} request
+ * @param {Hit} top
+ * @param {AbortSignal} signal
+ */
+async function countAll(request, top, signal) {
+  const order = request.order === "newest" ? "oldest" : "newest";
+  const [bottom = top] = (await search({ ...request, group_by: undefined, order, limit: 1, snippets: false }, signal))
+    .hits;
+  const [a, b] = [BigInt(top.start_time_unix_nano), BigInt(bottom.start_time_unix_nano)];
+  const interval = a < b ? intervalFor(a, b) : intervalFor(b, a);
+  const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by: ["service", "name", "status"] };
+  return { ...(await search({ ...request, ...counting }, signal)), interval };
+}
+
+/**
+ * @param {Route} route
+ * @param {import("./api.js").Results} results
+ * @param {Node} total
+ */
+function describe(route, results, total) {
+  const parts = [total];
+  if (results.query) parts.push(span("", "matching ", make("code", {}, clip(results.query))));
+  if (/^\d+ \d+$/.test(`${route.start} ${route.end}`)) {
+    const clear = { className: "chip", href: linkTo({ start: "", end: "" }), title: "Remove this limit" };
+    parts.push(make("a", clear, `${instant(route.start)} to ${instant(route.end)} ×`));
+  }
+  const id = route.q.trim();
+  if (/^[0-9a-f]{32}$/i.test(id)) parts.push(make("a", { href: linkTo({ q: "", trace: id }) }, "Open as a trace id"));
+  parts.push(...results.unknown_fields.map((field) => span("error", `No span has the field ${clip(field)}.`)));
+  return [...parts, span("faint", `${results.stats.took_ms} ms`)];
+}
+
+/**
+ * @param {Hit} hit
+ * @param {RegExp | null} phrases
+ */
+function hitCard(hit, phrases) {
+  const snippets = (hit.snippets ?? []).map(({ field, text }) => {
+    const skip = Math.max(0, (phrases ? text.search(phrases) : 0) - LEAD);
+    return div(
+      "snippet",
+      span("field", clip(field, 80)),
+      span("", skip > 0 && "…", highlighted(text.slice(skip), phrases)),
+    );
+  });
+  const head = div(
+    "head",
+    make("a", { href: linkTo({ trace: hit.trace_id, span: hit.span_id }) }, clip(hit.name) || "(no name)"),
+    hit.status === "error" && span("badge", "error"),
+    span("faint", clip(hit.service, 60)),
+    span("faint", duration(Number(BigInt(hit.end_time_unix_nano) - BigInt(hit.start_time_unix_nano)))),
+    span("faint when", instant(hit.start_time_unix_nano)),
+  );
+  return div("hit", head, ...snippets);
+}
+
+/**
+ * @param {string} dimension
+ * @param {Counts} counts
+ */
+function facet(dimension, counts) {
+  const { q } = currentRoute();
+  const rows = counts.values.slice(0, FACET_ROWS).map(({ value, count }) => {
+    const cells = [span("value", clip(value) || "(none)"), span("faint", count.toLocaleString("en"))];
+    if (dimension === "status") return make("a", { href: linkTo({ status: value }) }, ...cells);
+    if (!/[\p{L}\p{N}]/u.test(value)) return make("a", {}, ...cells);
+    const clause = `@${dimension === "name" ? "name" : "service.name"}:"${value.replace(/["\\]/g, " ")}"`;
+    const narrowed = q.includes(clause) ? q : `${/\bOR\b/.test(q) ? `(${q})` : q} ${clause}`.trim();
+    return make("a", { href: linkTo({ q: narrowed }), title: clip(value) }, ...cells);
+  });
+  return div("facet", make("h2", {}, `Spans by ${dimension}`), ...rows);
+}

@@ -1,0 +1,229 @@
+/** A trace as a waterfall, beside the chosen span. Only the rows in sight exist as elements. */
+
+import { call, search, tracePath } from "./api.js";
+import { attempt, button, clip, count, div, duration, instant, make, span } from "./dom.js";
+import { highlighter } from "./highlight.js";
+import { linkTo } from "./route.js";
+import { showSpan } from "./span.js";
+import { treeOrder } from "./tree.js";
+
+/** @import { Hit } from "./api.js" */
+/** @import { Row } from "./tree.js" */
+
+/** In pixels, as in the style sheet. */
+const ROW_HEIGHT = 24;
+const SPARE_ROWS = 10;
+const MAX_INDENT = 12;
+const PAGE = 10000;
+/** Browsers limit an element's height, to 17 million pixels at the least. */
+const MAX_SPANS = 500000;
+
+/**
+ * @param {HTMLElement} view
+ * @param {import("./route.js").Route} route
+ * @param {AbortSignal} signal
+ */
+export function showTrace(view, route, signal) {
+  const [about, matches, detail] = [div("faint about", "Loading…"), div("faint"), div("detail")];
+  /** @type {RegExp | null} */
+  let phrases = null;
+  let reading = new AbortController();
+  signal.addEventListener("abort", () => reading.abort());
+  /** @param {string} id */
+  const open = (id) => {
+    reading.abort();
+    reading = new AbortController();
+    history.replaceState(null, "", linkTo({ span: id }));
+    showSpan(detail, route.trace, id, phrases, reading.signal);
+  };
+  const waterfall = new Waterfall(route.span.toLowerCase(), open);
+  const back = make("a", { href: linkTo({ trace: "", span: "" }) }, "← Results");
+  const nextError = button("Next error", () => waterfall.next((row) => row.hit.status === "error"));
+  const bar = div("summary", back, make("code", {}, clip(route.trace, 40)), about, nextError, matches);
+  view.replaceChildren(div("trace", bar, waterfall.element, detail));
+
+  attempt(matches, signal, async () => {
+    try {
+      if (!route.q.trim()) return;
+      const found = await search(
+        { q: route.q, trace_id: route.trace, limit: PAGE, order: "oldest", snippets: false },
+        signal,
+      );
+      phrases = highlighter(found.query);
+      waterfall.mark(new Set(found.hits.map((hit) => hit.span_id)));
+      const next = button("Next match", () => waterfall.next((row) => waterfall.marked.has(row.hit.span_id)));
+      matches.append(next, ` ${count(found.hits.length, "matching span")}${found.next_cursor ? " or more" : ""}`);
+    } finally {
+      if (waterfall.chosen && !signal.aborted) open(waterfall.chosen);
+    }
+  });
+  attempt(about, signal, async () => {
+    for await (const { hits, state } of outline(route.trace, signal)) {
+      waterfall.show(treeOrder(hits));
+      const start = instant(hits[0]?.start_time_unix_nano ?? 0n);
+      about.textContent = `${count(hits.length, "span")}${state}, ${duration(waterfall.length)}, from ${start} UTC`;
+    }
+  });
+}
+
+/**
+ * The spans loaded so far, whenever their number has doubled and at the end.
+ * @param {string} trace
+ * @param {AbortSignal} signal
+ * @returns {AsyncGenerator<{hits: Hit[], state: string}, void, void>}
+ */
+async function* outline(trace, signal) {
+  /** @type {Hit[]} */
+  const hits = [];
+  for (let cursor = "", shown = 0; ; ) {
+    const path = `${tracePath(trace)}?view=outline&limit=${PAGE}${cursor && `&cursor=${encodeURIComponent(cursor)}`}`;
+    const page = /** @type {{spans: Hit[], next_cursor: string | null}} */ (await call(path, signal));
+    hits.push(...page.spans);
+    cursor = page.next_cursor ?? "";
+    if (!cursor || hits.length >= MAX_SPANS) return yield { hits, state: cursor && " (later ones are left out)" };
+    if (hits.length < 2 * shown) continue;
+    shown = hits.length;
+    yield { hits, state: " so far" };
+  }
+}
+
+class Waterfall {
+  /** @type {Row[]} */
+  #all = [];
+  /** @type {Row[]} those not under a folded span */
+  #listed = [];
+  /** @type {Set<Hit>} */
+  #folded = new Set();
+  #revealed = false;
+  #rows = div("rows");
+  #sheet = div("sheet", this.#rows);
+  #onChoose;
+  /** @type {Set<string>} the ids of matching spans */
+  marked = new Set();
+  /** The trace's duration, in nanoseconds. */
+  length = 0;
+  element = make("div", { className: "waterfall", tabIndex: 0, role: "tree", ariaLabel: "Spans" }, this.#sheet);
+
+  /**
+   * @param {string} chosen a span's id, or "" for the first span
+   * @param {(id: string) => void} onChoose
+   */
+  constructor(chosen, onChoose) {
+    this.chosen = chosen;
+    this.#onChoose = onChoose;
+    this.element.onscroll = () => this.#draw();
+    this.element.onkeydown = (event) => this.#press(event);
+    new ResizeObserver(() => this.#draw()).observe(this.element);
+  }
+
+  /** @param {Row[]} rows */
+  show(rows) {
+    this.#all = rows;
+    this.length = rows.reduce((latest, row) => Math.max(latest, row.end), 0);
+    this.#list();
+    if (!this.chosen) this.#choose(rows[0]);
+    else if (!this.#revealed) this.#reveal(rows.find((row) => row.hit.span_id === this.chosen));
+  }
+
+  /** @param {Set<string>} ids */
+  mark(ids) {
+    this.marked = ids;
+    this.#draw();
+  }
+
+  /**
+   * Chooses the next span that passes `test`, starting over at the end.
+   * @param {(row: Row) => boolean} test
+   */
+  next(test) {
+    const from = this.#all.findLastIndex((row) => row.hit.span_id === this.chosen);
+    this.#choose(this.#all.find((row, i) => i > from && test(row)) ?? this.#all.find(test));
+  }
+
+  /** @param {KeyboardEvent} event */
+  #press(event) {
+    const at = this.#listed.findIndex((row) => row.hit.span_id === this.chosen);
+    const row = this.#listed[at];
+    if (event.key === "ArrowUp") this.#choose(this.#listed[at - 1]);
+    else if (event.key === "ArrowDown")
+      this.#choose(this.#listed[this.#listed.findLastIndex((other) => other.hit.span_id === this.chosen) + 1]);
+    else if (row && (event.key === "ArrowLeft" || event.key === "ArrowRight"))
+      this.#fold(row, event.key === "ArrowLeft");
+    else return;
+    event.preventDefault();
+  }
+
+  /** @param {Row | undefined} row */
+  #choose(row) {
+    if (!row) return;
+    this.chosen = row.hit.span_id;
+    this.#reveal(row);
+    this.#onChoose(this.chosen);
+  }
+
+  /** @param {Row | undefined} row */
+  #reveal(row) {
+    if (!row) return;
+    this.#revealed = true;
+    const folded = this.#folded.size;
+    for (let above = row.parent; above; above = above.parent) this.#folded.delete(above.hit);
+    if (this.#folded.size < folded) this.#list();
+    const top = this.#listed.indexOf(row) * ROW_HEIGHT;
+    const { scrollTop, clientHeight } = this.element;
+    if (top < scrollTop || top + ROW_HEIGHT > scrollTop + clientHeight) this.element.scrollTop = top - clientHeight / 2;
+    this.#draw();
+  }
+
+  /**
+   * @param {Row} row
+   * @param {boolean} folded
+   */
+  #fold(row, folded) {
+    this.#folded[folded ? "add" : "delete"](row.hit);
+    this.#list();
+  }
+
+  #list() {
+    let hiddenBelow = Number.POSITIVE_INFINITY;
+    this.#listed = this.#all.filter((row) => {
+      if (row.depth > hiddenBelow) return false;
+      hiddenBelow = this.#folded.has(row.hit) ? row.depth : Number.POSITIVE_INFINITY;
+      return true;
+    });
+    this.#sheet.style.height = `${this.#listed.length * ROW_HEIGHT}px`;
+    this.#draw();
+  }
+
+  #draw() {
+    const first = Math.max(0, Math.floor(this.element.scrollTop / ROW_HEIGHT) - SPARE_ROWS);
+    const inSight = Math.ceil(this.element.clientHeight / ROW_HEIGHT) + 2 * SPARE_ROWS;
+    this.#rows.style.top = `${first * ROW_HEIGHT}px`;
+    this.#rows.replaceChildren(...this.#listed.slice(first, first + inSight).map((row) => this.#row(row)));
+  }
+
+  /** @param {Row} row */
+  #row(row) {
+    const { hit } = row;
+    const folded = this.#folded.has(hit);
+    const toggle = span("toggle", row.children.length > 0 && (folded ? "▸" : "▾"));
+    toggle.style.marginLeft = `${Math.min(row.depth, MAX_INDENT) * 12}px`;
+    const bar = div(hit.status === "error" ? "bar failed" : "bar");
+    bar.style.left = `${(100 * row.start) / (this.length || 1)}%`;
+    bar.style.width = `${(100 * (row.end - row.start)) / (this.length || 1)}%`;
+    const orphan =
+      hit.parent_span_id &&
+      !row.parent &&
+      make("span", { className: "faint", title: "Its parent is missing, or is also its descendant" }, "detached");
+    const element = div(
+      this.marked.has(hit.span_id) ? "row matched" : "row",
+      div("label", toggle, span(hit.status === "error" ? "name error" : "name", clip(hit.name) || "(no name)"), orphan),
+      div("track", bar),
+      span("faint took", duration(row.end - row.start)),
+    );
+    Object.assign(element, { role: "treeitem", ariaLevel: row.depth + 1, ariaSelected: hit.span_id === this.chosen });
+    if (row.children.length) element.ariaExpanded = String(!folded);
+    element.onclick = (event) =>
+      event.target === toggle && row.children.length ? this.#fold(row, !folded) : this.#choose(row);
+    return element;
+  }
+}

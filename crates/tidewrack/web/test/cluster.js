@@ -1,0 +1,64 @@
+/** Runs the real binary's demo for the browser tests. */
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+const BINARY =
+  process.env.TIDEWRACK_BIN ?? fileURLToPath(new URL("../../../../target/debug/tidewrack", import.meta.url));
+const BASE_PORT = process.env.TIDEWRACK_TEST_PORT ?? "21900";
+
+/** The browser that CHROMIUM names, or else one on the PATH. */
+export function chromiumPath() {
+  const folders = (process.env.PATH ?? "").split(delimiter);
+  const usual = ["chromium", "chromium-browser", "google-chrome"].flatMap((name) =>
+    folders.map((dir) => join(dir, name)),
+  );
+  const path = process.env.CHROMIUM ?? usual.find(existsSync);
+  if (!path) throw new Error("install Chromium, or set CHROMIUM to its path");
+  return path;
+}
+
+export async function startDemo() {
+  const dir = mkdtempSync(join(tmpdir(), "tidewrack-web-"));
+  const demo = spawn(BINARY, ["demo", "--dir", dir, "--base-port", BASE_PORT], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exit = once(demo, "exit");
+  let output = "";
+  for await (const chunk of demo.stdout.iterator({ destroyOnReturn: false })) {
+    output += chunk;
+    if (output.includes("Ctrl-C")) break;
+  }
+  const [, url, key] = output.match(/Web page: +(\S+)\nAPI key: +(\S+)/) ?? [];
+  if (!url || !key) throw new Error(`the demo did not start: ${output}`);
+  return {
+    url,
+    key,
+    /**
+     * @param {object[]} spans
+     * @param {string} service
+     */
+    async send(spans, service = "test") {
+      const resource = { attributes: [{ key: "service.name", value: { stringValue: service } }] };
+      const body = JSON.stringify({ resourceSpans: [{ resource, scopeSpans: [{ spans }] }] });
+      const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
+      for (let tries = 0; ; tries++) {
+        const reply = await fetch(`${url}v1/traces`, { method: "POST", headers, body });
+        const text = await reply.text();
+        if (reply.ok && text === "{}") return;
+        if (reply.status !== 503 || tries === 30) throw new Error(text);
+        await setTimeout(1000 * Number(reply.headers.get("retry-after")));
+      }
+    },
+    async stop() {
+      demo.kill();
+      await exit;
+      rmSync(dir, { recursive: true });
+    },
+  };
+}

@@ -1,0 +1,205 @@
+/** The page in Chromium, against a real cluster. Set SCREENSHOTS to a folder to see what the tests saw. */
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+import { chromiumPath, startDemo } from "./cluster.js";
+
+/** @import { Page } from "playwright-core" */
+
+const browser = await chromium.launch({ executablePath: chromiumPath() });
+const demo = await startDemo();
+after(() => Promise.all([browser.close(), demo.stop()]));
+
+/** @type {(n: number, digits: number) => string} */
+const hex = (n, digits) => n.toString(16).padStart(digits, "0");
+
+/** @type {(trace: number, id: number, parent: number, name: string, values?: Record<string, string>) => object} */
+const span = (trace, id, parent, name, values = {}) => ({
+  traceId: hex(trace, 32),
+  spanId: hex(id, 16),
+  parentSpanId: parent ? hex(parent, 16) : "",
+  name,
+  startTimeUnixNano: `${1700000000000 + id}000000`,
+  endTimeUnixNano: `${1700000000500 + id}000000`,
+  attributes: Object.entries(values).map(([key, stringValue]) => ({ key, value: { stringValue } })),
+});
+
+/**
+ * A test in a fresh browser profile. It fails on any script error, dialog or request to another host.
+ * @param {string} name
+ * @param {(page: Page, open: (link: string) => Promise<void>) => Promise<void>} body
+ */
+function pageTest(name, body) {
+  test(name, async () => {
+    const page = await browser.newPage({ viewport: { width: 1360, height: 820 } });
+    /** @type {string[]} */
+    const problems = [];
+    page.on("pageerror", (error) => problems.push(error.message));
+    page.on("dialog", (dialog) => problems.push(dialog.message()));
+    page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && problems.push(message.text()));
+    page.on(
+      "request",
+      (sent) => (!sent.url().startsWith(demo.url) || sent.url().includes(demo.key)) && problems.push(sent.url()),
+    );
+    try {
+      await body(page, async (link) => {
+        await page.goto(demo.url + link);
+        await page.getByLabel("API key").fill(demo.key);
+        await page.getByRole("button", { name: "Open" }).click();
+      });
+      assert.deepEqual(problems, []);
+    } finally {
+      if (process.env.SCREENSHOTS)
+        await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name.replaceAll(/\W+/g, "-")}.png` });
+      await page.close();
+    }
+  });
+}
+
+/** @type {(page: Page, selector: string) => Promise<string[]>} */
+async function texts(page, selector) {
+  await page.locator(selector).first().waitFor();
+  return page.locator(selector).allTextContents();
+}
+
+pageTest("a wrong key is asked for again", async (page) => {
+  await page.goto(demo.url);
+  await page.getByLabel("API key").fill("wrong");
+  await page.keyboard.press("Enter");
+  await page.locator("#refusal", { hasText: /key/ }).waitFor();
+  assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length), 0);
+});
+
+pageTest("a search has highlights, a histogram and counts", async (page, open) => {
+  await open("");
+  await page.getByLabel("Query").fill('"connection reset" NOT (analytics OR zebra)');
+  await page.keyboard.press("Enter");
+  // Nine traces of the other two agents fall in the outage, and in each a tool call and the chat after it have the error.
+  await page.getByText("18 spans", { exact: true }).waitFor();
+  assert.deepEqual(new Set(await texts(page, "mark")), new Set(["Connection reset"]));
+  const bars = await page
+    .locator(".slot")
+    .evaluateAll((all) => all.map((bar) => Number(bar.ariaLabel?.match(/(\d+) span/)?.[1])));
+  assert.equal(
+    bars.reduce((sum, n) => sum + n),
+    18,
+  );
+  await page.locator(".slot").first().click();
+  await page.locator(".summary strong", { hasText: new RegExp(`^${bars[0]} span`) }).waitFor();
+  await page.goBack();
+  await page.getByText("18 spans", { exact: true }).waitFor();
+  await page.locator(".facet a", { hasText: "coding-agent" }).click();
+  await page.getByText("10 spans", { exact: true }).waitFor();
+  await page.goBack();
+  await page.getByText("18 spans", { exact: true }).waitFor();
+});
+
+pageTest("hits come in pages, and a bad query says why", async (page, open) => {
+  await open("#q=销售额&group=trace");
+  await page.getByText("30 traces").waitFor();
+  assert.equal((await texts(page, "mark"))[0], "销售额");
+  await page.getByLabel("One hit for each").selectOption("");
+  await page.getByRole("button", { name: "Show more" }).click();
+  await page.locator(".hit").nth(59).waitFor();
+  await page.getByLabel("Query").fill("time*");
+  await page.keyboard.press("Enter");
+  assert.match((await texts(page, "main .error")).join(), /wildcards/);
+});
+
+pageTest("a shared link opens the same span as a conversation", async (page, open) => {
+  await open('#q=@input:"reset by peer" kettle');
+  await page.locator(".hit a").first().click();
+  await page.locator(".message").first().waitFor();
+  const link = page.url();
+  assert.ok(!link.includes(demo.key));
+  await page.getByRole("button", { name: "Forget key" }).click();
+  await page.goto("about:blank");
+  await open(link.slice(demo.url.length));
+  const roles = ["system", "user", "assistant", "tool", "assistant", "tool", "assistant"];
+  assert.deepEqual(await texts(page, ".role"), roles);
+  assert.deepEqual(await texts(page, ".detail mark"), ["kettle", "kettle", "reset by peer"]);
+  assert.deepEqual(await texts(page, ".row[aria-selected=true].matched .name"), ["chat demo-model"]);
+});
+
+pageTest("every convention's messages are a conversation", async (page, open) => {
+  const call = { function: { name: "find", arguments: '{"id":12345678901234567891}' } };
+  const values = {
+    "llm.output_messages.0.message.role": "assistant",
+    "llm.output_messages.0.message.content": "third",
+    "gen_ai.prompt.10.content": "second",
+    "gen_ai.prompt.9.content": "first",
+    "input.value": JSON.stringify({ model: "m", messages: [{ role: "assistant", content: null, tool_calls: [call] }] }),
+    "output.value": '{"cut":"one\\ntwo \\u4f60',
+  };
+  await demo.send([span(1, 1, 0, "mixed", values)]);
+  await open(`#trace=${hex(1, 32)}`);
+  assert.deepEqual(await texts(page, ".message .text"), ["id: 12345678901234567891", "first", "second", "third"]);
+  assert.ok((await texts(page, ".attribute .text")).includes('{"cut":"one\ntwo 你'));
+  await page.getByRole("button", { name: "Raw view" }).click();
+  assert.deepEqual(await texts(page, ".attribute .text"), [...Object.values(values), "test"]);
+});
+
+pageTest("hostile text stays text", async (page, open) => {
+  const markup = `hostile <img src=x onerror=alert(1)><script>alert(2)</script>"'><a href="javascript:alert(3)">\u202e`;
+  const values = {
+    [markup]: markup,
+    messages: JSON.stringify([
+      {
+        role: markup,
+        content: [
+          { type: markup, text: markup },
+          { name: markup, input: markup },
+        ],
+      },
+    ]),
+    proto: '{"__proto__":{"role":"x"},"toString":1,"messages":[{"role":"user","content":{"text":{"toString":1}}}]}',
+    deep: `${"[".repeat(50000)}1234567890123456789${"]".repeat(50000)}`,
+    long: `${"x".repeat(3e6)} hostile Z${"\u0301\u0353".repeat(400)}`,
+  };
+  const events = [{ name: markup }];
+  await demo.send(
+    [{ ...span(2, 1, 0, markup, values), events, links: [{}], status: { code: 2, message: markup } }],
+    markup,
+  );
+  const injected = () => page.locator("main img, main script, main a[href]:not([href^='#'])").count();
+  await open("#q=hostile");
+  assert.equal((await texts(page, ".facet .value"))[0], markup);
+  assert.equal(await injected(), 0);
+  await page.locator(".hit a").click();
+  assert.ok((await texts(page, ".detail .text")).includes(markup));
+  assert.equal(await injected(), 0);
+  assert.ok(
+    await page.evaluate(
+      () => String(document.body.textContent).length < 30000 && document.body.scrollWidth <= innerWidth,
+    ),
+  );
+  await page.evaluate(() => location.assign("#trace=../admin/status&span=<img>"));
+  assert.match((await texts(page, ".about .error")).join(), /32 hex digits/);
+  await page.goBack();
+  await page.locator(".message").first().waitFor();
+});
+
+pageTest("orphans and cycles of parents are each drawn once", async (page, open) => {
+  const family = { "child of a cycle": 3, orphan: 99, a: 4, b: 3, "own parent": 5, root: 0, child: 6 };
+  await demo.send(Object.entries(family).map(([name, parent], i) => span(3, i + 1, parent, name)));
+  await open(`#trace=${hex(3, 32)}`);
+  assert.deepEqual(await texts(page, ".name"), ["a", "child of a cycle", "b", "orphan", "own parent", "root", "child"]);
+  await page.locator(".toggle").first().click();
+  assert.deepEqual(await texts(page, ".name"), ["a", "orphan", "own parent", "root", "child"]);
+  await page.keyboard.press("ArrowDown");
+  await page.locator("h1", { hasText: "orphan" }).waitFor();
+});
+
+pageTest("a trace of 100,000 spans has only a screenful of rows", async (page, open) => {
+  // The first half is one chain, and the second half all have one parent.
+  const spans = Array.from({ length: 100000 }, (_, i) => span(4, i + 1, i < 50000 ? i : 1, `step ${i + 1}`));
+  for (let from = 0; from < spans.length; from += 10000) await demo.send(spans.slice(from, from + 10000));
+  await open(`#trace=${hex(4, 32)}&span=${hex(77777, 16)}&q=99999`);
+  await page.getByText("100,000 spans,").waitFor();
+  assert.deepEqual(await texts(page, ".row[aria-selected=true] .name"), ["step 77777"]);
+  await page.getByRole("button", { name: "Next match" }).click();
+  await page.locator("h1", { hasText: "step 99999" }).waitFor();
+  assert.equal((await texts(page, ".name")).at(-1), "step 100000");
+  assert.ok((await page.locator(".row").count()) < 60);
+});
