@@ -13,6 +13,7 @@ pub mod figures;
 pub mod generate;
 pub mod oracle;
 pub mod otlp;
+pub mod overload;
 pub mod queries;
 pub mod rng;
 pub mod units;

@@ -422,13 +422,19 @@ impl Cluster {
         Ok(())
     }
 
-    /// The test store's counters, or zeros if the store is not known.
-    pub async fn store_stats(&self) -> anyhow::Result<StoreStats> {
-        let Some(store) = &self.description.store else { return Ok(StoreStats::default()) };
+    /// A client of the test store, if the store is known.
+    pub fn store_client(&self) -> anyhow::Result<Option<Client>> {
+        let Some(store) = &self.description.store else { return Ok(None) };
         let uri: hyper::Uri = store.url.parse()?;
         let root = format!("http://{}", uri.authority().context("the store's URL has no host")?);
+        Ok(Some(Client::new([root])))
+    }
+
+    /// The test store's counters, or zeros if the store is not known.
+    pub async fn store_stats(&self) -> anyhow::Result<StoreStats> {
+        let Some(store) = self.store_client()? else { return Ok(StoreStats::default()) };
         let call = Call { headers: Vec::new(), ..Call::get("/_stats", "") };
-        Client::new([root]).json(&call).await.context("reading the store's counters")
+        store.json(&call).await.context("reading the store's counters")
     }
 }
 

@@ -24,6 +24,8 @@ pub enum Command {
     Ingest(ingest::Options),
     /// Time trace reads, paging, filters, counts and searches of unsealed spans.
     Reads(reads::Options),
+    /// Flood and abuse the cluster, and measure what that does to other teams and to its memory.
+    Overload(crate::overload::Options),
     /// Be one of many machines that load a large cluster.
     Fleet(fleet::Options),
     /// Print the figures of a `fleet` run from its machines' reports.
@@ -40,6 +42,7 @@ impl Command {
             Command::Burst(options) => burst::run(&options).await,
             Command::Ingest(options) => ingest::run(&options).await,
             Command::Reads(options) => reads::run(&options).await,
+            Command::Overload(options) => crate::overload::run(&options).await,
             Command::Fleet(options) => fleet::run(&options).await,
             Command::Pool(options) => fleet::pool(&options),
         }

@@ -1,0 +1,174 @@
+//! Requests that can be sent any number of times, and the checks of their answers.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+
+use crate::bench::Bench;
+use crate::client::{Call, Client, Export, Failure, Reply, Search, Team, Tried};
+use crate::oracle::key_of;
+use crate::otlp::{self, Record};
+use crate::queries::Ask;
+use crate::volley::Shot;
+
+/// Stands for the first half of a trace id until a request is sent.
+const PLACEHOLDER: [u8; 8] = *b"\xf7\x01TRACE\xf8";
+
+fn wrong(message: impl ToString) -> Failure {
+    Failure::Rejected { status: 200, message: message.to_string() }
+}
+
+/// One kind of request.
+pub enum Load {
+    /// Searches of spans that don't change meanwhile.
+    Searches(Searches),
+    /// New spans.
+    Exports(Exports),
+    /// Reads of one trace.
+    Trace(TraceReads),
+    /// A request that has to be rejected with this status, if it is not refused.
+    Bad(Call, u16),
+}
+
+impl Load {
+    /// Makes one attempt at the request with this number.
+    pub async fn attempt(&self, client: &Client, number: usize) -> Result<(), Failure> {
+        let node = client.next_node();
+        match self {
+            Load::Searches(searches) => searches.attempt(client, node, number).await,
+            Load::Exports(exports) => exports.attempt(client, node, number).await,
+            Load::Trace(reads) => reads.attempt(client, node).await,
+            Load::Bad(call, expected) => match client.call_at(node, call).await {
+                Err(Failure::Rejected { status, .. }) if status == *expected => Ok(()),
+                result => result.and(Err(wrong("a bad request succeeded"))),
+            },
+        }
+    }
+
+    /// How many requests' worth has been served so far, if parts of one count.
+    pub fn progress(&self) -> Option<f64> {
+        let Load::Trace(reads) = self else { return None };
+        Some(reads.received.load(Relaxed) as f64 / reads.size as f64)
+    }
+
+    /// Checks what could not be checked as the answers came.
+    pub async fn verify(&self, bench: &Bench) -> anyhow::Result<()> {
+        match self {
+            Load::Searches(searches) => searches.verify(bench),
+            Load::Exports(exports) => exports.verify(&bench.cluster.client).await,
+            Load::Trace(_) | Load::Bad(..) => Ok(()),
+        }
+    }
+}
+
+/// Searches that take turns. The oracle judges each one's first answer, and later ones have to agree with that.
+pub struct Searches(Vec<(Ask, Call, OnceLock<Reply>)>);
+
+impl Searches {
+    /// The searches, made by these teams.
+    pub fn load(teams: &[Team], asks: Vec<Ask>) -> Load {
+        let prepare = |ask: Ask| {
+            let call = Call::post("/v1/search", &teams[ask.team].api_key, &ask.search);
+            (ask, call, OnceLock::new())
+        };
+        Load::Searches(Searches(asks.into_iter().map(prepare).collect()))
+    }
+
+    async fn attempt(&self, client: &Client, node: usize, number: usize) -> Result<(), Failure> {
+        let (ask, call, first) = &self.0[number % self.0.len()];
+        let reply: Reply = serde_json::from_slice(&client.call_at(node, call).await?).map_err(wrong)?;
+        let first = first.get_or_init(|| reply.clone());
+        if reply.total != first.total || !reply.hits.iter().map(key_of).eq(first.hits.iter().map(key_of)) {
+            return Err(wrong(format!("two answers to {:?} differ", ask.search.q)));
+        }
+        Ok(())
+    }
+
+    fn verify(&self, bench: &Bench) -> anyhow::Result<()> {
+        let now = Instant::now();
+        let shot = |(ask, _, first): &(Ask, Call, OnceLock<Reply>)| {
+            let tried = Tried { result: Ok(first.get()?.clone()), attempts: 1, refusals: 0 };
+            Some(Shot { ask: ask.clone(), due: now, sent: now, received: now, tried })
+        };
+        let samples = bench.judge(&self.0.iter().filter_map(shot).collect::<Vec<_>>())?;
+        let wrong = samples.into_iter().find_map(|sample| sample.wrong);
+        wrong.map_or(Ok(()), |why| Err(anyhow::anyhow!("a wrong answer: {why:?}")))
+    }
+}
+
+/// A request's body, and where its trace ids are.
+struct Template {
+    body: Bytes,
+    ids: Vec<usize>,
+}
+
+/// Ingest requests of a new team. The bodies take turns, and each time their spans get new trace ids.
+pub struct Exports {
+    team: Team,
+    templates: Vec<Template>,
+    spans_each: u64,
+    sent: AtomicU64,
+    /// Requests that were acknowledged.
+    saved: AtomicU64,
+}
+
+impl Exports {
+    /// Each batch is one request. They all have the same number of spans.
+    pub fn load(team: Team, batches: impl IntoIterator<Item = Vec<Record>>) -> Load {
+        let template = |mut records: Vec<Record>| {
+            records.iter_mut().for_each(|record| record.span.trace_id[..8].copy_from_slice(&PLACEHOLDER));
+            let body = Bytes::from(otlp::encode(&records));
+            Template { ids: memchr::memmem::find_iter(&body, &PLACEHOLDER).collect(), body }
+        };
+        let templates: Vec<Template> = batches.into_iter().map(template).collect();
+        let (spans_each, (sent, saved)) = (templates[0].ids.len() as u64, Default::default());
+        Load::Exports(Exports { team, templates, spans_each, sent, saved })
+    }
+
+    async fn attempt(&self, client: &Client, node: usize, number: usize) -> Result<(), Failure> {
+        let (template, id) = (&self.templates[number % self.templates.len()], self.sent.fetch_add(1, Relaxed) + 1);
+        let mut body = template.body.to_vec();
+        template.ids.iter().for_each(|&at| body[at..at + 8].copy_from_slice(&id.to_be_bytes()));
+        client.send_at(node, &self.team, &Export { body: body.into(), encoding: "identity" }).await?;
+        self.saved.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    /// A request that was not acknowledged may have been saved too, but only whole.
+    async fn verify(&self, client: &Client) -> anyhow::Result<()> {
+        let total = client.search(&self.team, &Search::count("")).await.result?.total.unwrap_or(0);
+        let [least, most] = [&self.saved, &self.sent].map(|requests| requests.load(Relaxed) * self.spans_each);
+        let is_right = (least..=most).contains(&total) && total.is_multiple_of(self.spans_each);
+        ensure!(is_right, "{total} spans are saved, of {most} sent and {least} acknowledged");
+        Ok(())
+    }
+}
+
+/// Reads of a whole trace. One read has been compared span by span, and the others have to be as long as that.
+pub struct TraceReads {
+    call: Call,
+    size: u64,
+    received: AtomicU64,
+}
+
+impl TraceReads {
+    /// Reads whose replies have `size` bytes.
+    pub fn load(call: Call, size: u64) -> Load {
+        Load::Trace(TraceReads { call, size, received: AtomicU64::new(0) })
+    }
+
+    async fn attempt(&self, client: &Client, node: usize) -> Result<(), Failure> {
+        let (mut body, mut size) = (client.open_at(node, &self.call).await?, 0);
+        while let Some(frame) = body.frame().await {
+            let len =
+                frame.map_err(|error| Failure::Broken(error.to_string()))?.data_ref().map_or(0, Bytes::len) as u64;
+            self.received.fetch_add(len, Relaxed);
+            size += len;
+        }
+        if size == self.size { Ok(()) } else { Err(wrong(format!("a trace of {} bytes came as {size}", self.size))) }
+    }
+}

@@ -1,0 +1,122 @@
+//! `overload`: floods, overload and abuse, with what they do to other teams and to the nodes' memory.
+
+mod drive;
+mod loads;
+mod scenarios;
+mod trials;
+mod watch;
+
+use std::time::{Duration, Instant};
+
+use clap::ValueEnum;
+
+use self::trials::Stage;
+use crate::bench::Bench;
+use crate::cluster::Setup;
+use crate::corpus::Recipe;
+use crate::units::parse_bytes;
+
+/// Something that is done to the cluster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Scenario {
+    /// One team floods with searches for ids and absent terms.
+    Cheap,
+    /// One team floods with counts of its commonest phrases.
+    Counts,
+    /// One team floods with queries of 1,024 tokens.
+    Long,
+    /// One team floods with searches for 10,000 hits.
+    Wide,
+    /// One team floods with reads of a huge trace.
+    Trace,
+    /// One team floods with spans of 20 MB.
+    BigSpans,
+    /// One team floods with tiny spans.
+    TinySpans,
+    /// All teams together send the incident's searches at 2, 10 and 50 times capacity.
+    Crowd,
+    /// 600 searches start at once, with a store whose every read takes the same time.
+    Instant,
+    /// Clients stall in the middle of uploads.
+    Stalled,
+    /// Clients never read their replies.
+    Deaf,
+    /// Many requests of nearly 256 MiB come at once.
+    Huge,
+    /// Small requests inflate to gigabytes, or to millions of spans.
+    Bombs,
+    /// The store is down while spans keep coming.
+    Outage,
+    /// 900 teams write at once.
+    Teams,
+}
+
+impl Scenario {
+    fn name(self) -> String {
+        self.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+    }
+}
+
+/// Options of `overload`.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// Only these scenarios, separated by commas.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    only: Vec<Scenario>,
+    /// The seconds that each measurement lasts.
+    #[arg(long, default_value_t = 8.0)]
+    seconds: f64,
+    /// How many times the cluster's capacity a flood offers.
+    #[arg(long, default_value_t = 10.0)]
+    times: f64,
+    /// The size of the huge trace.
+    #[arg(long, value_parser = parse_bytes, default_value = "1GB")]
+    trace_size: u64,
+    /// Repeat the scenarios for this many minutes, while all but the largest teams write, and print the nodes' memory
+    /// after each round.
+    #[arg(long)]
+    soak_minutes: Option<f64>,
+    /// What those teams write in a second.
+    #[arg(long, value_parser = parse_bytes, default_value = "3MB")]
+    soak_rate: u64,
+    #[command(flatten)]
+    recipe: Recipe,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+/// Runs the scenarios and prints their figures. A wrong answer, a lost span, a dead node or one over its memory limit
+/// is an error. Times are only reported.
+pub async fn run(options: &Options) -> anyhow::Result<()> {
+    let bench = Bench::open(&options.setup, &options.recipe, None).await?;
+    bench.settle().await?;
+    let stage = Stage::new(&bench, options).await?;
+    let scenarios = if options.only.is_empty() { Scenario::value_variants() } else { &options.only };
+    match options.soak_minutes {
+        None => round(&stage, scenarios).await?,
+        Some(minutes) => soak(&stage, scenarios, Duration::from_secs_f64(minutes * 60.0)).await?,
+    }
+    println!("peak memory of a node {} MiB", bench.cluster.peak_memory() >> 20);
+    Ok(())
+}
+
+async fn round(stage: &Stage<'_>, scenarios: &[Scenario]) -> anyhow::Result<()> {
+    for &scenario in scenarios {
+        println!("{}:", scenario.name());
+        let (result, peak) = watch::peak_during(&stage.bench.cluster, scenarios::run(stage, scenario)).await;
+        println!("  peak memory {} MiB", peak >> 20);
+        stage.bench.cluster.check_health()?;
+        result?;
+    }
+    Ok(())
+}
+
+async fn soak(stage: &Stage<'_>, scenarios: &[Scenario], length: Duration) -> anyhow::Result<()> {
+    let (start, writers) = (Instant::now(), scenarios::Writers::start(stage, 30, stage.options.soak_rate).await?);
+    while start.elapsed() < length {
+        round(stage, scenarios).await?;
+        let memory = watch::resting_memory(&stage.bench.cluster).await?;
+        println!("after {:.1} minutes: {memory}", start.elapsed().as_secs_f64() / 60.0);
+    }
+    writers.stop(stage).await
+}

@@ -1,0 +1,278 @@
+//! What each scenario sends.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use hyper::Method;
+use prost::Message;
+use rayon::prelude::*;
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::sleep;
+
+use super::Scenario;
+use super::drive::Pace;
+use super::loads::{Exports, Load, Searches, TraceReads};
+use super::trials::Stage;
+use crate::client::{Call, Client, Export, PATIENCE, Search, Team};
+use crate::commands::{exact::require_same, ingest::lone_span};
+use crate::feed::{self, Feed, Shape, Source};
+use crate::figures::{self, mb, spread};
+use crate::generate::{self, EPOCH, Model, Stream, Writer};
+use crate::otlp::{self, Origin, Record};
+use crate::queries::{self, Ask, Drawer, Kind};
+use crate::rng::Rng;
+use crate::volley;
+
+/// The most searches that a flood has in flight, each on a connection of its own.
+const WIDEST: usize = 3000;
+
+/// Runs one scenario and prints its figures.
+pub async fn run(stage: &Stage<'_>, scenario: Scenario) -> anyhow::Result<()> {
+    match scenario {
+        Scenario::Cheap | Scenario::Counts | Scenario::Long | Scenario::Wide => {
+            let asks = block_in_place(|| largest_teams_searches(stage, scenario))?;
+            let busy = if scenario == Scenario::Cheap { 256 } else { 48 };
+            stage.flood(Searches::load(&stage.bench.teams, asks), (busy, WIDEST)).await
+        }
+        Scenario::Trace => {
+            let (call, size) = huge_trace(stage).await?;
+            stage.flood(TraceReads::load(call.clone(), *size), (12, 500)).await
+        }
+        Scenario::BigSpans => stage.flood(fresh_spans(stage, 12, (1, 20_000_000)).await?, (9, 100)).await,
+        Scenario::TinySpans => stage.flood(fresh_spans(stage, 12, (10_000, 10)).await?, (24, 500)).await,
+        Scenario::Crowd => crowd(stage).await,
+        Scenario::Instant => instant(stage).await,
+        Scenario::Stalled => stalled(stage).await,
+        Scenario::Deaf => deaf(stage).await,
+        Scenario::Huge => at_once(stage, fresh_spans(stage, 1, (265, 1_000_000)).await?, 9).await,
+        Scenario::Bombs => bombs(stage).await,
+        Scenario::Outage => outage(stage).await,
+        Scenario::Teams => {
+            let writers = Writers::start(stage, 900, 30_000_000).await?;
+            stage.beside(async { Ok(()) }).await?;
+            writers.stop(stage).await
+        }
+    }
+}
+
+fn largest_teams_searches(stage: &Stage, scenario: Scenario) -> anyhow::Result<Vec<Ask>> {
+    let mut rng = Rng::new(&[stage.bench.run, scenario as u64]);
+    let drawer = Drawer::new(&stage.bench.spans[0], &mut rng)?;
+    let searches: Vec<Search> = match scenario {
+        Scenario::Cheap => {
+            drawer.choose(&[Kind::Id, Kind::Absent].repeat(100), &mut rng)?.iter().map(Search::new).collect()
+        }
+        Scenario::Counts => drawer.choose(&[Kind::CommonPhrase; 24], &mut rng)?.iter().map(Search::count).collect(),
+        Scenario::Wide => {
+            let phrases = drawer.choose(&[Kind::CommonPhrase; 6], &mut rng)?;
+            phrases.iter().map(|phrase| Search { limit: 10_000, ..Search::new(phrase) }).collect()
+        }
+        _ => {
+            // Half are one phrase, which the directory can rule out. Half are 512 pairs, of which any may match.
+            let text = drawer.choose(&[Kind::CommonPhrase; 24], &mut rng)?.join(" ");
+            let words: Vec<&str> =
+                text.split(|c: char| !c.is_ascii_alphanumeric()).filter(|word| !word.is_empty()).collect();
+            ensure!(!words.is_empty(), "the largest team has no common words");
+            let mut phrase =
+                |len: usize| queries::quote(&(0..len).map(|_| *rng.pick(&words)).collect::<Vec<_>>().join(" "));
+            let query = |len: usize| Search::new((0..1024 / len).map(|_| phrase(len)).collect::<Vec<_>>().join(" OR "));
+            [1024, 2].repeat(6).into_iter().map(query).collect()
+        }
+    };
+    Ok(searches.into_iter().map(|search| Ask { team: 0, label: "flood", search }).collect())
+}
+
+/// So many different requests for a new team, each of so many spans with so much text.
+async fn fresh_spans(stage: &Stage<'_>, requests: u64, (spans, text): (u64, usize)) -> anyhow::Result<Load> {
+    let origin = Origin::service("harness");
+    let span = |request: u64, index: u64| {
+        let mut rng = Rng::new(&[request, index, text as u64]);
+        let output = Writer::text(&mut rng, 1, generate::Kind::Log, text);
+        let output = output[..output.floor_char_boundary(text)].to_owned();
+        Record { origin: origin.clone(), ..lone_span(&mut rng, EPOCH + index, output) }
+    };
+    let batch = |request| (0..spans).into_par_iter().map(|index| span(request, index)).collect();
+    let batches: Vec<Vec<Record>> = block_in_place(|| (0..requests).into_par_iter().map(batch).collect());
+    Ok(Exports::load(stage.new_team().await?, batches))
+}
+
+/// Saves one huge trace, searches it, and reads it back.
+async fn huge_trace<'a>(stage: &'a Stage<'_>) -> anyhow::Result<&'a (Call, u64)> {
+    let save = || async {
+        let (client, team) = (&stage.bench.cluster.client, stage.new_team().await?);
+        let model = Model { agents: 1, ..stage.options.recipe.model };
+        let mut spans = block_in_place(|| Stream::new(model, 3000).batch(stage.options.trace_size, u64::MAX).spans);
+        let id = spans[0].span.trace_id.clone();
+        spans.iter_mut().for_each(|record| record.span.trace_id.clone_from(&id));
+        feed::send_all(client, &team, &spans, Shape { in_flight: 8, ..Shape::BULK }).await?;
+        let total =
+            client.search(&team, &Search { trace_id: Some(hex::encode(&id)), ..Search::count("") }).await.result?.total;
+        ensure!(total == Some(spans.len() as u64), "{total:?} of a trace's {} spans were found", spans.len());
+        stage.bench.cluster.settle().await?;
+        let call = Call::trace(&team, &id);
+        let body = client.call(&call, 10 * PATIENCE, 10 * PATIENCE).await.result?;
+        let size = body.len() as u64;
+        block_in_place(|| require_same(otlp::to_records(otlp::Request::decode(body)?), spans))?;
+        Ok((call, size))
+    };
+    stage.trace.get_or_try_init(save).await
+}
+
+fn incident(stage: &Stage, searches: usize, even: bool) -> anyhow::Result<Vec<Ask>> {
+    let (spans, seed): (Vec<_>, _) = (stage.bench.spans.iter().collect(), stage.bench.run * 1000 + 7);
+    block_in_place(|| match even {
+        true => queries::mix(&spans, &vec![1.0 / spans.len() as f64; spans.len()], &Kind::ALL, (searches, 10), seed),
+        false => queries::incident(&spans, &Kind::ALL, searches, seed),
+    })
+}
+
+async fn crowd(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let load = Arc::new(Searches::load(&stage.bench.teams, incident(stage, 1200, true)?));
+    let capacity = stage.capacity(&load, 64).await?.max(stage.capacity(&load, 512).await?);
+    let pinned = stage.bench.cluster.pin_load()?;
+    for times in [2.0, 10.0, 50.0] {
+        let tally =
+            stage.drive(&load, Pace { rate: Some(capacity * times), width: 2 * WIDEST }, stage.period()).await?;
+        let (offered, share) = (tally.offered() / capacity, 100.0 * tally.goodput() / capacity);
+        println!("  asked for {times}x, sent {offered:.1}x: {share:.0}% of capacity; {tally}");
+    }
+    drop(pinned);
+    stage.verify(&load).await
+}
+
+/// Changes the faults of the cluster's own test store.
+async fn set_faults(stage: &Stage<'_>, faults: serde_json::Value) -> anyhow::Result<()> {
+    let call = Call { method: Method::PUT, headers: Vec::new(), ..Call::post("/_faults", "", &faults) };
+    let store = stage.bench.cluster.store_client()?.context("this scenario needs the cluster's own test store")?;
+    Ok(store.call_at(0, &call).await.map(drop)?)
+}
+
+async fn instant(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let asks = incident(stage, 600, false)?;
+    set_faults(stage, json!({"latency_ms": "300"})).await?;
+    let shots = volley::open_loop(&stage.client(), &stage.bench.teams, &asks, Duration::ZERO).await;
+    set_faults(stage, json!({"latency_ms": stage.options.setup.latency_ms})).await?;
+    let samples = stage.bench.judge(&shots?)?;
+    let times: Vec<f64> = samples.iter().map(|sample| sample.latency_ms).collect();
+    print!(
+        "  {}; {} store reads\n  ",
+        spread(&times),
+        samples.iter().map(|sample| sample.stats.store_requests).sum::<u64>()
+    );
+    figures::require_exact(&samples)
+}
+
+/// Opens many connections, and on each sends a call that claims a body of some length, then does nothing more.
+async fn abandon(stage: &Stage<'_>, calls: Vec<(Call, usize)>) -> anyhow::Result<()> {
+    let (urls, mut connections) = (stage.bench.cluster.client.urls(), JoinSet::new());
+    for ((call, claimed), url) in calls.into_iter().zip(urls.iter().cycle()) {
+        let address = url.trim_start_matches("http://").to_owned();
+        let headers: String = call.headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
+        let head = format!(
+            "{} {} HTTP/1.1\r\nhost: {address}\r\ncontent-length: {claimed}\r\n{headers}\r\n",
+            call.method, call.path
+        );
+        let mut connection = TcpStream::connect(address).await?;
+        connections.spawn(async move {
+            // The node may refuse it and hang up.
+            _ = connection.write_all(head.as_bytes()).await;
+            _ = connection.write_all(&call.body).await;
+            std::future::pending::<()>().await;
+        });
+    }
+    sleep(stage.lead_in() + stage.period()).await;
+    Ok(())
+}
+
+async fn stalled(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let (team, zeros) = (stage.new_team().await?, bytes::Bytes::from(vec![0; 250 << 20]));
+    let upload =
+        |size: usize| (Call::export(&team, &Export { body: zeros.slice(..size * 9 / 10), encoding: "identity" }), size);
+    let uploads = [100_000, 1_000_000, 20_000_000, 250_000_000].repeat(250).into_iter().rev().map(upload).collect();
+    let writes = Arc::new(fresh_spans(stage, 8, (20, 10_000)).await?);
+    let writing = stage.drive(&writes, Pace { rate: Some(20.0), width: 1000 }, stage.period());
+    let (tally, ()) = stage.beside(async { tokio::try_join!(writing, abandon(stage, uploads)) }).await?;
+    println!("  another team's writes: {tally}");
+    stage.verify(&writes).await
+}
+
+async fn deaf(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let wide = Call::post("/v1/search", &stage.bench.teams[0].api_key, &Search { limit: 10_000, ..Search::new("") });
+    let calls = [huge_trace(stage).await?.0.clone(), wide].map(|call| (call.clone(), call.body.len()));
+    stage.beside(abandon(stage, calls.iter().cycle().take(1000).cloned().collect())).await
+}
+
+async fn at_once(stage: &Stage<'_>, load: Load, width: usize) -> anyhow::Result<()> {
+    let load = Arc::new(load);
+    let tally = stage.beside(stage.drive(&load, Pace { rate: None, width }, stage.period())).await?;
+    println!("  {width} at a time: {tally}");
+    stage.verify(&load).await
+}
+
+async fn bombs(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let team = stage.new_team().await?;
+    // Both formats allow members to be joined, so each of these inflates to 16 GiB.
+    let (zeros, mut gzip) = (vec![0; 64 << 20], flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best()));
+    gzip.write_all(&zeros)?;
+    for (encoding, member) in [("zstd", zstd::bulk::compress(&zeros, 1)?), ("gzip", gzip.finish()?)] {
+        let bomb = Export { body: member.repeat(256).into(), encoding };
+        at_once(stage, Load::Bad(Call::export(&team, &bomb), 413), 48).await?;
+    }
+    at_once(stage, fresh_spans(stage, 1, (1_000_000, 0)).await?, 9).await
+}
+
+async fn outage(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let load = Arc::new(fresh_spans(stage, 300, (10, 100_000)).await?);
+    set_faults(stage, json!({"outage": true})).await?;
+    let tally = stage.drive(&load, Pace { rate: None, width: 32 }, 3 * stage.period()).await;
+    set_faults(stage, json!({"outage": false})).await?;
+    let ended = Instant::now();
+    println!("  writes during the outage: {}", tally?);
+    stage.bench.cluster.flush().await?;
+    println!("  all sealed {:.1} s after it ended", ended.elapsed().as_secs_f64());
+    stage.verify(&load).await
+}
+
+/// New teams that all write steadily.
+pub struct Writers(Vec<Team>, Feed);
+
+impl Writers {
+    /// Starts them, at `rate` bytes a second in all.
+    pub async fn start(stage: &Stage<'_>, teams: u32, rate: u64) -> anyhow::Result<Writers> {
+        let teams: Vec<Team> = stream::iter(0..teams).map(|_| stage.new_team()).buffered(16).try_collect().await?;
+        let (client, model): (Client, _) = (stage.client(), Model { agents: 2, ..stage.options.recipe.model });
+        let rate = Some(rate as f64 / teams.len() as f64);
+        let source = |(number, team): (usize, &Team)| {
+            let stream = Stream::new(model, 4000 + number as u32);
+            Source { team: team.clone(), clients: vec![client.clone()], stream, until: u64::MAX, rate, needle: None }
+        };
+        let sources = block_in_place(|| teams.par_iter().enumerate().map(source).collect());
+        Ok(Writers(teams, Feed::start(sources, Shape { request_bytes: 50_000, compress: false, in_flight: 2048 })))
+    }
+
+    /// Stops them, and checks that each has exactly the spans that it sent.
+    pub async fn stop(self, stage: &Stage<'_>) -> anyhow::Result<()> {
+        let logs = self.1.stop().await?;
+        let requests = || logs.iter().flatten();
+        let (bytes, refusals): (u64, u32) =
+            (requests().map(|it| it.size.bytes).sum(), requests().map(|it| it.refusals).sum());
+        let times = spread(&figures::acknowledgments(requests()));
+        println!("  {} teams wrote {:.0} MB, with {refusals} refusals; acknowledged at {times}", logs.len(), mb(bytes));
+        let check = |(team, log): (Team, &Vec<feed::Sent>)| {
+            let sent: u64 = log.iter().map(|sent| sent.size.spans).sum();
+            async move {
+                let total = stage.bench.cluster.client.search(&team, &Search::count("")).await.result?.total;
+                ensure!(total == Some(sent), "{} sent {sent} spans and has {total:?}", team.name);
+                Ok(())
+            }
+        };
+        stream::iter(self.0.into_iter().zip(&logs)).map(check).buffered(16).try_collect::<()>().await?;
+        stage.bench.cluster.settle().await.map(drop)
+    }
+}

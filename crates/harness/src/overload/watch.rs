@@ -1,0 +1,38 @@
+//! Watching the nodes' memory.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::client::Call;
+use crate::cluster::{Cluster, process};
+
+fn resident(cluster: &Cluster, node: usize) -> u64 {
+    cluster.nodes()[node].pid.and_then(|pid| process::memory(pid, "VmRSS")).unwrap_or(0)
+}
+
+/// Runs the future, and returns the most resident memory that a node was seen to have meanwhile.
+pub async fn peak_during<T>(cluster: &Cluster, future: impl Future<Output = T>) -> (T, u64) {
+    let (mut future, mut peak, peak_before) = (std::pin::pin!(future), 0, cluster.peak_memory());
+    loop {
+        peak = (0..cluster.nodes().len()).map(|node| resident(cluster, node)).fold(peak, u64::max);
+        tokio::select! {
+            // The kernel's own record is exact, but tells only of a peak above all earlier ones.
+            value = &mut future => return (value, Some(cluster.peak_memory()).filter(|all| *all > peak_before).unwrap_or(peak)),
+            () = sleep(Duration::from_millis(20)) => {}
+        }
+    }
+}
+
+/// Each node's resident memory after a rest, and how much of it is the cache, which is meant to fill up.
+pub async fn resting_memory(cluster: &Cluster) -> anyhow::Result<String> {
+    sleep(Duration::from_secs(3)).await;
+    let mut nodes = Vec::new();
+    for node in 0..cluster.nodes().len() {
+        let metrics = cluster.client.call_at(node, &Call::get("/metrics", "")).await?;
+        let value = |line: &str| line.split_once("cache_bytes{cache=\"memory\"} ")?.1.parse::<f64>().ok();
+        let cache = String::from_utf8_lossy(&metrics).lines().find_map(value).unwrap_or(0.0) as u64;
+        nodes.push(format!("{} MiB with {} of cache", resident(cluster, node) >> 20, cache >> 20));
+    }
+    Ok(nodes.join(", "))
+}

@@ -1,0 +1,54 @@
+# Caches
+
+## What they have to do
+
+Memory holds a fraction of a percent of the corpus, so the caches can't make cold reads go away. They have three jobs:
+keep the footers and tables that every search of a segment needs, which saves a round; survive a count that reads more
+than they hold; and keep one team's flood from turning other teams' cached searches into cold ones. The last matters most
+for the promise of 2x: a cached search takes a millisecond and a cold one hundreds.
+
+## Why not a library
+
+`quick_cache` resists scans and `foyer` has a disk tier, but neither knows whose page it evicts, and `foyer` keeps its own
+format and checksums beside ours. These were judged from their interfaces, not measured.
+
+## Memory
+
+Pages enter a probation queue, and move to a protected one if they are read again. Footers and tables start out protected,
+with more chances. That handles a scan, but not a team that reads more tables than the cache holds: those are protected
+too. So there is one more rule. While the team that is inserting holds over a quarter of a queue, eviction passes over the
+pages of teams that hold less, unless they have lain unused for five minutes.
+
+Equal shares for all teams were the first idea. They would give 899 idle teams as much as the one in an incident. The rule
+above costs a team that is alone nothing after five minutes, and until then it still has a quarter or more.
+
+The tests fill a cache of about 4,000 pages. After a scan of 48,000, all 2,000 pages that were needed always or read twice
+are still there. After another team cycles through 50,000 protected pages, so are all 300 of a quiet team.
+
+### Borrowing
+
+At a limit of 1 GiB the fixed needs leave 16 MiB for the cache: one ingest request of 256 MiB must fit, and so must a
+span of 64 MiB, sealing and the tails. But those budgets are nearly always idle. So the cache borrows up to two thirds of
+them, 440 MiB in all, and a reservation evicts what it needs before it returns. Lending between searches, ingest and upkeep
+was passed over: the cache can give memory back at once, and they can't.
+
+Every read copies its ranges out of the cache. Handing out slices would save about a microsecond a page, but an evicted
+page would then stay in memory for as long as anyone held a slice of it, outside every budget.
+
+## Disk
+
+One file is used as a ring, with an index in memory of one entry for each run of pages.
+
+| option | why not |
+|---|---|
+| an index entry a page | about 100 bytes each, so over 100 MB for 10 GB |
+| slots chosen by hash, with no index | a table of 25 pages becomes 25 scattered writes, on the disk that the log syncs to |
+| a file for each object | thousands of open files, and start-up work that grows with them |
+
+The cursor steps over runs that were read since its last pass, over footers and tables while they fill less than three
+quarters, and over other teams' runs by the rule above. Pages keep their stored checksums, which name the object and the
+page. So nothing is synced or locked: a slot that was overwritten during a read, or damaged, is a miss. If the kernel has
+the pages, they are read without leaving the thread. A read that takes 100 ms goes to the store instead, and writes are
+dropped when 8 MiB are waiting.
+
+The price is that a restart empties the disk cache. The cold path has to meet its target anyway.

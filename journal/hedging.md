@@ -1,0 +1,40 @@
+# Hedging reads
+
+## The problem
+
+A round of reads ends with its slowest. The test store fails 0.5% of requests, and an eighth of those failures are stalls
+of 3 s. An error can be retried at once, but a stall says nothing: one round of 100 reads in sixteen meets one.
+
+## Options
+
+1. **A timeout, then a retry**, as Quickwit offers. The timeout has to be long, since it throws away a request that may be
+   about to finish.
+2. **A second copy after a fixed delay**, as Tempo and Loki offer. The right delay depends on the store, so it is a knob.
+3. **A second copy after the latency that nearly all recent reads beat**, with both left running. Chosen.
+
+The delay is 1.08 times the 95th percentile of the last 256 small reads, plus the time to move the bytes at 25 MB/s. On a
+store that answers in 30-100 ms that is just past 100 ms, so healthy reads are not hedged. On one with a long tail about
+one read in twenty is. When the whole store slows down, hedging would double its load just when that hurts most, so
+twenty reads earn one hedge, and at most 200 are saved. A test slows every read to 800 ms, and counts under 16% more
+requests. A read that has had no reply for a second is sent again whatever the allowance.
+
+## Measured
+
+`experiments/engine`, binary `reads`, against the test store (30-100 ms, 0.5% failures), on a shared machine. Option 1
+is the same build with the allowance at zero, which leaves the one-second rule.
+
+| reads in a round | | p50 | p99 | slowest | rounds |
+|---|---|---|---|---|---|
+| 10 | after 1 s | 98 ms | 170 ms | 1,197 ms | 6,000 |
+| 10 | hedged | 98 ms | 166 ms | 225 ms | 6,000 |
+| 100 | after 1 s | 102 ms | 1,170 ms | 1,190 ms | 600 |
+| 100 | hedged | 102 ms | 203 ms | 221 ms | 600 |
+
+Hedging added under 1% to the requests. At a width of 10 it does nothing for one round's p99, but a search has four rounds,
+and a count has hundreds of reads in each.
+
+What is left, about 200 ms, is one failure and its retry, each of up to 100 ms. Only sending every read twice would remove
+that, at twice the requests. The first two failures in a row are retried with no pause, since the store's failures are
+independent; later ones back off from 25 ms to 800 ms.
+
+Writes are not hedged. Nobody waits on them but sealing, and a second copy of a 5 MiB part is not cheap.

@@ -1,0 +1,68 @@
+# Read coalescing, and what a request to the store costs
+
+## The problem
+
+A search asks for many small ranges of each segment, and a burst's counts make tens of thousands of requests in a second
+or two. The store's latency (30-100 ms) is paid once a round however wide the round is, so merging does not shorten a
+search. What it saves is requests: their CPU, their price, and their share of the store's failures.
+
+Other systems bridge gaps of 64 KiB (Lance) to 1 MiB (`object_store`, Vortex) and 4 MiB (tantivy). They derive that from
+latency times bandwidth, which is right for a reader that makes one request at a time. We have thousands in flight, so
+our break-even is where the CPU for the unwanted bytes equals the CPU of another request.
+
+## Method
+
+`experiments/engine`, binary `reads`: rounds of uncached reads through the engine, on 3 cores, against the test store in
+another process on loopback (30-100 ms, 0.5% failures). The 32-core machine was shared, with a load of 14-28, so CPU
+times are good to about 15%.
+
+## How wide a gap to bridge
+
+Two pages of 8 KiB with a gap between them; client CPU for the pair, at about 2,000 requests a second.
+
+| gap, pages | 1 | 4 | 8 | 16 | 32 | 100 |
+|---|---|---|---|---|---|---|
+| one request, µs | 62 | 68 | 76 | 96 | 141 | 272 |
+| two requests, µs | 102 | 102 | 112 | 131 | 101 | 106 |
+
+A page costs 2.1 µs and a request about 50, so on loopback the break-even is near 20 pages. The libraries' 1 MiB would
+cost nearly three times what it saves. A real network makes bytes dearer than loopback does, so **the gap is 8 pages**.
+The first guess was 4. Pages inside a gap are verified and go to the disk cache, but not to memory.
+
+Ranges are split at 1 MiB and fetched in parallel, which also keeps a hedge or a retry cheap.
+
+## Pages
+
+Checksums and caching both want a fixed unit, so an object is stored as 8 KiB pages, each followed by a CRC salted with
+the object's id, the page's number and the version. The alternative, checksums inside each format's blocks, would have
+left the caches unable to verify what they hold, and every format with the same code to write. The price is 0.05% of the
+bytes, and rounding each range out to pages, which the table shows to be a few microseconds.
+
+## Sharing reads in flight
+
+A read joins a request in flight that covers its pages. The obvious way, to register the request when it is wanted,
+would let a quiet team join one that is still in a flooding team's queue. So a request can be joined only once it has its
+slots, and a read looks again after getting its own. Partial overlaps are not split, since that would make more requests,
+not fewer. A request lives as long as anyone waits for it, so a search that gives up after 3 s does not fail the
+compaction that joined it.
+
+## The client
+
+One page a request, 12,000 requests a second, 1,500 in flight; three runs of each, alternately.
+
+| | CPU a request | peak memory | p99 of a round of 50 |
+|---|---|---|---|
+| `object_store` on `reqwest` | 78-84 µs | 110-116 MiB | 238-287 ms |
+| our own ranged GET (`store/ranged.rs`) | 37-45 µs | 40-43 MiB | 200-226 ms |
+
+The first profile had no peak to remove: 71% was in user space, spread thinly over parsing the URL again and again,
+deriving the signing key for each request, and handing the request to a connection's task and back. Each connection also
+kept that task and its buffers. Ours derives the key once a second and keeps an idle connection as a bare socket. Nearly
+half of what is left is the kernel. It serves `http://` endpoints only; `https://` and all writes stay on `object_store`.
+
+## The first burst was 100 ms slower
+
+The first round of a fresh process, with 1,500 new connections, took 196-208 ms at the median instead of 101, and a tenth
+of its reads were hedged. I first suspected the listen backlog, but it was 4,096. Linux doubles a process's table of open
+files as it fills, and in a threaded process each doubling stalls every thread that is opening one. Using one high
+descriptor at start-up brought that round to 119-124 ms, once the store's own table had grown.
