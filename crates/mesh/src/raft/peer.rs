@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::{BoxFuture, ready};
-use futures::stream::{BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::{RPCOption, stream_append_sequential};
+use openraft::network::RPCOption;
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
     VoteResponse,
@@ -59,7 +57,6 @@ impl Peer {
 
 type Reply<T> = Result<T, Unreachable<Types>>;
 type Rpc<T> = Result<T, RPCError<Types>>;
-type Replies<'s> = BoxStream<'s, Rpc<AppendResult<Types>>>;
 
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = SnapshotFile;
@@ -68,20 +65,6 @@ impl RaftNetworkV2<Types> for Peer {
         let light = request.entries.iter().map(weight).sum::<usize>() <= CONTROL_WEIGHT;
         let lane = if light { Lane::Control } else { Lane::Call };
         Ok(self.call::<Appended>(lane, CALL_LIMIT, Request::Append(request)).await?.into())
-    }
-
-    /// openraft follows every commit with an empty request that only announces it. Those would double the calls, and
-    /// the next command would wait behind one, so the next batch or heartbeat carries the news instead.
-    ///
-    /// The first request of a stream is a heartbeat or a probe, and always goes. Later ones are taken only when the
-    /// one before has been answered, so no reply is ever credited to a request that wasn't sent.
-    fn stream_append<'s, S>(&'s mut self, input: S, option: RPCOption) -> BoxFuture<'s, Rpc<Replies<'s>>>
-    where
-        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
-    {
-        let mut is_first = true;
-        let needed = input.filter(move |request| ready(std::mem::take(&mut is_first) || !request.entries.is_empty()));
-        stream_append_sequential(self, needed, option)
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
