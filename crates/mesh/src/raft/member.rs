@@ -210,7 +210,7 @@ impl<M: Machine> Member<M> {
             self.set_waiting("it is restarting".to_owned());
             tokio::select! {
                 biased;
-                Refusal(cause) = running.keep_house(&self.route) => Err(Exit::Failed(cause)),
+                Refusal(cause) = running.keep_house(&self.route, self.node.opened) => Err(Exit::Failed(cause)),
                 settled = self.watch_membership(&running) => Err(Exit::Removed(settled)),
             }
         };

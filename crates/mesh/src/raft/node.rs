@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::member::Member;
 use super::route::Route;
@@ -21,6 +22,7 @@ pub struct Node<M: Machine> {
     pub disk: Arc<dyn Disk>,
     pub room: SnapshotRoom,
     pub log_bytes: usize,
+    pub opened: Instant,
     net: Arc<dyn Network>,
     service: u16,
     next_number: AtomicU64,
@@ -59,6 +61,7 @@ impl<M: Machine> Node<M> {
             disk,
             room: SnapshotRoom::default(),
             log_bytes,
+            opened: Instant::now(),
             net,
             service,
             next_number: AtomicU64::new(first_number.wrapping_mul(0x9e37_79b9_7f4a_7c15)),

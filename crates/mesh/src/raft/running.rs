@@ -9,7 +9,7 @@ use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, Instant as _, LogIdOptionExt, LogIndexOptionExt, Raft, ReadPolicy, SnapshotPolicy};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use super::Machine;
 use super::log::weight;
@@ -28,8 +28,6 @@ const HEARTBEAT_MS: u64 = 100;
 const ELECTION_MS: (u64, u64) = (150, 300);
 /// A leader that has been out of touch for this long no longer counts as one.
 const IN_TOUCH: Duration = Duration::from_secs(1);
-/// How often the log's weight is checked.
-const HOUSEKEEPING: Duration = Duration::from_millis(250);
 /// The commands that one leader may have uncommitted, in bytes, and the least that one of them is charged.
 const PROPOSAL_BYTES: usize = 16 << 20;
 const LEAST_PROPOSAL: usize = 2 << 10;
@@ -59,6 +57,8 @@ fn config() -> io::Result<Arc<Config>> {
         heartbeat_interval: HEARTBEAT_MS,
         election_timeout_min: ELECTION_MS.0,
         election_timeout_max: ELECTION_MS.1,
+        // The groups of a node beat together, in `keep_house`, so that it wakes once for all of them.
+        enable_tick: false,
         enable_pre_vote: Some(true),
         // Campaigning at once on a restart would skip the pre-vote, and could depose a healthy successor.
         enable_leader_restore: Some(false),
@@ -162,8 +162,9 @@ impl<M: Machine> Running<M> {
         Ok(wire::encode(&self.state.read(|machine| machine.answer(&query)))?)
     }
 
-    /// Tells this node's clients of each new leader, and keeps the log short. It returns if Raft stops.
-    pub async fn keep_house(&self, route: &Route) -> Refusal {
+    /// Sends heartbeats at whole intervals from `epoch`, keeps the log short, and tells this node's clients of each
+    /// new leader. It returns if Raft stops.
+    pub async fn keep_house(&self, route: &Route, epoch: Instant) -> Refusal {
         let announce = async {
             let mut votes = self.store.votes();
             votes.mark_changed();
@@ -173,15 +174,19 @@ impl<M: Machine> Running<M> {
                 }
             }
         };
-        let compact = async {
+        let beat = async {
             loop {
-                sleep(HOUSEKEEPING).await;
+                let beats = epoch.elapsed().as_millis() as u64 / HEARTBEAT_MS;
+                sleep_until(epoch + Duration::from_millis((beats + 1) * HEARTBEAT_MS)).await;
+                if self.raft.is_leader() {
+                    self.raft.trigger().heartbeat().await?;
+                }
                 self.compact().await?;
             }
         };
         let ended: Result<(), Refusal> = tokio::select! {
             biased;
-            ended = compact => ended,
+            ended = beat => ended,
             () = announce => Ok(()),
         };
         ended.err().unwrap_or_else(|| Refusal("its store is gone".to_owned()))
