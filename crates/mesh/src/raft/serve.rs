@@ -128,11 +128,16 @@ impl<M: Machine> Call<M> {
             return Ok(SnapshotResponse::new(later));
         }
         let _room = self.node.room.lock().await;
-        let (meta, file) = recovery::fetch_snapshot(&member.link, &self.from).await?;
-        if meta != wanted {
-            return refuse("the snapshot has been replaced");
+        // Raft ignores the content of a snapshot that it has passed, as it has when this request is a repeat.
+        let mut file = Bytes::new();
+        if running.state.applied().last_log_id < wanted.last_log_id {
+            let meta;
+            (meta, file) = recovery::fetch_snapshot(&member.link, &self.from).await?;
+            if meta != wanted {
+                return refuse("the snapshot has been replaced");
+            }
         }
-        let snapshot = Snapshot { meta, snapshot: Box::pin(async { Ok(file) }) };
+        let snapshot = Snapshot { meta: wanted, snapshot: Box::pin(async { Ok(file) }) };
         let response = running.raft.install_full_snapshot(vote.clone(), snapshot).await?;
         Ok(self.fenced(&member, &vote)?.map_or(response, SnapshotResponse::new))
     }
