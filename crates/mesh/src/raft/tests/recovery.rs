@@ -306,6 +306,8 @@ fn a_wiped_founder_that_founds_again_gets_the_real_state() {
         assert!(cluster.list(0).await.is_err());
         assert_eq!(cluster.force(0).await, Ok(addrs([2])));
         assert_eq!(cluster.list(0).await, Ok(vec![1]));
+        // Until its removal has committed, any old voter may lead.
+        cluster.until("the only voter to lead", || cluster.leaders() == [2]).await;
         cluster.reconfigure(2, addrs(0..3)).await.unwrap();
         cluster.settle(0..3).await;
         cluster.boot_wiped(1).await;
