@@ -66,6 +66,8 @@ struct Tally {
     /// How many pieces are in each phase.
     pieces: [u32; 2],
     stalled_since: Option<Instant>,
+    /// Time queued that no longer counts toward the limit.
+    forgiven: Duration,
 }
 
 impl Tally {
@@ -140,13 +142,24 @@ impl Account {
         self.tally.lock().remote
     }
 
+    /// The time queued that counts toward the limit.
+    pub fn waited(&self) -> Duration {
+        let tally = self.tally.lock();
+        tally.queued().saturating_sub(tally.forgiven)
+    }
+
+    pub fn forgive_waits(&self) {
+        let mut tally = self.tally.lock();
+        tally.forgiven = tally.queued();
+    }
+
     /// Ends once the request has waited as long as it may. Upkeep may wait for ever.
     pub async fn overdue(&self) {
         if self.class == Class::Upkeep {
             return std::future::pending().await;
         }
         loop {
-            let left = WAIT_LIMIT.saturating_sub(self.tally.lock().queued());
+            let left = WAIT_LIMIT.saturating_sub(self.waited());
             if left.is_zero() {
                 return;
             }

@@ -87,6 +87,12 @@ impl Work {
         self.engine.door(self.account.class).hint(&self.account, WAIT_LIMIT / 2)
     }
 
+    /// Starts the count toward being overdue again. A streamed reply calls it for each part, since refusing it midway
+    /// would waste all that it has sent.
+    pub fn delivered(&self) {
+        self.account.forgive_waits();
+    }
+
     /// Reads ranges of the object `id`, which has `len` bytes, in one round trip. They come back verified, in the order
     /// asked, in new buffers that the caller's permit has to cover. If they are all cached it does not wait.
     pub async fn read(

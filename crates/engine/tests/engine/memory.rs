@@ -87,6 +87,9 @@ async fn a_request_waits_under_two_seconds_in_all_but_upkeep_waits_on() {
     assert!((1800..2000).contains(&start.elapsed().as_millis()));
     assert_eq!(work.stats().queued, start.elapsed());
 
+    work.delivered();
+    assert!(timeout(Duration::from_millis(1800), work.reserve(MIB)).await.is_err());
+
     let upkeep = engine.work(1, Class::Upkeep);
     let _held = upkeep.reserve(usize::MAX).await.unwrap();
     assert!(timeout(Duration::from_secs(3600), upkeep.reserve(MIB)).await.is_err());
