@@ -11,16 +11,19 @@ use tokio::{
     net::TcpSocket,
     signal::unix::{SignalKind, signal},
 };
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+use tracing_subscriber::EnvFilter;
 
 /// Thousands of agents reconnect at once when a node restarts. The kernel may cap this.
 const BACKLOG: u32 = 16_384;
 
+/// Libraries that log every message to a peer that is down, or every request. Naming one in `TIDEWRACK_LOG` wins.
+const QUIET: &str = "openraft=off,rmcp=warn";
+
 /// Sets up logging and the open-file limit.
 pub fn prepare() {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    let wanted = std::env::var("TIDEWRACK_LOG").unwrap_or_else(|_| "info".to_owned());
     tracing_subscriber::fmt()
-        .with_env_filter(filter.with_env_var("TIDEWRACK_LOG").from_env_lossy())
+        .with_env_filter(EnvFilter::new(format!("{QUIET},{wanted}")))
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         // A full disk must not turn a log line into a panic.
