@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `charter` | the [`Charter`] |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
+//! | `{cluster}/voters` | the root group's voters, for nodes whose seeds are all gone; it may be out of date |
 //! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |

@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Engine;
-use tidewrack_mesh::{Addr, Disk, Network};
+use tidewrack_mesh::{Addr, Disk, Network, raft::Groups};
+
+use crate::ledger::Ledger;
 
 /// A node's settings.
 #[derive(Debug, Clone)]
@@ -31,6 +33,12 @@ pub struct Config {
     pub seal_after: Duration,
     /// How long a node may be down before others take its place in the ledger groups.
     pub replace_after: Duration,
+    /// The most spans in one part of a request, and so in one ledger record: 4,096 take about 230 KB.
+    pub part_spans: usize,
+    /// The bytes a second that one writer should take from one team. `None` follows its cores.
+    pub writer_rate: Option<u64>,
+    /// The size at which a ledger group's log is folded into a snapshot.
+    pub ledger_log_bytes: usize,
 }
 
 impl Config {
@@ -48,6 +56,9 @@ impl Config {
             segment_max_spans: 1_000_000,
             seal_after: Duration::from_secs(60),
             replace_after: Duration::from_secs(30),
+            part_spans: 4_096,
+            writer_rate: None,
+            ledger_log_bytes: Groups::<Ledger>::LOG_BYTES,
         }
     }
 }

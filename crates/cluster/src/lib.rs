@@ -29,5 +29,7 @@ pub use api::*;
 pub use bucket::StartError;
 pub use config::{Config, Host, Roles};
 pub use node::Node;
+#[doc(hidden)]
+pub use peer::Service;
 pub use read::TraceReader;
 pub use rescue::restore;

@@ -73,9 +73,20 @@ impl Node {
         members::check_seeds(&config, &network, Some(&charter)).await?;
         charter.keep(&disk).await?;
         let service = |service: Service| service.number(charter.id);
-        let root = Groups::open(disk.folder("root"), network.clone(), service(Service::RootGroup), random.number());
-        let ledgers =
-            Groups::open(disk.folder("ledger"), network.clone(), service(Service::TeamGroups), random.number());
+        let root = Groups::open_with_log_bytes(
+            disk.folder("root"),
+            network.clone(),
+            service(Service::RootGroup),
+            random.number(),
+            config.ledger_log_bytes,
+        );
+        let ledgers = Groups::open_with_log_bytes(
+            disk.folder("ledger"),
+            network.clone(),
+            service(Service::TeamGroups),
+            random.number(),
+            config.ledger_log_bytes,
+        );
         let (root, ledgers, journal) = futures::try_join!(root, ledgers, Journal::open(disk.folder("journal")))?;
         let core = Arc::new(Core {
             me: network.local().clone(),

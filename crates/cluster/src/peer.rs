@@ -24,6 +24,7 @@ pub const NUMBERINGS: u64 = 2_047;
 
 /// Every kind of call. Raft's two come first, and have room for services of their own.
 #[derive(Clone, Copy)]
+#[allow(missing_docs)]
 pub enum Service {
     RootGroup = 0,
     TeamGroups = 4,
@@ -44,6 +45,11 @@ impl Service {
     /// Each cluster numbers its services differently, so a node of an earlier one on the same address is not heard.
     pub fn number(self, cluster: u64) -> u16 {
         (1 + cluster % NUMBERINGS) as u16 * 32 + self as u16
+    }
+
+    /// Whether that is its number in some cluster. The simulation stages races by it.
+    pub fn is_numbered(self, number: u16) -> bool {
+        number >= 32 && number % 32 == self as u16
     }
 }
 

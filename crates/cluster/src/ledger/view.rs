@@ -214,8 +214,15 @@ impl View {
                 self.deletions += 1;
                 Arc::make_mut(&mut self.purging).insert(*trace, self.deletions);
             }
-            Change::Purged(through) => Arc::make_mut(&mut self.purging).retain(|_, number| *number > *through),
+            Change::Purged(through) => self.purged(*through),
         }
+    }
+
+    /// The copies of those traces that once stood are gone, and no job will apply the marks that named them.
+    fn purged(&mut self, through: u64) {
+        let gone = |trace| self.purging.get(&trace).is_some_and(|&number| number <= through);
+        Arc::make_mut(&mut self.marks).retain(|(key, saved), replaced| saved == replaced || !gone(key.trace));
+        Arc::make_mut(&mut self.purging).retain(|_, number| *number > through);
     }
 
     fn commit(&mut self, batches: &[(u64, u32, Content)], marks: &[Mark]) {

@@ -88,6 +88,7 @@ pub async fn beat(core: Arc<Core>) {
     loop {
         let Some(node) = candidates.pop() else {
             let placement = core.placement();
+            told.extend(core.root.voters(0).into_iter().flatten().chain(core.members.signposted.lock().clone()));
             let known = placement.roster.voters.last().into_iter().flatten().chain(&core.config.seeds);
             for node in std::mem::take(&mut told).iter().chain(known) {
                 if !candidates.contains(node) {
@@ -102,6 +103,7 @@ pub async fn beat(core: Arc<Core>) {
         match core.call(&node, &core.own_beat()).await {
             Ok(Reply::News(news)) => {
                 news.into_iter().for_each(|news| core.absorb(news));
+                *core.members.answered.lock() = Instant::now();
                 candidates = vec![node];
                 let forming = !core.is_listed() || core.members.starting.lock().is_some();
                 sleep(if forming && core.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;

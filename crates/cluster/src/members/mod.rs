@@ -4,6 +4,7 @@ mod beat;
 mod founding;
 mod placement;
 mod readiness;
+mod signpost;
 mod steward;
 mod voters;
 
@@ -13,6 +14,7 @@ pub use founding::check_seeds;
 use parking_lot::Mutex;
 pub use placement::{Placement, mix};
 use tidewrack_mesh::Addr;
+use tokio::time::Instant;
 
 use crate::{Config, bucket::Charter, ledger::root::Roster, node::Core};
 
@@ -21,6 +23,10 @@ pub struct Members {
     placement: Mutex<Arc<Placement>>,
     /// The first step of starting that is not done yet.
     starting: Mutex<Option<String>>,
+    /// The root group's voters according to the bucket, if the node had to look.
+    signposted: Mutex<Vec<Addr>>,
+    /// When the root leader last answered.
+    answered: Mutex<Instant>,
     /// What the root leader has heard from each node.
     heard: Mutex<BTreeMap<Addr, beat::Heard>>,
 }
@@ -31,6 +37,8 @@ impl Members {
         Self {
             placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
             starting: Mutex::new(Some("starting".into())),
+            signposted: Mutex::default(),
+            answered: Mutex::new(Instant::now()),
             heard: Mutex::default(),
         }
     }
@@ -42,6 +50,7 @@ pub fn start(core: &Arc<Core>) {
     founding::serve_hello(core);
     core.point_at_voters();
     core.keep_running(readiness::join(core.clone()));
+    core.keep_running(signpost::tend(core.clone()));
     core.keep_running(beat::beat(core.clone()));
     core.keep_running(steward::steward(core.clone()));
 }

@@ -21,6 +21,8 @@ pub struct Catalog {
     oldest: Vec<u32>,
     /// Each directory, with the index of the segment behind each of its columns that still has one.
     pub listings: Vec<(Arc<Listing>, Vec<Option<u32>>)>,
+    /// The size of all the segments.
+    pub stored: u64,
     searchers: usize,
 }
 
@@ -37,7 +39,7 @@ impl Catalog {
         // Powers of two, so that a growing team's segments rarely move.
         let searchers =
             ((segments.len() as u64 / PER_SEARCHER.0 + stored / PER_SEARCHER.1) as usize).next_power_of_two();
-        Self { segments, oldest, listings, searchers: searchers.max(FEWEST_SEARCHERS) }
+        Self { segments, oldest, listings, stored, searchers: searchers.max(FEWEST_SEARCHERS) }
     }
 
     /// The segments' indexes, by how early in `order` their spans can come.

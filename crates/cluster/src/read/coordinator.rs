@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use super::{
     cursor::{Cursor, Signer},
     plan::Plan,
     searcher::Operation,
-    snapshot::Snapshot,
+    snapshot::{Snapshot, in_time},
 };
 use crate::{
     Caller, Node, Result, SearchReply, SearchRequest,
@@ -36,9 +37,9 @@ const KNOWN_FIELDS: usize = 100_000;
 /// The most fields of one query that are looked for in the team's spans.
 const FIELDS_CHECKED: usize = 16;
 
-/// Passes a search to one of its team's coordinators.
+/// Passes a search to one of its team's coordinators, with the time that others have already taken over it.
 #[derive(Serialize, Deserialize)]
-pub struct Coordinate(Caller, SearchRequest);
+pub struct Coordinate(Caller, SearchRequest, Duration);
 
 impl Call for Coordinate {
     const SERVICE: Service = Service::Coordinate;
@@ -48,7 +49,7 @@ impl Call for Coordinate {
         let (engine, team) = (&core.engine, self.0.team);
         let work =
             if self.1.is_scan() { engine.admit_scan(team).await? } else { engine.admit(team, Class::Search).await? };
-        Ok((core.coordinate(&self.0, &work, &self.1).await?, Vec::new()))
+        Ok((core.coordinate(&self, &work).await?, Vec::new()))
     }
 }
 
@@ -63,49 +64,49 @@ impl Node {
         let (core, placement) = (&self.0, self.0.placement());
         let mut coordinators = placement.searchers(caller.team);
         coordinators.truncate(COORDINATORS);
-        let call = Coordinate(*caller, request);
+        let (mut call, began) = (Coordinate(*caller, request, Duration::ZERO), Instant::now());
         if !coordinators.is_empty() && !coordinators.contains(&core.me) {
             let first = core.random.number() as usize % coordinators.len();
             coordinators.rotate_left(first);
             for node in coordinators.iter().filter(|node| core.healthy(&placement, node)).take(3) {
                 match core.call(node, &call).await {
-                    Err(Fault::Elsewhere(_)) => {}
+                    Err(Fault::Elsewhere(_)) => call.2 = began.elapsed(),
                     outcome => return Ok(outcome.inspect(|reply| work.charge_remote(reply.stats))?),
                 }
             }
         }
-        Ok(core.coordinate(caller, work, &call.1).await?)
+        Ok(core.coordinate(&call, work).await?)
     }
 
     /// The fields of the team's spans, in order.
     pub async fn fields(&self, caller: &Caller, work: &Work) -> Result<Vec<String>> {
         let (began, mut snapshot) = (Instant::now(), Snapshot::take(&self.0, caller, work, None).await?);
-        for replans in 0.. {
-            let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()), Order::Newest);
-            match snapshot.scatter(Operation::Fields, &[extents, segments].concat()).await {
-                Ok(told) => return Ok(told.fields.into_iter().collect()),
-                Err(fault) => snapshot = snapshot.replan(fault, began, replans).await?,
+        let deadline = snapshot.deadline(began);
+        let plans = async {
+            for replans in 0.. {
+                let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()), Order::Newest);
+                match snapshot.scatter(Operation::Fields, &[extents, segments].concat()).await {
+                    Ok(told) => return Ok(told.fields.into_iter().collect()),
+                    Err(fault) => snapshot = snapshot.replan(fault, began, replans).await?,
+                }
             }
-        }
-        unreachable!("replanning gives up")
+            unreachable!("replanning gives up")
+        };
+        Ok(in_time(deadline, plans).await?)
     }
 }
 
 impl Core {
-    async fn coordinate(
-        self: &Arc<Self>,
-        caller: &Caller,
-        work: &Work,
-        request: &SearchRequest,
-    ) -> Outcome<SearchReply> {
+    async fn coordinate(self: &Arc<Self>, call: &Coordinate, work: &Work) -> Outcome<SearchReply> {
         tokio::select! {
             biased;
-            reply = self.search(caller, work, request) => reply,
+            reply = self.search(call, work) => reply,
             refusal = work.overdue() => Err(refusal.into()),
         }
     }
 
-    async fn search(self: &Arc<Self>, caller: &Caller, work: &Work, request: &SearchRequest) -> Outcome<SearchReply> {
+    async fn search(self: &Arc<Self>, call: &Coordinate, work: &Work) -> Outcome<SearchReply> {
+        let Coordinate(caller, request, spent) = call;
         let signer = Signer::new(&self.config.secret, self.charter.id, caller.team, request);
         let cursor = request.cursor.as_deref().map(|text| signer.open(text)).transpose()?;
         // An ordinary page is covered by its place at the door.
@@ -119,18 +120,22 @@ impl Core {
         };
         let began = Instant::now();
         let mut snapshot = Snapshot::take(self, caller, work, cursor.map(|cursor| cursor.snapshot)).await?;
-        for replans in 0.. {
-            match snapshot.reply(&search, request.snippets).await {
-                Ok(mut reply) => {
-                    let last = reply.hits.last().filter(|_| reply.hits.len() == request.limit);
-                    reply.next_cursor =
-                        last.map(|(hit, _)| signer.sign(Cursor { snapshot: snapshot.sequence, after: hit.key }));
-                    return Ok(reply);
+        let deadline = snapshot.deadline(began) - *spent;
+        let plans = async {
+            for replans in 0.. {
+                match snapshot.reply(&search, request.snippets).await {
+                    Ok(mut reply) => {
+                        let last = reply.hits.last().filter(|_| reply.hits.len() == request.limit);
+                        reply.next_cursor =
+                            last.map(|(hit, _)| signer.sign(Cursor { snapshot: snapshot.sequence, after: hit.key }));
+                        return Ok(reply);
+                    }
+                    Err(fault) => snapshot = snapshot.replan(fault, began, replans).await?,
                 }
-                Err(fault) => snapshot = snapshot.replan(fault, began, replans).await?,
             }
-        }
-        unreachable!("replanning gives up")
+            unreachable!("replanning gives up")
+        };
+        in_time(deadline, plans).await
     }
 }
 

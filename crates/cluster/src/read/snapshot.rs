@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
 use tidewrack_index::{Filter, Order, Place};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     catalog::Searchers,
@@ -30,6 +30,16 @@ use crate::{
 /// Planning again stops after this long, unless the team's layout keeps changing.
 const PATIENCE: Duration = Duration::from_millis(1_500);
 const REPLANS: usize = 8;
+/// A request meets several waits, each with a limit of its own. Together they must leave time to refuse within five seconds.
+const DEADLINE: Duration = Duration::from_millis(4_700);
+/// A request to a large team may have real work for longer: another second for each of these many bytes or segments.
+const SLOWEST: (u64, u64) = (8 << 20, 100);
+
+/// Gives up on a request at its [`Snapshot::deadline`].
+pub async fn in_time<T>(deadline: Instant, request: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+    let late = || Fault::unavailable("the data that this needs did not come in time");
+    timeout_at(deadline, request).await.unwrap_or_else(|_| Err(late()))
+}
 
 /// The team's spans as of one sequence number, and where they are according to one view. A later view does as well.
 ///
@@ -92,6 +102,13 @@ impl Snapshot {
             sleep(Duration::from_millis(100)).await;
         }
         Ok(newer)
+    }
+
+    /// When a request that began at this instant is refused.
+    pub fn deadline(&self, began: Instant) -> Instant {
+        let unsealed: u64 = self.extents.iter().map(|(_, extent, _)| extent.content.bytes).sum();
+        let bytes = self.current.catalog().stored + unsealed;
+        began + DEADLINE + Duration::from_secs(bytes / SLOWEST.0 + u64::from(self.segments()) / SLOWEST.1)
     }
 
     pub fn segments(&self) -> u32 {

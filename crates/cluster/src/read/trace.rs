@@ -9,7 +9,12 @@ use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
+use super::{
+    coordinator::plain_search,
+    plan::Plan,
+    searcher::Operation,
+    snapshot::{Snapshot, in_time},
+};
 use crate::{
     Caller, Node, Result, TraceChunk,
     fault::{Fault, Outcome},
@@ -33,6 +38,8 @@ pub struct TraceReader {
     more: Option<Option<SpanKey>>,
     fetching: VecDeque<AbortOnDropHandle<Outcome<TraceChunk>>>,
     delivered: Option<SpanKey>,
+    /// Until the first chunk, when the request began.
+    began: Option<Instant>,
 }
 
 impl Node {
@@ -46,6 +53,7 @@ impl Node {
     ) -> Result<TraceReader> {
         let filter = Filter { trace: Some(trace), span, ..Filter::default() };
         Ok(TraceReader {
+            began: Some(Instant::now()),
             snapshot: Arc::new(Snapshot::take(&self.0, caller, work, None).await?),
             search: plain_search(Query::And(Vec::new()), filter, Order::Oldest, PAGE),
             located: VecDeque::new(),
@@ -59,7 +67,11 @@ impl Node {
 impl TraceReader {
     /// The next spans, or `None` at the end of the trace.
     pub async fn next(&mut self) -> Result<Option<TraceChunk>> {
-        let began = Instant::now();
+        let began = self.began.take().unwrap_or_else(Instant::now);
+        Ok(in_time(self.snapshot.deadline(began), self.find_next(began)).await?)
+    }
+
+    async fn find_next(&mut self, began: Instant) -> Outcome<Option<TraceChunk>> {
         for replans in 0.. {
             match self.fetch_next().await {
                 Ok(chunk) => {
@@ -74,7 +86,7 @@ impl TraceReader {
                     let (old, new) = (&self.snapshot.current.view, &newer.current.view);
                     let expired = self.delivered.is_some_and(|key| key.start < new.settings.retain_from);
                     if self.delivered.is_some() && (old.deletions != new.deletions || expired) {
-                        return Err(Fault::unavailable("spans were deleted while the trace was being read").into());
+                        return Err(Fault::unavailable("spans were deleted while the trace was being read"));
                     }
                     self.snapshot = Arc::new(newer);
                 }

@@ -61,7 +61,10 @@ async fn tick(core: Arc<Core>, group: u32) {
             elapsed: began.elapsed().min(2 * TICK).as_millis() as u64,
             wall: (core.wall_clock)(),
             budget: (core.engine.shares().ledger / SHARE_OF_LEDGERS / HELD_BYTES) as u64,
-            writer_rate: (WRITER_RATE.0 * core.config.cores as u64).min(WRITER_RATE.1),
+            writer_rate: core
+                .config
+                .writer_rate
+                .unwrap_or((WRITER_RATE.0 * core.config.cores as u64).min(WRITER_RATE.1)),
         };
         core.ledgers.propose(group, Command::Tick(tick)).await.ok();
     }

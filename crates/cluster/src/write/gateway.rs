@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::{
-    split::{self, PART_BYTES, PART_SPANS, Piece},
+    split::{self, PART_BYTES, Piece},
     writer::Write,
 };
 use crate::{
@@ -130,13 +130,14 @@ impl Attempt {
         let healthy = writers.iter().take_while(|node| self.core.healthy(&placement, node)).count();
         let usable = writers.get(..healthy.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
         let (slots, shared) = (split::slots(&placement, usable, self.gate.advice.lock().width), spans.clone());
-        let pieces = cpu_if(spans.len() > 256, &self.work, move || split::split(&shared, &slots)).await;
+        let part_spans = self.core.config.part_spans;
+        let pieces = cpu_if(spans.len() > 256, &self.work, move || split::split(&shared, &slots, part_spans)).await;
 
         // One record of a million identities would stall the group's other teams, and a slow request could never
         // pass a floor that keeps rising. Staging answers both.
         let bytes: usize = pieces.iter().map(|piece| piece.bytes).sum();
         let request = self.request;
-        if spans.len() > PART_SPANS || bytes > 2 * PART_BYTES {
+        if spans.len() > part_spans || bytes > 2 * PART_BYTES {
             self.staged = true;
             self.propose(TeamCommand::Stage { request, parts: Vec::new() }).await?;
         }

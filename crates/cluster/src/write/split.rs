@@ -8,8 +8,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::members::{Placement, mix};
 
-/// A part's identities make one ledger record of at most about 230 KB.
-pub const PART_SPANS: usize = 4_096;
 /// A part is no larger, unless one span is.
 pub const PART_BYTES: usize = 4 << 20;
 
@@ -45,7 +43,7 @@ pub fn settle(spans: &mut Vec<Span>) {
 }
 
 /// Splits settled spans among the slots, of which there must be one at least.
-pub fn split(spans: &[Span], slots: &[Slot]) -> Vec<Piece> {
+pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
     let slot_hashes: Vec<_> = slots.iter().map(|slot| mix(Placement::hash(&slot.node), slot.lane.into())).collect();
     let mut origins = HashMap::new();
     let mut order: Vec<(u32, u32, u32)> = (0..)
@@ -66,7 +64,7 @@ pub fn split(spans: &[Span], slots: &[Slot]) -> Vec<Piece> {
         let added = span.body.len() + if last == Some((slot, origin)) { 0 } else { origin_bytes };
         // A huge origin would otherwise be sent again with every span.
         let fits =
-            |piece: &&mut Piece| piece.spans.len() < PART_SPANS && piece.bytes + added <= PART_BYTES + origin_bytes;
+            |piece: &&mut Piece| piece.spans.len() < part_spans && piece.bytes + added <= PART_BYTES + origin_bytes;
         match pieces.last_mut().filter(|_| last.is_some_and(|(last, _)| last == slot)).filter(fits) {
             Some(piece) => {
                 piece.spans.push(span.clone());
