@@ -1,0 +1,212 @@
+//! An object store in memory that is slow, fails, and finishes writes whose callers have gone.
+
+use std::{fmt, ops::Range, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
+};
+use parking_lot::Mutex;
+use tidewrack_engine::{PAGE, Store};
+use tidewrack_mesh::sim::{Life, Rng};
+use tokio::{runtime::Handle, time::sleep};
+
+/// A request, as a staged race sees it.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Verb {
+    Get,
+    Put,
+    Delete,
+    List,
+}
+
+type Filter = Box<dyn Fn(Verb, &str) -> bool + Send>;
+
+#[derive(Clone)]
+pub struct Bucket {
+    objects: Arc<InMemory>,
+    weather: Arc<Mutex<Weather>>,
+    /// The store's own runtime, which no node's crash touches.
+    runtime: Handle,
+}
+
+struct Weather {
+    rng: Rng,
+    delay_ms: Range<u64>,
+    /// The chance of each of: failing, failing after it took effect, and taking seconds.
+    trouble: f64,
+    outages: u32,
+    hold: Option<Filter>,
+    held: u64,
+}
+
+fn injected() -> Error {
+    Error::Generic { store: "simulated", source: "injected failure".into() }
+}
+
+impl Bucket {
+    pub fn new(rng: Rng) -> Self {
+        let weather = Weather { rng, delay_ms: 30..100, trouble: 0.0, outages: 0, hold: None, held: 0 };
+        Self { objects: Arc::default(), weather: Arc::new(Mutex::new(weather)), runtime: Handle::current() }
+    }
+
+    /// A healthy bucket with what this one holds at this instant.
+    pub fn copy(&self) -> Self {
+        Self { objects: Arc::new(self.objects.fork()), ..Self::new(self.weather.lock().rng.fork()) }
+    }
+
+    /// The store as one process sees it, or as the test does.
+    pub fn store(&self, life: Option<Life>) -> Store {
+        Store::new(vec![Arc::new(Client { bucket: self.clone(), life })])
+    }
+
+    pub fn set_weather(&self, delay_ms: Range<u64>, trouble: f64) {
+        let mut weather = self.weather.lock();
+        (weather.delay_ms, weather.trouble) = (delay_ms, trouble);
+    }
+
+    /// Fails every request for a while.
+    pub async fn outage(&self, length: Duration) {
+        self.weather.lock().outages += 1;
+        sleep(length).await;
+        self.weather.lock().outages -= 1;
+    }
+
+    /// Keeps the requests that pass the filter waiting, until the next call.
+    pub fn hold(&self, filter: impl Fn(Verb, &str) -> bool + Send + 'static) {
+        let mut weather = self.weather.lock();
+        weather.hold = Some(Box::new(filter));
+        weather.held = 0;
+    }
+
+    pub fn release(&self) {
+        self.weather.lock().hold = None;
+    }
+
+    /// Whether the present filter has caught a request.
+    pub fn is_holding(&self) -> bool {
+        self.weather.lock().held > 0
+    }
+
+    /// Segments and directories.
+    pub async fn data(&self) -> Vec<ObjectMeta> {
+        self.objects.list(Some(&"data".into())).try_collect().await.unwrap()
+    }
+
+    /// Their size without the pages' checksums, as the status report counts it.
+    pub async fn data_bytes(&self) -> u64 {
+        self.data().await.iter().map(|object| object.size - 4 * object.size.div_ceil(PAGE as u64 + 4)).sum()
+    }
+
+    /// The objects themselves, to damage them.
+    pub fn objects(&self) -> &InMemory {
+        &self.objects
+    }
+
+    async fn serve<T>(self, verb: Verb, path: Path, act: impl Future<Output = Result<T>>) -> Result<T> {
+        let (delay, lost, reply_lost) = {
+            let Weather { rng, delay_ms, trouble, outages, .. } = &mut *self.weather.lock();
+            let stall = if rng.chance(*trouble) { rng.millis(0..8_000) } else { Duration::ZERO };
+            (rng.millis(delay_ms.clone()) + stall, *outages > 0 || rng.chance(*trouble), rng.chance(*trouble))
+        };
+        sleep(delay / 2).await;
+        while self.holds(verb, &path) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        let result = if lost { Err(injected()) } else { act.await };
+        sleep(delay / 2).await;
+        if reply_lost { Err(injected()) } else { result }
+    }
+
+    fn holds(&self, verb: Verb, path: &Path) -> bool {
+        let mut weather = self.weather.lock();
+        let held = weather.hold.as_ref().is_some_and(|filter| filter(verb, path.as_ref()));
+        weather.held += u64::from(held);
+        held
+    }
+}
+
+#[derive(Clone)]
+struct Client {
+    bucket: Bucket,
+    life: Option<Life>,
+}
+
+impl Client {
+    async fn request<T, F>(&self, verb: Verb, path: &Path, act: impl FnOnce(Arc<InMemory>, Path) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        if self.life.as_ref().is_some_and(|life| !life.step()) {
+            return std::future::pending().await;
+        }
+        let (bucket, act) = (self.bucket.clone(), act(self.bucket.objects.clone(), path.clone()));
+        self.bucket.runtime.spawn(bucket.serve(verb, path.clone(), act)).await.map_err(|_| injected())?
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("simulated bucket")
+    }
+}
+
+impl fmt::Display for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Client {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let put = async |objects: Arc<InMemory>, path: Path| {
+            if let (true, Ok(before)) = (path.as_ref().starts_with("data/"), objects.get(&path).await) {
+                assert!(
+                    before.bytes().await? == bytes::Bytes::from(payload.clone()),
+                    "{path} was used for two objects"
+                );
+            }
+            objects.put_opts(&path, payload, options).await
+        };
+        self.request(Verb::Put, path, put).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.request(Verb::Get, path, async |objects, path| objects.get_opts(&path, options).await).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let client = self.clone();
+        let delete = move |paths: Vec<Path>| {
+            let client = client.clone();
+            let first = paths[0].clone();
+            let delete = async |objects: Arc<InMemory>, _| {
+                Ok(objects.delete_stream(stream::iter(paths).map(Ok).boxed()).collect::<Vec<_>>().await)
+            };
+            async move { client.request(Verb::Delete, &first, delete).await.map(stream::iter) }
+        };
+        paths.try_chunks(1_000).map_err(|error| error.1).and_then(delete).try_flatten().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (client, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
+        let list = async |objects: Arc<InMemory>, prefix| Ok(objects.list(Some(&prefix)));
+        async move { client.request(Verb::List, &prefix, list).await }.into_stream().try_flatten().boxed()
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("`Store::new` writes each object in one request")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unreachable!("the engine lists without a delimiter")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("the engine never copies")
+    }
+}

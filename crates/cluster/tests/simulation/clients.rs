@@ -1,0 +1,280 @@
+//! A team's requests, each of which is recorded for the checker and held to promise 4.
+
+use std::{
+    cell::{Cell, RefCell, RefMut},
+    sync::Arc,
+    time::Duration,
+};
+
+use tidewrack_cluster::{Caller, Error, Node, Result, Scope, SearchReply, SearchRequest};
+use tidewrack_engine::{Class, Work};
+use tidewrack_index::Filter;
+use tidewrack_spans::{TraceId, otlp::Span, query::Query};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    check,
+    history::{Clock, History, Moment, NEVER, Read, Write},
+    spans::{Question, Version, Words},
+    world::{Machine, World},
+};
+
+/// Promise 4, and a few ticks.
+const ANSWER_WITHIN: Duration = Duration::from_millis(5_050);
+
+#[derive(Default)]
+pub struct Clients {
+    clock: RefCell<Clock>,
+    keys: RefCell<Vec<String>>,
+    histories: RefCell<Vec<History>>,
+    names: Cell<u64>,
+}
+
+impl Clients {
+    pub fn teams(&self) -> usize {
+        self.keys.borrow().len()
+    }
+
+    pub fn history(&self, team: usize) -> RefMut<'_, History> {
+        RefMut::map(self.histories.borrow_mut(), |histories| &mut histories[team])
+    }
+
+    pub fn inherit_keys(&self, other: &Self) {
+        self.keys.replace(other.keys.borrow().clone());
+        self.histories.replace(vec![History::default(); self.teams()]);
+    }
+
+    /// Panics if any team's history breaks a promise. Returns how many reads could not be judged.
+    pub fn check(&self) -> usize {
+        let check = |(team, history)| {
+            check::check(history, &self.clock.borrow()).unwrap_or_else(|why| panic!("team {team}: {why}"))
+        };
+        self.histories.borrow().iter().enumerate().map(check).sum()
+    }
+
+    /// A number that was not given out before.
+    pub fn fresh_name(&self) -> u64 {
+        self.names.replace(self.names.get() + 1) + 1
+    }
+}
+
+fn version(span: &Span) -> Version {
+    let version = Version { key: span.key, end: span.end, name: span.name().parse().unwrap() };
+    assert_eq!(span.body, version.span(&span.origin).body, "a span comes back as it was sent");
+    version
+}
+
+impl World {
+    pub fn now(&self) -> Moment {
+        self.clients.clock.borrow_mut().tick(self.sim.now())
+    }
+
+    pub async fn add_team(&self) {
+        // A creation that reports failure may have taken its name.
+        let create = |node: Node| {
+            let name = format!("team {:04}", self.clients.fresh_name());
+            async move { node.create_team(&name).await }
+        };
+        let key = self.admin("a team is created", create).await;
+        self.clients.keys.borrow_mut().push(key.api_key);
+        self.clients.histories.borrow_mut().push(History::default());
+    }
+
+    /// Sends a request as the HTTP layer would. `None` is a broken connection, or a refusal to try again after.
+    async fn request<T, F>(
+        &self,
+        (team, via): (usize, &Machine),
+        class: Class,
+        serve: impl FnOnce(Node, Caller, Work) -> F + Send + 'static,
+    ) -> Option<Result<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send,
+    {
+        let key = self.clients.keys.borrow()[team].clone();
+        let authenticate = async move |node: Node| node.authenticate(&key, Scope::Full).await;
+        let caller = self.in_time(via, class, authenticate).await?.unwrap();
+        let request = async move |node: Node| {
+            let work = node.engine().admit(caller.team, class).await?;
+            serve(node, caller, work).await
+        };
+        self.in_time(via, class, request).await
+    }
+
+    async fn in_time<T, F>(&self, via: &Machine, class: Class, request: impl FnOnce(Node) -> F) -> Option<Result<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (began, pauses) = (Instant::now(), via.pauses.get());
+        let outcome = via.ask(request).await?;
+        let (took, error) = (began.elapsed(), outcome.as_ref().err());
+        let paused = pauses % 2 == 1 || pauses != via.pauses.get();
+        // Beyond six nodes a search may be passed on whole, and the simulation can delay that unnoticed.
+        let passed_on = class == Class::Search && self.machines().len() > 6;
+        assert!(
+            took <= ANSWER_WITHIN || paused || passed_on,
+            "{} took {took:?} over a request of {class:?}: {error:?}",
+            via.addr
+        );
+        match outcome {
+            Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => {
+                tracing::info!(%error, "{} refused a request of {class:?} after {took:?}", via.addr);
+                None
+            }
+            other => Some(other),
+        }
+    }
+
+    /// Sends the spans once, with a marker of their own. Returns whether they were acknowledged.
+    pub async fn write(&self, team: usize, via: &Machine, spans: &[Version]) -> bool {
+        let (number, sent) = (self.clients.history(team).writes.len(), self.now());
+        let spans = [&[Version::marker(number as u64, self.sim.now().as_nanos() as u64)], spans].concat();
+        let origin = Arc::default();
+        let request = spans.iter().map(|span| span.span(&origin)).collect();
+        self.clients.history(team).writes.push(Write { spans, sent, acknowledged: NEVER });
+        let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request).await;
+        let saved = self.request((team, via), Class::Ingest, ingest).await.map(Result::unwrap).is_some();
+        tracing::debug!(team, number, saved, "a write to {} ended", via.addr);
+        if saved {
+            self.clients.history(team).writes[number].acknowledged = self.now();
+        }
+        saved
+    }
+
+    /// Sends the spans to any node until they are acknowledged.
+    pub async fn save(&self, team: usize, spans: &[Version]) {
+        self.until("a write is acknowledged", async || self.write(team, &self.any(), spans).await.then_some(())).await;
+    }
+
+    pub async fn delete(&self, team: usize, via: &Machine, trace: TraceId) -> bool {
+        let sent = self.now();
+        self.clients.history(team).deletions.entry(trace).or_insert((sent, NEVER));
+        let delete = async move |node: Node, caller, _| node.delete_trace(&caller, trace).await;
+        let deleted = self.request((team, via), Class::Ingest, delete).await.map(Result::unwrap).is_some();
+        if deleted {
+            let now = self.now();
+            self.clients.history(team).deletions.entry(trace).and_modify(|(_, done)| *done = now.min(*done));
+        }
+        deleted
+    }
+
+    fn begin_read(&self, question: Question) -> Read {
+        let (hits, totals) = Default::default();
+        Read { question, sent: self.now(), begun: NEVER, ended: NEVER, hits, totals, complete: false }
+    }
+
+    /// Starts a search whose pages are fetched one by one.
+    pub fn pager(&self, team: usize, question: Question) -> Pager<'_> {
+        Pager { world: self, team, read: self.begin_read(question), cursor: None }
+    }
+
+    /// Fetches one page. Returns its hits, unless it was refused.
+    pub async fn search(&self, team: usize, via: &Machine, question: Question) -> Option<Vec<Version>> {
+        let mut pager = self.pager(team, question);
+        pager.next(via).await.then(|| pager.read.hits.clone())
+    }
+
+    /// Searches for everything until some node answers.
+    pub async fn audit(&self, team: usize) -> Vec<Version> {
+        self.until("a search is answered", async || self.search(team, &self.any(), Question::everything()).await).await
+    }
+
+    pub async fn read_trace(&self, team: usize, via: &Machine, trace: TraceId) {
+        let mut read = self.begin_read(Question {
+            filter: Filter { trace: Some(trace), ..Filter::default() },
+            ..Question::everything()
+        });
+        let fetch = async move |node: Node, caller, work| {
+            let (mut reader, mut spans) = (node.read_trace(&caller, &work, trace, None).await?, Vec::new());
+            while let Some(chunk) = reader.next().await? {
+                spans.extend(chunk.spans.iter().map(version));
+            }
+            Ok(spans)
+        };
+        if let Some(hits) = self.request((team, via), Class::Search, fetch).await.map(Result::unwrap) {
+            let now = self.now();
+            (read.begun, read.ended, read.hits, read.complete) = (now, now, hits, true);
+            self.clients.history(team).reads.push(read);
+        }
+    }
+}
+
+/// A search in progress. What it has fetched is recorded when it is dropped.
+pub struct Pager<'a> {
+    world: &'a World,
+    team: usize,
+    pub read: Read,
+    cursor: Option<String>,
+}
+
+impl Pager<'_> {
+    /// Fetches the next page, and returns whether it was answered.
+    pub async fn next(&mut self, via: &Machine) -> bool {
+        self.try_next(via).await.map(Result::unwrap).is_some()
+    }
+
+    pub async fn try_next(&mut self, via: &Machine) -> Option<Result<()>> {
+        let question = &self.read.question;
+        let request = SearchRequest {
+            query: Query::parse(&question.words.syntax()).unwrap(),
+            filter: question.filter.clone(),
+            order: question.order,
+            limit: question.limit,
+            count: question.count,
+            snippets: question.snippets,
+            facets: None,
+            by_trace: question.by_trace,
+            cursor: self.cursor.clone(),
+        };
+        if self.cursor.is_none() {
+            self.read.sent = self.world.now();
+        }
+        let search = async |node: Node, caller, work| node.search(&caller, &work, request).await;
+        let reply = self.world.request((self.team, via), Class::Search, search).await;
+        Some(reply?.map(|reply| self.record(reply)))
+    }
+
+    /// Fetches up to `pages` more pages, each from any node, and gives up after as many refusals.
+    pub async fn fetch(&mut self, pages: usize, between: Duration) {
+        for _ in 0..pages {
+            self.next(&self.world.any()).await;
+            if self.read.complete {
+                return;
+            }
+            sleep(between).await;
+        }
+    }
+
+    fn record(&mut self, reply: SearchReply) {
+        let (read, now) = (&mut self.read, self.world.now());
+        let (question, hits) = (&read.question, reply.hits.len());
+        assert!(
+            hits == question.limit || (hits < question.limit && reply.next_cursor.is_none()),
+            "a page of {hits} hits"
+        );
+        assert_eq!(reply.total.is_some(), question.count);
+        for (hit, snippets) in reply.hits {
+            let hit = Version { key: hit.key, end: hit.end, name: hit.name.parse().unwrap() };
+            assert_eq!(
+                snippets.is_empty(),
+                !question.snippets || question.words == Words::Anything,
+                "{hit:?} {question:?}"
+            );
+            assert!(snippets.iter().all(|snippet| hit.text().contains(&snippet.text)), "{hit:?} has {snippets:?}");
+            read.hits.push(hit);
+        }
+        read.totals.extend(reply.total);
+        (read.begun, read.ended) = (read.begun.min(now), now);
+        read.complete = reply.next_cursor.is_none() && question.limit > 0;
+        self.cursor = reply.next_cursor;
+    }
+}
+
+impl Drop for Pager<'_> {
+    fn drop(&mut self) {
+        if self.read.begun != NEVER {
+            self.world.clients.history(self.team).reads.push(self.read.clone());
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! What goes wrong, and for how long. Faults overlap freely, except that disks are lost only within the contract's rule.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    sync::atomic::Ordering,
+    time::Duration,
+};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tidewrack_mesh::sim::{DiskImage, NetFaults, Rng};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::world::{Machine, POLL, World, seconds};
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Fault {
+    Crash,
+    PowerLoss,
+    PowerLossToAll,
+    Restart,
+    Pause,
+    Partition,
+    OneWayPartition,
+    BadNetwork,
+    WipedDisk,
+    OldDisk,
+    FullDisk,
+    FailedSync,
+    SlowDisk,
+    StoreOutage,
+    BadStore,
+    ClockJump,
+    Join,
+    Drain,
+    Destroy,
+}
+
+pub const ALL: [Fault; 19] = {
+    use Fault::*;
+    [
+        Crash,
+        PowerLoss,
+        PowerLossToAll,
+        Restart,
+        Pause,
+        Partition,
+        OneWayPartition,
+        BadNetwork,
+        WipedDisk,
+        OldDisk,
+        FullDisk,
+        FailedSync,
+        SlowDisk,
+        StoreOutage,
+        BadStore,
+        ClockJump,
+        Join,
+        Drain,
+        Destroy,
+    ]
+};
+const MOST_MACHINES: usize = 7;
+
+pub struct Nemesis<'a> {
+    world: &'a World,
+    /// Copies of disks from earlier in the run.
+    images: RefCell<Vec<(Rc<Machine>, DiskImage)>>,
+    /// The machines that must be drained by the end.
+    pub leaving: RefCell<Vec<Rc<Machine>>>,
+    /// Counts the faults that really struck.
+    pub struck: Cell<u64>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(world: &'a World) -> Self {
+        Self { world, images: RefCell::default(), leaving: RefCell::default(), struck: Cell::new(0) }
+    }
+
+    /// Draws faults for a while, and returns once all have ended.
+    pub async fn run(&self, faults: &[Fault], gap_ms: u64, length: Duration) {
+        let (mut rng, until, mut active) = (self.world.sim.rng(), Instant::now() + length, FuturesUnordered::new());
+        while Instant::now() < until {
+            let machine = self.world.any();
+            self.images.borrow_mut().push((machine.clone(), self.world.sim.disk(&machine.addr).image()));
+            active.push(self.strike(*rng.pick(faults), rng.fork()));
+            let all_ended = async {
+                while active.next().await.is_some() {}
+                std::future::pending::<()>().await;
+            };
+            timeout(rng.millis(0..2 * gap_ms), all_ended).await.ok();
+        }
+        active.collect::<()>().await;
+    }
+
+    async fn strike(&self, fault: Fault, mut rng: Rng) {
+        let (world, sim, machine) = (self.world, &self.world.sim, self.world.any());
+        let longest = *rng.pick(&[300, 2_000, 2_000, 9_000]);
+        let (length, disk) = (rng.millis(0..longest), sim.disk(&machine.addr));
+        tracing::info!("{fault:?} at {} for {length:?}", machine.addr);
+        self.struck.set(self.struck.get() + 1);
+        match fault {
+            Fault::Crash => self.stop(&machine, rng.range(0..60), length, false).await,
+            Fault::PowerLoss => self.stop(&machine, rng.range(0..60), length, true).await,
+            Fault::PowerLossToAll => {
+                let machines = world.machines();
+                join_all(machines.iter().map(|machine| self.stop(machine, 0, rng.millis(0..longest), true))).await;
+            }
+            Fault::Restart => {
+                timeout(seconds(12), machine.ask(async |node| node.shutdown().await)).await.ok();
+                self.stop(&machine, 0, length, false).await;
+            }
+            Fault::Pause => self.pause(&machine, length).await,
+            Fault::Partition | Fault::OneWayPartition => self.partition(&machine, fault, length, rng).await,
+            Fault::BadNetwork => {
+                let mut rate = |most| *rng.pick(&[0.0, most / 10.0, most]);
+                sim.set_faults(NetFaults {
+                    lose: rate(0.1),
+                    late: rate(0.1),
+                    repeat: rate(0.3),
+                    late_ms: 5..longest,
+                    ..NetFaults::default()
+                });
+                sleep(2 * length).await;
+                sim.set_faults(NetFaults::default());
+            }
+            Fault::WipedDisk | Fault::OldDisk => self.lose_disk(machine, fault, length, rng).await,
+            Fault::FullDisk => {
+                disk.set_free_bytes(*rng.pick(&[0, 3_000, 1 << 20]));
+                sleep(length).await;
+                disk.set_free_bytes(100 << 30);
+            }
+            Fault::FailedSync => {
+                disk.fail_syncs(*rng.pick(&[1, 1, 3, u32::MAX]));
+                sleep(length).await;
+                disk.fail_syncs(0);
+            }
+            Fault::SlowDisk => {
+                disk.set_sync_ms(1..*rng.pick(&[30, 300, 3_000]));
+                sleep(length).await;
+                disk.set_sync_ms(1..4);
+            }
+            Fault::StoreOutage => world.bucket.outage(length).await,
+            Fault::BadStore => {
+                world.bucket.set_weather(5..400, 0.1);
+                sleep(length).await;
+                world.bucket.set_weather(30..100, 0.005);
+            }
+            Fault::ClockJump => {
+                sim.jump_clock(&machine.addr, length * *rng.pick(&[1, 1, 400]));
+                machine.clock_error_ms.store(*rng.pick(&[0, 1_000, -3_600_000, 365 * 86_400_000]), Ordering::Relaxed);
+            }
+            Fault::Join if world.machines().len() < MOST_MACHINES => world.boot(&world.add_machine()),
+            Fault::Drain | Fault::Destroy => self.replace(machine, fault, length).await,
+            Fault::Join => self.spare(),
+        }
+    }
+
+    fn spare(&self) {
+        tracing::info!("that fault is not allowed now");
+        self.struck.set(self.struck.get() - 1);
+    }
+
+    /// Kills a node as it is about to take some step, and starts it again later.
+    async fn stop(&self, machine: &Machine, steps: u64, length: Duration, power_loss: bool) {
+        if let Some(process) = machine.process().filter(|_| steps > 0) {
+            process.life().end_after(steps);
+            let began = Instant::now();
+            while process.life().is_alive() && began.elapsed() < seconds(1) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        self.world.sim.crash(&machine.addr);
+        if power_loss {
+            self.world.sim.power_loss(&machine.addr);
+        }
+        sleep(length + POLL).await;
+        self.world.boot(machine);
+    }
+
+    async fn pause(&self, machine: &Machine, length: Duration) {
+        if machine.pauses.get() % 2 == 1 {
+            return self.spare();
+        }
+        let paused = machine.pauses.get() + 1;
+        machine.pauses.set(paused);
+        self.world.sim.pause(&machine.addr);
+        sleep(length).await;
+        if machine.pauses.get() == paused {
+            machine.pauses.set(paused + 1);
+            self.world.sim.resume(&machine.addr);
+        }
+    }
+
+    async fn partition(&self, machine: &Machine, fault: Fault, length: Duration, mut rng: Rng) {
+        let (company, bridge, outward) = (*rng.pick(&[0.0, 0.3]), *rng.pick(&[0.0, 0.0, 0.4]), rng.chance(0.5));
+        let all = self.world.machines().into_iter().map(|machine| machine.addr.clone());
+        let (inside, mut outside): (Vec<_>, Vec<_>) =
+            all.partition(|addr| *addr == machine.addr || rng.chance(company));
+        outside.retain(|_| !rng.chance(bridge));
+        tracing::info!(outward, "between {inside:?} and {outside:?}");
+        let (from, to) = if outward { (inside, outside) } else { (outside, inside) };
+        match fault {
+            Fault::Partition => self.world.sim.partition(&from, &to),
+            _ => from.iter().for_each(|from| to.iter().for_each(|to| self.world.sim.cut(from, to))),
+        }
+        sleep(length).await;
+        self.world.sim.heal();
+    }
+
+    /// Whether the machine can lose its disk and leave a majority of every group and extent intact. A cluster that
+    /// was founded with three nodes may have some of three replicas for a while, however it has grown.
+    fn may_forget(&self, machine: &Machine) -> bool {
+        self.world.forgetful() + usize::from(!machine.forgetful.get()) <= self.world.config.seeds.len() / 2
+    }
+
+    async fn lose_disk(&self, machine: Rc<Machine>, fault: Fault, length: Duration, mut rng: Rng) {
+        let (machine, image) = match fault {
+            Fault::OldDisk => {
+                Some(rng.pick(&self.images.borrow()).clone()).map(|(machine, image)| (machine, Some(image)))
+            }
+            _ => None,
+        }
+        .unwrap_or((machine, None));
+        if machine.retired.get() || !self.may_forget(&machine) {
+            return self.spare();
+        }
+        tracing::info!("{} loses its disk", machine.addr);
+        let disk = self.world.sim.disk(&machine.addr);
+        image.map_or_else(|| disk.wipe(), |image| disk.roll_back(&image));
+        machine.forgetful.set(true);
+        self.stop(&machine, 0, length, rng.chance(0.5)).await;
+    }
+
+    /// Adds a node and has another leave, in good order or by dying for good.
+    async fn replace(&self, machine: Rc<Machine>, fault: Fault, length: Duration) {
+        let world = self.world;
+        if self.leaving.borrow().len() >= 2 || (fault == Fault::Destroy && !self.may_forget(&machine)) {
+            return self.spare();
+        }
+        if self.leaving.borrow().iter().any(|other| other.addr == machine.addr)
+            || world.machines().iter().any(|other| other.ready().is_err())
+        {
+            return self.spare();
+        }
+        self.leaving.borrow_mut().push(machine.clone());
+        let newcomer = world.add_machine();
+        world.boot(&newcomer);
+        if fault == Fault::Destroy {
+            machine.retired.set(true);
+            machine.forgetful.set(true);
+            world.sim.power_loss(&machine.addr);
+        }
+        sleep(length + seconds(1)).await;
+        // Until the newcomer counts, a drain would shrink the cluster and so the minority that may fail.
+        if newcomer.ready().is_ok() && self.leaving.borrow().len() == 1 {
+            let addr = machine.addr.clone();
+            let drained =
+                timeout(seconds(15), world.any().ask(async move |node| node.drain(addr.as_str()).await)).await;
+            tracing::info!("draining {} gave {drained:?}", machine.addr);
+            if matches!(drained, Ok(Some(Ok(())))) {
+                world.switch_off(&machine);
+                self.leaving.borrow_mut().retain(|other| other.addr != machine.addr);
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Sending a span again never makes a second one, and never brings back one that was replaced or deleted.
+
+use super::*;
+use crate::{bucket::Verb, spans::trace};
+
+#[test]
+fn racing_resends_leave_one_copy() {
+    play(3, calm(), async |world| {
+        let machines = world.machines();
+        let versions = [[span(1), finished(span(2))], [span(1), span(2)], [span(1), span(2)]];
+        futures::future::join_all(machines.iter().zip(&versions).map(|(via, spans)| world.save_via(via, spans))).await;
+        assert_eq!(world.spans().await, [span(1), finished(span(2))]);
+        world.flush().await;
+        assert_eq!(world.spans().await, [span(1), finished(span(2))]);
+    });
+}
+
+#[test]
+fn a_resend_meets_its_copy_however_long_that_has_been_sealed_or_unsealed() {
+    play(3, calm(), async |world| {
+        world.save(TEAM, &[span(1), finished(span(2))]).await;
+        for sealed in [false, true] {
+            if sealed {
+                world.flush().await;
+            }
+            wait(30_000).await;
+            world.save(TEAM, &[span(1), span(2)]).await;
+            assert_eq!(world.spans().await, [span(1), finished(span(2))]);
+        }
+    });
+}
+
+/// The writer is cut off while a span is saved, sealed, and forgotten by the ledger. It then takes a resend.
+#[test]
+fn a_check_against_old_segments_is_rejected() {
+    let rejected = play_every_cast(calm(), async |world, [writer, other, _]| {
+        world.save_via(&writer, &[span(1)]).await;
+        world.flush().await;
+        wait(1_000).await;
+        world.isolate(&writer);
+        world.save_via(&other, &[span(2)]).await;
+        world.flush_via(&other).await;
+        wait(8_000).await;
+        world.sim.heal();
+        wait(3_000).await;
+        world.save_via(&writer, &[span(2)]).await;
+        assert_eq!(world.spans().await, [span(1), span(2)]);
+        writer.counter("write_retries") > 0
+    });
+    assert!(rejected.contains(&true));
+}
+
+#[test]
+fn a_merge_does_not_revive_a_span_replaced_while_it_ran() {
+    play(3, calm(), async |world| {
+        world.seal_each(1..=3).await;
+        world.save(TEAM, &[span(4)]).await;
+        world.hold_the_merge_after_one_seal().await;
+        world.save(TEAM, &[finished(span(1))]).await;
+        world.bucket.release();
+        world.until_segments(1).await;
+        assert_eq!(world.spans().await, [finished(span(1)), span(2), span(3), span(4)]);
+    });
+}
+
+#[test]
+fn a_seal_does_not_revive_a_span_replaced_while_it_ran() {
+    play(3, calm(), async |world| {
+        world.save(TEAM, &[span(1)]).await;
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        tokio::join!(world.flush(), async {
+            world.until_held().await;
+            world.save(TEAM, &[finished(span(1))]).await;
+            world.bucket.release();
+        });
+        assert_eq!(world.spans().await, [finished(span(1))]);
+    });
+}
+
+#[test]
+fn a_retry_does_not_revive_a_deleted_trace() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        assert!(world.delete(TEAM, &world.any(), trace(1)).await);
+        world
+            .until("it is purged", async || (world.team_statuses().await[0].deletions_pending == 0).then_some(()))
+            .await;
+        wait(10_000).await;
+        world.save(TEAM, &[span(1), span(2)]).await;
+        assert_eq!(world.spans().await, []);
+        world.flush().await;
+        assert_eq!(world.spans().await, []);
+    });
+}
+
+/// The reply to a commit is lost, so the gateway proposes it again.
+#[test]
+fn a_commit_that_is_proposed_twice_counts_once() {
+    play_every_cast(calm(), async |world, [gateway, other, _]| {
+        world.save_via(&gateway, &[span(2)]).await;
+        let addr = gateway.addr.clone();
+        let mut lost = false;
+        world.sim.intercept(move |message| {
+            let is_commit = is(message, Service::TeamGroups) && message.from == addr && message.body.len() > 150;
+            only_if(is_commit && message.is_reply && !std::mem::replace(&mut lost, true), Verdict::Lose)
+        });
+        world.save_via(&gateway, &[span(1)]).await;
+        world.save_via(&other, &[Version { name: 1, ..span(1) }]).await;
+        assert_eq!(world.spans().await, [Version { name: 1, ..span(1) }, span(2)]);
+        assert_eq!(world.total("write_retries"), 0);
+    });
+}

@@ -1,0 +1,142 @@
+//! A search sees one snapshot, which is never stale, and its cursor keeps seeing it.
+
+use std::sync::atomic::Ordering;
+
+use tidewrack_cluster::Error;
+
+use super::*;
+use crate::{bucket::Verb, clients::Pager};
+
+#[test]
+fn a_node_that_is_cut_off_refuses_rather_than_answers_from_the_past() {
+    play_every_cast(calm(), async |world, [lonely, other, _]| {
+        world.seal_each([1]).await;
+        assert!(world.spans_via(&lonely).await.is_some());
+        // Paused first, so that a leader wakes up still believing that it leads.
+        world.sim.pause(&lonely.addr);
+        world.isolate(&lonely);
+        world.save_via(&other, &[span(2)]).await;
+        world.sim.resume(&lonely.addr);
+        assert_eq!(world.spans_via(&lonely).await, None);
+    });
+}
+
+#[test]
+fn a_search_does_not_share_a_barrier_that_began_before_it() {
+    play_every_cast(calm(), async |world, [reader, other, _]| {
+        world.save_via(&other, &[span(1)]).await;
+        world.spans_via(&reader).await.unwrap();
+        let (addr, mut first) = (reader.addr.clone(), None);
+        world.sim.intercept(move |message| {
+            let is_answer = is(message, Service::TeamGroups) && message.from == addr && message.is_reply;
+            only_if(is_answer && *first.get_or_insert_with(|| message.body.clone()) == message.body, Verdict::Hold)
+        });
+        let second = async {
+            wait(50).await;
+            world.save_via(&other, &[span(2)]).await;
+            let release = async {
+                wait(20).await;
+                world.let_everything_pass();
+            };
+            tokio::join!(world.spans_via(&reader), release).0
+        };
+        assert_eq!(tokio::join!(world.spans_via(&reader), second).1, Some(vec![span(1), span(2)]));
+    });
+}
+
+/// Starts paging through four spans, and then replaces them all and has everything merged.
+async fn page_and_replace(world: &World) -> Pager<'_> {
+    world.save(TEAM, &[1, 2, 3, 4].map(span)).await;
+    let mut pager = world.pager(TEAM, Question { limit: 1, ..Question::everything() });
+    assert!(pager.next(&world.any()).await);
+    world.save(TEAM, &[1, 2, 3, 4].map(span).map(finished)).await;
+    world.seal_each(5..=8).await;
+    world.until_segments(1).await;
+    pager
+}
+
+#[test]
+fn a_cursor_keeps_its_snapshot_through_seals_merges_and_clock_jumps() {
+    for nodes in [1, 3] {
+        play(nodes, calm(), async |world| {
+            let mut pager = page_and_replace(world).await;
+            for _ in 0..3 {
+                world.machines().iter().for_each(|machine| world.sim.jump_clock(&machine.addr, seconds(3_600)));
+                wait(3_000).await;
+            }
+            pager.fetch(20, Duration::ZERO).await;
+            assert!(pager.read.complete);
+            assert_eq!(pager.read.hits[..4], [1, 2, 3, 4].map(span));
+        });
+    }
+}
+
+#[test]
+fn a_cursor_lasts_ten_minutes_and_then_expires_rather_than_lies() {
+    play(1, calm(), async |world| {
+        let mut pager = page_and_replace(world).await;
+        wait(590_000).await;
+        assert!(pager.next(&world.any()).await);
+        assert_eq!(pager.read.hits, [span(1), span(2)]);
+        wait(300_000).await;
+        assert_eq!(pager.try_next(&world.any()).await, Some(Err(Error::CursorExpired)));
+    });
+}
+
+#[test]
+fn a_search_whose_extent_is_sealed_under_it_plans_again() {
+    play(3, calm(), async |world| {
+        world.add_machine();
+        world.start_all().await;
+        let mut expected = Vec::new();
+        // One of the four holds no copy of the extent.
+        for (id, reader) in (1..).zip(world.machines()) {
+            world.save(TEAM, &[span(id)]).await;
+            expected.push(span(id));
+            let began = world.sim.now();
+            world.sim.intercept(move |message| {
+                let names_extent = is(message, Service::Ask) && !message.is_reply && message.body.len() < 80;
+                let sealed = tidewrack_mesh::sim::turn().0 > began + seconds(1);
+                only_if(names_extent, if sealed { Verdict::Lose } else { Verdict::Hold })
+            });
+            let seal = async {
+                wait(50).await;
+                world.flush().await;
+            };
+            assert_eq!(tokio::join!(world.spans_via(&reader), seal).0, Some(expected.clone()));
+            world.let_everything_pass();
+            wait(1_000).await;
+        }
+        assert!(world.total("search_replans") > 0);
+    });
+}
+
+/// The barrier and the store are each slow, and each within its own limit. `World::search` checks the five seconds.
+#[test]
+fn slow_steps_do_not_add_up_to_a_late_refusal() {
+    play_every_cast(calm(), async |world, [reader, first, second]| {
+        world.seal_each([1]).await;
+        world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("data"));
+        world.restart_all().await;
+        assert_eq!(world.spans_via(&reader).await, None);
+        [&first, &second].into_iter().for_each(|other| world.sim.pause(&other.addr));
+        let resume = async {
+            wait(2_000).await;
+            [&first, &second].into_iter().for_each(|other| world.sim.resume(&other.addr));
+        };
+        assert_eq!(tokio::join!(world.spans_via(&reader), resume).0, None);
+    });
+}
+
+#[test]
+fn a_wall_clock_that_jumps_ahead_expires_nothing() {
+    play(3, calm(), async |world| {
+        let name = world.team_statuses().await.remove(0).name;
+        let set = world.any().ask(async move |node| node.set_retention(&name, Some(seconds(86_400))).await).await;
+        assert_eq!(set, Some(Ok(())));
+        world.seal_each([1]).await;
+        world.machines().iter().for_each(|machine| machine.clock_error_ms.store(365 * 86_400_000, Ordering::Relaxed));
+        wait(20_000).await;
+        assert_eq!(world.spans().await, [span(1)]);
+    });
+}
