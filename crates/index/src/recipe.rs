@@ -143,7 +143,8 @@ impl Path {
             (end - taken..end, before)
         };
         let (mut part, mut left) = backward(&runs[run], position);
-        let mut parts = vec![part.start..position + 1];
+        let mut parts = Vec::new();
+        parts.push(part.start..position + 1);
         let mut first = run;
         while left > 0 && !runs[first].opens && first > 0 {
             first -= 1;

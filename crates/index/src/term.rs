@@ -18,6 +18,7 @@ use crate::directory::Keys;
 
 /// How many tokens before a piece belong to its identity. Phrases one longer than this are exact from postings.
 pub(crate) const CONTEXT: usize = 3;
+const _: () = assert!(CONTEXT >= Keys::CONTEXT, "filters need the runs of tokens that cross a seam");
 
 /// Positions are 32 bits; the margin lets a phrase's length be added to any of them.
 pub(crate) const MAX_POSITIONS: u32 = u32::MAX - (1 << 20);

@@ -44,6 +44,19 @@ pub(crate) enum Table {
 pub(super) const TABLES: usize = Table::Fields as usize + 1;
 
 impl Table {
+    pub const ALL: [Table; TABLES] = [
+        Table::Text,
+        Table::Terms,
+        Table::Fingerprints,
+        Table::Origins,
+        Table::Rows,
+        Table::RowOrigins,
+        Table::Traces,
+        Table::Recipes,
+        Table::Holders,
+        Table::Fields,
+    ];
+
     pub fn is_hot(self) -> bool {
         !matches!(self, Table::Text | Table::Terms | Table::Fingerprints)
     }

@@ -15,7 +15,7 @@
 //! ```
 //!
 //! Every table is a sequence of blocks that can be read alone. The [`Segment`] record says where the footer is, so
-//! opening takes one read. Checksums are the business of whatever implements [`Io`](crate::Io).
+//! opening takes one read. Checksums are the business of whatever implements [`Io`].
 
 mod footer;
 mod grid;
@@ -43,7 +43,7 @@ pub(crate) use self::terms::{Entries, TermWriter, decode_positions};
 pub(crate) use self::text::{StoredPiece, TextBlock, TextWriter};
 pub(crate) use self::writer::{SegmentWriter, Tables};
 use crate::directory::Directory;
-use crate::{Mark, Object};
+use crate::{Io, Mark, Object, Result};
 
 /// What the ledger knows of a segment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +88,21 @@ impl Segment {
     /// The footer and tables, which every search needs and a searcher therefore prefetches.
     pub fn hot(&self) -> Range<u64> {
         self.object.len.saturating_sub(self.layout.hot_len)..self.object.len
+    }
+
+    /// The stored length of each table, and last of the footer.
+    pub async fn table_sizes(&self, io: &impl Io) -> Result<Vec<(String, u64)>> {
+        let reader = SegmentReader::open(io, self).await?;
+        let mut sizes = Vec::new();
+        for table in Table::ALL {
+            let index = reader.footer.index(table);
+            let len = index
+                .place(index.blocks().saturating_sub(1))
+                .and_then(|last| Ok(last.end.saturating_sub(index.place(0)?.start)));
+            sizes.push((format!("{table:?}").to_lowercase(), len.unwrap_or(0)));
+        }
+        sizes.push(("footer".to_owned(), self.layout.footer_len.into()));
+        Ok(sizes)
     }
 
     /// A record that describes no object, for tests of what keeps such records. Set its public fields as needed.

@@ -1,0 +1,272 @@
+//! Measures the index alone, on one thread and with the store in memory: the write path, sizes, and searches.
+//!
+//! ```text
+//! tidewrack-harness generate --size 4GB --format protobuf --out /dev/stdout |
+//!     cargo run --release -p tidewrack-index --example measure -- [TAIL_MB [FAN_IN [QUERIES]]]
+//! ```
+//!
+//! The input is OTLP requests, as JSON Lines or as protobuf after 4-byte big-endian lengths. A tail is sealed at
+//! `TAIL_MB` of distinct text, and segments are merged `FAN_IN` at a time until one is left; 1 merges nothing.
+
+#![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
+
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/index/shelf.rs"]
+mod shelf;
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Read};
+use std::time::{Duration, Instant};
+
+use shelf::{Cost, Shelf};
+use tidewrack_index::{Keep, Order, Search, Segment, Source, Tail, Visible, merge, merge_memory, seal, seal_memory};
+use tidewrack_spans::otlp::{self, Span, Value};
+use tidewrack_spans::query::{Phrase, Query};
+use tidewrack_spans::text::{Mode, Tokenizer};
+
+const MB: f64 = 1e6;
+
+#[derive(Default)]
+struct Run {
+    shelf: Shelf,
+    /// By stage: its time, and its longest step.
+    times: BTreeMap<String, (Duration, Duration)>,
+    input: u64,
+    log: u64,
+    segments: Vec<Segment>,
+    filters: u64,
+    /// The tokens of some values, to draw queries from.
+    samples: Vec<Vec<String>>,
+}
+
+fn next_request(input: &mut BufReader<impl Read>) -> Option<Vec<u8>> {
+    let mut request = Vec::new();
+    if *input.fill_buf().unwrap().first()? == b'{' {
+        input.read_until(b'\n', &mut request).unwrap();
+        return Some(otlp::json_to_protobuf(&request).unwrap());
+    }
+    let mut len = [0; 4];
+    input.read_exact(&mut len).unwrap();
+    input.take(u32::from_be_bytes(len).into()).read_to_end(&mut request).unwrap();
+    Some(request)
+}
+
+fn timed<T>(
+    times: &mut BTreeMap<String, (Duration, Duration)>,
+    stage: &str,
+    work: impl FnOnce() -> (T, Cost),
+) -> (T, Cost) {
+    let start = Instant::now();
+    let (output, cost) = work();
+    let (total, longest) = times.entry(stage.to_owned()).or_default();
+    *total += start.elapsed();
+    *longest = cost.longest_step.max(*longest);
+    (output, cost)
+}
+
+impl Run {
+    fn sample(&mut self, span: &Span, rng: &mut fastrand::Rng) {
+        let mut longest = "";
+        span.values(|_, value| match value {
+            Value::Text { text, .. } if text.len() > longest.len() => longest = text,
+            _ => {}
+        });
+        let mut tokens = Vec::new();
+        Tokenizer::new()
+            .tokens(longest, Mode::of_whole(longest), |token| tokens.push(String::from_utf8_lossy(token).into()));
+        if let Some(last) = tokens.len().checked_sub(200) {
+            self.samples.push(tokens[rng.usize(..=last)..][..200].to_vec());
+        }
+    }
+
+    /// Returns the first tail.
+    fn ingest(&mut self, tail_bytes: usize) -> Tail {
+        let mut input = BufReader::with_capacity(1 << 20, std::io::stdin().lock());
+        let (mut tail, mut first, mut rng) = (Tail::new(), None, fastrand::Rng::with_seed(1));
+        let mut next = next_request(&mut input);
+        while let Some(request) = next {
+            self.input += request.len() as u64;
+            let spans = otlp::parse(request.into()).unwrap().spans;
+            if rng.usize(..=self.samples.len() / 50) == 0 {
+                self.sample(&spans[rng.usize(..spans.len())], &mut rng);
+            }
+            self.log += timed(&mut self.times, "1 append", || self.shelf.measure(tail.append(&spans))).0.len() as u64;
+            timed(&mut self.times, "2 index", || self.shelf.measure(tail.index()));
+            next = next_request(&mut input);
+            if tail.text_bytes() >= tail_bytes || next.is_none() {
+                let saved = vec![1; tail.batches() as usize];
+                let sealing = || self.shelf.measure(seal(&tail, &saved, &Keep::default(), &mut self.shelf.output()));
+                for (segment, filter) in timed(&mut self.times, "3 seal", sealing).0.unwrap().segments {
+                    self.segments.push(segment);
+                    self.filters += filter.object.len;
+                }
+                first.get_or_insert(std::mem::take(&mut tail));
+            }
+        }
+        first.unwrap()
+    }
+
+    fn merge(&mut self, fan_in: usize, level: usize) {
+        self.filters = 0;
+        for (number, inputs) in std::mem::take(&mut self.segments).chunks(fan_in).enumerate() {
+            let merging = || self.shelf.measure(merge(&self.shelf, inputs, &Keep::default(), &mut self.shelf.output()));
+            let (written, cost) = timed(&mut self.times, &format!("4 merge {level}"), merging);
+            let (segment, filter) = written.unwrap().segments.remove(0);
+            if number == 0 {
+                let memory = merge_memory(inputs) as f64 / MB;
+                println!(
+                    "merge of {}: {} requests, at most {} rounds and {memory:.0} MB",
+                    inputs.len(),
+                    cost.requests,
+                    cost.rounds
+                );
+            }
+            inputs.iter().for_each(|input| self.shelf.put(input.object.id, Default::default()));
+            self.segments.push(segment);
+            self.filters += filter.object.len;
+        }
+    }
+
+    fn print_sizes(&self) {
+        let mut tables: Vec<(String, u64)> = Vec::new();
+        for segment in &self.segments {
+            let sizes = self.shelf.run(segment.table_sizes(&self.shelf)).unwrap();
+            tables.resize(sizes.len(), Default::default());
+            tables.iter_mut().zip(sizes).for_each(|(sum, (name, len))| *sum = (name, sum.1 + len));
+        }
+        let sum = |of: fn(&Segment) -> u64| self.segments.iter().map(of).sum::<u64>();
+        let share = |bytes: u64| 100.0 * bytes as f64 / self.input as f64;
+        print!(
+            "{} segments: stored {:.2}% =",
+            self.segments.len(),
+            share(sum(|segment| segment.object.len) + self.filters)
+        );
+        tables
+            .iter()
+            .filter(|(_, len)| share(*len) >= 0.005)
+            .for_each(|(name, len)| print!(" {name} {:.2}", share(*len)));
+        let (hot, distinct) =
+            (sum(|segment| segment.hot().end - segment.hot().start), sum(|segment| segment.text_bytes));
+        println!(" filters {:.2}; hot {:.2}%, distinct {:.1}%", share(self.filters), share(hot), share(distinct));
+    }
+
+    fn queries(&self, count: usize) -> Vec<(&'static str, Vec<Query>)> {
+        let phrase = |tokens: &[String]| Query::Phrase(Phrase { fields: None, tokens: tokens.to_vec() });
+        let commonest = |len: usize| {
+            let mut counts: BTreeMap<&[String], usize> = BTreeMap::new();
+            self.samples
+                .iter()
+                .flat_map(|sample| sample.windows(len))
+                .for_each(|run| *counts.entry(run).or_default() += 1);
+            let mut runs: Vec<_> = counts.into_iter().collect();
+            runs.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+            runs.into_iter().take(count).map(|(run, _)| run).collect::<Vec<_>>()
+        };
+        let (words, pairs) = (commonest(1), commonest(2));
+        let word = |at: usize| words[at % words.len()][0].clone();
+        let drawn = |len: usize| self.samples.iter().rev().take(count).map(|sample| phrase(&sample[..len])).collect();
+        let is_id = |token: &&String| token.len() >= 12 && token.bytes().any(|byte| byte.is_ascii_digit());
+        let ids: Vec<Query> = self
+            .samples
+            .iter()
+            .filter_map(|sample| sample.iter().find(is_id))
+            .map(|id| phrase(std::slice::from_ref(id)))
+            .take(count)
+            .collect();
+        vec![
+            ("absent term", (0..count).map(|at| phrase(&[format!("{}{at}zq", word(at))])).collect()),
+            (
+                "id and word",
+                ids.iter().zip(&words).map(|(id, word)| Query::And(vec![id.clone(), phrase(word)])).collect(),
+            ),
+            ("id", ids),
+            ("common word", words.iter().map(|word| phrase(word)).collect()),
+            ("common pair", pairs.iter().map(|pair| phrase(pair)).collect()),
+            ("common six", commonest(6).into_iter().map(phrase).collect()),
+            ("4 common words", (0..count).map(|at| phrase(&[0, 7, 13, 3].map(|step| word(at + step)))).collect()),
+            ("drawn 3", drawn(3)),
+            ("drawn 8", drawn(8)),
+            ("drawn 100", drawn(100)),
+        ]
+    }
+
+    /// The time and cost of one search with its snippets.
+    fn search(&self, source: Source, search: &Search, is_hot: bool) -> (Duration, Cost) {
+        self.shelf.cache_only(match source {
+            Source::Segment(segment) if is_hot => Some((segment.object, segment.hot())),
+            _ => None,
+        });
+        let start = Instant::now();
+        let ((), cost) = self.shelf.measure(async {
+            let found =
+                source.search(&self.shelf, search, &Visible { snapshot: 1, ..Visible::default() }).await.unwrap();
+            let places: Vec<_> = found.hits.into_iter().map(|hit| hit.place).collect();
+            source.snippets(&self.shelf, &search.query, &places).await.unwrap();
+        });
+        (start.elapsed(), cost)
+    }
+
+    fn print_searches(&self, sources: &[Source], count: usize) {
+        println!(
+            "  each of {} sources: median/max µs, mean/max rounds (cold max), mean requests, KB, max claim KB",
+            sources.len()
+        );
+        for (kind, queries) in self.queries(count).into_iter().filter(|(_, queries)| !queries.is_empty()) {
+            print!("  {kind:15}");
+            for (name, limit, order) in
+                [("newest", 20, Order::Newest), ("oldest", 20, Order::Oldest), ("count", 0, Order::Newest)]
+            {
+                let (mut runs, mut cold) = (Vec::new(), 0);
+                for query in &queries {
+                    let search = Search { count: limit == 0, order, ..Search::new(query.clone(), limit) };
+                    cold = cold.max(self.search(sources[0], &search, false).1.rounds);
+                    runs.extend(sources.iter().map(|&source| self.search(source, &search, true)));
+                }
+                runs.sort_by_key(|run| run.0);
+                let mean = |of: fn(&Cost) -> f64| runs.iter().map(|run| of(&run.1)).sum::<f64>() / runs.len() as f64;
+                let most = |of: fn(&Cost) -> usize| runs.iter().map(|run| of(&run.1)).max().unwrap();
+                print!(" | {name} {:5}/{:<6}", runs[runs.len() / 2].0.as_micros(), runs[runs.len() - 1].0.as_micros());
+                print!(" {:.1}/{}({cold})", mean(|cost| cost.rounds as f64), most(|cost| cost.rounds));
+                print!(" {:3.0} {:5.0}", mean(|cost| cost.requests as f64), mean(|cost| cost.bytes as f64) / 1e3);
+                print!(" {:5}", most(|cost| cost.memory) / 1000);
+            }
+            println!();
+        }
+    }
+}
+
+fn main() {
+    let argument = |at: usize, default: f64| std::env::args().nth(at).map_or(default, |number| number.parse().unwrap());
+    let (tail_bytes, fan_in, queries) =
+        ((argument(1, 16.0) * MB) as usize, argument(2, 8.0) as usize, argument(3, 20.0) as usize);
+    let mut run = Run::default();
+    let tail = run.ingest(tail_bytes);
+    println!("input {:.0} MB, log {:.2}%", run.input as f64 / MB, 100.0 * run.log as f64 / run.input as f64);
+    println!(
+        "first tail: {} spans, {:.0} MB, sealing at most {:.0} MB",
+        tail.spans(),
+        tail.memory() as f64 / MB,
+        seal_memory(&tail) as f64 / MB
+    );
+    run.print_sizes();
+    for level in (1..).take_while(|_| fan_in > 1) {
+        if run.segments.len() == 1 {
+            break;
+        }
+        run.merge(fan_in, level);
+        run.print_sizes();
+    }
+    for (stage, (time, longest)) in &run.times {
+        println!("{stage:10} {:5.2} ns a byte, longest step {longest:.1?}", time.as_nanos() as f64 / run.input as f64);
+    }
+    println!(
+        "in all {:.0} MB a second",
+        run.input as f64 / MB / run.times.values().map(|time| time.0).sum::<Duration>().as_secs_f64()
+    );
+    if queries > 0 {
+        println!("tail");
+        run.print_searches(&[Source::Tail { tail: &tail, saved: &vec![1; tail.batches() as usize] }], queries);
+        println!("segments");
+        run.print_searches(&run.segments.iter().map(Source::Segment).collect::<Vec<_>>(), queries);
+    }
+}

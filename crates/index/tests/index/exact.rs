@@ -1,0 +1,375 @@
+//! Sends each case through a tail, its replica, its segments and their merges, and compares all with the oracle.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use tidewrack_index::directory::Directory;
+use tidewrack_index::{Error, Filter, Keep, Mark, Order, Saved, Search, Segment, Source, Tail, Visible, Written};
+use tidewrack_index::{merge, merge_memory, seal};
+use tidewrack_spans::otlp::Span;
+use tidewrack_spans::query::{Fields, Phrase, Query};
+use tidewrack_spans::text::cut;
+use tidewrack_spans::{SpanKey, Status};
+
+use crate::corpus::{Author, FIELDS, draft, json_array, sealed, spans, tail_of, text};
+use crate::oracle::{Copy, check, check_fields, everything, phrase};
+use crate::shelf::Shelf;
+
+/// A segment, with its filter and the copies that it should hold.
+#[derive(Clone)]
+struct Held {
+    segment: Segment,
+    filter: Directory,
+    copies: Vec<Copy>,
+}
+
+struct Case {
+    shelf: Shelf,
+    author: Author,
+    /// Every committed copy, wherever it is.
+    all: Vec<Copy>,
+    /// What the ledger would know: of two copies of a span, one replaced the other.
+    marks: Vec<Mark>,
+    last_saved: u64,
+    /// How many searches had a match.
+    matched: usize,
+}
+
+impl Case {
+    fn rng(&mut self) -> &mut Rng {
+        &mut self.author.rng
+    }
+
+    fn any_copy(&mut self) -> Copy {
+        let at = self.author.rng.usize(..self.all.len());
+        self.all[at].clone()
+    }
+
+    /// A stretch of some value, perhaps spoiled by a word or spliced to another.
+    fn tokens(&mut self) -> Vec<String> {
+        let copy = self.any_copy();
+        let value = self.rng().choice(&copy.values);
+        let tokens: Vec<&str> = value.map_or(Vec::new(), |value| value.spaced.split_whitespace().collect());
+        let len = [1, 2, 3, 4, 5, 5, 6, 7, 9, 12, 13, 30, 150, 1000][self.rng().usize(..14)].min(tokens.len());
+        let first = self.rng().usize(..=tokens.len() - len);
+        let mut tokens: Vec<String> = tokens[first..first + len].iter().map(|&token| token.to_owned()).collect();
+        match self.rng().u8(..8) {
+            _ if tokens.is_empty() => tokens.push("w0".into()),
+            0 => tokens[self.author.rng.usize(..len)] = "w1".into(),
+            1 if len < 20 => tokens.extend(self.tokens().into_iter().take(6)),
+            2 if len > 2 => _ = tokens.remove(self.author.rng.usize(..len)),
+            _ => {}
+        }
+        tokens
+    }
+
+    fn query(&mut self, depth: u8) -> Query {
+        match self.rng().u8(..if depth == 0 { 14 } else { 20 }) {
+            0 => Query::HasField(["note", "rare.3", "blob", "service.name"][self.rng().usize(..4)].into()),
+            1..=3 => {
+                let fields = Some(Fields::new(["input", "name", FIELDS[2], FIELDS[1]][self.rng().usize(..4)]));
+                Query::Phrase(Phrase { fields, tokens: self.tokens() })
+            }
+            14 | 15 => Query::Not(Box::new(self.query(depth - 1))),
+            16 | 17 => Query::And((0..self.rng().usize(..3)).map(|_| self.query(depth - 1)).collect()),
+            18 | 19 => Query::Or((0..self.rng().usize(1..5)).map(|_| self.query(depth - 1)).collect()),
+            _ => phrase(self.tokens()),
+        }
+    }
+
+    fn sometimes<T>(&mut self, draw: impl FnOnce(&mut Case) -> T) -> Option<T> {
+        (self.rng().u8(..8) == 0).then(|| draw(self))
+    }
+
+    fn search(&mut self) -> Search {
+        let key = |case: &mut Case| case.any_copy().span.key;
+        let filter = Filter {
+            start: self.sometimes(key).map_or(0, |key| key.start),
+            end: self.sometimes(key).map(|key| key.start),
+            trace: self.sometimes(key).map(|key| key.trace),
+            span: self.sometimes(|case| case.sometimes(key)).flatten().map(|key| key.span),
+            status: self.sometimes(|case| [Status::Unset, Status::Ok, Status::Error][case.rng().usize(..3)]),
+            min_duration_ns: self.sometimes(|case| case.rng().u64(..20)).unwrap_or(0),
+        };
+        Search {
+            query: self.query(2),
+            filter,
+            order: if self.rng().bool() { Order::Newest } else { Order::Oldest },
+            limit: [0, 1, 3, 20, 10_000][self.rng().usize(..5)],
+            after: self.sometimes(key),
+            until: self.sometimes(key),
+            count: self.rng().bool(),
+            facets: self.sometimes(|case| case.rng().u64(1..50)),
+            by_trace: self.sometimes(|_| ()).is_some(),
+        }
+    }
+
+    fn visible(&mut self) -> Visible {
+        let snapshot = self.sometimes(|case| case.author.rng.u64(..=case.last_saved)).unwrap_or(self.last_saved);
+        let deleted = self.sometimes(|case| case.any_copy().span.key.trace).into_iter().collect();
+        Visible { snapshot, marks: self.marks.clone(), deleted }
+    }
+
+    fn keep(&mut self) -> Keep {
+        Keep {
+            marks: self.marks.iter().copied().filter(|_| self.author.rng.bool()).collect(),
+            deleted: (0..3).filter_map(|_| self.sometimes(|case| case.any_copy().span.key.trace)).collect(),
+            horizon: self.author.rng.u64(..=self.last_saved),
+            retain_from: self.sometimes(|case| case.any_copy().span.key.start).unwrap_or(0),
+            max_spans: self.sometimes(|case| case.rng().u32(3..20)).unwrap_or(u32::MAX),
+        }
+    }
+
+    /// Commits a batch, or sometimes not. Returns its sequence number.
+    fn commit(&mut self, batch: &[Span]) -> u64 {
+        if !self.all.is_empty() && self.sometimes(|_| ()).is_some() {
+            return 0;
+        }
+        self.last_saved += self.author.rng.u64(1..3);
+        let saved = self.last_saved;
+        for span in batch {
+            let is_marked =
+                |copy: &&Copy| self.marks.iter().any(|mark| (mark.key, mark.saved) == (span.key, copy.saved));
+            if let Some(standing) = self.all.iter().find(|copy| copy.span.key == span.key && !is_marked(copy)) {
+                let loser = if span.end >= standing.span.end { standing.saved } else { saved };
+                self.marks.push(Mark { key: span.key, saved: loser, replaced: saved });
+            }
+            self.all.push(Copy::new(span, saved));
+        }
+        self.marks.sort();
+        saved
+    }
+
+    fn check(&mut self, sources: &[Source], copies: &[Copy], filter: Option<&Directory>, searches: usize) {
+        for _ in 0..searches {
+            let (search, visible) = (self.search(), self.visible());
+            for &source in sources {
+                let matches = check(&self.shelf, source, copies, &search, &visible);
+                self.matched += usize::from(matches > 0);
+                if let Some(filter) = filter.filter(|_| matches > 0) {
+                    let may_match = self.shelf.run(filter.candidates(&self.shelf, &search.query, search.filter.trace));
+                    assert_eq!(may_match.unwrap(), [true], "the filter prunes {}", search.query);
+                }
+            }
+        }
+        let visible = self.visible();
+        sources.iter().for_each(|&source| check_fields(&self.shelf, source, copies, &visible));
+    }
+
+    /// Checks what a seal or a merge made of some copies.
+    fn check_written(&mut self, written: Written, copies: &[Copy], keep: &Keep) -> Vec<Held> {
+        let matches = |mark: &&Mark| copies.iter().any(|copy| (copy.span.key, copy.saved) == (mark.key, mark.saved));
+        assert_eq!(written.applied, keep.marks.iter().filter(matches).copied().collect::<Vec<_>>());
+        let mut kept: Vec<Copy> = copies.iter().filter_map(|copy| copy.kept(keep)).collect();
+        kept.sort_by_key(|copy| (copy.span.key, copy.saved));
+        let mut held = Vec::new();
+        for (segment, filter) in written.segments {
+            let copies: Vec<Copy> = kept.drain(..segment.spans as usize).collect();
+            self.check_record(&segment, &copies);
+            self.check(&[Source::Segment(&segment)], &copies, Some(&filter), 4 + copies.len() / 2);
+            held.push(Held { segment, filter, copies });
+        }
+        assert!(kept.is_empty(), "copies are lost");
+        held
+    }
+
+    fn check_record(&self, segment: &Segment, copies: &[Copy]) {
+        let extremes =
+            |of: fn(&Copy) -> u64| (copies.iter().map(of).min().unwrap(), copies.iter().map(of).max().unwrap());
+        assert_eq!((segment.first_start, segment.last_start), extremes(|copy| copy.span.key.start));
+        assert_eq!((segment.first_saved, segment.last_saved), extremes(|copy| copy.saved));
+        assert_eq!(segment.last_replaced, extremes(|copy| copy.replaced.unwrap_or(0)).1);
+        assert_eq!(segment.standing as usize, copies.iter().filter(|copy| copy.replaced.is_none()).count());
+        assert_eq!(segment.input_bytes, copies.iter().map(|copy| copy.span.body.len() as u64).sum::<u64>());
+
+        let mut best: BTreeMap<SpanKey, Saved> = BTreeMap::new();
+        for Copy { span, saved, .. } in copies {
+            if best.get(&span.key).is_none_or(|best| (best.end, best.saved) < (span.end, *saved)) {
+                best.insert(span.key, Saved { end: span.end, saved: *saved, digest: span.digest() });
+            }
+        }
+        let keys: Vec<SpanKey> = self.all.iter().map(|copy| copy.span.key).collect();
+        let standing = self.shelf.run(segment.standing(&self.shelf, &keys)).unwrap();
+        let fingerprints = self.shelf.run(segment.fingerprints(&self.shelf)).unwrap();
+        for (key, standing) in keys.iter().zip(standing) {
+            assert_eq!(standing.as_ref(), best.get(key));
+            assert_eq!(fingerprints.may_hold(key), best.contains_key(key));
+        }
+    }
+
+    /// Fills a tail and its replica, checks both, and seals them.
+    fn extent(&mut self, times: std::ops::Range<u64>, most: usize) -> Vec<Held> {
+        let mut batches: Vec<Vec<Span>> =
+            (0..self.rng().usize(1..5)).map(|_| self.author.batch(times.clone(), most)).collect();
+        batches.insert(0, spans(vec![draft(0, times.start, vec![text("note", self.author.value())])]));
+        let saved: Vec<u64> = batches.iter().map(|batch| self.commit(batch)).collect();
+        let copies: Vec<Copy> = batches
+            .iter()
+            .zip(&saved)
+            .flat_map(|(batch, &saved)| batch.iter().map(move |span| Copy::new(span, saved)))
+            .collect();
+        let (tail, records) = tail_of(&self.shelf, &batches);
+        let mut replica = Tail::new();
+        records.iter().for_each(|record| self.shelf.run(replica.replay(record)).unwrap());
+        self.shelf.run(replica.index());
+        let sources = [&tail, &replica].map(|tail| Source::Tail { tail, saved: &saved });
+        self.check(&sources, &copies, None, 20);
+
+        let keep = self.keep();
+        let [written, again] =
+            [&tail, &replica].map(|tail| self.shelf.run(seal(tail, &saved, &keep, &mut self.shelf.output())).unwrap());
+        for ((ours, _), (theirs, _)) in written.segments.iter().zip(&again.segments) {
+            assert!(ours.spans <= keep.max_spans);
+            assert!(self.shelf.bytes(ours.object) == self.shelf.bytes(theirs.object), "a replica seals other bytes");
+        }
+        self.check_written(written, &copies, &keep)
+    }
+
+    fn merge(&mut self, inputs: &[Held]) -> Vec<Held> {
+        let segments: Vec<Segment> = inputs.iter().map(|held| held.segment.clone()).collect();
+        let copies: Vec<Copy> = inputs.iter().flat_map(|held| held.copies.iter().cloned()).collect();
+        let keep = self.keep();
+        let (written, cost) = self.shelf.measure(merge(&self.shelf, &segments, &keep, &mut self.shelf.output()));
+        assert!(cost.memory <= merge_memory(&segments));
+        self.check_written(written.unwrap(), &copies, &keep)
+    }
+}
+
+/// Returns how many searches had a match.
+fn run_case(seed: u64, batch_size: usize) -> usize {
+    println!("seed {seed}");
+    let author = Author::new(seed);
+    let mut case =
+        Case { shelf: Shelf::default(), author, all: Vec::new(), marks: Vec::new(), last_saved: 0, matched: 0 };
+    let width = 2 * batch_size as u64;
+    let mut held: Vec<Held> =
+        (0..3).flat_map(|extent| case.extent(width * extent / 2..width * (extent + 2) / 2, batch_size)).collect();
+    while held.len() > 1 {
+        case.rng().shuffle(&mut held);
+        let count = case.rng().usize(1..=held.len());
+        let inputs: Vec<Held> = held.drain(..count).collect();
+        held.extend(case.merge(&inputs));
+    }
+    if let Some(last) = held.first() {
+        case.check(&[Source::Segment(&last.segment)], &last.copies, Some(&last.filter), 30);
+    }
+    case.matched
+}
+
+/// `TIDEWRACK_CASES` multiplies the number of seeds.
+fn seeds(first: u64, count: u64) -> std::ops::Range<u64> {
+    let times = std::env::var("TIDEWRACK_CASES").map_or(1, |times| times.parse().unwrap());
+    first..first + count * times
+}
+
+#[test]
+fn small_cases_match_the_oracle() {
+    assert!(seeds(0, 60).map(|seed| run_case(seed, 8)).sum::<usize>() > 2000);
+}
+
+#[test]
+fn cases_of_many_blocks_match_the_oracle() {
+    assert!(seeds(1 << 32, 3).map(|seed| run_case(seed, 150)).sum::<usize>() > 500);
+}
+
+/// Checks queries against a tail of all batches, and against the merge of a segment for each.
+fn check_everywhere(batches: &[Vec<Span>], queries: impl IntoIterator<Item = Query>) -> Vec<usize> {
+    let shelf = Shelf::default();
+    let saved: Vec<u64> = (1..=batches.len() as u64).collect();
+    let copies: Vec<Copy> = batches
+        .iter()
+        .zip(&saved)
+        .flat_map(|(batch, &saved)| batch.iter().map(move |span| Copy::new(span, saved)))
+        .collect();
+    let (tail, _) = tail_of(&shelf, batches);
+    let inputs: Vec<Segment> =
+        batches.iter().zip(&saved).map(|(batch, &saved)| sealed(&shelf, batch.clone(), saved)).collect();
+    let merged = shelf.run(merge(&shelf, &inputs, &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0).0;
+    let count = |query| {
+        let search = Search { count: true, ..Search::new(query, 3) };
+        check(&shelf, Source::Tail { tail: &tail, saved: &saved }, &copies, &search, &everything());
+        check(&shelf, Source::Segment(&merged), &copies, &search, &everything())
+    };
+    queries.into_iter().map(count).collect()
+}
+
+/// A JSON string that ends a piece, with these words at its end.
+fn message(words: &str) -> String {
+    format!("{} {words}", "-".repeat(300))
+}
+
+fn conversation(start: u64, messages: &[&str]) -> Vec<Span> {
+    let value = json_array(&messages.iter().map(|words| message(words)).collect::<Vec<_>>());
+    let mut pieces = 0;
+    cut(&value, |_, _| pieces += 1);
+    assert!(pieces >= messages.len(), "each message is a piece");
+    spans(vec![draft(start, start, vec![text("input.value", value)])])
+}
+
+#[test]
+fn phrases_match_at_every_offset_and_length() {
+    let messages = ["a b c d e", "f", "", "g h", "i j k", "", "", "l m n o p q r s", "t", "u v w x y z"];
+    let batches: Vec<_> = (0..messages.len()).map(|first| conversation(first as u64, &messages[first..])).collect();
+    let tokens: Vec<char> = ('a'..='z').collect();
+    let phrases = (1..=tokens.len()).flat_map(|len| tokens.windows(len)).map(phrase);
+    assert!(check_everywhere(&batches, phrases).iter().all(|&matches| matches > 0));
+}
+
+#[test]
+fn pieces_that_are_not_neighbours_make_no_match() {
+    // Both first messages end in the same context, so the second messages' pieces would fit after either.
+    let batches = [
+        conversation(1, &["one x y z", "p q r s t"]),
+        conversation(2, &["two x y z", "u v w"]),
+        conversation(3, &["two x y z", "p q r s t"]),
+    ];
+    let queries = ["one x y z u", "two x y z u", "one x y z p q r s t", "two x y z p", "x y z p", "t two", "z u v w p"];
+    assert_eq!(check_everywhere(&batches, queries.map(|words| phrase(words.split(' ')))), [0, 1, 1, 1, 2, 0, 0]);
+}
+
+#[test]
+fn periodic_text_matches_up_to_its_length() {
+    let batch =
+        |start, times: usize| spans(vec![draft(1, start, vec![text("note", "tick tock ".repeat(times) + "end")])]);
+    let batches = [batch(1, 400), batch(2, 500), batch(3, 5000)];
+    let ticks = |times: usize| phrase(["tick", "tock"].repeat(times).into_iter().chain(["end"]));
+    assert_eq!(check_everywhere(&batches, [1, 400, 401, 500, 501].map(ticks)), [3, 3, 2, 2, 1]);
+}
+
+#[test]
+fn the_same_bytes_give_other_tokens_inside_json() {
+    let words = r"first\nsecond ".repeat(400);
+    let batch = |start, value: String| spans(vec![draft(1, start, vec![text("note", value)])]);
+    let batches = [batch(1, words.clone()), batch(2, format!("[\"{words}\"]")), batch(3, format!("[\"{words}"))];
+    assert_eq!(check_everywhere(&batches, [phrase(["first", "second"]), phrase(["first", "nsecond"])]), [2, 1]);
+}
+
+#[test]
+fn a_passage_that_many_spans_share_is_counted_exactly() {
+    let prompt: Vec<String> = (0..60).map(|word| format!("rule{}", word % 45)).collect();
+    let drafts = (0..400).map(|start| draft(start, start, vec![text("system", prompt.join(" "))])).collect();
+    let near_misses = (0..prompt.len()).map(|at| {
+        let mut spoiled = prompt.clone();
+        spoiled[at] = "step".into();
+        phrase(spoiled)
+    });
+    let matches = check_everywhere(&[spans(drafts)], [phrase(&prompt)].into_iter().chain(near_misses));
+    assert_eq!((matches[0], matches[1..].iter().sum::<usize>()), (400, 0));
+}
+
+#[test]
+fn a_tail_refuses_to_answer_for_batches_that_it_lacks() {
+    let shelf = Shelf::default();
+    let (mut tail, _) = tail_of(&shelf, &[conversation(1, &["a"])]);
+    let search = Search::new(phrase(["a"]), 10);
+    let hits = |tail: &Tail, saved: &[u64]| {
+        shelf.run(Source::Tail { tail, saved }.search(&shelf, &search, &everything())).map(|found| found.hits.len())
+    };
+    assert!(matches!(hits(&tail, &[1, 2]), Err(Error::Unavailable(_))));
+    shelf.run(tail.append(&conversation(2, &["a"])));
+    assert!(!tail.is_indexed());
+    assert!(matches!(hits(&tail, &[1, 2]), Err(Error::Unavailable(_))));
+    assert_eq!(hits(&tail, &[1, 0]), Ok(1));
+    shelf.run(tail.index());
+    assert_eq!(hits(&tail, &[1, 2]), Ok(2));
+}

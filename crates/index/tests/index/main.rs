@@ -1,0 +1,11 @@
+//! Tails and segments, through the crate's public interface.
+
+#![expect(clippy::unwrap_used, reason = "the helpers of tests may fail as loudly as the tests")]
+
+mod corpus;
+mod corruption;
+mod exact;
+mod oracle;
+mod rounds;
+mod shelf;
+mod sizes;

@@ -1,0 +1,194 @@
+//! The right answers, by a brute-force scan of whole values.
+
+use std::collections::BTreeSet;
+
+use tidewrack_index::{Facets, Hit, Keep, Mark, Order, Search, Snippet, Source, Visible};
+use tidewrack_spans::otlp::{Span, Value};
+use tidewrack_spans::query::{Phrase, Query};
+use tidewrack_spans::text::{Mode, Tokenizer};
+
+use crate::shelf::Shelf;
+
+/// A saved copy of a span.
+#[derive(Debug, Clone)]
+pub struct Copy {
+    pub span: Span,
+    pub saved: u64,
+    pub replaced: Option<u64>,
+    pub values: Vec<Text>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Text {
+    pub field: String,
+    /// Its tokens between spaces, so that a phrase is a substring.
+    pub spaced: String,
+    decoded: String,
+}
+
+fn spaced(text: &str, mode: Mode) -> String {
+    let mut spaced = String::from(" ");
+    Tokenizer::new().tokens(text, mode, |token| {
+        spaced.push_str(str::from_utf8(token).unwrap());
+        spaced.push(' ');
+    });
+    spaced
+}
+
+fn needle(phrase: &Phrase) -> String {
+    format!(" {} ", phrase.tokens.join(" "))
+}
+
+impl Copy {
+    pub fn new(span: &Span, saved: u64) -> Copy {
+        let mut values = Vec::new();
+        let mut add = |field: &str, value: Value| {
+            let text = match value {
+                Value::Text { text, .. } => text.to_owned(),
+                Value::Int(number) => number.to_string(),
+                Value::Bool(truth) => truth.to_string(),
+            };
+            let mut decoded = String::new();
+            Tokenizer::new().decode(&text, Mode::of_whole(&text), &mut decoded);
+            values.push(Text { field: field.to_owned(), spaced: spaced(&text, Mode::of_whole(&text)), decoded });
+        };
+        span.values(&mut add);
+        span.origin.values(&mut add);
+        Copy { span: span.clone(), saved, replaced: None, values }
+    }
+
+    /// The copy once the marks are applied.
+    fn marked(&self, marks: &[Mark]) -> Option<u64> {
+        let own = marks.iter().filter(|mark| (mark.key, mark.saved) == (self.span.key, self.saved));
+        own.map(|mark| mark.replaced).chain(self.replaced).min()
+    }
+
+    /// What a seal or a merge leaves of it.
+    pub fn kept(&self, keep: &Keep) -> Option<Copy> {
+        let replaced = self.marked(&keep.marks);
+        let gone = self.saved == 0
+            || replaced.is_some_and(|replaced| replaced == self.saved || replaced <= keep.horizon)
+            || keep.deleted.contains(&self.span.key.trace)
+            || self.span.key.start < keep.retain_from;
+        (!gone).then(|| Copy { replaced, ..self.clone() })
+    }
+
+    fn is_visible(&self, visible: &Visible) -> bool {
+        self.saved != 0
+            && self.saved <= visible.snapshot
+            && self.marked(&visible.marks).is_none_or(|replaced| replaced > visible.snapshot)
+            && !visible.deleted.contains(&self.span.key.trace)
+    }
+
+    fn values_with<'a>(&'a self, phrase: &'a Phrase) -> impl Iterator<Item = &'a Text> {
+        let (needle, fields) = (needle(phrase), &phrase.fields);
+        let in_field = move |value: &&Text| fields.as_ref().is_none_or(|fields| fields.contains(&value.field));
+        self.values.iter().filter(in_field).filter(move |value| value.spaced.contains(&needle))
+    }
+
+    pub fn matches(&self, query: &Query) -> bool {
+        match query {
+            Query::Phrase(phrase) => self.values_with(phrase).next().is_some(),
+            Query::HasField(field) => self.values.iter().any(|value| value.field == *field),
+            Query::Not(inner) => !self.matches(inner),
+            Query::And(parts) => parts.iter().all(|part| self.matches(part)),
+            Query::Or(parts) => parts.iter().any(|part| self.matches(part)),
+        }
+    }
+
+    fn passes(&self, search: &Search) -> bool {
+        let (filter, span) = (&search.filter, &self.span);
+        span.key.start >= filter.start
+            && filter.end.is_none_or(|end| span.key.start < end)
+            && filter.trace.is_none_or(|trace| trace == span.key.trace)
+            && filter.span.is_none_or(|id| id == span.key.span)
+            && filter.status.is_none_or(|status| status == span.status)
+            && span.end.saturating_sub(span.key.start) >= filter.min_duration_ns
+    }
+
+    fn check_hit(&self, hit: &Hit, snippets: &[Snippet], query: &Query) {
+        let span = &self.span;
+        assert_eq!(
+            (hit.end, hit.parent, hit.status, hit.size),
+            (span.end, span.parent, span.status, span.body.len() as u64)
+        );
+        assert_eq!((&*hit.name, &*hit.service), (span.name(), span.origin.service()));
+        let phrases = query.positive_phrases();
+        let shows = phrases.iter().any(|phrase| self.values_with(phrase).next().is_some());
+        assert!(if shows { (1..=3).contains(&snippets.len()) } else { snippets.is_empty() }, "{query}: {snippets:?}");
+        for snippet in snippets {
+            let tokens = spaced(&snippet.text, Mode::PLAIN);
+            let is_of = |value: &Text| value.field == snippet.field && value.decoded.contains(&snippet.text);
+            let shown = |phrase: &&Phrase| tokens.contains(&needle(phrase)) && self.values_with(phrase).any(is_of);
+            assert!(phrases.iter().any(shown), "{query}: {snippet:?}");
+        }
+    }
+}
+
+/// Checks all that a source says in answer to a search, given the copies that it holds. Returns the matches.
+pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, visible: &Visible) -> usize {
+    let mut matches: Vec<&Copy> = copies
+        .iter()
+        .filter(|copy| copy.is_visible(visible) && copy.passes(search) && copy.matches(&search.query))
+        .collect();
+    matches.sort_by_key(|copy| copy.span.key);
+    if search.order == Order::Newest {
+        matches.reverse();
+    }
+    shelf.cache_only(None);
+    let found = shelf.run(source.search(shelf, search, visible)).unwrap();
+    assert_eq!(found.total, if search.count { matches.len() as u64 } else { 0 }, "{search:?}");
+    assert_eq!(found.facets, facets(&matches, search.facets), "{search:?}");
+
+    let (mut traces, total) = (BTreeSet::new(), matches.len());
+    let is_past = |copy: &Copy, key| search.order.compare(&copy.span.key, &key).is_gt();
+    matches.retain(|copy| match search.by_trace {
+        true => traces.insert(copy.span.key.trace),
+        false => search.after.is_none_or(|after| is_past(copy, after)),
+    });
+    if !(search.by_trace && (search.count || search.after.is_some())) {
+        matches.truncate(search.limit);
+    }
+    // Hits past the hint may be left out, but only from the end.
+    let needed = matches.iter().filter(|copy| search.until.is_none_or(|until| !is_past(copy, until))).count();
+    matches.truncate(found.hits.len().max(needed));
+    let keys: Vec<_> = found.hits.iter().map(|hit| hit.key).collect();
+    assert_eq!(keys, matches.iter().map(|copy| copy.span.key).collect::<Vec<_>>(), "{search:?}");
+
+    let places: Vec<_> = found.hits.iter().map(|hit| hit.place.clone()).collect();
+    let snippets = shelf.run(source.snippets(shelf, &search.query, &places)).unwrap();
+    let spans = shelf.run(source.spans(shelf, &places)).unwrap();
+    assert_eq!((snippets.len(), spans.len()), (matches.len(), matches.len()));
+    for (((copy, hit), snippets), span) in matches.into_iter().zip(&found.hits).zip(snippets).zip(spans) {
+        assert!(span == copy.span, "span {:?} comes back changed", span.key);
+        if search.limit > 0 {
+            copy.check_hit(hit, &snippets, &search.query);
+        }
+    }
+    total
+}
+
+fn facets(matches: &[&Copy], interval: Option<u64>) -> Facets {
+    let mut facets = Facets::default();
+    for (Copy { span, .. }, interval) in matches.iter().filter_map(|copy| Some((copy, interval?))) {
+        *facets.time.entry(span.key.start / interval * interval).or_default() += 1;
+        *facets.service.entry(span.origin.service().to_owned()).or_default() += 1;
+        *facets.name.entry(span.name().to_owned()).or_default() += 1;
+        *facets.status.entry(span.status).or_default() += 1;
+    }
+    facets
+}
+
+pub fn check_fields(shelf: &Shelf, source: Source, copies: &[Copy], visible: &Visible) {
+    let values = copies.iter().filter(|copy| copy.is_visible(visible)).flat_map(|copy| &copy.values);
+    let fields: BTreeSet<String> = values.map(|value| value.field.clone()).collect();
+    assert_eq!(shelf.run(source.fields(shelf, visible)).unwrap(), Vec::from_iter(fields));
+}
+
+pub fn phrase<T: ToString>(tokens: impl IntoIterator<Item = T>) -> Query {
+    Query::Phrase(Phrase { fields: None, tokens: tokens.into_iter().map(|token| token.to_string()).collect() })
+}
+
+pub fn everything() -> Visible {
+    Visible { snapshot: u64::MAX, ..Visible::default() }
+}
