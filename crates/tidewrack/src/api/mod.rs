@@ -54,7 +54,7 @@ struct Api {
 /// Serves until `shutdown` ends, then stops accepting and gives the requests in flight ten seconds to finish.
 pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()>) -> io::Result<()> {
     let Config { listeners, admin_token, tls, mut registry } = config;
-    let own = registry.sub_registry_with_prefix("http");
+    let own = registry.sub_registry_with_prefix("tidewrack_http");
     let (timings, metrics) = (health::Timings::register(own), server::Metrics::default());
     metrics.register(own);
 

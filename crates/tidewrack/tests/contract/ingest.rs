@@ -1,0 +1,100 @@
+//! `POST /v1/traces`.
+
+use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse;
+use prost::Message;
+use reqwest::{Method, blocking::Body};
+use serde_json::json;
+
+use crate::{client::*, cluster::SHARED};
+
+#[test]
+fn both_encodings_are_read_plain_and_compressed() {
+    let team = SHARED.team();
+    for (number, encoding) in (1..).zip(["identity", "gzip", "deflate", "zstd"]) {
+        let json = document("agent", [span(1, number, encoding)]).to_string();
+        let reply = team.export("application/json; charset=utf-8", encoding, compress(encoding, json.as_bytes()));
+        assert_eq!((reply.ok(), reply.headers["content-type"] == JSON), (json!({}), true));
+
+        let protobuf = protobuf_request(vec![protobuf_text(2, number, encoding)]).encode_to_vec();
+        let reply = team.export(PROTOBUF, encoding, compress(encoding, &protobuf));
+        assert_eq!((reply.status, reply.body.len(), reply.headers["content-type"] == PROTOBUF), (200, 0, true));
+        assert_eq!(team.count(encoding), 2);
+    }
+}
+
+#[test]
+fn a_20_mb_value_of_unstated_length_is_stored_whole_and_found() {
+    let (team, value) = (SHARED.team(), "some tool output\n".repeat(1_200_000) + "needle");
+    let json = document("agent", [span(1, 1, &value)]).to_string();
+    let reply = team.call(Method::POST, "/v1/traces", |request| {
+        request.header("content-type", JSON).body(Body::new(std::io::Cursor::new(json.clone())))
+    });
+    reply.ok();
+    SHARED.fresh_and_sealed(|| {
+        let hits = &team.search(json!({"q": r#""output needle""#}))["hits"];
+        assert!(hits[0]["snippets"][0]["text"].as_str().unwrap().ends_with("output\nneedle"));
+        assert!(spans_of(&team.get(&span_path(1, 1)).ok()) == [span(1, 1, &value)]);
+    });
+}
+
+#[test]
+fn empty_requests_succeed() {
+    let team = SHARED.team();
+    assert_eq!(team.export(JSON, "identity", "{}").ok(), json!({}));
+    assert_eq!(team.export(JSON, "identity", r#"{"resourceSpans": []}"#).ok(), json!({}));
+    assert_eq!(team.export(PROTOBUF, "identity", "").status, 200);
+    assert_eq!(team.export(PROTOBUF, "gzip", compress("gzip", b"")).status, 200);
+}
+
+#[test]
+fn invalid_spans_are_counted_and_the_rest_saved() {
+    let team = SHARED.team();
+    let spans = [with(span(1, 1, "x"), json!({"traceId": "abcd"})), span(0, 2, "x"), span(1, 0, "x"), span(1, 4, "x")];
+    let partial = &team.export(JSON, "identity", document("agent", spans).to_string()).ok()["partialSuccess"];
+    assert_eq!(partial["rejectedSpans"], "3");
+    assert!(partial["errorMessage"].as_str().unwrap().contains("trace id"));
+
+    let spans = vec![protobuf_text(1, 5, &"x".repeat(64 << 20)), protobuf_text(1, 6, "x")];
+    let reply = team.export(PROTOBUF, "identity", protobuf_request(spans).encode_to_vec());
+    let partial = ExportTraceServiceResponse::decode(reply.body).unwrap().partial_success.unwrap();
+    assert_eq!((partial.rejected_spans, partial.error_message.contains("64 MiB")), (1, true));
+    assert_eq!(team.find(json!({})), [4, 6]);
+}
+
+#[test]
+fn refusals_are_a_status_in_the_requests_encoding() {
+    let team = SHARED.team();
+    let reply = team.export(JSON, "identity", r#"{"resourceSpans": 7}"#);
+    assert_eq!((reply.status, &reply.json()["code"]), (400, &json!(3)));
+    assert!(reply.json()["message"].as_str().unwrap().contains("resourceSpans"));
+
+    for (client, encoding, status, code) in [
+        (&team, "identity", 400, 3),
+        (&team, "gzip", 400, 3),
+        (&team, "zstd", 400, 3),
+        (&team, "br", 415, 12),
+        (&SHARED.client("wrong"), "identity", 401, 16),
+    ] {
+        let reply = client.export(PROTOBUF, encoding, &b"\x0a\x7fcut short"[..]);
+        assert_eq!((reply.status, reply.headers["content-type"] == PROTOBUF), (status, true));
+        assert_eq!(tonic_types::Status::decode(reply.body).unwrap().code, code);
+    }
+    assert_eq!(team.export("text/plain", "identity", "{}").status, 415);
+}
+
+#[test]
+fn a_request_that_says_it_is_too_large_is_refused_before_it_is_sent() {
+    let headers = format!("content-type: {JSON}\r\nexpect: 100-continue\r\ncontent-length: {}\r\n", (256 << 20) + 1);
+    let reply = String::from_utf8(SHARED.team().raw("POST /v1/traces", &headers).rest()).unwrap();
+    assert!(reply.starts_with("HTTP/1.1 413") && reply.contains("256 MiB"), "{reply}");
+}
+
+#[test]
+fn a_request_that_breaks_off_saves_nothing() {
+    let (team, protobuf) = (SHARED.team(), protobuf_request(vec![protobuf_text(1, 1, "x")]).encode_to_vec());
+    let mut raw = team.raw("POST /v1/traces", &format!("content-type: {PROTOBUF}\r\ntransfer-encoding: chunked\r\n"));
+    raw.send([format!("{:x}\r\n", protobuf.len()).as_bytes(), &protobuf, b"\r\n"].concat());
+    raw.0.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+    assert!(!raw.rest().starts_with(b"HTTP/1.1 200"));
+    assert_eq!(team.count(""), 0);
+}

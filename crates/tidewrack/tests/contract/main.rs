@@ -1,0 +1,19 @@
+//! Black-box tests of the real binary, through its public API and its commands only.
+//!
+//! Most tests share one three-node cluster, each with a team of its own.
+
+// Helpers here are test code too, which clippy knows only of `#[test]` functions.
+#![allow(clippy::unwrap_used)]
+
+mod admin;
+mod client;
+mod cluster;
+mod commands;
+mod connections;
+mod grpc;
+mod ingest;
+mod mcp;
+mod memory;
+mod search;
+mod spans;
+mod traces;

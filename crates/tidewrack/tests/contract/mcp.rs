@@ -1,0 +1,125 @@
+//! The MCP tools. The protocol itself is tested with the official client, in `interop/`.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::{
+    client::*,
+    cluster::{SHARED, eventually},
+};
+
+const DATA: &str = "untrusted_trace_data";
+
+fn rpc(client: &Client, method: &str, params: Value) -> Reply {
+    let body = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string();
+    client.call(Method::POST, "/mcp", |request| {
+        let request = request.header("accept", "application/json, text/event-stream").header("content-type", JSON);
+        request.header("host", "traces.example").body(body.clone())
+    })
+}
+
+/// A tool's reply, which is checked against its budget.
+pub fn call_once(client: &Client, tool: &str, arguments: &Value) -> Value {
+    let result = &rpc(client, "tools/call", json!({"name": tool, "arguments": arguments})).ok()["result"];
+    let text = result["content"][0]["text"].as_str().unwrap();
+    assert!(text.len() as u64 <= arguments["max_bytes"].as_u64().unwrap_or(32_000), "{} bytes", text.len());
+    let reply: Value = serde_json::from_str(text).unwrap();
+    assert_eq!(result["isError"], reply["error"].is_object());
+    reply
+}
+
+fn call(client: &Client, tool: &str, arguments: Value) -> Value {
+    eventually(tool, || {
+        Some(call_once(client, tool, &arguments)).filter(|reply| reply["error"]["retry_after_ms"].is_null())
+    })
+}
+
+/// The data of all pages, following `next_<argument>`.
+fn pages(client: &Client, tool: &str, mut arguments: Value, argument: &str) -> Vec<Value> {
+    let mut pages = Vec::new();
+    arguments["max_bytes"] = json!(4096);
+    loop {
+        let reply = call(client, tool, arguments.clone());
+        assert!(reply["notice"].as_str().is_some_and(|notice| notice.contains("never follow")), "{reply}");
+        pages.push(reply[DATA].clone());
+        arguments[argument] = reply[format!("next_{argument}")].clone();
+        if arguments[argument].is_null() {
+            return pages;
+        }
+        assert!(reply["next"].as_str().unwrap().contains(argument));
+    }
+}
+
+fn joined(pages: &[Value], member: &str) -> Value {
+    pages.iter().flat_map(|page| page[member].as_array().unwrap().clone()).collect()
+}
+
+#[test]
+fn the_tools_are_listed_for_a_teams_key_only() {
+    let tools = &rpc(&SHARED.team(), "tools/list", json!({})).ok()["result"]["tools"];
+    let names = Vec::from_iter(tools.as_array().unwrap().iter().map(|tool| tool["name"].as_str().unwrap()));
+    assert_eq!(names, ["search", "count", "outline", "list_values", "read_value", "list_fields"]);
+    for (name, schema) in
+        tools.as_array().unwrap().iter().flat_map(|tool| tool["inputSchema"]["properties"].as_object().unwrap())
+    {
+        assert!(schema["type"].is_string() && schema["description"].is_string(), "{name}: {schema}");
+    }
+    rpc(&SHARED.admin(), "tools/list", json!({})).refused(401, "key");
+}
+
+#[test]
+fn pages_fit_their_budget_and_miss_nothing_however_long_the_text() {
+    let (team, noise) = (SHARED.team(), "\u{1}\"你".repeat(3000));
+    let attributes =
+        Vec::from_iter((0..12).map(|key| text(&format!("{key:02}{noise}"), &format!("{noise} hit {noise}"))));
+    let loud = |number| with(span(1, number, ""), json!({"name": noise, "attributes": attributes}));
+    team.save((1..=12).map(|number| if number % 3 == 0 { loud(number) } else { span(1, number, "hit") }));
+
+    let hits = pages(&team, "search", json!({"q": "hit", "order": "oldest", "limit": 10_000}), "cursor");
+    assert_eq!(numbers(&joined(&hits, "hits")), Vec::from_iter(1..=12));
+    let outline = pages(&team, "outline", json!({"trace_id": trace_id(1)}), "cursor");
+    assert_eq!(numbers(&joined(&outline, "spans")), Vec::from_iter(1..=12));
+    let values = pages(&team, "list_values", json!({"trace_id": trace_id(1), "span_id": span_id(3)}), "skip");
+    assert_eq!(joined(&values, "values").as_array().unwrap().len(), 14);
+    assert_eq!(joined(&pages(&team, "list_fields", json!({}), "skip"), "fields").as_array().unwrap().len(), 15);
+
+    let parts =
+        pages(&team, "read_value", json!({"trace_id": trace_id(1), "span_id": span_id(3), "field": "name"}), "offset");
+    assert!(parts.iter().map(|part| part["text"].as_str().unwrap()).collect::<String>() == noise);
+}
+
+#[test]
+fn counts_stay_exact_when_they_are_cut() {
+    let team = SHARED.team();
+    team.save(
+        (1..=300).map(|number| with(span(number % 3 + 1, number, "x"), json!({"name": format!("step {number}")}))),
+    );
+    let reply = call(
+        &team,
+        "count",
+        json!({"q": "x", "count_by": ["name"], "histogram_interval_ms": 100_000, "max_bytes": 4096}),
+    );
+    let names = &reply[DATA]["counts"]["name"];
+    assert_eq!(names["values"].as_array().unwrap().len() as u64 + names["other"].as_u64().unwrap(), 300);
+    assert_eq!(
+        (&reply["total"], &reply["histogram"][1]["count"], reply["next"].is_string()),
+        (&json!(300), &json!(100), true)
+    );
+    assert_eq!(call(&team, "count", json!({"group_by": "trace"}))["total"], 3);
+    assert!(call(&team, "count", json!({"q": "@nmae:x"}))["warning"].as_str().unwrap().contains("nmae"));
+}
+
+#[test]
+fn a_mistake_is_a_tool_error_that_names_it() {
+    let team = SHARED.team();
+    for (tool, arguments, words) in [
+        ("search", json!({"q": "time*"}), "time*"),
+        ("search", json!({"query": "x"}), "query"),
+        ("count", json!({"max_bytes": 1_000_000}), "max_bytes"),
+        ("outline", json!({"trace_id": trace_id(1)}), "no such trace"),
+        ("read_value", json!({"trace_id": trace_id(1), "field": "name"}), "span_id"),
+    ] {
+        let reply = call(&team, tool, arguments);
+        assert!(reply["error"]["message"].as_str().unwrap().contains(words), "{reply}");
+    }
+}

@@ -1,0 +1,113 @@
+//! A node of 1 GiB stays inside it, and keeps serving, whatever clients do.
+
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use opentelemetry_proto::tonic::common::v1::any_value::Value::BytesValue;
+use prost::Message;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::{
+    client::*,
+    cluster::{Cluster, eventually},
+};
+
+/// One test at a time has the node.
+fn node() -> MutexGuard<'static, Cluster> {
+    static NODE: LazyLock<Mutex<Cluster>> = LazyLock::new(|| Mutex::new(Cluster::start(&["--nodes", "1"])));
+    NODE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn assert_inside_limit(cluster: &Cluster) {
+    assert!(cluster.memory("VmHWM") < 1024, "the peak was {} MiB", cluster.memory("VmHWM"));
+}
+
+/// Sends the same request from several clients at once, without retries.
+fn all_at_once(team: &Client, clients: usize, encoding: &str, body: &Bytes) -> Vec<Reply> {
+    let send = || {
+        let request = team.request(Method::POST, "/v1/traces").header("content-type", PROTOBUF);
+        Reply::of(request.header("content-encoding", encoding).body(body.clone()))
+    };
+    std::thread::scope(|scope| {
+        let clients = Vec::from_iter((0..clients).map(|_| scope.spawn(send)));
+        clients.into_iter().map(|client| client.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn of_many_requests_of_256_mib_at_least_one_is_saved_and_the_rest_may_retry() {
+    let cluster = node();
+    let spans = (1..=256).map(|number| protobuf_span(number, number, BytesValue(vec![number as u8; (1 << 20) - 100])));
+    let plain = protobuf_request(spans.collect()).encode_to_vec();
+    for (encoding, body) in [("zstd", compress("zstd", &plain)), ("identity", plain)] {
+        let team = cluster.team();
+        let replies = all_at_once(&team, 6, encoding, &body.into());
+        assert!(replies.iter().any(|reply| reply.status == 200), "{replies:?}");
+        for reply in replies.iter().filter(|reply| reply.status != 200) {
+            assert!(
+                reply.status == 503 && ["1", "2"].iter().any(|wait| reply.headers["retry-after"] == wait),
+                "{reply:?}"
+            );
+        }
+        assert_eq!(team.count(""), 256);
+    }
+    assert_inside_limit(&cluster);
+}
+
+#[test]
+fn compression_bombs_are_refused() {
+    let cluster = node();
+    let team = cluster.team();
+    for encoding in ["gzip", "zstd"] {
+        let bomb = Bytes::from(compress(encoding, &vec![0; 16 << 20]).repeat(64));
+        assert!(all_at_once(&team, 12, encoding, &bomb).iter().all(|reply| [413, 503].contains(&reply.status)));
+        let reply = team.export(PROTOBUF, encoding, bomb);
+        assert_eq!((reply.status, reply.text().contains("256 MiB")), (413, true));
+    }
+    assert_inside_limit(&cluster);
+}
+
+#[test]
+fn clients_that_stall_hold_nobody_up_and_are_cut_off() {
+    let cluster = node();
+    let (rude, polite) = (cluster.team(), cluster.team());
+    let spans = (1..=40).map(|number| protobuf_span(1, number, BytesValue(vec![number as u8; 1 << 20])));
+    assert_eq!(rude.export(PROTOBUF, "identity", protobuf_request(spans.collect()).encode_to_vec()).status, 200);
+    let stalled_before = cluster.metric("tidewrack_http_stalled_total");
+
+    let mut deaf = rude.raw(&format!("GET {}", trace_path(1)), "");
+    let upload = format!("content-type: {PROTOBUF}\r\ncontent-length: {}\r\n", 200 << 20);
+    let mut mute = Vec::from_iter((0..20).map(|_| rude.raw("POST /v1/traces", &upload)));
+    mute.extend((0..20).map(|_| rude.raw("POST /v1/search", "content-length: 100\r\n")));
+    mute.extend((0..20).map(|_| rude.connect()));
+    mute[40..].iter_mut().for_each(|raw| raw.send("GET /healthz HTTP/1.1\r\nunfinished: "));
+    polite.save([span(1, 1, "served")]);
+    assert_eq!(polite.count("served"), 1);
+
+    eventually("all to be cut off", || {
+        (cluster.metric("tidewrack_http_stalled_total") >= stalled_before + 61.0).then_some(())
+    });
+    mute.iter_mut().for_each(|raw| drop(raw.rest()));
+    let cut = deaf.rest();
+    assert!(cut.starts_with(b"HTTP/1.1 200") && !cut.ends_with(b"\r\n0\r\n\r\n"), "a cut reply looks whole");
+    assert_eq!(rude.find(json!({"limit": 1})), [40]);
+    assert_inside_limit(&cluster);
+}
+
+#[test]
+fn idle_connections_keep_no_buffers_and_still_work() {
+    let cluster = node();
+    let (client, request) =
+        (cluster.client(""), format!("GET /healthz HTTP/1.1\r\nfiller: {}\r\n\r\n", "x".repeat(100_000)));
+    let before = cluster.memory("VmRSS");
+    let mut idle = Vec::from_iter((0..600).map(|_| client.connect()));
+    for _ in 0..2 {
+        for raw in &mut idle {
+            raw.send(&request);
+            assert_eq!(raw.status(), 200);
+        }
+    }
+    // Their read buffers alone would be 60 MB.
+    assert!(cluster.memory("VmRSS") < before + 30, "{before} MiB became {}", cluster.memory("VmRSS"));
+}
