@@ -74,10 +74,7 @@ impl Server {
     pub async fn start(args: Args) -> anyhow::Result<Server> {
         let files = Files::open(&args.dir).with_context(|| format!("can't use the folder {}", args.dir.display()))?;
         let listener = listen(args.listen).with_context(|| format!("can't listen on {}", args.listen))?;
-        let allowed = getrlimit(Resource::Nofile).maximum;
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: allowed, maximum: allowed }) {
-            tracing::warn!(%error, "can't raise the limit on open files, which caps the number of connections");
-        }
+        make_room_for_connections();
         let store = Arc::new(Store {
             files: Arc::new(files),
             account: args.access_key.zip(args.secret_key).map(|(access, secret)| Account::new(access, secret)),
@@ -102,6 +99,15 @@ impl Drop for Server {
     fn drop(&mut self) {
         self.accepting.abort();
     }
+}
+
+fn make_room_for_connections() {
+    let allowed = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: allowed, maximum: allowed }) {
+        tracing::warn!(%error, "can't raise the limit on open files, which caps the number of connections");
+    }
+    // Linux stalls a process each time it doubles its table of files. Using one high number does that now.
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), allowed.unwrap_or(u64::MAX).min(16_384) as i32 - 1);
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -13,7 +13,7 @@ use crate::{Output, Result, pause};
 
 const BUCKET_BITS: u32 = 8;
 const BUCKETS: usize = 1 << BUCKET_BITS;
-/// How many bits of a hash are kept at first.
+/// The most bits of a hash that are kept.
 const PRECISION: u32 = BUCKET_BITS + u32::BITS;
 /// The most hashes that a bucket holds uncoded.
 const PENDING: usize = 16 << 10;
@@ -29,6 +29,7 @@ pub struct KeySet {
     fresh: Box<[u64; 512]>,
     fresh_len: usize,
     buckets: Box<[Bucket; BUCKETS]>,
+    rarity: u32,
     /// The bytes that each bucket's runs may take.
     share: usize,
 }
@@ -43,19 +44,22 @@ struct Bucket {
 }
 
 impl KeySet {
-    /// A set for about this many insertions, whose coded runs take at most `budget` bytes.
-    pub fn new(budget: usize, insertions: u64) -> KeySet {
+    /// A set for about this many insertions, in whose filter about one absent key in `2^rarity` will seem present. Its
+    /// coded runs take at most `budget` bytes.
+    pub fn new(insertions: u64, rarity: u32, budget: usize) -> KeySet {
+        let dropped = PRECISION - precision_for(insertions, rarity);
         let bucket = |index| Bucket {
             pending: Vec::new(),
             pending_limit: PENDING - index * PENDING / 2 / BUCKETS,
             runs: Vec::new(),
-            dropped: 0,
+            dropped,
         };
         KeySet {
             recent: vec![0; insertions.clamp(RECENT.0, RECENT.1).next_power_of_two() as usize],
             fresh: Box::new([0; _]),
             fresh_len: 0,
             buckets: Box::new(std::array::from_fn(bucket)),
+            rarity,
             share: budget / BUCKETS,
         }
     }
@@ -94,8 +98,8 @@ impl KeySet {
         }
     }
 
-    /// Writes the set as a section of one column, in which about one absent key in `2^rarity` seems present.
-    pub async fn write(mut self, rarity: u32, offset: u64, out: &mut impl Output) -> Result<Section> {
+    /// Writes the set as a section of one column.
+    pub async fn write(mut self, offset: u64, out: &mut impl Output) -> Result<Section> {
         self.deal();
         // Hashes are uniform, so a sixteenth of the buckets tells the number of distinct ones well enough.
         let mut distinct = 0;
@@ -106,10 +110,8 @@ impl KeySet {
                 pause().await;
             }
         }
-        // The factor is the root of two, which rounds to the nearest power.
-        let wanted = (distinct * 181 / 128).max(1).ilog2() + rarity;
         let kept = PRECISION - self.buckets.iter().map(|bucket| bucket.dropped).max().unwrap_or(0);
-        let precision = wanted.clamp(ROW_BITS, kept);
+        let precision = precision_for(distinct, self.rarity).min(kept);
 
         let mut writer = Writer::new(offset, distinct);
         let mut since_pause = 0;
@@ -142,14 +144,11 @@ impl Bucket {
         }
         // The runs are this process's own, so decoding can't fail; if it did, `write` would report it.
         let Ok(hashes) = self.sorted() else { return };
-        let mut run = encode(&hashes, self.dropped);
-        let target = share - share / 8;
-        while run.len() > target && self.dropped < PRECISION - ROW_BITS {
-            let bits_too_many = (8 * (run.len() - target)).div_ceil(hashes.len()) as u32;
-            self.dropped = (self.dropped + bits_too_many).min(PRECISION - ROW_BITS);
-            run = encode(&hashes, self.dropped);
-        }
-        self.runs = vec![run];
+        // Hashes of b bits are coded in about b - log2(their number) + 1.5 bits each. This counts quarters of bits.
+        let quarters_each = (4 * 8 * (share - share / 8) / hashes.len()) as u32;
+        let affordable = (quarters_each + (hashes.len() as u128).pow(4).ilog2()).saturating_sub(5) / 4;
+        self.dropped = u32::BITS.saturating_sub(affordable).clamp(self.dropped, PRECISION - ROW_BITS);
+        self.runs = vec![encode(&hashes, self.dropped)];
     }
 
     /// All its distinct hashes, in order.
@@ -164,6 +163,12 @@ impl Bucket {
         sort(&mut hashes);
         Ok(hashes)
     }
+}
+
+/// How many bits of each hash a filter of this many keys needs.
+fn precision_for(keys: u64, rarity: u32) -> u32 {
+    // The factor is the root of two, which rounds to the nearest power.
+    ((keys.saturating_mul(181) / 128).max(1).ilog2() + rarity).clamp(ROW_BITS, PRECISION)
 }
 
 fn sort(hashes: &mut Vec<u32>) {

@@ -27,7 +27,7 @@ impl Keys {
 
     /// An empty set, for a segment of at most this many tokens, trace ids and field names.
     pub fn new(tokens_at_most: u64) -> Keys {
-        Keys { sets: BUDGET.map(|budget| KeySet::new(budget, tokens_at_most)) }
+        Keys { sets: std::array::from_fn(|section| KeySet::new(tokens_at_most, RARITY[section], BUDGET[section])) }
     }
 
     /// The most memory that collecting and writing the keys of such a segment takes.
@@ -71,8 +71,8 @@ impl Keys {
     pub async fn write(self, out: &mut impl Output) -> Result<Directory> {
         out.write(HEADER).await?;
         let mut sections = Vec::new();
-        for (set, rarity) in self.sets.into_iter().zip(RARITY) {
-            sections.push(set.write(rarity, section::end(&sections), out).await?);
+        for set in self.sets {
+            sections.push(set.write(section::end(&sections), out).await?);
         }
         Ok(Directory { object: out.finish().await?, version: VERSION, sections })
     }

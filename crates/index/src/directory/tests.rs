@@ -286,10 +286,10 @@ fn a_trace_id_prunes_even_when_the_query_cannot() {
 #[test]
 fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     const BUDGET: usize = 3 << 20;
-    let mut set = KeySet::new(BUDGET, 6_000_000);
+    let mut set = KeySet::new(4_000_000, 12, BUDGET);
     (0..4_000_000).for_each(|index| set.insert(random(1, index)));
     let mut shelf = Shelf::default();
-    let section = shelf.add(async |_, out| set.write(12, 0, out).await).unwrap();
+    let section = shelf.add(async |_, out| set.write(0, out).await).unwrap();
     let len = section.len();
     assert!(len < 5 * BUDGET as u64 / 4, "at full precision it would take 6.7 MB, and it took {len}");
     let holds = |hash| {
@@ -329,4 +329,20 @@ fn damaged_bytes_and_layouts_never_panic() {
         }
     }
     assert!(causes.len() >= 4, "{causes:?}");
+}
+
+/// `tests/samples/directory-v1` is the layout, as postcard, and then the object, of `prose(0, 400)` and `prose(1, 40)`.
+#[test]
+fn a_directory_of_version_1_still_opens() {
+    let sample = include_bytes!("../../tests/samples/directory-v1");
+    let (mut directory, object) = postcard::take_from_bytes::<Directory>(sample).unwrap();
+    directory.object.id = 0;
+    let shelf = Shelf { objects: vec![Bytes::from_static(object)], ..Shelf::default() };
+    let segments = [prose(0, 400), prose(1, 40)];
+    let phrases = segments.iter().flat_map(|segment| (1..=4).flat_map(|len| segment.values[0].windows(len)));
+    for query in phrases.map(phrase).chain([Query::HasField(field(1))]) {
+        let expected: Vec<_> = segments.iter().map(|segment| segment.matches(&query)).collect();
+        assert_eq!(shelf.candidates(&directory, &query), expected, "{query}");
+    }
+    assert_eq!(block_on(directory.with_traces(&shelf, &[trace(0)])).unwrap(), [true, false]);
 }
