@@ -65,6 +65,11 @@ impl Spans {
         self.map_trace(index, Record::clone)
     }
 
+    /// Every span, in memory.
+    pub fn all(&self) -> Vec<Record> {
+        (0..self.traces()).flat_map(|index| self.trace(index)).collect()
+    }
+
     /// The spans of a random trace that has some.
     pub fn any_trace(&self, rng: &mut Rng) -> anyhow::Result<Vec<Record>> {
         let tries = (0..100 * self.traces()).map(|_| self.trace(rng.below(self.traces())));

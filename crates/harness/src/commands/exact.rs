@@ -10,6 +10,7 @@ use crate::bench::Bench;
 use crate::client::{Client, Search, Team, Tried};
 use crate::cluster::Setup;
 use crate::corpus::{Recipe, Spans};
+use crate::feed::{self, Shape};
 use crate::figures;
 use crate::oracle::{hit_of, key_of, reference};
 use crate::otlp::Record;
@@ -24,6 +25,9 @@ pub struct Options {
     /// How many searches to make at each stage.
     #[arg(long, default_value_t = 300)]
     pub searches: usize,
+    /// How many flushes make the segments that compaction merges.
+    #[arg(long, default_value_t = 24)]
+    pub slices: usize,
     /// A Python implementation of matching, to check the oracle itself against on the same spans and queries.
     #[arg(long, env = reference::VARIABLE)]
     pub reference: Option<PathBuf>,
@@ -79,7 +83,8 @@ pub fn require_same(mut got: Vec<Record>, mut sent: Vec<Record>) -> anyhow::Resu
 
 async fn check_stage(bench: &Bench, stage: &str, asks: &[Ask]) -> anyhow::Result<()> {
     let (client, status) = (&bench.cluster.client, bench.cluster.status().await?);
-    println!("{stage}: {} segments, {:.0} MB unsealed", status.sum().segments, figures::mb(status.unsealed_bytes));
+    let segments: u64 = bench.teams.iter().filter_map(|team| Some(status.teams.get(&team.name)?.segments)).sum();
+    println!("{stage}: {segments} segments, {:.0} MB unsealed", figures::mb(status.unsealed_bytes));
     let mut shots = volley::closed_loop(client, &bench.teams, asks, 24).await;
     let to_page = asks.iter().filter(|ask| ask.search.limit == 20).take(16);
     shots.extend(futures::future::join_all(to_page.map(|ask| paged(client, &bench.teams[ask.team], ask, 7))).await);
@@ -93,6 +98,29 @@ async fn check_stage(bench: &Bench, stage: &str, asks: &[Ask]) -> anyhow::Result
     bench.cluster.check_health()
 }
 
+/// One flush leaves too few segments to merge. So new teams get the corpus in slices that are each flushed, and that
+/// each begin by sending some spans of the slice before again.
+async fn send_again_in_slices(bench: &mut Bench, options: &Options) -> anyhow::Result<()> {
+    let mut teams = Vec::new();
+    for (team, spans) in bench.teams.iter_mut().zip(&bench.spans) {
+        *team = bench.cluster.team(&format!("{}-sliced", team.name)).await?;
+        let mut records = spans.all();
+        records.sort_by_key(|record| record.span.end_time_unix_nano);
+        teams.push(records);
+    }
+    for slice in 0..options.slices {
+        for (team, records) in bench.teams.iter().zip(&teams) {
+            let [from, to] = [slice, slice + 1].map(|cut| records.len() * cut / options.slices);
+            feed::send_all(&bench.cluster.client, team, &records[from.saturating_sub(2)..to], Shape::BULK).await?;
+        }
+        bench.cluster.flush().await?;
+    }
+    let segments = bench.settle().await?.sum().segments as usize;
+    let capped = options.setup.segment_max_spans.is_some();
+    ensure!(capped || segments < options.slices * teams.len(), "compaction merged nothing: use more --slices");
+    Ok(())
+}
+
 /// Runs the check. It stops at the first stage with a wrong answer.
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     // Drawn before loading, so that the first stage runs before the tails are sealed by age.
@@ -104,15 +132,14 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     check_stage(&bench, "fresh", &asks).await?;
     bench.cluster.flush().await?;
     check_stage(&bench, "after a flush", &asks).await?;
-    bench.settle().await?;
+    send_again_in_slices(&mut bench, options).await?;
     check_stage(&bench, "after compaction", &asks).await?;
     bench.cluster.restart_all(true).await?;
     check_stage(&bench, "after a restart", &asks).await?;
     drop(bench);
     if let Some(path) = &options.reference {
         let queries: Vec<&str> = asks.iter().map(|ask| ask.search.q.as_str()).collect();
-        let all: Vec<Record> =
-            spans.iter().flat_map(|spans| (0..spans.traces()).flat_map(|index| spans.trace(index))).collect();
+        let all: Vec<Record> = spans.iter().flat_map(Spans::all).collect();
         let matches = block_in_place(|| reference::compare(path, &queries, &all))?;
         println!("the oracle agrees with the reference on all {} spans: {matches} matches", all.len());
     }

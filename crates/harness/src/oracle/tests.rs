@@ -81,7 +81,7 @@ fn matching_follows_the_rules_and_any_reference_given() {
         Recipe { size: 3_000_000, real: None, teams: 1, model: Model::typical(4) }.build().unwrap().remove(0).0;
     let drawer = Drawer::new(&generated, &mut rng).unwrap();
     queries.extend((0..100).map(|_| drawer.varied(&mut rng).unwrap().q));
-    spans.extend((0..generated.traces()).flat_map(|index| generated.trace(index)));
+    spans.extend(generated.all());
     let queries: Vec<&str> = queries.iter().map(String::as_str).collect();
     assert!(reference::compare(path.as_ref(), &queries, &spans).unwrap() > spans.len());
 }

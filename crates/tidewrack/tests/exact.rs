@@ -1,0 +1,25 @@
+//! The harness's benchmarks in miniature, on real processes. Each checks every answer against a brute-force scan.
+
+use clap::Parser;
+use tidewrack_harness::cluster::Setup;
+use tidewrack_harness::commands::Command;
+
+async fn harness(line: &str) -> anyhow::Result<()> {
+    let binary = env!("CARGO_BIN_EXE_tidewrack");
+    let port = Setup::on_free_ports(binary)?.base_port.to_string();
+    let cluster = ["--binary", binary, "--base-port", &port, "--memory-limit", "1GiB", "--latency-ms", "1-5"];
+    Command::try_parse_from(["harness"].into_iter().chain(line.split(' ')).chain(cluster))?.run().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn searches_are_exact_fresh_flushed_compacted_and_restarted() -> anyhow::Result<()> {
+    harness("exact --size 12MB --agents 4 --searches 120 --slices 8").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_killed_under_load_loses_nothing() -> anyhow::Result<()> {
+    harness(
+        "burst --size 12MB --teams 3 --segments 30 --bursts 2 --searches 60 --ingest-rate 1MB --lead-in 1 --fault kill",
+    )
+    .await
+}
