@@ -3,6 +3,7 @@
 mod budget;
 mod codec;
 pub mod directory;
+mod form;
 mod io;
 mod keep;
 mod merge;

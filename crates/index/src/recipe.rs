@@ -201,23 +201,28 @@ impl Skeleton {
     }
 }
 
-/// Puts a message together again. `text_of` appends the text of a run.
-pub(crate) fn assemble(
-    skeleton: &[u8],
-    runs: &[Run],
-    mut text_of: impl FnMut(&Run, &mut Vec<u8>),
-    out: &mut Vec<u8>,
-) -> Result<()> {
-    let mut gaps = Cursor(skeleton);
-    let values = gaps.count()?;
-    let mut literals = gaps;
-    (0..values).try_for_each(|_| literals.u64().map(drop))?;
-    for value in runs.chunk_by(|_, next| !next.opens).take(values) {
-        if let Some(gap) = gaps.u32()?.checked_sub(1) {
-            out.extend_from_slice(literals.take(gap as usize)?);
-            value.iter().for_each(|run| text_of(run, out));
-        }
+/// Gives back the parts of a message that stand between its values.
+pub(crate) struct SkeletonReader<'a> {
+    gaps: Cursor<'a>,
+    literals: Cursor<'a>,
+}
+
+impl<'a> SkeletonReader<'a> {
+    pub fn new(skeleton: &'a [u8]) -> Result<Self> {
+        let mut literals = Cursor(skeleton);
+        let values = literals.count()?;
+        let gaps = literals.0;
+        (0..values).try_for_each(|_| literals.u64().map(drop))?;
+        Ok(SkeletonReader { gaps: Cursor(&gaps[..gaps.len() - literals.0.len()]), literals })
     }
-    out.extend_from_slice(literals.0);
-    Ok(())
+
+    /// `None` if the next value is not in the message as text.
+    pub fn before_next_value(&mut self) -> Result<Option<&'a [u8]>> {
+        self.gaps.u32()?.checked_sub(1).map(|gap| self.literals.take(gap as usize)).transpose()
+    }
+
+    /// What follows the last value.
+    pub fn rest(self) -> &'a [u8] {
+        self.literals.0
+    }
 }

@@ -207,8 +207,8 @@ impl<'a> Sealer<'a> {
 
         self.starts[number as usize] = layout.text.position() + lead.positions();
         self.placed.push((number, has_lead));
-        let (text, mode) = self.tail.text(piece.text);
-        layout.text.push(&mut writer.tables, &lead, mode.unwrap_or_default(), piece.len, text);
+        let (text, form) = self.tail.text(piece.text);
+        layout.text.push(&mut writer.tables, &lead, form.unwrap_or_default(), piece.len, text);
         100 + 25 * own.len()
     }
 

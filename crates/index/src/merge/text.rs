@@ -26,7 +26,7 @@ pub(super) fn memory(pieces: usize) -> usize {
     if pieces > GENERATION { 2 * table(GENERATION) } else { table(pieces) }
 }
 
-/// A seeded 128-bit hash of a piece's context, mode and text.
+/// A seeded 128-bit hash of a piece's context, form and text.
 type Identity = [u32; 4];
 
 /// Where the pieces that were written lately start. Repeats are either near each other, as when a trace is in two
@@ -42,7 +42,7 @@ impl Seen {
     fn identity(&mut self, context: &Context, piece: &StoredPiece) -> Identity {
         self.key.clear();
         self.key.extend_from_slice(&xxh3_128_with_seed(piece.text, self.seed).to_le_bytes());
-        self.key.extend_from_slice(&piece.mode.0.to_le_bytes());
+        self.key.extend_from_slice(&piece.form.0.to_le_bytes());
         // A skeleton may have the very bytes of a text that has tokens.
         self.key.extend_from_slice(&piece.tokens.to_le_bytes());
         for word in context.as_slice() {
@@ -195,7 +195,7 @@ impl Copier {
             self.text.copy(&mut writer.tables, frame, block, &pieces);
         } else {
             for (piece, lead) in kept {
-                self.text.push(&mut writer.tables, &lead, piece.mode, piece.tokens, piece.text);
+                self.text.push(&mut writer.tables, &lead, piece.form, piece.tokens, piece.text);
             }
         }
         Ok(())
@@ -212,7 +212,7 @@ impl Copier {
         digests.clear();
         digests.extend(context.as_slice().iter().map(|word| word.digest));
         let mut left = piece.tokens as usize;
-        self.tokenizer.tokens(utf8(piece.text)?, piece.mode, |token| {
+        self.tokenizer.tokens(utf8(piece.text)?, piece.form.mode(), |token| {
             left = left.wrapping_sub(1);
             if keys.is_some() || left < CONTEXT {
                 let digest = Keys::digest(token);

@@ -11,9 +11,10 @@ use tidewrack_spans::text::{Tokenizer, snippet};
 
 use super::{Gate, Pieces, Reader};
 use crate::budget::{Claim, Pace};
-use crate::codec::{Cursor, MAX_RAW_BYTES, corrupt, utf8};
+use crate::codec::{Cursor, MAX_RAW_BYTES, corrupt};
+use crate::form::Joiner;
 use crate::model::Witness;
-use crate::recipe::{Owner, Path, Run, SKELETON, assemble};
+use crate::recipe::{Owner, Path, Run, SKELETON, SkeletonReader};
 use crate::row::Row;
 use crate::term::{CONTEXT, coalesce};
 use crate::{Io, Place, Result, Snippet};
@@ -67,7 +68,7 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
         claim.cover(3 * shown().map(|piece| piece.text.len()).sum::<usize>())?;
         decoded.clear();
         for piece in shown() {
-            tokenizer.decode(utf8(&piece.text)?, piece.mode, &mut decoded);
+            piece.form.decode(&piece.text, &mut tokenizer, &mut decoded)?;
         }
         let text = snippet(&decoded, &phrase.tokens).ok_or_else(|| corrupt("a match is not in its text"))?;
         claim.grow(text.len())?;
@@ -129,14 +130,14 @@ pub(crate) async fn spans<R: Reader>(reader: &R, places: &[Place]) -> Result<Vec
     let mut pace = Pace::default();
     let mut by_number = BTreeMap::new();
     for (origin, runs) in origins.into_iter().zip(&recipes[places.len()..]) {
-        let (mut resource, resource_len) = message(&pieces, runs, true, &mut claim)?;
+        let (mut resource, resource_len) = message(&pieces, runs, true, &mut claim, &mut pace).await?;
         let scope = resource.split_off(resource_len.min(resource.len()));
         pace.spent(500 + resource.len()).await;
         by_number.insert(origin, Arc::new(Origin::new(resource, scope).map_err(|_| corrupt("an origin is invalid"))?));
     }
     let mut spans = Vec::with_capacity(places.len());
     for (place, runs) in places.iter().zip(&recipes) {
-        let (body, _) = message(&pieces, runs, false, &mut claim)?;
+        let (body, _) = message(&pieces, runs, false, &mut claim, &mut pace).await?;
         pace.spent(500 + body.len() / 2).await;
         spans.push(Span::new(by_number[&place.origin].clone(), body).map_err(|_| corrupt("a span is invalid"))?);
     }
@@ -144,25 +145,47 @@ pub(crate) async fn spans<R: Reader>(reader: &R, places: &[Place]) -> Result<Vec
 }
 
 /// An owner's message, and for an origin the length of its resource.
-fn message<I: Io>(pieces: &Pieces<I>, runs: &[Run], is_origin: bool, claim: &mut Claim<I>) -> Result<(Bytes, usize)> {
+async fn message<I: Io>(
+    pieces: &Pieces<'_, I>,
+    runs: &[Run],
+    is_origin: bool,
+    claim: &mut Claim<'_, I>,
+    pace: &mut Pace,
+) -> Result<(Bytes, usize)> {
     let mut len = 0;
     for piece in runs.iter().flat_map(|run| pieces.overlapping(run.extent())) {
-        len += piece.text.len();
+        len += piece.text.len() + 2;
         if len > MAX_RAW_BYTES {
             return Err(corrupt("a span is too long"));
         }
     }
-    claim.grow(len + size_of::<Span>())?;
-    let text_of = |run: &Run, out: &mut Vec<u8>| {
-        pieces.overlapping(run.extent()).for_each(|piece| out.extend_from_slice(&piece.text));
-    };
+    // Escaping lifted strings again makes them longer, by how much we learn only then.
+    let mut claimed = len + len / 8;
+    claim.grow(claimed + size_of::<Span>())?;
+    let mut message = Vec::with_capacity(claimed);
+
     let (values, skeleton_runs) = runs.split_at(runs.iter().take_while(|run| run.field != SKELETON).count());
     let mut skeleton = Vec::new();
-    skeleton_runs.iter().for_each(|run| text_of(run, &mut skeleton));
+    skeleton_runs.iter().flat_map(|run| pieces.overlapping(run.extent())).for_each(|part| skeleton.extend(&*part.text));
     let mut skeleton = Cursor(&skeleton);
     let resource_len = if is_origin { skeleton.u32()? as usize } else { 0 };
-    let mut message = Vec::with_capacity(len);
-    assemble(skeleton.0, values, text_of, &mut message)?;
+    let mut skeleton = SkeletonReader::new(skeleton.0)?;
+    let mut rest = values;
+    while let Some((_, after_first)) = rest.split_first() {
+        let value;
+        (value, rest) = rest.split_at(1 + after_first.iter().take_while(|run| !run.opens).count());
+        let Some(literal) = skeleton.before_next_value()? else { continue };
+        message.extend_from_slice(literal);
+        let mut joiner = Joiner::default();
+        for run in value {
+            for piece in pieces.overlapping(run.extent()) {
+                joiner.push(piece.form, &piece.text, &mut message)?;
+                pace.spent(20 + piece.text.len()).await;
+            }
+            claim.grow(message.capacity() - std::mem::replace(&mut claimed, message.capacity()))?;
+        }
+    }
+    message.extend_from_slice(skeleton.rest());
     Ok((message.into(), resource_len))
 }
 

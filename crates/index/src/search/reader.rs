@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use tidewrack_spans::text::Mode;
 
 use super::{Findings, Gate, Judge};
 use crate::budget::Claim;
 use crate::codec::corrupt;
+use crate::form::Form;
 use crate::names::NameList;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
@@ -48,7 +48,7 @@ pub(crate) struct Check {
 pub(crate) struct PieceText<'a> {
     /// The positions that it takes, without its lead.
     pub extent: Range<u32>,
-    pub mode: Mode,
+    pub form: Form,
     pub text: Cow<'a, [u8]>,
 }
 

@@ -135,7 +135,7 @@ impl Spelling {
         }
         lead.words.as_slice().iter().for_each(|word| push(&|| Some(word.term)));
         if piece.tokens > 0 {
-            self.tokenizer.tokens(utf8(piece.text)?, piece.mode, |token| push(&|| Some(Term::of_token(token))));
+            self.tokenizer.tokens(utf8(piece.text)?, piece.form.mode(), |token| push(&|| Some(Term::of_token(token))));
         }
         Ok(())
     }
@@ -388,7 +388,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
             kept.claim.grow(wanted.clone().map(|piece| piece.text.len() + 2 * size_of::<PieceText>()).sum())?;
             kept.list.extend(wanted.map(|piece| PieceText {
                 extent: piece.extent(),
-                mode: piece.mode,
+                form: piece.form,
                 text: piece.text.to_vec().into(),
             }));
             Ok(())

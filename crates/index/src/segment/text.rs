@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! block  = zstd(headers:bytes  the pieces' text, end to end)
-//! header = lead  mode:varint  tokens:varint  length:varint
+//! header = lead  form:varint  tokens:varint  length:varint
 //! lead   = (2 * terms + 1 if it starts with a gap):u8  (term:bytes  digest:8 if the term is shortened)*
 //! ```
 //!
@@ -10,11 +10,10 @@
 
 use std::ops::Range;
 
-use tidewrack_spans::text::Mode;
-
 use super::{Table, Tables};
 use crate::Result;
 use crate::codec::{Cursor, corrupt, decompress, put_bytes, put_len, put_varint};
+use crate::form::Form;
 use crate::term::{Lead, MAX_POSITIONS};
 
 /// A block is closed once it is this long. A snippet decompresses one or two.
@@ -36,13 +35,13 @@ impl TextWriter {
         self.position
     }
 
-    pub fn push(&mut self, tables: &mut Tables, lead: &Lead, mode: Mode, tokens: u32, text: &[u8]) {
+    pub fn push(&mut self, tables: &mut Tables, lead: &Lead, form: Form, tokens: u32, text: &[u8]) {
         // A huge piece gets a block to itself, so that its neighbours' snippets don't read it.
         if text.len() > 2 * BLOCK {
             self.flush(tables);
         }
         lead.write(&mut self.headers);
-        put_varint(&mut self.headers, mode.0);
+        put_varint(&mut self.headers, form.0);
         put_varint(&mut self.headers, tokens);
         put_len(&mut self.headers, text.len());
         self.text.extend_from_slice(text);
@@ -101,7 +100,7 @@ pub(crate) struct StoredPiece<'a> {
     /// The position of its first token.
     pub start: u32,
     pub tokens: u32,
-    pub mode: Mode,
+    pub form: Form,
     pub text: &'a [u8],
 }
 
@@ -141,13 +140,13 @@ impl TextBlock {
         let (mut pieces, mut position) = (Vec::new(), self.start);
         while !headers.is_empty() {
             let (lead, lead_positions) = Lead::skip(&mut headers)?;
-            let (mode, tokens, len) = (Mode(headers.u32()? as u16), headers.u32()?, headers.u32()?);
+            let (form, tokens, len) = (Form(headers.u32()? as u16), headers.u32()?, headers.u32()?);
             let start = position.saturating_add(lead_positions);
             position = start.saturating_add(tokens.max(1));
             if position >= MAX_POSITIONS || tokens > len {
                 return Err(corrupt("a piece has too many tokens"));
             }
-            pieces.push(StoredPiece { lead, start, tokens, mode, text: text.take(len as usize)? });
+            pieces.push(StoredPiece { lead, start, tokens, form, text: text.take(len as usize)? });
         }
         Ok(pieces)
     }

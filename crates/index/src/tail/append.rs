@@ -7,51 +7,30 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewrack_spans::otlp::{Origin, Span, Value};
 use tidewrack_spans::text::{Mode, cut};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::parts::{LONG, cut_json, long_strings, split_head};
 use super::record::Counts;
-use super::{OriginEntry, SpanEntry, Tail, Text, Texts, Unindexed};
+use super::{OriginEntry, Remembered, SpanEntry, Tail, Text, Texts, Unindexed};
 use crate::budget::Pace;
 use crate::codec::put_len;
+use crate::form::{Form, Style};
 use crate::recipe::{SKELETON, Skeleton};
 
 /// A skeleton is stored in parts of this size, so that a large bytes attribute makes no large block.
 const SKELETON_PART: usize = 64 << 10;
 
-/// One value of a message, or one piece of it.
-struct Part<'a> {
-    field: u32,
-    opens: bool,
-    text: PartText<'a>,
-}
-
-enum PartText<'a> {
-    Piece(&'a str, Mode),
-    Int(i64),
-}
-
-/// A message taken apart.
+/// The buffers of one append.
 #[derive(Default)]
-struct Parts<'a> {
-    parts: Vec<Part<'a>>,
+struct Work<'a> {
+    /// The values of the message in hand, each after its field.
+    values: Vec<(u32, Value<'a>)>,
     skeleton: Skeleton,
-}
-
-impl<'a> Parts<'a> {
-    #[inline]
-    fn add(&mut self, field: u32, value: Value<'a>) {
-        let mut opens = true;
-        let mut push = |text| self.parts.push(Part { field, opens: std::mem::take(&mut opens), text });
-        match value {
-            Value::Text { text: "", .. } => push(PartText::Piece("", Mode::PLAIN)),
-            Value::Text { text, .. } => cut(text, |piece, mode| push(PartText::Piece(&text[piece], mode))),
-            Value::Bool(value) => push(PartText::Piece(if value { "true" } else { "false" }, Mode::PLAIN)),
-            Value::Int(value) => push(PartText::Int(value)),
-        }
-        self.skeleton.value(match value {
-            Value::Text { text, at } => Some(at..at + text.len()),
-            _ => None,
-        });
-    }
+    /// The texts of the value in hand.
+    texts: Vec<u32>,
+    pieces: Vec<(Range<usize>, Mode)>,
+    scratch: String,
+    pace: Pace,
 }
 
 impl Tail {
@@ -61,27 +40,26 @@ impl Tail {
         let before = Counts::of(self);
         let batch = self.batches();
         self.chunks.push(Vec::new());
-        let mut pace = Pace::default();
-        let mut parts = Parts::default();
+        let mut work = Work::default();
         let mut last_origin: Option<(&Arc<Origin>, u32)> = None;
         for span in spans {
             let origin = match last_origin {
                 Some((last, number)) if Arc::ptr_eq(last, &span.origin) => number,
-                _ => self.add_origin(&span.origin, &mut parts, &mut pace).await,
+                _ => self.add_origin(&span.origin, &mut work).await,
             };
             last_origin = Some((&span.origin, origin));
 
-            span.values(|field, value| parts.add(self.fields.id(field), value));
+            span.values(|field, value| work.values.push((self.fields.id(field), value)));
             let mut values = std::mem::take(&mut self.unindexed_spans);
-            self.add_texts(&mut parts, &mut values, &mut pace).await;
-            let skeleton = self.grow_chunk(|chunk| parts.skeleton.finish(&span.body, chunk));
+            self.add_values(&mut work, &mut values).await;
+            let skeleton = self.grow_chunk(|chunk| work.skeleton.finish(&span.body, chunk));
             self.add_skeleton(skeleton, &mut values);
             self.unindexed_spans = values;
 
             let Span { key, end, parent, status, .. } = *span;
             let (name, size, digest) = (self.labels.id(span.name()), span.body.len(), span.digest().to_le_bytes());
             self.spans.push(SpanEntry { key, end, parent, status, name, origin, size: size as u32, batch, digest });
-            pace.spent(500 + size / 2).await;
+            work.pace.spent(300 + size / 4).await;
         }
         let chunk = &mut self.chunks[batch as usize];
         chunk.shrink_to_fit();
@@ -89,16 +67,16 @@ impl Tail {
         self.record_since(&before).await
     }
 
-    async fn add_origin<'a>(&mut self, origin: &'a Origin, parts: &mut Parts<'a>, pace: &mut Pace) -> u32 {
+    async fn add_origin<'a>(&mut self, origin: &'a Origin, work: &mut Work<'a>) -> u32 {
         let next = self.origins.len() as u32;
         let number = *self.known_origins.entry(origin.digest()).or_insert(next);
         if number == next {
-            origin.values(|field, value| parts.add(self.fields.id(field), value));
+            origin.values(|field, value| work.values.push((self.fields.id(field), value)));
             let mut values = std::mem::take(&mut self.unindexed_origins);
-            self.add_texts(parts, &mut values, pace).await;
+            self.add_values(work, &mut values).await;
             let skeleton = self.grow_chunk(|chunk| {
                 put_len(chunk, origin.resource.len());
-                parts.skeleton.finish(&origin.resource, chunk);
+                work.skeleton.finish(&origin.resource, chunk);
                 chunk.extend_from_slice(&origin.scope);
             });
             self.add_skeleton(skeleton, &mut values);
@@ -108,43 +86,116 @@ impl Tail {
         number
     }
 
-    async fn add_texts(&mut self, parts: &mut Parts<'_>, values: &mut Unindexed, pace: &mut Pace) {
+    async fn add_values(&mut self, work: &mut Work<'_>, out: &mut Unindexed) {
         let mut digits = itoa::Buffer::new();
-        let mut previous = u32::MAX;
-        for Part { field, opens, text } in parts.parts.drain(..) {
-            let (text, mode) = match text {
-                PartText::Piece(text, mode) => (text, mode),
-                PartText::Int(value) => (digits.format(value), Mode::PLAIN),
+        let mut values = std::mem::take(&mut work.values);
+        for (field, value) in values.drain(..) {
+            let (text, place) = match value {
+                Value::Text { text, at } => (text, Some(at..at + text.len())),
+                Value::Bool(value) => (if value { "true" } else { "false" }, None),
+                Value::Int(value) => (digits.format(value), None),
             };
-            let id = self.text_id(text.as_bytes(), mode, previous.wrapping_add(1));
-            match values.texts.last_mut() {
-                Some(last) if !opens && last.first + last.count == id => last.count += 1,
-                _ => values.texts.push(Texts { first: id, count: 1, field, opens }),
+            work.skeleton.value(place);
+            work.texts.clear();
+            if text.len() <= LONG {
+                self.add_text(text, Form::new(Mode::of_whole(text), false, None), &mut work.texts);
+            } else {
+                self.add_long(text, work).await;
             }
-            previous = id;
-            pace.spent(40 + text.len() / 8).await;
+            for (index, texts) in work.texts.chunk_by(|a, b| a + 1 == *b).enumerate() {
+                out.texts.push(Texts { first: texts[0], count: texts.len() as u32, field, opens: index == 0 });
+            }
+            work.pace.spent(80).await;
+        }
+        work.values = values;
+    }
+
+    /// Adds the texts of a value, or of a lifted string.
+    async fn add_long(&mut self, value: &str, work: &mut Work<'_>) {
+        if Mode::of_whole(value) == Mode::PLAIN {
+            let hash = xxh3_128_with_seed(value.as_bytes(), self.hasher.hash_one(0));
+            if self.recall(hash, &mut work.texts).is_none() {
+                let first = work.texts.len();
+                cut(value, |piece, mode| work.pieces.push((piece, mode)));
+                split_head(value, false, &mut work.pieces);
+                self.add_pieces(value, false, None, work).await;
+                self.remember(hash, None, &work.texts[first..]);
+            }
+            return;
+        }
+        // Whether a string is lifted decides the form of the piece before it, so the string is looked at first.
+        let (mut from, mut closes) = (0, false);
+        for string in long_strings(value).into_iter().map(Some).chain([None]) {
+            let quoted = string.clone().map(|string| &value[string]);
+            let hash = quoted.map(|quoted| xxh3_128_with_seed(quoted.as_bytes(), self.hasher.hash_one(1)));
+            let known = hash.and_then(|hash| self.remembered.get(&hash)).map(|known| known.style);
+            let lifted = quoted.filter(|_| known.is_none()).and_then(Style::lift);
+            let style = known.unwrap_or(lifted.as_ref().map(|(_, style)| *style));
+
+            let between = &value[from..string.as_ref().map_or(value.len(), |string| string.start)];
+            cut_json(between, &mut work.scratch, &mut work.pieces);
+            if from == 0 {
+                split_head(between, true, &mut work.pieces);
+            }
+            self.add_pieces(between, closes, style, work).await;
+            let (Some(string), Some(quoted), Some(hash)) = (string, quoted, hash) else { break };
+            (from, closes) = (string.end, style.is_some());
+            work.pace.spent(50 + quoted.len() / if known.is_some() { 8 } else { 1 }).await;
+
+            if self.recall(hash, &mut work.texts).is_none() {
+                let first = work.texts.len();
+                match lifted {
+                    Some((text, _)) => Box::pin(self.add_long(&text, work)).await,
+                    None => {
+                        // One quoted string starts like JSON, so it has the tokens that it had in its value.
+                        cut(quoted, |piece, mode| work.pieces.push((piece, mode)));
+                        self.add_pieces(quoted, false, None, work).await;
+                    }
+                }
+                self.remember(hash, style, &work.texts[first..]);
+            }
         }
     }
 
-    /// Finds or adds a text. Text that is sent again comes in its old order, so `guess` often saves the hash.
-    #[inline]
-    fn text_id(&mut self, bytes: &[u8], mode: Mode, guess: u32) -> u32 {
-        let is_it = |id: u32| self.text(id) == (bytes, Some(mode));
-        if (guess as usize) < self.texts.len() && is_it(guess) {
-            return guess;
+    /// Appends the texts of a long string that was cut before.
+    fn recall(&self, hash: u128, texts: &mut Vec<u32>) -> Option<()> {
+        let Remembered { at, len, .. } = *self.remembered.get(&hash)?;
+        texts.extend_from_slice(&self.remembered_texts[at as usize..][..len as usize]);
+        Some(())
+    }
+
+    fn remember(&mut self, hash: u128, style: Option<Style>, texts: &[u32]) {
+        self.remembered
+            .insert(hash, Remembered { at: self.remembered_texts.len() as u32, len: texts.len() as u32, style });
+        self.remembered_texts.extend_from_slice(texts);
+    }
+
+    /// Adds the pieces in `work`, which are of `text`. A lifted string may close before them and open after them.
+    async fn add_pieces(&mut self, text: &str, closes: bool, opens: Option<Style>, work: &mut Work<'_>) {
+        let last = work.pieces.len().saturating_sub(1);
+        for (index, (piece, mode)) in work.pieces.drain(..).enumerate() {
+            let form = Form::new(mode, closes && index == 0, opens.filter(|_| index == last));
+            work.pace.spent(40 + piece.len() / 2).await;
+            self.add_text(&text[piece], form, &mut work.texts);
         }
+    }
+
+    /// Finds or adds a text, and appends its number.
+    #[inline]
+    fn add_text(&mut self, text: &str, form: Form, texts: &mut Vec<u32>) {
         let mut hasher = self.hasher.build_hasher();
-        hasher.write(bytes);
+        hasher.write(text.as_bytes());
         let short = hasher.finish() as u32;
         // The table wants hash bits at both ends of the word, and asks again when it grows.
         let spread = |short: u32| u64::from(short) * 0x1_0000_0001;
-        if let Some(&(_, id)) = self.known_texts.find(spread(short), |&(hash, id)| hash == short && is_it(id)) {
-            return id;
+        let is_it = |&(hash, id): &(u32, u32)| hash == short && self.text(id) == (text.as_bytes(), Some(form));
+        if let Some(&(_, id)) = self.known_texts.find(spread(short), is_it) {
+            return texts.push(id);
         }
-        let range = self.grow_chunk(|chunk| chunk.extend_from_slice(bytes));
-        let id = self.push_text(range, Some(mode));
+        let range = self.grow_chunk(|chunk| chunk.extend_from_slice(text.as_bytes()));
+        let id = self.push_text(range, Some(form));
         self.known_texts.insert_unique(spread(short), (short, id), |&(hash, _)| spread(hash));
-        id
+        texts.push(id);
     }
 
     /// Ends an owner's values with its skeleton.
@@ -164,8 +215,8 @@ impl Tail {
         start..chunk.len()
     }
 
-    fn push_text(&mut self, range: Range<usize>, mode: Option<Mode>) -> u32 {
-        self.texts.push(Text { chunk: self.batches() - 1, at: range.start as u32, len: range.len() as u32, mode });
+    fn push_text(&mut self, range: Range<usize>, form: Option<Form>) -> u32 {
+        self.texts.push(Text { chunk: self.batches() - 1, at: range.start as u32, len: range.len() as u32, form });
         self.texts.len() as u32 - 1
     }
 }

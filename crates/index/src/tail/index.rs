@@ -188,9 +188,9 @@ impl Tail {
             for text in first..first + count {
                 let mut nanos = 10;
                 let piece = stream.known_piece(text, &context).unwrap_or_else(|| {
-                    let (bytes, mode) = self.text(text);
+                    let (bytes, form) = self.text(text);
                     nanos += 100 + 6 * bytes.len();
-                    let words = mode.and_then(|mode| Some((utf8(bytes).ok()?, mode)));
+                    let words = form.and_then(|form| Some((utf8(bytes).ok()?, form.mode())));
                     stream.add_piece(text, words, context, tokenizer)
                 });
                 if piece.len > 0 {

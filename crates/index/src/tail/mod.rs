@@ -7,19 +7,20 @@
 mod append;
 mod dictionary;
 mod index;
+mod parts;
 mod reader;
 mod record;
 mod scan;
 
 use foldhash::HashMap;
 use hashbrown::HashTable;
-use tidewrack_spans::text::Mode;
 use tidewrack_spans::{SpanId, SpanKey, Status};
 
 pub(crate) use self::dictionary::GAP;
 pub(crate) use self::index::{Piece, Stream, TermIds};
 pub(crate) use self::reader::TailReader;
 use crate::budget::heap;
+use crate::form::{Form, Style};
 use crate::names::Names;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
@@ -33,6 +34,9 @@ pub struct Tail {
     texts: Vec<Text>,
     /// The numbers of appended texts, by a hash of their bytes.
     known_texts: HashTable<(u32, u32)>,
+    /// The texts of each long string, by a seeded hash of it. A string that is sent again is not cut again.
+    remembered: HashMap<u128, Remembered>,
+    remembered_texts: Vec<u32>,
     /// Origins by their digest.
     known_origins: HashMap<u128, u32>,
     hasher: foldhash::fast::RandomState,
@@ -54,7 +58,15 @@ struct Text {
     at: u32,
     len: u32,
     /// `None` for skeleton.
-    mode: Option<Mode>,
+    form: Option<Form>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Remembered {
+    at: u32,
+    len: u32,
+    /// Set for a JSON string that is lifted.
+    style: Option<Style>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -132,6 +144,8 @@ impl Tail {
             + heap(&self.texts)
             + self.known_texts.allocation_size()
             + self.known_origins.capacity() * size_of::<(u128, u32)>()
+            + self.remembered.capacity() * size_of::<(u128, Remembered)>()
+            + heap(&self.remembered_texts)
             + self.fields.memory()
             + self.labels.memory()
             + heap(&self.origins)
@@ -140,11 +154,11 @@ impl Tail {
             + self.stream.memory()
     }
 
-    /// A text's bytes, and its mode unless it is skeleton.
+    /// A text's bytes, and its form unless it is skeleton.
     #[inline]
-    pub(crate) fn text(&self, id: u32) -> (&[u8], Option<Mode>) {
+    pub(crate) fn text(&self, id: u32) -> (&[u8], Option<Form>) {
         let text = &self.texts[id as usize];
-        (&self.chunks[text.chunk as usize][text.at as usize..][..text.len as usize], text.mode)
+        (&self.chunks[text.chunk as usize][text.at as usize..][..text.len as usize], text.form)
     }
 
     pub(crate) fn largest_text(&self) -> usize {

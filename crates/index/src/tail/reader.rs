@@ -236,10 +236,10 @@ impl<I: Io> Reader for TailReader<'_, I> {
         let mut list: Vec<PieceText> = Vec::new();
         for piece in ranges.iter().flat_map(|range| self.pieces_in(range)) {
             if list.last().is_none_or(|last| last.extent.start < piece.start) {
-                let (text, mode) = self.tail.text(piece.text);
+                let (text, form) = self.tail.text(piece.text);
                 list.push(PieceText {
                     extent: piece.start..piece.end(),
-                    mode: mode.unwrap_or_default(),
+                    form: form.unwrap_or_default(),
                     text: text.into(),
                 });
             }

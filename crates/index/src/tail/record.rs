@@ -5,7 +5,7 @@
 //! packed  = len:varint  (frame length:varint, zstd frame of the next 256 KiB)*
 //! entries = fields:names  labels:names  count text*  count origin*  count span*
 //! names   = count (length, UTF-8)*                    numbered on from the records before
-//! text    = length  (0 for skeleton, else 1 + mode)
+//! text    = length  (0 for skeleton, else 1 + form)
 //! origin  = service:label  values
 //! span    = trace:16  span:8  parent:8  start:8  digest:16  end-start  status:u8  name:label  origin  size  values
 //! values  = count (kind, first text as a step from the last, number of texts)*
@@ -15,13 +15,13 @@
 //! Numbers without a size are varints. The journal checksums records.
 
 use bytes::Bytes;
-use tidewrack_spans::text::Mode;
 use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
 use super::{OriginEntry, SpanEntry, Tail, Text, Texts, Unindexed};
 use crate::Result;
 use crate::budget::Pace;
 use crate::codec::{self, Cursor, MAX_RAW_BYTES, after_step, corrupt, put_bytes, put_len, put_varint, step, utf8};
+use crate::form::Form;
 use crate::names::NameList;
 use crate::recipe::{Kinds, SKELETON};
 use crate::row::{parent_of, status_code, status_of};
@@ -77,7 +77,7 @@ impl Tail {
         put_len(out, self.texts.len() - before.texts);
         for text in &self.texts[before.texts..] {
             put_varint(out, text.len);
-            put_varint(out, text.mode.map_or(0, |mode| 1 + u32::from(mode.0)));
+            put_varint(out, text.form.map_or(0, |form| 1 + u32::from(form.0)));
         }
         put_len(out, self.origins.len() - before.origins);
         let origin_values = self.unindexed_origins.owners(before.unindexed_origins);
@@ -146,10 +146,10 @@ impl Tail {
         let mut rest = Cursor(chunk);
         for _ in 0..bytes.count()? {
             let (at, len) = ((chunk.len() - rest.0.len()) as u32, bytes.u32()?);
-            let mode = bytes.u32()?.checked_sub(1).map(|mode| Mode(mode as u16));
+            let form = bytes.u32()?.checked_sub(1).map(|form| Form(form as u16));
             let text = rest.take(len as usize)?;
-            mode.map(|_| utf8(text)).transpose()?;
-            batch.texts.push(Text { chunk: self.batches(), at, len, mode });
+            form.map(|_| utf8(text)).transpose()?;
+            batch.texts.push(Text { chunk: self.batches(), at, len, form });
             pace.spent(20 + text.len() / 8).await;
         }
         let fields = self.fields.list.len() + batch.fields.len();

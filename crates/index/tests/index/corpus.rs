@@ -128,14 +128,16 @@ impl Author {
         let count = self.rng.usize(..7);
         let messages: Vec<String> = (0..count).map(|_| self.message()).collect();
         match self.rng.u8(..10) {
-            0 | 1 => self.prose(count),
+            0 => self.prose(count),
+            1 => self.message(),
             2 => messages.concat(),
             3 => json_array(&[json_array(&messages), self.message()]),
             4 => {
                 let whole = json_array(&messages);
                 whole[..whole.floor_char_boundary(self.rng.usize(..=whole.len()))].to_owned()
             }
-            5 | 6 => json_array(&messages),
+            5 => json_array(&messages),
+            6 => self.odd_json(&messages),
             _ => {
                 let (which, message) = (self.rng.usize(..self.conversations.len()), self.message());
                 let conversation = &mut self.conversations[which];
@@ -144,6 +146,28 @@ impl Author {
                 json_array(conversation)
             }
         }
+    }
+
+    /// JSON as various encoders write it, and as none does, nested up to and past the depth that is decoded.
+    fn odd_json(&mut self, messages: &[String]) -> String {
+        let mut json = json_array(messages);
+        for _ in 0..self.rng.usize(..6) {
+            let (from, to) = [
+                ("你", "\\u4f60"),
+                ("ß", "\\u00df"),
+                ("-w", "\\u003cw"),
+                ("\\\\", "\\u005c"),
+                ("w1", "\\x771"),
+                (", ", "\\/"),
+            ][self.rng.usize(..6)];
+            if self.rng.u8(..3) == 0 {
+                json = json.replace(from, to);
+            }
+            if self.rng.bool() && json.len() < 20_000 {
+                json = json_array(&[json]);
+            }
+        }
+        json
     }
 
     fn attribute(&mut self) -> KeyValue {
