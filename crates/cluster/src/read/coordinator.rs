@@ -19,7 +19,7 @@ use super::{
     cursor::{Cursor, Signer},
     plan::Plan,
     searcher::Operation,
-    snapshot::{Snapshot, in_time},
+    snapshot::{DEADLINE, Snapshot, in_time},
 };
 use crate::{
     Caller, Node, Result, SearchReply, SearchRequest,
@@ -119,7 +119,8 @@ impl Core {
             ..plain_search(request.query.clone(), request.filter.clone(), request.order, request.limit)
         };
         let began = Instant::now();
-        let mut snapshot = Snapshot::take(self, caller, work, cursor.map(|cursor| cursor.snapshot)).await?;
+        let snapshot = Snapshot::take(self, caller, work, cursor.map(|cursor| cursor.snapshot));
+        let mut snapshot = in_time(began + DEADLINE.saturating_sub(*spent), snapshot).await?;
         let deadline = snapshot.deadline(began) - *spent;
         let plans = async {
             for replans in 0.. {

@@ -31,7 +31,7 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(1_500);
 const REPLANS: usize = 8;
 /// A request meets several waits, each with a limit of its own. Together they must leave time to refuse within five seconds.
-const DEADLINE: Duration = Duration::from_millis(4_700);
+pub const DEADLINE: Duration = Duration::from_millis(4_700);
 /// A request to a large team may have real work for longer: another second for each of these many bytes or segments.
 const SLOWEST: (u64, u64) = (8 << 20, 100);
 

@@ -111,7 +111,7 @@ impl World {
         let (took, error) = (began.elapsed(), outcome.as_ref().err());
         let paused = pauses % 2 == 1 || pauses != via.pauses.get();
         // Beyond six nodes a search may be passed on whole, and the simulation can delay that unnoticed.
-        let passed_on = class == Class::Search && self.machines().len() > 6;
+        let passed_on = class == Class::Search && self.machines_ever() > 6;
         assert!(
             took <= ANSWER_WITHIN || paused || passed_on,
             "{} took {took:?} over a request of {class:?}: {error:?}",
