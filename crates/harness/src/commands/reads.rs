@@ -66,7 +66,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         let model = Model { agents: 1, ..options.recipe.model };
         large_trace(&bench, number, Stream::new(model, 2000 + number as u32).batch(bytes, u64::MAX).spans).await?;
     }
-    if options.tiny_spans > 0 {
+    if options.segments.or(options.setup.segment_max_spans).is_some() {
+        println!("the trace of tiny spans is left out, since the cap would make a segment of every few");
+    } else if options.tiny_spans > 0 {
         let mut rng = Rng::new(&[3]);
         let origin = otlp::Origin::service("harness");
         let span = |i| Record { origin: origin.clone(), ..lone_span(&mut rng, EPOCH + i * 1000, format!("step {i}")) };
