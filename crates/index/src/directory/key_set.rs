@@ -118,8 +118,9 @@ impl KeySet {
         for (index, bucket) in (0u64..).zip((self.buckets as Box<[Bucket]>).into_vec()) {
             let shift = PRECISION - precision;
             let mut hashes = bucket.sorted()?;
-            hashes.dedup_by_key(|hash| *hash >> shift);
-            writer.queue.extend(hashes.iter().map(|&hash| (index << u32::BITS | u64::from(hash)) >> shift));
+            hashes.iter_mut().for_each(|hash| *hash >>= shift);
+            dedup(&mut hashes);
+            writer.queue.extend(hashes.iter().map(|&hash| index << u32::BITS >> shift | u64::from(hash)));
             writer.drain(out).await?;
             since_pause += hashes.len();
             if since_pause >= HASHES_PER_STEP {
@@ -145,7 +146,7 @@ impl Bucket {
         // The runs are this process's own, so decoding can't fail; if it did, `write` would report it.
         let Ok(hashes) = self.sorted() else { return };
         // Hashes of b bits are coded in about b - log2(their number) + 1.5 bits each. This counts quarters of bits.
-        let quarters_each = (4 * 8 * (share - share / 8) / hashes.len()) as u32;
+        let quarters_each = (4 * 8 * (share - share / 4) / hashes.len()) as u32;
         let affordable = (quarters_each + (hashes.len() as u128).pow(4).ilog2()).saturating_sub(5) / 4;
         self.dropped = u32::BITS.saturating_sub(affordable).clamp(self.dropped, PRECISION - ROW_BITS);
         self.runs = vec![encode(&hashes, self.dropped)];
@@ -153,15 +154,14 @@ impl Bucket {
 
     /// All its distinct hashes, in order.
     fn sorted(&self) -> Result<Vec<u32>> {
-        let mut hashes: Vec<u32> = self.pending.iter().map(|hash| hash >> self.dropped << self.dropped).collect();
-        let mut decoded = Vec::new();
-        for frame in self.runs.iter().flat_map(|run| run.chunks(FRAME)) {
-            decoded.clear();
-            frame::decode(frame, &mut decoded)?;
-            hashes.extend(decoded.iter().map(|&hash| (hash << self.dropped) as u32));
+        let mut later: Vec<u32> = self.pending.iter().map(|hash| hash >> self.dropped << self.dropped).collect();
+        let mut first = Vec::new();
+        for (index, run) in self.runs.iter().enumerate() {
+            decode(run, self.dropped, if index == 0 { &mut first } else { &mut later })?;
         }
-        sort(&mut hashes);
-        Ok(hashes)
+        // Once runs have been joined the first is far the longest, and it is in order already.
+        sort(&mut later);
+        Ok(if first.is_empty() { later } else { union(&first, &later) })
     }
 }
 
@@ -173,14 +173,49 @@ fn precision_for(keys: u64, rarity: u32) -> u32 {
 
 fn sort(hashes: &mut Vec<u32>) {
     radsort::sort(hashes);
-    hashes.dedup();
+    dedup(hashes);
+}
+
+/// [`Vec::dedup`] without its branch, which repeats at random would keep mispredicting.
+fn dedup<T: Copy + Eq>(sorted: &mut Vec<T>) {
+    let Some(mut before) = sorted.first().copied() else { return };
+    let mut last = 0;
+    for at in 1..sorted.len() {
+        let next = sorted[at];
+        last += usize::from(next != before);
+        (sorted[last], before) = (next, next);
+    }
+    sorted.truncate(last + 1);
+}
+
+/// Joins two sorted lists without a branch on their contents, which are random.
+fn union(left: &[u32], right: &[u32]) -> Vec<u32> {
+    let mut joined = Vec::with_capacity(left.len() + right.len());
+    let (mut at_left, mut at_right) = (0, 0);
+    while let (Some(&one), Some(&other)) = (left.get(at_left), right.get(at_right)) {
+        joined.push(one.min(other));
+        at_left += usize::from(one <= other);
+        at_right += usize::from(other <= one);
+    }
+    joined.extend(left[at_left..].iter().chain(&right[at_right..]));
+    joined
 }
 
 fn encode(sorted: &[u32], dropped: u32) -> Vec<u8> {
     let mut positions: Vec<u64> = sorted.iter().map(|&hash| u64::from(hash >> dropped)).collect();
-    positions.dedup();
+    dedup(&mut positions);
     let mut run = Vec::new();
     Encoder::new().encode(&positions, true, &mut run);
     run.shrink_to_fit();
     run
+}
+
+fn decode(run: &[u8], dropped: u32, hashes: &mut Vec<u32>) -> Result<()> {
+    let mut positions = Vec::new();
+    for frame in run.chunks(FRAME) {
+        positions.clear();
+        frame::decode(frame, &mut positions)?;
+        hashes.extend(positions.iter().map(|&position| (position << dropped) as u32));
+    }
+    Ok(())
 }
