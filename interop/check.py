@@ -1,0 +1,141 @@
+"""Starts MinIO and a cluster on it, sends spans with each SDK, and looks for them. `run` calls this.
+
+Usage: python check.py BINARY FIRST_PORT
+"""
+
+import asyncio
+import base64
+import json
+import os
+import random
+import secrets
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from agent import investigate
+
+# Marker, command, the node's URL to use, and compression.
+SENDERS = [
+    ("pythonhttp", [sys.executable, "send.py", "pythonhttp", "http"], "url", "none"),
+    ("pythonhttpgzip", [sys.executable, "send.py", "pythonhttpgzip", "http"], "url", "gzip"),
+    ("pythonhttpdeflate", [sys.executable, "send.py", "pythonhttpdeflate", "http"], "url", "deflate"),
+    ("pythongrpc", [sys.executable, "send.py", "pythongrpc", "grpc"], "grpc_url", "none"),
+    ("pythongrpcgzip", [sys.executable, "send.py", "pythongrpcgzip", "grpc"], "grpc_url", "gzip"),
+    ("javascript", ["node", "send.js", "javascript"], "url", "none"),
+    ("javascriptgzip", ["node", "send.js", "javascriptgzip"], "url", "gzip"),
+]
+# Children get no other variables, so no proxy and no real credentials.
+PATH = {"PATH": os.environ["PATH"]}
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def request(url: str, key: str = "", body: object = None) -> Any:
+    headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"} if key else {}
+    data = None if body is None else json.dumps(body).encode()
+    with HTTP.open(urllib.request.Request(url, data, headers), timeout=120) as reply:
+        return json.loads(reply.read() or "null")
+
+
+@contextmanager
+def running(argv: list[str], env: dict[str, str], ready: Callable[[], Any]) -> Iterator[Any]:
+    """Runs a server for the block, which gets the first result of `ready` that is not an OSError."""
+    with subprocess.Popen(argv, env=PATH | env) as process:
+        try:
+            deadline = time.monotonic() + 60
+            while True:
+                try:
+                    result = ready()
+                    break
+                except OSError:
+                    assert process.poll() is None and time.monotonic() < deadline, f"{argv[0]} did not start"
+                    time.sleep(0.1)
+            yield result
+        finally:
+            process.terminate()
+
+
+def check_found(url: str, key: str, marker: str) -> None:
+    def names(q: str) -> list[str]:
+        return [hit["name"] for hit in request(f"{url}/v1/search", key, {"q": q})["hits"]]
+
+    assert names(f'@input:"超时了 {marker}" @tokens:1234 "connection reset by peer"') == ["small"], marker
+    (hit,) = request(f"{url}/v1/search", key, {"q": f'"tool output {marker}"'})["hits"]
+    found = request(f"{url}/v1/traces/{hit['trace_id']}/spans/{hit['span_id']}", key)
+    (attribute,) = found["resourceSpans"][0]["scopeSpans"][0]["spans"][0]["attributes"]
+    assert attribute["value"]["stringValue"] == "a line of tool output\n" * 1_000_000 + marker
+
+
+def noise() -> dict[str, Any]:
+    """A span that doesn't compress, so that its segment is uploaded in parts."""
+    value = {"bytesValue": base64.b64encode(random.Random(1).randbytes(40 << 20)).decode()}
+    return {"traceId": "ab" * 16, "spanId": "cd" * 8, "name": "noise", "attributes": [{"key": "k", "value": value}]}
+
+
+def fill(cluster: Any) -> str:
+    """Returns the key of a team that every sender has written to."""
+    nodes, admin = cluster["nodes"], cluster["admin_token"]
+    key: str = request(f"{nodes[0]['url']}/v1/admin/teams", admin, {"name": "interop"})["api_key"]
+    for marker, argv, url, compression in SENDERS:
+        env = {
+            "OTEL_EXPORTER_OTLP_ENDPOINT": nodes[0][url],
+            "OTEL_EXPORTER_OTLP_HEADERS": f"authorization=Bearer%20{key}",
+        }
+        if compression != "none":
+            env["OTEL_EXPORTER_OTLP_COMPRESSION"] = compression
+        subprocess.run(argv, env=PATH | env, check=True)
+        check_found(nodes[1]["url"], key, marker)
+        print(f"ok: {marker}: both spans are in the next search")
+    for mode in ["legacy", "auto"]:
+        asyncio.run(investigate(nodes[2]["url"], key, "pythongrpc", mode))
+        print(f"ok: the MCP client in {mode} mode")
+    request(f"{nodes[0]['url']}/v1/traces", key, {"resourceSpans": [{"scopeSpans": [{"spans": [noise()]}]}]})
+    request(f"{nodes[0]['url']}/v1/admin/flush", admin, {})
+    return key
+
+
+def check_sealed(cluster: Any, key: str) -> None:
+    url = cluster["nodes"][2]["url"]
+    for marker, *_ in SENDERS:
+        check_found(url, key, marker)
+    assert request(f"{url}/v1/traces/{'ab' * 16}", key)["resourceSpans"][0]["scopeSpans"][0]["spans"] == [noise()]
+    assert request(f"{url}/v1/admin/status", cluster["admin_token"])["unsealed_bytes"] == 0
+    print("ok: after a restart with no caches, everything is read back from MinIO")
+
+
+def main(binary: str, port: int, scratch: Path) -> None:
+    address, password = f"127.0.0.1:{port + 30}", secrets.token_hex(16)
+    (scratch / "minio/traces").mkdir(parents=True)
+    minio = ["minio", "server", "--quiet", "--address", address, "--console-address", f"127.0.0.1:{port + 31}"]
+    minio_env = {
+        "HOME": str(scratch),
+        "MINIO_ROOT_USER": "interop",
+        "MINIO_ROOT_PASSWORD": password,
+        "MINIO_UPDATE": "off",
+        "MINIO_CALLHOME_ENABLE": "off",
+        "MINIO_BROWSER": "off",
+    }
+    up = [binary, "up", "--dir", str(scratch / "cluster"), "--base-port", str(port), "--disk-cache", "0"]
+    up += ["--store-url", f"http://{address}/traces"]
+    keys = {"AWS_ACCESS_KEY_ID": "interop", "AWS_SECRET_ACCESS_KEY": password, "AWS_REGION": "us-east-1"}
+    file = scratch / "cluster/cluster.json"
+
+    with running(
+        [*minio, str(scratch / "minio")], minio_env, lambda: request(f"http://{address}/minio/health/cluster")
+    ):
+        with running(up, keys, lambda: json.loads(file.read_text())) as cluster:
+            key = fill(cluster)
+        file.unlink(missing_ok=True)
+        with running(up, keys, lambda: json.loads(file.read_text())) as cluster:
+            check_sealed(cluster, key)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder:
+        main(sys.argv[1], int(sys.argv[2]), Path(folder))
