@@ -103,7 +103,7 @@ fn slow_disks_everywhere_still_elect_a_leader() {
         println!(
             "{voters} voters, fsync {sync_ms:?} ms: median {:?}, worst {:?}",
             times[times.len() / 2],
-            times.last()
+            times[times.len() - 1]
         );
     }
 }

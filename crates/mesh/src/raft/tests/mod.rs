@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod guards;
 mod random;
 mod recovery;
 mod service;

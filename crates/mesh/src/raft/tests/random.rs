@@ -96,7 +96,7 @@ impl Havoc {
         let node = leader.filter(|_| self.rng.chance(0.4)).unwrap_or_else(|| self.rng.index(self.nodes));
         let other = self.rng.index(self.nodes);
         self.images.entry(other).or_default().push(sim.disk(&addr(other)).image());
-        match self.rng.index(16) {
+        match self.rng.index(18) {
             0 => sim.crash(&addr(node)),
             1 => sim.power_loss(&addr(node)),
             2 => cluster.process(node).life().end_after(self.rng.range(0..40)),
@@ -113,11 +113,32 @@ impl Havoc {
                 self.forget(other).await;
             }
             12 | 13 => self.steer(leader.unwrap_or(node), other),
+            14 | 15 => self.betray().await,
             _ => self.mend(0.8).await,
         }
         if self.rng.chance(0.35) {
             self.mend(0.7).await;
         }
+    }
+
+    /// Leaves the latest commands with a bare majority, then takes its leader away and has others in it forget.
+    async fn betray(&mut self) {
+        let (cluster, sim) = (self.cluster.clone(), self.cluster.sim.clone());
+        self.mend(1.0).await;
+        pass_ms(self.rng.range(0..1200)).await;
+        let Some(&leader) = cluster.leaders().first() else { return };
+        let voters = cluster.groups(leader).voters(GROUP).unwrap_or_default();
+        let mut others: Vec<usize> = (0..self.nodes).filter(|n| *n != leader && voters.contains(&addr(*n))).collect();
+        let count = (self.voters / 2).min(others.len());
+        let holders: Vec<usize> = (0..count).map(|_| others.swap_remove(self.rng.index(others.len()))).collect();
+        sim.partition(&[addr(leader)], &addrs(others));
+        pass_ms(self.rng.range(20..250)).await;
+        cluster.isolate(leader);
+        self.forgetful.retain(|node| !cluster.takes_part(*node));
+        for holder in holders {
+            self.forget(holder).await;
+        }
+        pass_ms(self.rng.range(0..2000)).await;
     }
 
     async fn forget(&mut self, node: usize) {
