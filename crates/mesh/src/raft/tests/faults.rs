@@ -1,6 +1,7 @@
 //! Disks that fail, fill up or return damaged files.
 
 use super::cluster::{Cluster, GROUP, addr, addrs, pass_ms};
+use crate::raft::Unavailable;
 use crate::sim::Sim;
 
 #[test]
@@ -106,4 +107,36 @@ fn slow_disks_everywhere_still_elect_a_leader() {
             times[times.len() - 1]
         );
     }
+}
+
+fn add_large(cluster: &Cluster, node: usize, number: u64) -> impl Future<Output = Result<usize, Unavailable>> + use<> {
+    cluster.on(node, move |groups| async move { groups.propose(GROUP, (number, vec![0; 250_000].into())).await })
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_steps_aside_before_its_memory_fills() {
+    Sim::run(3, async |sim| {
+        let cluster = Cluster::found(sim.clone(), 3, 3).await;
+        cluster.lead_from(0).await;
+        sim.disk(&addr(0)).set_sync_ms(600_000..600_001);
+        for number in 0..300 {
+            assert_eq!(add_large(&cluster, 1, number).await, Ok(number as usize));
+        }
+        assert!(!cluster.takes_part(0));
+    });
+}
+
+#[test]
+fn commands_that_cannot_commit_do_not_pile_up() {
+    Sim::run(4, async |sim| {
+        let cluster = Cluster::found(sim.clone(), 3, 3).await;
+        cluster.lead_from(0).await;
+        [1, 2].into_iter().for_each(|node| sim.disk(&addr(node)).set_sync_ms(600_000..600_001));
+        for _ in 0..4 {
+            let outcomes = futures::future::join_all((0..80).map(|number| add_large(&cluster, 0, number))).await;
+            assert!(outcomes.iter().all(Result::is_err));
+        }
+        let store = cluster.groups(0).node().member(GROUP).unwrap().store().unwrap();
+        assert!((15 << 20..33 << 20).contains(&store.read(|held| held.log.weight())));
+    });
 }
