@@ -111,6 +111,10 @@ impl Account {
         self.attained.fetch_add(service.as_nanos() as u64, Relaxed);
     }
 
+    pub fn forget_service(&self) {
+        self.attained.store(0, Relaxed);
+    }
+
     pub fn record(&self, change: impl FnOnce(&mut Stats)) {
         change(&mut self.tally.lock().local);
     }

@@ -14,7 +14,10 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     Map,
@@ -35,6 +38,16 @@ const FORGET_AFTER: Duration = Duration::from_secs(1);
 const SHORTEST_HINT: Duration = Duration::from_millis(50);
 const LONGEST_HINT: Duration = Duration::from_secs(4);
 
+/// Refusing costs CPU too, and clients that ignore hints could make it take all there is. So once a team's refusals
+/// are booked this far ahead, they go out no faster than one in this long for each core. That holds back each of its
+/// connections, but for no longer than this, and no more than so many.
+const FLOODING: Duration = Duration::from_secs(1);
+const REFUSAL_GAP: Duration = Duration::from_micros(500);
+const LONGEST_LINGER: Duration = Duration::from_secs(1);
+const MOST_LINGERING: usize = 2048;
+/// So long a stretch of refusals may come together without being held back.
+const REFUSAL_BURST: Duration = Duration::from_millis(250);
+
 /// The node is too busy for this request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[error("overloaded; retry in {} ms", retry_after.as_millis())]
@@ -48,6 +61,7 @@ pub struct Overloaded {
 pub(crate) struct Shape {
     /// Places before anything is known. They must hold a normal burst.
     pub usual: usize,
+    pub cores: usize,
     pub least: usize,
     pub most: usize,
     /// The least that a team may have inside, whatever the others do.
@@ -77,6 +91,8 @@ struct Control {
     /// When the last of those refused is due back: of all, and of each team.
     all_due_back: Instant,
     due_back: Map<u32, Instant>,
+    /// When the next refusal of a flood is due, if they are all evenly spaced.
+    next_refusal: Instant,
     seed: u64,
 }
 
@@ -116,12 +132,23 @@ impl Control {
         let spread = 0.5 + 0.75 * (self.seed as f64 / u64::MAX as f64);
         Overloaded { retry_after: wait.mul_f64(spread) }
     }
+
+    /// How long to hold back a refusal of this team's.
+    fn linger(&mut self, team: u32, now: Instant) -> Duration {
+        if self.due_back.get(&team).is_none_or(|due| *due < now + FLOODING) {
+            return Duration::ZERO;
+        }
+        let next = self.next_refusal.max(now) + REFUSAL_GAP / self.shape.cores as u32;
+        self.next_refusal = next.min(now + REFUSAL_BURST + LONGEST_LINGER);
+        (self.next_refusal - now).saturating_sub(REFUSAL_BURST)
+    }
 }
 
 pub(crate) struct Door {
     pub places: Arc<Budget>,
     pub refused: AtomicU64,
     control: Mutex<Control>,
+    lingering: Semaphore,
 }
 
 impl Door {
@@ -137,10 +164,16 @@ impl Door {
             last_crowded: now,
             all_due_back: now,
             due_back,
+            next_refusal: now,
             seed,
         };
         let places = Budget::with_urgency(shape.size(places), EXPECTED_WAIT_LIMIT);
-        Arc::new(Self { places, refused: AtomicU64::new(0), control: Mutex::new(control) })
+        Arc::new(Self {
+            places,
+            refused: AtomicU64::new(0),
+            control: Mutex::new(control),
+            lingering: Semaphore::new(MOST_LINGERING),
+        })
     }
 
     pub async fn admit(self: &Arc<Self>, account: &Arc<Account>) -> Result<Place, Overloaded> {
@@ -156,7 +189,14 @@ impl Door {
         };
         let Some(permit) = permit else {
             self.refused.fetch_add(1, Relaxed);
-            return Err(self.hint(account, Duration::ZERO));
+            let refusal = self.hint(account, Duration::ZERO);
+            let linger = self.control.lock().linger(account.team, Instant::now());
+            if !linger.is_zero()
+                && let Ok(_room) = self.lingering.try_acquire()
+            {
+                sleep(linger).await;
+            }
+            return Err(refusal);
         };
         let (inside, queued_outside) = (self.places.usage().used, account.local().queued);
         let (door, account) = (self.clone(), account.clone());

@@ -78,8 +78,10 @@ impl Engine {
         let flights = Flights::new(store.clone(), read_slots(limits.memory));
         let reader =
             Arc::new(Reader { memory: cache.clone(), disk, flights, pool: pool.clone(), sources: Default::default() });
-        let quick = Shape { usual: 256, least: 2 * cores, most: 1024, light: 4, target: Duration::from_millis(200) };
-        let long = Shape { usual: 12 + 2 * cores, least: 2, most: 256, light: 1, target: Duration::from_millis(400) };
+        let quick =
+            Shape { usual: 256, cores, least: 2 * cores, most: 1024, light: 4, target: Duration::from_millis(200) };
+        let long =
+            Shape { usual: 12 + 2 * cores, cores, least: 2, most: 256, light: 1, target: Duration::from_millis(400) };
         Ok(Engine(Arc::new(Parts {
             store,
             shares,

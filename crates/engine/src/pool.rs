@@ -95,6 +95,12 @@ impl Pool {
         result
     }
 
+    /// Moves a refused request to the front of its team. Its tasks need a turn each to be dropped, and hold memory.
+    pub fn promote(&self, account: &Account) {
+        account.forget_service();
+        self.shared.state.lock().queue.charge(account.flow(), 0);
+    }
+
     /// Whether the team already has more to compute than the pool will get through soon.
     pub fn is_backed_up(&self, class: Class, team: u32) -> bool {
         self.shared.state.lock().queue.len_of(class, team) > LONG_QUEUE * self.cores

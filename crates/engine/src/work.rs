@@ -82,6 +82,9 @@ impl Work {
     /// request against this bounds its wait for the CPU too. For upkeep it never ends.
     pub async fn overdue(&self) -> Overloaded {
         self.account.overdue().await;
+        if let Some(pool) = &self.engine.0.pool {
+            pool.promote(&self.account);
+        }
         let class = self.account.class as usize;
         self.engine.0.overdue[class].fetch_add(1, Relaxed);
         self.engine.door(self.account.class).hint(&self.account, WAIT_LIMIT / 2)

@@ -99,9 +99,13 @@ impl Call for Ask {
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let work = core.engine.work(self.question.team, Class::Search);
-        let mut told = core.answer(&self, &work).await?;
-        let spans = std::mem::take(&mut told.spans);
-        let payload = if spans.is_empty() { Vec::new() } else { work.run(async move { otlp::encode(&spans) }).await };
+        let inner = work.clone();
+        let answer = async move {
+            let mut told = core.answer(&self, &inner).await?;
+            let payload = otlp::encode(&std::mem::take(&mut told.spans));
+            Outcome::Ok((told, payload))
+        };
+        let (told, payload) = work.run(answer).await?;
         Ok((Told { remote: work.stats(), ..told }, payload))
     }
 }

@@ -77,6 +77,7 @@ impl TraceReader {
                 Ok(chunk) => {
                     self.delivered =
                         chunk.iter().filter_map(|chunk| Some(chunk.spans.last()?.key)).next().or(self.delivered);
+                    self.snapshot.work.delivered();
                     return Ok(chunk);
                 }
                 Err(fault) => {

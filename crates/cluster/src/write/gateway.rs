@@ -56,7 +56,9 @@ struct Attempt {
 impl Node {
     /// The memory that parsing and saving a request takes, beside the request itself.
     pub fn ingest_memory(bytes: usize, spans: usize) -> usize {
-        2 * bytes.min(PARTS_AT_ONCE * 2 * PART_BYTES) + spans * (2 * size_of::<Span>() + 32) + (32 << 10)
+        // Sorting spans takes half as much again as holding them. The parts under way have copies of theirs.
+        let for_spans = (spans * 3 / 2 + spans.min(1 << 16)) * size_of::<Span>();
+        2 * bytes.min(PARTS_AT_ONCE * 2 * PART_BYTES) + for_spans + (32 << 10)
     }
 
     /// Saves all of the spans or none. On success, a majority of replicas has them on disk and searches find them.
@@ -142,7 +144,7 @@ impl Attempt {
             self.propose(TeamCommand::Stage { request, parts: Vec::new() }).await?;
         }
         let (count, at_once) = (pieces.len(), if self.staged { PARTS_AT_ONCE } else { pieces.len() });
-        let written = stream::iter(pieces).map(|piece| self.write(piece, &writers)).buffer_unordered(at_once);
+        let written = stream::iter(pieces).map(|piece| self.write(piece, spans, &writers)).buffer_unordered(at_once);
         let parts: Vec<_> = written.boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         self.propose(TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts }).await?;
         self.staged = false;
@@ -158,7 +160,7 @@ impl Attempt {
     }
 
     /// Has a piece written, by its own writer or else the next. Returns its part, unless that was staged.
-    async fn write(&self, piece: Piece, writers: &[Addr]) -> Outcome<Option<Arc<Part>>> {
+    async fn write(&self, piece: Piece, spans: &[Span], writers: &[Addr]) -> Outcome<Option<Arc<Part>>> {
         let turn = self.gate.in_flight.acquire_many(piece.bytes.clamp(64 << 10, IN_FLIGHT) as u32).await;
         let write = Write {
             team: self.caller.team,
@@ -169,7 +171,7 @@ impl Attempt {
             again: self.again,
             inflated: None,
         };
-        let spans = Arc::new(piece.spans);
+        let spans = Arc::new(piece.spans.iter().map(|&at| spans[at as usize].clone()).collect());
         let first = writers.iter().position(|node| *node == piece.slot.node).unwrap_or(0);
         let mut outcome = Err(Fault::unavailable("no node takes writes"));
         for node in writers.iter().cycle().skip(first).take(writers.len().min(4)) {

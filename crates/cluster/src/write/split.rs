@@ -20,8 +20,8 @@ pub struct Slot {
 
 pub struct Piece {
     pub slot: Slot,
-    /// Ordered by origin and then by key.
-    pub spans: Vec<Span>,
+    /// Places among the request's spans, ordered by origin and then by key.
+    pub spans: Vec<u32>,
     /// As protobuf.
     pub bytes: usize,
 }
@@ -67,12 +67,12 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
             |piece: &&mut Piece| piece.spans.len() < part_spans && piece.bytes + added <= PART_BYTES + origin_bytes;
         match pieces.last_mut().filter(|_| last.is_some_and(|(last, _)| last == slot)).filter(fits) {
             Some(piece) => {
-                piece.spans.push(span.clone());
+                piece.spans.push(at);
                 piece.bytes += added;
             }
             None => {
                 let slot = slots[slot as usize].clone();
-                pieces.push(Piece { slot, spans: vec![span.clone()], bytes: span.body.len() + origin_bytes });
+                pieces.push(Piece { slot, spans: vec![at], bytes: span.body.len() + origin_bytes });
             }
         }
         last = Some((slot, origin));

@@ -134,3 +134,14 @@ async fn hints_spread_a_refused_crowd_over_the_time_that_it_needs() {
     );
     assert!(hints[0] < hints[hints.len() - 1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_storm_of_refusals_is_slowed_down() {
+    let search = |_| Search { team: 1, scan: false, store: ms(100), cpu: ms(5) };
+    for (rate, slowed) in [(3000, false), (8000, true)] {
+        let outcomes = send(&engine(limits()), rate * 2, ms(2000), search).await;
+        let refused: Vec<_> = outcomes.iter().filter(|outcome| outcome.queued.is_err()).collect();
+        let late = refused.iter().filter(|outcome| !outcome.took.is_zero()).count();
+        assert_eq!(late * 20 > refused.len(), slowed, "{late} of {} at {rate} a second", refused.len());
+    }
+}

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::ensure;
-use tokio::sync::OnceCell;
+use rustix::process::{getpriority_process, setpriority_process};
+use tokio::sync::{OnceCell, oneshot};
 use tokio::task::block_in_place;
 
 use super::Options;
@@ -29,6 +30,12 @@ pub struct Stage<'a> {
     pub trace: OnceCell<(Call, u64)>,
     quiet: Arc<Load>,
     teams_made: AtomicU32,
+}
+
+async fn on_own_thread<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> anyhow::Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::spawn(move || _ = sender.send(task()));
+    Ok(receiver.await?)
 }
 
 impl<'a> Stage<'a> {
@@ -69,7 +76,13 @@ impl<'a> Stage<'a> {
     /// Sends a load for the lead-in and then for `period`.
     pub async fn drive(&self, load: &Arc<Load>, pace: Pace, period: Duration) -> anyhow::Result<Tally> {
         let (client, load, lead_in) = (self.client(), load.clone(), self.lead_in());
-        let mut tally = tokio::spawn(async move { drive(&client, &load, pace, lead_in, period).await }).await?;
+        let send = move || {
+            // On threads of a low priority, so that the time the quiet teams' client waits for a core is not measured.
+            let own = Some(rustix::thread::gettid());
+            setpriority_process(own, (getpriority_process(own)? + 10).min(19))?;
+            anyhow::Ok(tokio::runtime::Runtime::new()?.block_on(drive(&client, &load, pace, lead_in, period)))
+        };
+        let mut tally = on_own_thread(send).await??;
         tally.wrong.take().map_or(Ok(tally), |failure| Err(failure.into()))
     }
 
@@ -89,7 +102,7 @@ impl<'a> Stage<'a> {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             anyhow::Ok(runtime.block_on(drive(&client, &load, pace, lead_in, period)))
         };
-        let mut tally = tokio::task::spawn_blocking(watch).await??;
+        let mut tally = on_own_thread(watch).await??;
         tally.wrong.take().map_or(Ok(tally), |failure| Err(failure.into()))
     }
 

@@ -66,10 +66,16 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
         request.query = work.run(async move { Query::parse(&text) }).await.map_err(Error::invalid)?;
     }
     let query = request.query.to_string();
-    let reply = team.node().search(&team.caller, &work, request).await?;
-    let large = reply.hits.len() > 100 || reply.facets.is_some();
-    let convert = async move { results(reply, &search, query, arrived) };
-    let results = if large { work.run(convert).await } else { convert.await }?;
+    // Planning and merging are most of a cheap search, so they too take turns on the pool, and the door sees them.
+    let (team, inner) = (team.clone(), work.clone());
+    let answer =
+        async move { results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived) };
+    let results = tokio::select! {
+        biased;
+        results = work.run(answer) => results?,
+        // The search's own check would need a turn on the pool first.
+        refusal = work.overdue() => return Err(refusal.into()),
+    };
     Ok((work, results))
 }
 

@@ -132,6 +132,7 @@ async fn whole_outline(team: Team, work: Work, trace: TraceId, mut page: Outline
         if page.next_cursor.is_none() {
             return parts.send(r#"],"next_cursor":null}"#).await;
         }
+        work.delivered();
         page = outline(&team, &work, trace, MAX_LIMIT, page.next_cursor).await?;
     }
 }
