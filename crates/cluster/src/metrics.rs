@@ -9,6 +9,7 @@ use prometheus_client::{
 pub struct Metrics {
     pub saved_spans: Counter,
     pub write_retries: Counter,
+    pub sheds: Counter,
     pub replans: Counter,
     pub hedges: Counter,
     pub seals: Counter,
@@ -27,6 +28,7 @@ impl Metrics {
         for (name, help, counter) in [
             ("saved_spans", "Spans that this node acknowledged", &self.saved_spans),
             ("write_retries", "Requests written again because the ledger refused their parts", &self.write_retries),
+            ("teams_shed", "Times that this writer had a team steered away to even out the load", &self.sheds),
             ("search_replans", "Searches planned again because data had moved", &self.replans),
             ("search_hedges", "Times that a slow searcher's work was also sent to another", &self.hedges),
             ("seals", "Extents that this node sealed", &self.seals),

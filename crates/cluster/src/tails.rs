@@ -30,7 +30,7 @@ use crate::{
 /// How much of the journal a replay reads at a time.
 const REPLAY_BYTES: usize = 2 << 20;
 /// How long a write waits for sealing to free memory.
-const ROOM_PATIENCE: Duration = Duration::from_millis(1_500);
+const ROOM_PATIENCE: Duration = Duration::from_millis(700);
 
 /// Names an extent in the journal and among the tails.
 pub fn stream(team: TeamId, extent: u64) -> u128 {

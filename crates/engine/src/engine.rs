@@ -108,6 +108,11 @@ impl Engine {
         self.0.shares
     }
 
+    /// The CPU time that a class has used so far. An inline engine measures none.
+    pub fn cpu_spent(&self, class: Class) -> std::time::Duration {
+        self.0.pool.as_ref().map_or_else(Default::default, |pool| pool.usage().1[class as usize])
+    }
+
     /// Adds metrics of each budget's use, queueing and refusals.
     pub fn register(&self, registry: &mut Registry) {
         registry.register_collector(Box::new(Metrics(Arc::downgrade(&self.0))));

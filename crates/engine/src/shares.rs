@@ -28,12 +28,12 @@ impl Shares {
         // Each has so many MiB of the first GiB, and so many hundredths of the rest.
         let part = |mib: usize, percent: usize| limit.min(GIB) / 1024 * mib + limit.saturating_sub(GIB) / 100 * percent;
         Self {
-            search: part(160, 19),
-            ingest: part(333, 13),
+            search: part(160, 17),
+            ingest: part(333, 8),
             upkeep: part(144, 12),
-            tails: part(124, 14),
-            ledger: part(80, 6),
-            cache: part(16, 20),
+            tails: part(124, 24),
+            ledger: part(80, 5),
+            cache: part(16, 18),
         }
     }
 

@@ -9,11 +9,11 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
-use super::{Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View, recent::Recent};
+use super::{Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View, recent::Recent, spread::Spread};
 use crate::Scope;
 
 /// The floor trails sealing by this long, so that writers can load a new segment's fingerprints in the background.
-const FLOOR_LAG_MS: u64 = 3_000;
+const FLOOR_LAG_MS: u64 = 4_000;
 /// Cursors last ten minutes.
 const HORIZON_LAG_MS: u64 = 11 * 60_000;
 const HORIZON_STEP_MS: u64 = 30_000;
@@ -46,10 +46,7 @@ pub struct Account {
     pub revoked: Arc<BTreeSet<[u8; 32]>>,
     /// Requests that were applied lately, in two generations.
     pub applied: [Arc<BTreeSet<u64>>; 2],
-    /// Bytes committed since the last tick.
-    pub inflow: u64,
-    rate: u64,
-    pub width: u32,
+    pub spread: Spread,
     /// (clock, sealed through) and (clock, sequence), oldest first.
     floors: VecDeque<(u64, u64)>,
     horizons: VecDeque<(u64, u64)>,
@@ -66,7 +63,7 @@ pub struct Account {
 impl Account {
     pub fn new(team: TeamId, name: String) -> Self {
         let settings = Arc::new(Settings { name, ..Settings::default() });
-        Self { view: View { team, next_id: 1, settings, ..View::default() }, width: 1, ..Self::default() }
+        Self { view: View { team, next_id: 1, settings, ..View::default() }, ..Self::default() }
     }
 
     /// An account made from a checkpoint. That has no recent identities, so the team waits as it does after a loss,
@@ -74,7 +71,7 @@ impl Account {
     pub fn restored(mut view: View, deleted: Arc<BTreeSet<TraceId>>) -> Self {
         (view.jobs, view.staging) = Default::default();
         Arc::make_mut(&mut view.settings).lost.insert(view.sequence + 1);
-        Self { view, deleted, width: 1, ..Self::default() }
+        Self { view, deleted, ..Self::default() }
     }
 
     pub fn change(&mut self, change: Change) {
@@ -184,7 +181,7 @@ impl Account {
         }
         self.raise_floor(now);
         self.raise_cutoffs(tick, now);
-        self.follow_rate(tick);
+        self.spread.tick(tick);
         let keep = CHANGES_KEPT.1 + 4 * std::mem::take(&mut self.changes_since_tick);
         self.changes.drain(..self.changes.len().saturating_sub(keep));
     }
@@ -222,17 +219,6 @@ impl Account {
         if (horizon, retain_from) != (self.view.settings.horizon, before) {
             self.change_settings(|settings| (settings.horizon, settings.retain_from) = (horizon, retain_from));
             self.drop_expired();
-        }
-    }
-
-    /// Widens at once and narrows slowly, because each change of width moves some traces to another writer.
-    fn follow_rate(&mut self, tick: &Tick) {
-        let latest = std::mem::take(&mut self.inflow) * 1_000 / tick.elapsed.max(1_000);
-        self.rate =
-            if latest > self.rate { (self.rate + latest) / 2 } else { self.rate - (self.rate - latest).div_ceil(16) };
-        let needed = self.rate.div_ceil(tick.writer_rate.max(1)).clamp(1, 4_096) as u32;
-        if needed > self.width || 2 * needed <= self.width {
-            self.width = needed;
         }
     }
 }

@@ -46,12 +46,12 @@ impl Account {
 
     fn has_room(&self, context: Context) -> Result<(), Refusal> {
         let unsealed = self.view.extents.values().filter(|extent| !extent.saved.is_empty()).count();
-        let full = self.held() > context.allowance || unsealed > EXTENTS_PER_WRITER * self.width as usize;
+        let full = self.held() > context.allowance || unsealed > EXTENTS_PER_WRITER * self.spread.extents();
         if full { Err(Refusal::Backlog) } else { Ok(()) }
     }
 
     fn write_outcome(&self) -> Done {
-        Done::Write(Advice { width: self.width, floor: self.floor, layout: self.view.layout })
+        Done::Write(Advice { floor: self.floor, layout: self.view.layout, ..self.spread.advice() })
     }
 
     pub fn stage(&mut self, request: u64, parts: Vec<Arc<Part>>, context: Context) -> Result<Done, Refusal> {
@@ -110,7 +110,7 @@ impl Account {
         }
 
         let batches = parts.iter().map(|part| (part.extent, part.batch, part.content())).collect();
-        self.inflow += parts.iter().map(|part| part.bytes).sum::<u64>();
+        self.spread.inflow += parts.iter().map(|part| part.bytes).sum::<u64>();
         let (saved, mut marks) = (self.view.sequence + 1, Vec::new());
         // A request has each identity once, so its parts are settled against earlier requests only.
         let stood: Vec<_> = parts.iter().map(|part| self.settle(part, saved, &mut marks)).collect();

@@ -133,6 +133,10 @@ impl Ledger {
             TeamCommand::Retention { retention, now, nonce } => Ok(account.set_retention(retention, now, nonce)),
             TeamCommand::Open { replicas, roster, nonce } => Ok(account.open(replicas, roster, nonce, context.clock)),
             TeamCommand::Close { extent } => Ok(account.close(extent)),
+            TeamCommand::Avoid { writer } => {
+                account.spread.avoid(writer, context.clock);
+                Ok(Done::Plain)
+            }
             TeamCommand::Stage { request, parts } => account.stage(request, parts, context),
             TeamCommand::Unstage { request } => {
                 account.unstage(request);

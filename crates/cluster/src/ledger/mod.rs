@@ -10,6 +10,7 @@ mod jobs;
 mod recent;
 mod records;
 pub mod root;
+mod spread;
 mod view;
 
 #[cfg(test)]

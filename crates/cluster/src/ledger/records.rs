@@ -50,6 +50,10 @@ pub enum TeamCommand {
     Close {
         extent: u64,
     },
+    /// A writer that is busier than the others asks to be passed over for this team.
+    Avoid {
+        writer: u64,
+    },
     /// Holds parts of a large request for its commit. The first also keeps the floor from rising until then.
     Stage {
         request: u64,
@@ -168,10 +172,14 @@ pub enum Done {
 }
 
 /// What a team's next write should know.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Advice {
-    /// How many writers the team should have.
+    /// How many nodes should write for the team.
     pub width: u32,
+    /// How many extents should be open on them together, if that is more.
+    pub lanes: u32,
+    /// Hashes of the nodes that asked to be passed over.
+    pub avoid: Vec<u64>,
     /// What its writers must have checked through.
     pub floor: u64,
     /// Tells them when there are new segments to check against.

@@ -1,7 +1,10 @@
 //! Heartbeats. Each node reports to the root leader alone and gets the roster's changes back, so a node's cost does not
 //! grow with the cluster.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,6 +28,8 @@ pub struct Beat {
     pub profile: Profile,
     /// The groups that the node leads, with the voters that they have now.
     pub led: Vec<(u32, Vec<Addr>)>,
+    /// What taking writes costs it.
+    pub load: u32,
     roster: u64,
 }
 
@@ -35,7 +40,8 @@ pub struct Heard {
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
-    News(Option<Roster>),
+    /// The roster's changes, and the mean load of the nodes that take writes.
+    News(Option<Roster>, u32),
     /// The node does not lead; one of these may.
     Try(Vec<Addr>),
 }
@@ -52,7 +58,7 @@ impl Call for Beat {
         };
         let news = roster.since(self.roster);
         core.members.heard.lock().insert(self.from.clone(), Heard { beat: self, at: Instant::now() });
-        Ok((Reply::News(news), Vec::new()))
+        Ok((Reply::News(news, core.writing.balance.mean.load(Ordering::Relaxed)), Vec::new()))
     }
 }
 
@@ -68,7 +74,8 @@ impl Core {
         };
         let led = (0..self.charter.groups).filter(|&group| self.ledgers.leading(group).is_some());
         let led = led.filter_map(|group| Some((group, self.ledgers.voters(group)?))).collect();
-        Beat { from: self.me.clone(), profile, led, roster: self.placement().roster.version }
+        let load = self.writing.balance.own.load(Ordering::Relaxed);
+        Beat { from: self.me.clone(), profile, led, load, roster: self.placement().roster.version }
     }
 
     /// Whether the roster has this life of the node as up.
@@ -101,7 +108,8 @@ pub async fn beat(core: Arc<Core>) {
             continue;
         };
         match core.call(&node, &core.own_beat()).await {
-            Ok(Reply::News(news)) => {
+            Ok(Reply::News(news, mean)) => {
+                core.writing.balance.mean.store(mean, Ordering::Relaxed);
                 news.into_iter().for_each(|news| core.absorb(news));
                 *core.members.answered.lock() = Instant::now();
                 candidates = vec![node];

@@ -1,6 +1,10 @@
 //! The root leader's duty of keeping the roster true, and every leader's duty of following it.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -47,6 +51,7 @@ pub async fn steward(core: Arc<Core>) {
         if round.elapsed() > ROUND + BEAT {
             term = None;
         }
+        core.average_loads();
         let now = Instant::now();
         let term = term.get_or_insert(Term { began: now, changed: (0, now), chosen: (0, now) });
         if let Some(command) = core.liveness(&roster, term).or_else(|| core.better_voters(&roster, term)) {
@@ -78,6 +83,13 @@ impl Core {
             matches!(self.call(&voter, &Seats(group)).await, Ok(Some(voters)) if same(&voters, wanted))
         };
         join_all((0..).zip(wanted).map(reached)).await.into_iter().all(|reached| reached)
+    }
+
+    fn average_loads(&self) {
+        let heard = self.members.heard.lock();
+        let writers = heard.values().filter(|heard| heard.at.elapsed() < SILENCE && heard.beat.profile.roles.ingest);
+        let (sum, count) = writers.fold((0, 0), |(sum, count), heard| (sum + heard.beat.load, count + 1));
+        self.writing.balance.mean.store(sum / u32::max(count, 1), Ordering::Relaxed);
     }
 
     fn silence(&self, node: &Addr, term: &Term) -> Duration {

@@ -22,7 +22,7 @@ const HELD_BYTES: usize = 110;
 /// of tiny spans to fill one.
 const SHARE_OF_LEDGERS: usize = 4;
 /// The bytes a second that one writer should take from one team: for each of its cores, and at most.
-const WRITER_RATE: (u64, u64) = (3 << 20, 30 << 20);
+const WRITER_RATE: (u64, u64) = (3 << 19, 4 << 20);
 
 pub async fn lead(core: Arc<Core>) {
     core.upkeep.formed.subscribe().wait_for(|&formed| formed).await.ok();

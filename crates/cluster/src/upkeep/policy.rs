@@ -11,8 +11,8 @@ use crate::ledger::{Inputs, Listing, Sealed, View};
 const MAX_TEXT: u64 = 3 << 30;
 const MAX_INPUTS: usize = 32;
 /// Tiers of distinct text: each one's upper end, and how many of its segments are merged at once. Small merges cost
-/// little and are done early. Sealing makes segments of up to about 16 MB, whose bytes are then merged twice.
-const TIERS: [(u64, usize); 5] = [(512 << 10, 4), (4 << 20, 6), (40 << 20, 12), (600 << 20, 8), (u64::MAX, 3)];
+/// little and are done early. Sealing makes segments of up to about 40 MB, whose bytes are then merged twice.
+const TIERS: [(u64, usize); 5] = [(512 << 10, 4), (4 << 20, 6), (64 << 20, 12), (768 << 20, 8), (u64::MAX, 3)];
 /// Marks that a team may leave in the ledger before the segments that they name are rewritten.
 const MAX_MARKS: usize = 1_000;
 /// How many directories a team keeps of segments that will not be merged again, and of others. A search reads each.

@@ -88,6 +88,9 @@ impl Core {
             Taken { core: self.clone(), team, inputs: inputs.clone(), work: self.engine.work(team, Class::Upkeep) };
         let slot = match inputs {
             Inputs::Extent(_) => None,
+            _ if self.config.roles.ingest && self.writing.balance.is_above_mean(10) => {
+                return Err(Fault::elsewhere("busy with writes"));
+            }
             _ => Some(self.upkeep.merge_slots.clone().try_acquire_owned().map_err(Fault::elsewhere)?),
         };
         let job = self.propose_new(team, TeamCommand::Begin(Job { inputs, worker: self.me.clone(), ticket })).await?;

@@ -89,7 +89,7 @@ impl Core {
     pub(super) async fn find_sealed(
         self: &Arc<Self>,
         team: TeamId,
-        advice: Advice,
+        advice: &Advice,
         spans: &[(SpanKey, Version)],
     ) -> Outcome<(u64, Vec<(u32, Copy)>)> {
         let keys: Arc<[SpanKey]> = spans.iter().map(|(key, _)| *key).collect();

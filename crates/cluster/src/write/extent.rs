@@ -21,9 +21,10 @@ use crate::{
     tails::{Held, stream},
 };
 
-/// Distinct text in one extent. Another holder can rebuild a tail of this size well within the failover target.
-const MAX_TEXT: usize = 16 << 20;
-/// Distinct text in all of a writer's open extents, for each of its cores; for the same reason.
+/// Distinct text in one extent. The longer an extent lasts, the more of a trace's history it has seen already; but
+/// another holder must be able to rebuild its tail within the failover target.
+const MAX_TEXT: usize = 40 << 20;
+/// Distinct text in all of a writer's open extents, for each core of the other holders, who would share the rebuilding.
 const OPEN_TEXT_PER_CORE: usize = 32 << 20;
 /// Every search of an extent is sent the sequence number of each batch.
 const MAX_BATCHES: u32 = 8_192;
@@ -31,9 +32,9 @@ const MAX_SPANS: usize = 32_768;
 /// The most segments that one seal should put in one ledger record.
 const MAX_SEGMENTS: usize = 256;
 /// How long a retired extent waits for its last batches to be committed: ordinarily, and for staged requests.
-const COMMIT_PATIENCE: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(300));
+const COMMIT_PATIENCE: (Duration, Duration) = (Duration::from_millis(1_200), Duration::from_secs(300));
 /// A retired tail that is not sealed after this long is stuck, and may be dropped from memory.
-const SEAL_PATIENCE: Duration = Duration::from_secs(5);
+const SEAL_PATIENCE: Duration = Duration::from_secs(20);
 
 /// An extent that this node writes.
 pub struct Own {
@@ -42,7 +43,8 @@ pub struct Own {
     /// Each holder, and whether it has missed a record and so can take no more.
     pub replicas: Vec<(Addr, AtomicBool)>,
     held: Weak<Held>,
-    due: Instant,
+    opened: Instant,
+    life: Duration,
     state: Mutex<State>,
 }
 
@@ -107,7 +109,8 @@ impl Core {
             id,
             replicas: replicas.into_iter().map(|node| (node, AtomicBool::new(false))).collect(),
             held: Arc::downgrade(&self.tails.entry(stream(team, id), true)),
-            due: Instant::now() + life,
+            opened: Instant::now(),
+            life,
             state: Mutex::default(),
         });
         self.writing.own.lock().insert(stream(team, id), own.clone());
@@ -198,24 +201,25 @@ impl Core {
     }
 }
 
-/// Retires extents that are old, and the largest while the open ones together are too large.
+/// Retires extents that are old or broken, and more while the open ones together are too large.
 pub async fn retire_when_due(core: Arc<Core>) {
     loop {
         sleep(Duration::from_millis(250)).await;
-        let mut open: Vec<_> = core.writing.own.lock().values().cloned().collect();
-        open.retain(|own| !own.state.lock().retired);
-        open.sort_by_cached_key(|own| own.state.lock().memory);
+        let all: Vec<_> = core.writing.own.lock().values().cloned().collect();
+        let size =
+            |own: &Own| Some(own.state.lock()).filter(|state| !state.retired).map(|state| (state.text, state.memory));
+        let mut open: Vec<_> = all.iter().filter_map(|own| Some((own, size(own)?))).collect();
+        // By size alone, busy teams would never see a trace twice. By age alone, quiet ones would make tiny segments.
+        open.sort_by_cached_key(|(own, (_, memory))| *memory as u128 * own.opened.elapsed().as_millis());
+        let most_text = OPEN_TEXT_PER_CORE * core.config.cores * (core.placement().replicas - 1).max(1);
         let (mut text, mut memory) = (0, 0);
-        for own in &open {
-            let size = {
-                let state = own.state.lock();
-                (state.text, state.memory)
-            };
-            (text, memory) = (text + size.0, memory + size.1);
-            let crowded = text > OPEN_TEXT_PER_CORE * core.config.cores || memory > core.tails.budget / 2;
+        for (own, size) in open {
+            let crowded = text + size.0 > most_text || memory + size.1 > core.tails.budget / 3 * 2;
             let alive = own.replicas.iter().filter(|(_, lost)| !lost.load(Ordering::Relaxed)).count();
-            if crowded || own.due <= Instant::now() || alive <= own.replicas.len() / 2 {
+            if crowded || own.opened.elapsed() >= own.life || alive <= own.replicas.len() / 2 {
                 core.retire(own);
+            } else {
+                (text, memory) = (text + size.0, memory + size.1);
             }
         }
     }

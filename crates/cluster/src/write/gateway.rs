@@ -20,6 +20,7 @@ use crate::{
     Caller, Error, Node, Result,
     fault::{Fault, Outcome},
     ledger::{Advice, Done, Part, Refusal, TeamCommand, TeamId},
+    members::Placement,
     node::Core,
 };
 
@@ -128,10 +129,15 @@ impl Core {
 impl Attempt {
     async fn run(&mut self, spans: &Arc<Vec<Span>>) -> Outcome<()> {
         let placement = self.core.placement();
-        let writers = self.core.healthy_first(&placement, placement.writers(self.caller.team));
-        let healthy = writers.iter().take_while(|node| self.core.healthy(&placement, node)).count();
+        let (mut writers, advice) = (placement.writers(self.caller.team), self.gate.advice.lock().clone());
+        // A team that needs most of the nodes has nowhere better to go.
+        let choosy = advice.avoid.len() + (advice.width as usize) < writers.len();
+        let avoided = |node: &Addr| choosy && advice.avoid.contains(&Placement::hash(node));
+        let unfit = |node: &Addr| (!self.core.healthy(&placement, node), avoided(node));
+        writers.sort_by_cached_key(unfit);
+        let healthy = writers.partition_point(|node| !unfit(node).0);
         let usable = writers.get(..healthy.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
-        let (slots, shared) = (split::slots(&placement, usable, self.gate.advice.lock().width), spans.clone());
+        let (slots, shared) = (split::slots(&placement, usable, &advice), spans.clone());
         let part_spans = self.core.config.part_spans;
         let pieces = cpu_if(spans.len() > 256, &self.work, move || split::split(&shared, &slots, part_spans)).await;
 
@@ -166,7 +172,7 @@ impl Attempt {
             team: self.caller.team,
             lane: piece.slot.lane,
             bytes: piece.bytes,
-            advice: *self.gate.advice.lock(),
+            advice: self.gate.advice.lock().clone(),
             staged: self.staged.then_some(self.request),
             again: self.again,
             inflated: None,
@@ -174,9 +180,11 @@ impl Attempt {
         let spans = Arc::new(piece.spans.iter().map(|&at| spans[at as usize].clone()).collect());
         let first = writers.iter().position(|node| *node == piece.slot.node).unwrap_or(0);
         let mut outcome = Err(Fault::unavailable("no node takes writes"));
-        for node in writers.iter().cycle().skip(first).take(writers.len().min(4)) {
+        for (tries, node) in writers.iter().cycle().skip(first).take(writers.len().min(4)).enumerate() {
             outcome = self.core.write_at(node, write.clone(), &spans, &self.work).await;
-            if !matches!(outcome, Err(Fault::Elsewhere(_))) {
+            // One writer may be overloaded alone. If the next is too, more tries would only add to it.
+            let spill = tries == 0 && matches!(outcome, Err(Fault::Final(Error::Overloaded(_))));
+            if !spill && !matches!(outcome, Err(Fault::Elsewhere(_))) {
                 break;
             }
         }

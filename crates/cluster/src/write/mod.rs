@@ -1,6 +1,7 @@
 //! The write path: a gateway splits a request among the team's writers, each appends its part to an extent on a
 //! majority of replicas, and one ledger record commits them all.
 
+mod balance;
 mod duplicates;
 mod extent;
 mod gateway;
@@ -28,6 +29,7 @@ pub struct Writing {
     lag: Mutex<BTreeMap<Addr, usize>>,
     inflating: writer::Inflating,
     checkers: duplicates::Checkers,
+    pub balance: balance::Balance,
 }
 
 pub fn start(core: &Arc<Core>) {
@@ -35,5 +37,6 @@ pub fn start(core: &Arc<Core>) {
     core.serve::<replica::Append>();
     core.serve::<Holds>();
     core.keep_running(extent::retire_when_due(core.clone()));
+    core.keep_running(balance::balance(core.clone()));
     core.keep_running(replica::drop_sealed(core.clone()));
 }

@@ -6,7 +6,10 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::members::{Placement, mix};
+use crate::{
+    ledger::Advice,
+    members::{Placement, mix},
+};
 
 /// A part is no larger, unless one span is.
 pub const PART_BYTES: usize = 4 << 20;
@@ -26,13 +29,14 @@ pub struct Piece {
     pub bytes: usize,
 }
 
-/// The team's first `width` slots: one on each node, then a second on each, up to one a core.
-pub fn slots(placement: &Placement, writers: &[Addr], width: u32) -> Vec<Slot> {
-    let cores = |node| placement.roster.members.get(node).map_or(1, |member| member.profile.cores.max(1)) as u32;
-    let lane = |lane: u32| {
-        writers.iter().filter(move |node| lane < cores(node)).map(move |node| Slot { node: node.clone(), lane })
+/// The team's slots on the first of these writers: one on each, and more while its lanes need them, up to one a core.
+pub fn slots(placement: &Placement, writers: &[Addr], advice: &Advice) -> Vec<Slot> {
+    let nodes = &writers[..writers.len().min(advice.width.max(1) as usize)];
+    let lanes = |node| {
+        let cores = placement.roster.members.get(node).map_or(1, |member| member.profile.cores);
+        (advice.lanes as usize).div_ceil(nodes.len()).min(cores).max(1) as u32
     };
-    (0..width.max(1).div_ceil(writers.len().max(1) as u32)).flat_map(lane).take(width.max(1) as usize).collect()
+    nodes.iter().flat_map(|node| (0..lanes(node)).map(|lane| Slot { node: node.clone(), lane })).collect()
 }
 
 /// Leaves the copy of each identity that stands: the latest end, and of those the last in the request.

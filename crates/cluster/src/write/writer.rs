@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// How long a part waits for its turn in a lane.
-const TURN_PATIENCE: Duration = Duration::from_secs(2);
+const TURN_PATIENCE: Duration = Duration::from_millis(1_500);
 /// The memory for parts that arrive compressed.
 const INFLATING_BYTES: usize = 64 << 20;
 /// Long enough to reach the same history in a part's previous span.
@@ -117,6 +117,7 @@ impl Core {
         if write.again {
             self.notice_changes(write.team).await?;
         }
+        self.writing.balance.wrote(write.team, write.bytes);
         let shared = spans.clone();
         let check = async {
             let identities = work.run(async move {
@@ -126,7 +127,7 @@ impl Core {
                 identities
             });
             let identities = identities.await;
-            let checked = self.find_sealed(write.team, write.advice, &identities).await?;
+            let checked = self.find_sealed(write.team, &write.advice, &identities).await?;
             Outcome::Ok((identities, checked))
         };
         let append = async {

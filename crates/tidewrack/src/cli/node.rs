@@ -199,7 +199,7 @@ fn with_port(host: &str, port: u16) -> String {
 mod tests {
     #[test]
     fn seeds_get_the_peer_port_unless_they_have_one() {
-        let full = ["node0", "node0:1", "10.0.0.1", "::1", "[::1]:1"].map(|host| super::with_port(host, 9));
-        assert_eq!(full, ["node0:9", "node0:1", "10.0.0.1:9", "[::1]:9", "[::1]:1"]);
+        let full = ["alpha", "alpha:1", "10.0.0.1", "::1", "[::1]:1"].map(|host| super::with_port(host, 9));
+        assert_eq!(full, ["alpha:9", "alpha:1", "10.0.0.1:9", "[::1]:9", "[::1]:1"]);
     }
 }

@@ -1,0 +1,59 @@
+//! How widely a team's writes are spread, which follows its rate up and down.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Advice, Tick};
+
+/// One extent takes parts one at a time. It gets this many times the rate that one writer should take of a team.
+const LANE_RATE: u64 = 6;
+/// How many writers a team passes over at most, and for how long.
+const AVOIDED: (usize, u64) = (32, 30 * 60_000);
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Spread {
+    /// Bytes committed since the last tick.
+    pub inflow: u64,
+    /// Bytes a second: in the last tick, and smoothed.
+    latest: u64,
+    rate: u64,
+    width: u32,
+    /// Writers, and when they asked.
+    avoided: VecDeque<(u64, u64)>,
+}
+
+impl Spread {
+    pub fn advice(&self) -> Advice {
+        let avoid = self.avoided.iter().map(|&(writer, _)| writer).collect();
+        Advice { width: self.width.max(1), lanes: self.width.div_ceil(LANE_RATE as u32), avoid, ..Advice::default() }
+    }
+
+    /// The most extents that the team should have open.
+    pub fn extents(&self) -> usize {
+        self.width.max(1) as usize
+    }
+
+    pub fn avoid(&mut self, writer: u64, clock: u64) {
+        self.avoided.retain(|&(other, _)| other != writer);
+        self.avoided.push_back((writer, clock));
+        self.avoided.drain(..self.avoided.len().saturating_sub(AVOIDED.0));
+    }
+
+    /// Widens quickly and narrows slowly, because each change of width moves some traces to another writer.
+    pub fn tick(&mut self, tick: &Tick) {
+        let latest = std::mem::take(&mut self.inflow) * 1_000 / tick.elapsed.max(1_000);
+        // One large span is not a rate.
+        let sustained = latest.min(std::mem::replace(&mut self.latest, latest));
+        self.rate = if sustained > self.rate {
+            (self.rate + sustained) / 2
+        } else {
+            (15 * self.rate + latest.min(2 * self.rate)) / 16
+        };
+        let needed = self.rate.div_ceil(tick.writer_rate.max(1)).clamp(1, 4_096) as u32;
+        if needed > self.width || 3 * needed <= 2 * self.width {
+            self.width = needed;
+        }
+        self.avoided.retain(|&(_, at)| at + AVOIDED.1 > tick.from);
+    }
+}
