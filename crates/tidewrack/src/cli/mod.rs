@@ -1,6 +1,7 @@
 //! The command line, which `docs/cli.md` describes.
 
 mod admin;
+mod allocator;
 mod client;
 mod demo;
 mod import;

@@ -76,7 +76,7 @@ function spanView(one, resource, look) {
     make(
       "h1",
       {},
-      highlighted(clip(one.name || "(no name)", 500), look.phrases),
+      span("", highlighted(clip(one.name || "(no name)", 500), look.phrases)),
       " ",
       failed && span("badge", "error"),
     ),

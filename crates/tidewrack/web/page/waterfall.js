@@ -24,7 +24,7 @@ const MAX_SPANS = 500000;
  * @param {AbortSignal} signal
  */
 export function showTrace(view, route, signal) {
-  const [about, matches, detail] = [div("faint about", "Loading…"), div("faint"), div("detail")];
+  const [about, matches, detail] = [div("faint about", "Loading…"), div(""), div("detail")];
   /** @type {RegExp | null} */
   let phrases = null;
   let reading = new AbortController();
@@ -39,6 +39,7 @@ export function showTrace(view, route, signal) {
   const waterfall = new Waterfall(route.span.toLowerCase(), open);
   const back = make("a", { href: linkTo({ trace: "", span: "" }) }, "← Results");
   const nextError = button("Next error", () => waterfall.next((row) => row.hit.status === "error"));
+  nextError.hidden = true;
   const bar = div("summary", back, make("code", {}, clip(route.trace, 40)), about, nextError, matches);
   view.replaceChildren(div("trace", bar, waterfall.element, detail));
 
@@ -60,6 +61,7 @@ export function showTrace(view, route, signal) {
   attempt(about, signal, async () => {
     for await (const { hits, state } of outline(route.trace, signal)) {
       waterfall.show(treeOrder(hits));
+      nextError.hidden = !hits.some((hit) => hit.status === "error");
       const start = instant(hits[0]?.start_time_unix_nano ?? 0n);
       about.textContent = `${count(hits.length, "span")}${state}, ${duration(waterfall.length)}, from ${start} UTC`;
     }

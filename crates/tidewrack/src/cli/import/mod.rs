@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use bytesize::ByteSize;
 use documents::{Document, Documents};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -148,15 +149,18 @@ fn read(path: &Path, progress: &ProgressBar, groups: &mpsc::Sender<JoinHandle<Pa
 impl Parsed {
     fn add(&mut self, Document { line, json }: &Document) {
         self.json_bytes += json.len() as u64;
-        let names_spans = || {
-            [b"resourceSpans".as_slice(), b"resource_spans"].iter().any(|key| memchr::memmem::find(json, key).is_some())
-        };
-        match otlp::json_to_protobuf(json).and_then(|protobuf| otlp::parse(protobuf.into())) {
+        // OTLP ignores members that it does not know, so JSON in another format reads as an empty request.
+        let has = |key: &str| memchr::memmem::find(json, key.as_bytes()).is_some();
+        let is_other_format = || json != b"{}" && (!has("resourceSpans") || has("spanId") || has("span_id"));
+        match otlp::json_to_protobuf(json).and_then(|protobuf| parse_any_size(protobuf.into())) {
             Ok(otlp::Request { spans, rejected, cause }) => {
                 if let Some(cause) = cause {
                     self.problems.push((*line, format!("{} skipped: {cause}", count(rejected, "invalid span"))));
-                } else if spans.is_empty() && json != b"{}" && !names_spans() {
-                    self.problems.push((*line, "this JSON is not OTLP traces: it has no resourceSpans".to_owned()));
+                } else if spans.is_empty() && is_other_format() {
+                    self.problems.push((
+                        *line,
+                        "this JSON is not OTLP traces: it has no resourceSpans[].scopeSpans[].spans".to_owned(),
+                    ));
                 }
                 self.spans.extend(spans);
             }
@@ -169,4 +173,21 @@ impl Parsed {
             Err(other) => self.problems.push((*line, other.to_string())),
         }
     }
+}
+
+/// An exported trace may be larger than any request. It is then read one ResourceSpans at a time.
+fn parse_any_size(mut protobuf: Bytes) -> Result<otlp::Request, Invalid> {
+    if protobuf.len() <= otlp::MAX_REQUEST_BYTES {
+        return otlp::parse(protobuf);
+    }
+    let mut whole = otlp::Request::default();
+    while let Some(mut field) = protobuf.get(1..) {
+        let length = prost::decode_length_delimiter(&mut field).map_err(|_| Invalid::TooLarge)?;
+        let end = protobuf.len() - field.len().saturating_sub(length);
+        let part = otlp::parse(protobuf.split_to(end))?;
+        whole.spans.extend(part.spans);
+        whole.rejected += part.rejected;
+        whole.cause = whole.cause.or(part.cause);
+    }
+    Ok(whole)
 }

@@ -1,0 +1,50 @@
+//! Makes the allocator give freed memory back before the process reaches its limit.
+//!
+//! The engine's budgets bound the memory in use, but mimalloc keeps what was freed for a while, which under load is a
+//! third of a small node's limit. Giving it back at once costs half as much CPU again in page faults. So it is kept
+//! while there is room, and given back the sooner the less room there is. See `journal/allocator.md`.
+
+use std::{ffi::c_long, fs::File, io, os::unix::fs::FileExt, thread, time::Duration};
+
+use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set};
+
+/// mimalloc multiplies this by four.
+const USUAL_DELAY_MS: c_long = 250;
+/// How fast a busy node can touch new memory, in bytes a millisecond. It sets how soon to look again.
+const FASTEST_GROWTH: u64 = 4 << 20;
+
+/// Watches the process's resident memory from a thread of its own.
+pub fn keep_under(limit: u64) -> io::Result<()> {
+    let statm = File::open("/proc/self/statm")?;
+    resident(&statm)?;
+    let (tight, critical) = (limit - limit / 8, limit - limit / 14);
+    let watch = move || {
+        while let Ok(before) = resident(&statm) {
+            purge(before > tight);
+            let now = resident(&statm).unwrap_or(before);
+            set_delay(if now > critical { 0 } else { USUAL_DELAY_MS });
+            thread::sleep(Duration::from_millis((tight.saturating_sub(now) / FASTEST_GROWTH).clamp(5, 250)));
+        }
+    };
+    thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+fn resident(statm: &File) -> io::Result<u64> {
+    let mut line = [0; 128];
+    let length = statm.read_at(&mut line, 0)?;
+    let pages = str::from_utf8(&line[..length]).ok().and_then(|line| line.split(' ').nth(1)?.parse::<u64>().ok());
+    Ok(pages.ok_or(io::ErrorKind::InvalidData)? * rustix::param::page_size() as u64)
+}
+
+/// Gives back the freed memory whose delay is over, or all of it.
+#[allow(unsafe_code, reason = "the allocator's C interface")]
+fn purge(all: bool) {
+    // SAFETY: it takes no pointers, and may be called from any thread at any time.
+    unsafe { mi_collect(all) }
+}
+
+#[allow(unsafe_code, reason = "the allocator's C interface")]
+fn set_delay(millis: c_long) {
+    // SAFETY: it stores one number, which the allocator reads afresh each time that it frees pages.
+    unsafe { mi_option_set(mi_option_purge_delay, millis) }
+}
