@@ -1,5 +1,6 @@
 //! Percentiles, and the tables that the commands print.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub struct Sample {
     pub attempts: u32,
     /// Those that were refused.
     pub refusals: u32,
+    /// The status and body of the first of those.
+    pub first_refusal: Option<String>,
     /// The cost of the attempt that was answered.
     pub stats: Stats,
     /// How many spans match, if the oracle has checked it.
@@ -120,6 +123,11 @@ pub fn require_exact(samples: &[Sample]) -> anyhow::Result<()> {
         samples.iter().filter(|sample| sample.attempts > 1).count(),
         percentile(samples.iter().map(|sample| sample.late_ms), 1.0),
     );
+    let mut causes: BTreeMap<String, usize> = BTreeMap::new();
+    for refusal in samples.iter().filter_map(|sample| sample.first_refusal.as_deref()) {
+        *causes.entry(refusal.split(",\"retry_after").take(1).collect()).or_default() += 1;
+    }
+    causes.iter().take(8).for_each(|(cause, searches)| println!("{searches} were first refused with {cause}"));
     for (what, cases) in [("WRONG", &wrong), ("FAILED", &failed)] {
         for case in cases.iter().take(8) {
             println!("{what} {}", case.chars().take(1500).collect::<String>().replace(char::is_control, " "));

@@ -187,7 +187,8 @@ impl Client {
     /// Sends a request until it is answered or rejected, for at most `patience`. After `silence` without a reply it
     /// asks the next node as well, and takes whichever answers first.
     pub async fn call(&self, call: &Call, silence: Duration, patience: Duration) -> Tried<Bytes> {
-        let mut tried = Tried { result: Err(Failure::Broken("timed out".into())), attempts: 0, refusals: 0 };
+        let mut tried =
+            Tried { result: Err(Failure::Broken("timed out".into())), attempts: 0, refusals: 0, first_refusal: None };
         let (first, deadline) = (self.next_node(), Instant::now() + patience);
         let (mut waiting, mut next_try) = (FuturesUnordered::new(), Instant::now());
         let attempts = async {
@@ -198,7 +199,8 @@ impl Client {
                         tried.result = result;
                         next_try = Instant::now() + match &tried.result {
                             Ok(_) | Err(Failure::Rejected { .. }) => return,
-                            Err(Failure::Refused { retry_after, .. }) => {
+                            Err(refusal @ Failure::Refused { retry_after, .. }) => {
+                                tried.first_refusal.get_or_insert_with(|| refusal.to_string());
                                 tried.refusals += 1;
                                 *retry_after
                             }
@@ -306,6 +308,7 @@ fn all_saved(body: Bytes) -> Result<(), Failure> {
 
 impl<T> Tried<T> {
     fn and_then<U>(self, next: impl FnOnce(T) -> Result<U, Failure>) -> Tried<U> {
-        Tried { result: self.result.and_then(next), attempts: self.attempts, refusals: self.refusals }
+        let Tried { result, attempts, refusals, first_refusal } = self;
+        Tried { result: result.and_then(next), attempts, refusals, first_refusal }
     }
 }

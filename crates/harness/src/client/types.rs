@@ -277,4 +277,6 @@ pub struct Tried<T> {
     pub attempts: u32,
     /// Those that got a 429 or a 503.
     pub refusals: u32,
+    /// The status and body of the first of those.
+    pub first_refusal: Option<String>,
 }

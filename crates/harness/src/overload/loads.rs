@@ -91,7 +91,7 @@ impl Searches {
     fn verify(&self, bench: &Bench) -> anyhow::Result<()> {
         let now = Instant::now();
         let shot = |(ask, _, first): &(Ask, Call, OnceLock<Reply>)| {
-            let tried = Tried { result: Ok(first.get()?.clone()), attempts: 1, refusals: 0 };
+            let tried = Tried { result: Ok(first.get()?.clone()), attempts: 1, refusals: 0, first_refusal: None };
             Some(Shot { ask: ask.clone(), due: now, sent: now, received: now, tried })
         };
         let samples = bench.judge(&self.0.iter().filter_map(shot).collect::<Vec<_>>())?;
