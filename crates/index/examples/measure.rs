@@ -16,9 +16,9 @@ mod shelf;
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use shelf::{Cost, Shelf};
+use shelf::{Cost, Shelf, cpu_time};
 use tidewrack_index::{Keep, Order, Search, Segment, Source, Tail, Visible, merge, merge_memory, seal, seal_memory};
 use tidewrack_spans::otlp::{self, Span, Value};
 use tidewrack_spans::query::{Phrase, Query};
@@ -56,10 +56,10 @@ fn timed<T>(
     stage: &str,
     work: impl FnOnce() -> (T, Cost),
 ) -> (T, Cost) {
-    let start = Instant::now();
+    let start = cpu_time();
     let (output, cost) = work();
     let (total, longest) = times.entry(stage.to_owned()).or_default();
-    *total += start.elapsed();
+    *total += cpu_time() - start;
     *longest = cost.longest_step.max(*longest);
     (output, cost)
 }
@@ -196,14 +196,14 @@ impl Run {
             Source::Segment(segment) if is_hot => Some((segment.object, segment.hot())),
             _ => None,
         });
-        let start = Instant::now();
+        let start = cpu_time();
         let ((), cost) = self.shelf.measure(async {
             let found =
                 source.search(&self.shelf, search, &Visible { snapshot: 1, ..Visible::default() }).await.unwrap();
             let places: Vec<_> = found.hits.into_iter().map(|hit| hit.place).collect();
             source.snippets(&self.shelf, &search.query, &places).await.unwrap();
         });
-        (start.elapsed(), cost)
+        (cpu_time() - start, cost)
     }
 
     fn print_searches(&self, sources: &[Source], count: usize) {

@@ -81,6 +81,24 @@ impl<'a> Cursor<'a> {
 
     #[inline]
     pub fn u64(&mut self) -> Result<u64> {
+        if let [byte @ ..0x80, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok(u64::from(*byte));
+        }
+        // Without a branch for each byte, which would often be mispredicted.
+        if let Some(word) = self.0.first_chunk().map(|word| u64::from_le_bytes(*word))
+            && let ends @ 1.. = !word & 0x80_8080_8080
+        {
+            let len = ends.trailing_zeros() / 8 + 1;
+            self.0 = &self.0[len as usize..];
+            let word = word & !(u64::MAX << (8 * len));
+            return Ok((0..5).fold(0, |value, at| value | (word >> at & 0x7f << (7 * at))));
+        }
+        self.long_u64()
+    }
+
+    #[inline(never)]
+    fn long_u64(&mut self) -> Result<u64> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.byte()?;

@@ -29,13 +29,24 @@ pub(super) struct Partial {
     pub after: u16,
 }
 
+/// How much of a phrase was checked to find its candidates.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Proof {
+    /// Some of its tokens.
+    #[default]
+    Partial,
+    /// All, but some only near the candidates.
+    Whole,
+    /// All, from lists that were read wherever the wave's rows reach. They can settle a match across runs too.
+    Postings,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Candidates {
     /// Anchors around which no token that was looked up disagrees.
     pub whole: Vec<u32>,
     pub partial: Vec<Partial>,
-    /// Whether every token was looked up.
-    pub exact: bool,
+    pub proof: Proof,
 }
 
 impl Candidates {
@@ -48,7 +59,7 @@ impl Candidates {
     }
 
     pub fn judge<'a>(&'a self, leaf: usize, phrase: &'a PhrasePlan) -> Judge<'a> {
-        Judge { leaf, phrase, whole: &self.whole, partial: &self.partial, exact: self.exact }
+        Judge { leaf, phrase, whole: &self.whole, partial: &self.partial, exact: self.proof != Proof::Partial }
     }
 }
 
@@ -63,12 +74,15 @@ pub(crate) struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    /// The least anchor from `position` on.
+    /// Drops the candidates before `position`, and returns the next anchor. It is fastest when it drops few.
     #[inline]
-    pub fn next_anchor(&self, position: u32) -> Option<u32> {
-        let whole = self.whole.get(self.whole.partition_point(|&anchor| anchor < position));
-        let partial = self.partial.get(self.partial.partition_point(|partial| partial.anchor < position));
-        whole.copied().into_iter().chain(partial.map(|partial| partial.anchor)).min()
+    pub fn skip_to(&mut self, position: u32) -> Option<u32> {
+        self.whole = from_position(self.whole, position, |&anchor| anchor);
+        self.partial = from_position(self.partial, position, |partial| partial.anchor);
+        match (self.whole.first(), self.partial.first()) {
+            (Some(&whole), Some(partial)) => Some(whole.min(partial.anchor)),
+            (whole, partial) => whole.copied().or(partial.map(|partial| partial.anchor)),
+        }
     }
 
     /// Every anchor, in no order.
@@ -91,7 +105,7 @@ impl<'a> Judge<'a> {
         }
         if self.exact {
             let inside = self.phrase.inside(run);
-            let first = self.whole.get(self.whole.partition_point(|&anchor| anchor < inside.start));
+            let first = from_position(self.whole, inside.start, |&anchor| anchor).first();
             if let Some(&anchor) = first.filter(|&&anchor| anchor < inside.end) {
                 return Some(Evidence::Sure { last: anchor + self.phrase.after });
             }
@@ -120,9 +134,20 @@ impl<'a> Judge<'a> {
     }
 }
 
+/// The items from a position on. It looks at the first few before it searches.
+#[inline]
+fn from_position<T>(items: &[T], first: u32, position: impl Fn(&T) -> u32) -> &[T] {
+    const NEAR: usize = 8;
+    let skipped = match items.first_chunk::<NEAR>() {
+        Some(near) if position(&near[NEAR - 1]) >= first => near.iter().filter(|item| position(item) < first).count(),
+        _ => items.partition_point(|item| position(item) < first),
+    };
+    &items[skipped..]
+}
+
 #[inline]
 fn slice_within<'a, T>(items: &'a [T], range: &Range<u32>, position: impl Fn(&T) -> u32) -> &'a [T] {
-    let items = &items[items.partition_point(|item| position(item) < range.start)..];
+    let items = from_position(items, range.start, &position);
     &items[..items.partition_point(|item| position(item) < range.end)]
 }
 
@@ -146,6 +171,8 @@ struct Sieve<'a> {
     /// For each anchor, how many tokens before and after it agree. Empty until a token outside the window is probed.
     agreeing: Vec<(u16, u16)>,
     unread: Vec<&'a Probe>,
+    /// What it will have proved once nothing is unread.
+    proof: Proof,
 }
 
 /// The candidates of each phrase that are anchored in `ranges`. It takes one round, or two if long lists are best
@@ -164,7 +191,7 @@ pub(super) async fn find<R: Reader>(
     let is_early = |phrase: &PhrasePlan, index: usize| {
         let (lead, own) = (share(&phrase.probes[0].list), share(&phrase.probes[index].list));
         // Near that many candidates lies nearly every block of the second list.
-        index == 0 || own <= SHORT_LIST || (index == 1 && lead >= own / 1024)
+        index == 0 || own <= SHORT_LIST.max(4 * lead) || (index == 1 && lead >= own / 1024)
     };
     let probes = phrases.iter().flat_map(|phrase| phrase.probes.iter().enumerate().map(move |probe| (phrase, probe)));
     let early = probes.filter(|(phrase, (index, _))| is_early(phrase, *index));
@@ -179,6 +206,7 @@ pub(super) async fn find<R: Reader>(
                 sieve.probe(reader, &blocks, probe, &mut pace).await?;
             } else {
                 sieve.unread.push(probe);
+                sieve.proof = Proof::Whole;
             }
         }
         sieves.push(sieve);
@@ -240,7 +268,7 @@ impl<'a> Sieve<'a> {
         if !anchors.is_sorted() {
             return Err(corrupt("positions are out of order"));
         }
-        Ok(Sieve { phrase, anchors, agreeing: Vec::new(), unread: Vec::new() })
+        Ok(Sieve { phrase, anchors, agreeing: Vec::new(), unread: Vec::new(), proof: Proof::Postings })
     }
 
     async fn probe<R: Reader>(
@@ -280,9 +308,13 @@ impl<'a> Sieve<'a> {
     }
 
     fn is_few(&self) -> bool {
-        let partial = self.agreeing.iter().filter(|&&sides| sides != (u16::MAX, u16::MAX)).count();
-        // A partial match counts only near the edge of a run.
-        self.anchors.len() - partial + partial / 32 <= FEW_CANDIDATES
+        /// About how many tokens a run has.
+        const RUN: usize = 256;
+        // A partial match counts only if a run ends before the token that disagrees.
+        let odds = |&(before, after): &(u16, u16)| RUN.min(usize::from(before.min(after)) + 1);
+        let odds: usize =
+            if self.agreeing.is_empty() { RUN * self.anchors.len() } else { self.agreeing.iter().map(odds).sum() };
+        odds <= RUN * FEW_CANDIDATES
     }
 
     fn neighbourhoods(&self) -> Vec<Range<u32>> {
@@ -293,11 +325,12 @@ impl<'a> Sieve<'a> {
     }
 
     fn finish(self) -> Candidates {
-        let exact = self.unread.is_empty() && self.phrase.probes.len() == self.phrase.terms.len();
+        let is_whole = self.unread.is_empty() && self.phrase.probes.len() == self.phrase.terms.len();
+        let proof = if is_whole { self.proof } else { Proof::Partial };
         if self.agreeing.is_empty() {
-            return Candidates { whole: self.anchors, partial: Vec::new(), exact };
+            return Candidates { whole: self.anchors, partial: Vec::new(), proof };
         }
-        let mut candidates = Candidates { exact, ..Candidates::default() };
+        let mut candidates = Candidates { proof, ..Candidates::default() };
         for (anchor, sides) in self.anchors.into_iter().zip(self.agreeing) {
             match sides {
                 (u16::MAX, u16::MAX) => candidates.whole.push(anchor),

@@ -38,7 +38,8 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
             let phrase = *phrases.get(witness.phrase as usize).ok_or_else(|| corrupt("a place is of another query"))?;
             wanted.push((index, witness, phrase));
             owners.push(if witness.in_origin { Owner::Origin(place.origin) } else { Owner::Span(place.recipe) });
-            likely.push(witness.last..witness.last.saturating_add(1));
+            let before = phrase.tokens.len() as u32 + MARGIN;
+            likely.push(witness.last.saturating_sub(before)..witness.last.saturating_add(MARGIN + 1));
         }
     }
     coalesce(&mut likely, 0);
@@ -100,7 +101,9 @@ fn excerpt(
     let extents = |path: Path| path.parts.into_iter().map(|part| part.start..part.end.max(part.start + 1)).collect();
 
     let first = run + 1 - Path::around(runs, run, last, before, 0).parts.len();
-    let near = first.saturating_sub(MARGIN_RUNS)..runs.len().min(run + 1 + MARGIN_RUNS);
+    // The text of a match that was settled on its text is in the cache, and a margin in other runs would cost a round.
+    let more = if witness.run.is_some() { 0 } else { MARGIN_RUNS };
+    let near = first.saturating_sub(more)..runs.len().min(run + 1 + more);
     let mut parts: Vec<_> = extents(Path::around(&runs[near.clone()], run - near.start, last, before + MARGIN, MARGIN));
     if parts.iter().any(|part| reader.is_bulky(part)) {
         parts = extents(Path::around(runs, run, last, before, 0));

@@ -3,16 +3,17 @@
 use std::ops::Range;
 
 use super::bits::Bits;
-use super::candidates::{self, Candidates, Partial};
+use super::candidates::{self, Candidates, Partial, Proof};
 use super::plan::{Leaf, PhrasePlan, Plan, Truth};
+use super::reach::reach;
 use super::{Check, Reader, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
 use crate::{Io, Result};
 
-/// About how many positions are read and held at a time.
-const WINDOW_POSITIONS: u64 = 6 << 20;
+/// About how much memory the lists take that are read and held at a time.
+const WINDOW_BYTES: u64 = 24 << 20;
 /// A hit shows at most this many phrases.
 const MAX_WITNESSES: usize = 3;
 
@@ -45,6 +46,9 @@ struct Link {
 
 /// Each row of the wave has a *slot*, and after them each origin has one.
 pub(crate) struct Findings<'a, I: Io> {
+    /// The rows that matter. Nothing is known of those between them.
+    pub scope: Vec<Range<u32>>,
+    /// From the first of them to the last.
     pub rows: Range<u32>,
     slots: u32,
     pub(super) leaves: Vec<Owners>,
@@ -60,11 +64,16 @@ impl<'a, I: Io> Findings<'a, I> {
         (self.rows.end - self.rows.start).saturating_add(origin)
     }
 
+    /// Notes what a run says for the slots of its owners. It ignores slots that don't exist.
     #[inline]
-    pub fn note(&mut self, leaf: usize, slot: u32, evidence: Evidence) {
+    pub fn note(&mut self, leaf: usize, slots: impl IntoIterator<Item = u32>, evidence: Evidence) {
+        let (slots, owners) = (slots.into_iter(), &mut self.leaves[leaf]);
         match evidence {
-            Evidence::Sure { last } => self.prove(leaf, slot, last, None),
-            Evidence::Maybe => _ = self.leaves[leaf].maybe.insert(slot),
+            Evidence::Sure { last } if owners.shown.is_some() => {
+                slots.for_each(|slot| self.prove(leaf, slot, last, None))
+            }
+            Evidence::Sure { .. } => slots.for_each(|slot| _ = owners.sure.insert(slot)),
+            Evidence::Maybe => slots.for_each(|slot| _ = owners.maybe.insert(slot)),
         }
     }
 
@@ -111,6 +120,20 @@ impl<'a, I: Io> Findings<'a, I> {
         })
     }
 
+    /// The rows in scope that may match.
+    pub(super) async fn possible(&self, plan: &Plan) -> Possible {
+        let mut all = Bits::of_ranges(&self.scope, &self.rows);
+        let mut sure = all.clone();
+        let mut pace = Pace::default();
+        for word in 0..all.0.len() {
+            let truth = self.truth(plan, word);
+            all.0[word] &= truth.possible;
+            sure.0[word] &= truth.sure;
+            pace.spent(3 * self.leaves.len()).await;
+        }
+        Possible { first: self.rows.start, all, sure }
+    }
+
     /// Whether any leaf is unsure of a slot.
     pub(super) fn is_unsure(&self, slot: u32) -> bool {
         self.leaves.iter().any(|owners| owners.is_unsure(slot))
@@ -119,12 +142,21 @@ impl<'a, I: Io> Findings<'a, I> {
     pub(super) async fn gather<R: Reader<Io = I>>(
         reader: &'a R,
         plan: &Plan,
-        rows: Range<u32>,
+        scope: &[Range<u32>],
         every_row: bool,
     ) -> Result<Self> {
+        let rows = scope.first().zip(scope.last()).map_or(0..0, |(first, last)| first.start..last.end);
         let slots = (rows.len() as u32).saturating_add(reader.origins());
         let claim = Claim::new(reader.io(), slots as usize / 2)?;
-        let mut findings = Findings { rows, slots, leaves: Vec::new(), heads: Vec::new(), links: Vec::new(), claim };
+        let mut findings = Findings {
+            scope: scope.to_vec(),
+            rows,
+            slots,
+            leaves: Vec::new(),
+            heads: Vec::new(),
+            links: Vec::new(),
+            claim,
+        };
         for (index, leaf) in plan.leaves.iter().enumerate() {
             findings.leaves.push(Owners::default());
             match leaf {
@@ -137,7 +169,7 @@ impl<'a, I: Io> Findings<'a, I> {
         }
         let (leaves, phrases): (Vec<usize>, Vec<&PhrasePlan>) = plan.phrases().unzip();
         if !phrases.is_empty() {
-            for window in windows(reader.reach(&findings.rows), plan.positions(), reader.positions()) {
+            for window in windows(reach(reader, scope, plan.positions()).await?, plan.memory(), reader.positions()) {
                 let mut claim = Claim::empty(reader.io());
                 let found = candidates::find(reader, &phrases, &window, &mut claim).await?;
                 findings.add(reader, leaves.iter().copied().zip(phrases.iter().copied()).zip(found).collect()).await?;
@@ -184,7 +216,8 @@ impl<'a, I: Io> Findings<'a, I> {
             let owners = &mut self.leaves[leaf];
             if owners.unsure() > 0 {
                 self.claim.grow(candidates.memory())?;
-                owners.candidates.exact = candidates.exact && (owners.candidates.exact || owners.candidates.is_empty());
+                let so_far = if owners.candidates.is_empty() { Proof::Postings } else { owners.candidates.proof };
+                owners.candidates.proof = so_far.min(candidates.proof);
                 owners.candidates.whole.extend(candidates.whole);
                 owners.candidates.partial.extend(candidates.partial);
             }
@@ -202,7 +235,11 @@ impl<'a, I: Io> Findings<'a, I> {
     ) -> Result<()> {
         let owners = &mut self.leaves[leaf];
         let whole = owners.candidates.whole.len();
-        if owners.candidates.exact || whole == 0 || owners.unsure() < 64 + 2 * whole || (whole > 64 && !every_row) {
+        if owners.candidates.proof != Proof::Partial
+            || whole == 0
+            || owners.unsure() < 64 + 2 * whole
+            || (whole > 64 && !every_row)
+        {
             return Ok(());
         }
         let Candidates { whole, partial, .. } = std::mem::take(&mut owners.candidates);
@@ -211,7 +248,7 @@ impl<'a, I: Io> Findings<'a, I> {
         let checks: Vec<_> = whole.iter().map(|anchor| Check { positions: around(anchor), offset: 0 }).collect();
         let spelled = reader.spells(&phrase.terms, &checks).await?;
 
-        let mut candidates = Candidates { whole: Vec::new(), partial, exact: true };
+        let mut candidates = Candidates { whole: Vec::new(), partial, proof: Proof::Whole };
         for (anchor, spelled) in whole.into_iter().zip(spelled) {
             if spelled && anchor >= phrase.before {
                 candidates.whole.push(anchor);
@@ -250,6 +287,31 @@ impl<'a, I: Io> Findings<'a, I> {
     }
 }
 
+/// The slots of the rows that may match, and of those that do.
+pub(super) struct Possible {
+    /// The row of slot 0.
+    pub first: u32,
+    pub all: Bits,
+    pub sure: Bits,
+}
+
+impl Possible {
+    pub fn count(&self) -> usize {
+        self.all.count()
+    }
+
+    pub fn ranges(&self) -> Vec<Range<u32>> {
+        let mut ranges: Vec<Range<u32>> = Vec::new();
+        for row in self.all.from(0).map(|slot| self.first + slot) {
+            match ranges.last_mut() {
+                Some(last) if last.end == row => last.end += 1,
+                _ => ranges.push(row..row + 1),
+            }
+        }
+        ranges
+    }
+}
+
 impl Owners {
     #[inline]
     pub fn is_unsure(&self, slot: u32) -> bool {
@@ -261,9 +323,9 @@ impl Owners {
     }
 }
 
-/// Splits ranges of a stream of `length` into groups, each with a bounded share of the lists' `positions`.
-fn windows(ranges: Vec<Range<u32>>, positions: u64, length: u32) -> Vec<Vec<Range<u32>>> {
-    let size = (WINDOW_POSITIONS * u64::from(length) / positions.max(1)).clamp(1 << 16, u32::MAX.into()) as u32;
+/// Splits ranges of a stream of `length` into groups, each with a bounded share of the lists' `bytes`.
+fn windows(ranges: Vec<Range<u32>>, bytes: u64, length: u32) -> Vec<Vec<Range<u32>>> {
+    let size = (WINDOW_BYTES * u64::from(length) / bytes.max(1)).clamp(1 << 16, u32::MAX.into()) as u32;
     let (mut windows, mut room) = (Vec::<Vec<_>>::new(), 0);
     for mut range in ranges {
         while !range.is_empty() {

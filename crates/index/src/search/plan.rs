@@ -28,7 +28,7 @@ enum Node {
     Or(Vec<Node>),
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(super) enum Leaf {
     Phrase(PhrasePlan),
     Field(u32),
@@ -36,7 +36,7 @@ pub(super) enum Leaf {
 
 /// A phrase is found by its *window*: the rarest stretch of it that is short enough to be whole in the stream
 /// wherever it occurs. The position of the window's last token is the *anchor* of a match.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(super) struct PhrasePlan {
     pub terms: Vec<Term>,
     /// How many of its tokens stand before the anchor.
@@ -51,11 +51,17 @@ pub(super) struct PhrasePlan {
     pub shown: Option<u32>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(super) struct Probe {
     pub list: List,
     /// Where the token stands from the anchor.
     pub shift: i32,
+}
+
+impl PhrasePlan {
+    fn positions(&self) -> u64 {
+        self.probes.iter().map(|probe| u64::from(probe.list.count)).sum()
+    }
 }
 
 impl Probe {
@@ -96,7 +102,23 @@ impl Plan {
 
     /// About how many positions its lists have in all.
     pub fn positions(&self) -> u64 {
-        self.phrases().flat_map(|(_, phrase)| &phrase.probes).map(|probe| u64::from(probe.list.count)).sum()
+        self.phrases().map(|(_, phrase)| phrase.positions()).sum()
+    }
+
+    /// About how much memory its lists take, with the rarest of each phrase decoded.
+    pub fn memory(&self) -> u64 {
+        3 * self.positions() / 2
+            + self.phrases().map(|(_, phrase)| 6 * u64::from(phrase.probes[0].list.count)).sum::<u64>()
+    }
+
+    /// The plan of the cheap phrases that every match must hold, if the rest has more than `many` positions.
+    pub fn rare_part(&self, many: u64) -> Option<Plan> {
+        let (Node::And(parts), all) = (&self.root, self.positions()) else { return None };
+        let is_rare = |leaf: &&Leaf| matches!(leaf, Leaf::Phrase(phrase) if phrase.positions() * 256 <= all);
+        let required =
+            parts.iter().filter_map(|part| if let Node::Leaf(leaf) = part { Some(&self.leaves[*leaf]) } else { None });
+        let leaves: Vec<Leaf> = required.filter(|_| all > many).filter(is_rare).cloned().collect();
+        (!leaves.is_empty()).then(|| Plan { root: Node::And((0..leaves.len()).map(Node::Leaf).collect()), leaves })
     }
 
     /// About how many matches there are at most, as positions. It is 0 only if nothing can match.
@@ -192,10 +214,14 @@ impl<R: Reader> Planner<'_, R> {
 
         let shifts = (0..).map(|offset| offset - anchor as i32);
         let mut probes: Vec<Probe> = lists.into_iter().zip(shifts).map(|(list, shift)| Probe { list, shift }).collect();
-        probes.sort_by_key(|probe| (!probe.in_window(), probe.list.count, probe.shift.abs()));
         if terms.len() > SHORT_PHRASE {
+            // A token that is far from the anchor is often in another run, where it says nothing.
+            probes.sort_by_key(|probe| {
+                (!probe.in_window(), probe.list.count.ilog2() + probe.shift.unsigned_abs().max(4).ilog2())
+            });
             probes.truncate(width + EXTRA_PROBES);
         }
+        probes.sort_by_key(|probe| (!probe.in_window(), probe.list.count));
         let shown = self.shown.iter().position(|&shown| std::ptr::eq(shown, phrase)).map(|index| index as u32);
         let (before, after) = (anchor as u32, (terms.len() - 1 - anchor) as u32);
         Some(PhrasePlan { terms, before, after, probes, fields, shown })

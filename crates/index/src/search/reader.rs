@@ -38,7 +38,8 @@ impl<I: Io> Blocks<'_, I> {
     }
 }
 
-/// Asks whether these positions hold a phrase's tokens, from the one at `offset` on.
+/// Asks whether these positions hold a phrase's tokens, from the one at `offset` on. No positions stand for a
+/// blank piece, which has nothing to check but is worth reading along: a snippet will need it.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Check {
     pub positions: Range<u32>,
@@ -73,6 +74,9 @@ pub(crate) trait Reader: Sync {
     /// About how many positions the first wave of a search should read.
     const WAVE: u64;
 
+    /// Skipping fewer positions than this saves nothing.
+    const HOLE: u32;
+
     fn io(&self) -> &Self::Io;
 
     fn rows(&self) -> u32;
@@ -90,8 +94,8 @@ pub(crate) trait Reader: Sync {
     /// Rows that are known, without reading them, to pass the gate.
     fn settled(&self, gate: &Gate) -> Vec<Range<u32>>;
 
-    /// Positions among which are all that these rows and their origins hold.
-    fn reach(&self, rows: &Range<u32>) -> Vec<Range<u32>>;
+    /// Positions among which are all that these rows and their origins hold, as far as that is known without a read.
+    fn zones(&self, rows: &[Range<u32>]) -> Vec<Range<u32>>;
 
     /// `None` if the term is known to be absent.
     fn list(&self, term: Term) -> Option<List>;

@@ -2,14 +2,19 @@
 
 use foldhash::HashMap;
 
+use super::candidates::Proof;
 use super::plan::{Leaf, PhrasePlan, Plan};
-use super::{Check, Findings, Judge, Reader};
+use super::{Blocks, Check, Findings, Judge, Reader};
 use crate::Result;
-use crate::budget::Claim;
+use crate::budget::{Claim, Pace};
 use crate::recipe::{Owner, Path, Run};
+use crate::term::coalesce;
 
-/// How many of an owner's candidates the first round tries. The first one is nearly always a match.
+/// How many of an owner's candidates the first round tries, if there are many and each may cost a read. The first one
+/// is nearly always a match.
 const FIRST_TRIES: usize = 4;
+/// Otherwise it tries this many times more, to spare a second round.
+const CHEAP_TRIES: usize = 16;
 
 /// A match, if all its checks hold.
 struct Attempt {
@@ -36,8 +41,8 @@ impl Round {
         for (run, anchor) in anchors.by_ref().take(tries.1) {
             let path = Path::around(runs, run, anchor, phrase.before, phrase.after);
             let (mut checks, mut offset, mut last) = (Vec::new(), 0, 0);
-            for positions in path.parts.into_iter().filter(|part| path.whole && !part.is_empty()) {
-                last = positions.end - 1;
+            for positions in path.parts.into_iter().filter(|_| path.whole) {
+                last = positions.end.saturating_sub(1);
                 let check = Check { offset, positions };
                 offset += check.positions.len() as u32;
                 checks.push(*self.known.entry(check).or_insert_with_key(|check| {
@@ -90,7 +95,16 @@ pub(super) async fn settle<R: Reader>(
                 match &plan.leaves[index] {
                     Leaf::Field(field) => round.try_field(owner, runs, *field),
                     Leaf::Phrase(phrase) => {
-                        round.try_phrase(owner, runs, phrase, &leaves[index].candidates.judge(index, phrase), tries);
+                        let candidates = &leaves[index].candidates;
+                        let is_cheap = candidates.proof == Proof::Postings || candidates.whole.len() <= 64;
+                        let times = if is_cheap { CHEAP_TRIES } else { 1 };
+                        round.try_phrase(
+                            owner,
+                            runs,
+                            phrase,
+                            &candidates.judge(index, phrase),
+                            (times * tries.0, times * tries.1),
+                        );
                     }
                 }
                 claim.grow(round.memory() - memory)?;
@@ -99,7 +113,9 @@ pub(super) async fn settle<R: Reader>(
         });
         recipes.await?;
 
-        let answers = plan.leaves.iter().zip(&rounds).map(|(leaf, round)| answer(reader, leaf, &round.checks));
+        let answers = plan.leaves.iter().zip(leaves).zip(&rounds);
+        let answers =
+            answers.map(|((leaf, owners), round)| answer(reader, leaf, owners.candidates.proof, &round.checks));
         let answers = futures::future::try_join_all(answers.collect::<Vec<_>>()).await?;
         for (leaf, (round, spelled)) in rounds.iter().zip(answers).enumerate() {
             for attempt in round.attempts.iter().filter(|attempt| attempt.checks.iter().all(|&check| spelled[check])) {
@@ -111,9 +127,40 @@ pub(super) async fn settle<R: Reader>(
     }
 }
 
-async fn answer(reader: &impl Reader, leaf: &Leaf, checks: &[Check]) -> Result<Vec<bool>> {
+async fn answer(reader: &impl Reader, leaf: &Leaf, proof: Proof, checks: &[Check]) -> Result<Vec<bool>> {
     match leaf {
+        Leaf::Phrase(phrase) if !checks.is_empty() && proof == Proof::Postings => probe(reader, phrase, checks).await,
         Leaf::Phrase(phrase) if !checks.is_empty() => reader.spells(&phrase.terms, checks).await,
         _ => Ok(Vec::new()),
     }
+}
+
+/// Answers checks from the phrase's lists. The search has just read them, so that costs no round, and text would.
+async fn probe(reader: &impl Reader, phrase: &PhrasePlan, checks: &[Check]) -> Result<Vec<bool>> {
+    let (mut wanted, mut asked) = (Vec::new(), Vec::new());
+    for probe in &phrase.probes {
+        let offset = phrase.before.wrapping_add_signed(probe.shift);
+        let position = |check: &Check| check.positions.clone().nth(offset.checked_sub(check.offset)? as usize);
+        let mut places: Vec<(u32, usize)> =
+            checks.iter().zip(0..).filter_map(|(check, at)| Some((position(check)?, at))).collect();
+        places.sort_unstable();
+        let mut ranges = places.iter().map(|&(position, _)| position..position + 1).collect();
+        coalesce(&mut ranges, 0);
+        wanted.push((&probe.list, ranges));
+        asked.push(places);
+    }
+    let mut blocks = Blocks { by_number: Default::default(), claim: Claim::empty(reader.io()) };
+    reader.load(&wanted, &mut blocks).await?;
+    let (mut spelled, mut pace) = (vec![true; checks.len()], Pace::default());
+    for (probe, places) in phrase.probes.iter().zip(asked) {
+        // Each position may need a chunk of its own decoded.
+        for places in places.chunks(128) {
+            let positions: Vec<u32> = places.iter().map(|&(position, _)| position).collect();
+            let mut found = vec![false; places.len()];
+            reader.probe(&blocks, &probe.list, &positions, 0, &mut found)?;
+            places.iter().zip(found).for_each(|(&(_, check), found)| spelled[check] &= found);
+            pace.spent(2000 * places.len()).await;
+        }
+    }
+    Ok(spelled)
 }

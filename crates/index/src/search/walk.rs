@@ -7,6 +7,7 @@ use foldhash::HashSet;
 use tidewrack_spans::TraceId;
 
 use super::bits::Bits;
+use super::findings::Possible;
 use super::plan::Plan;
 use super::{Findings, Gate, Reader, verify};
 use crate::budget::{Claim, Pace};
@@ -21,7 +22,6 @@ pub(super) struct Walk<'a, R: Reader> {
     reader: &'a R,
     gate: &'a Gate<'a>,
     plan: &'a Plan,
-    scope: &'a [Range<u32>],
     tally: Tally<'a>,
     claim: Claim<'a, R::Io>,
 }
@@ -36,11 +36,11 @@ struct Tally<'a> {
 }
 
 impl<'a, R: Reader> Walk<'a, R> {
-    pub fn new(reader: &'a R, search: &'a Search, gate: &'a Gate, plan: &'a Plan, scope: &'a [Range<u32>]) -> Self {
+    pub fn new(reader: &'a R, search: &'a Search, gate: &'a Gate, plan: &'a Plan) -> Self {
         let uncut = search.by_trace && (search.count || search.after.is_some());
         let limit = if uncut { usize::MAX } else { search.limit };
         let tally = Tally { search, found: Found::default(), limit, traces: HashSet::default(), memory: 0 };
-        Walk { reader, gate, plan, scope, tally, claim: Claim::empty(reader.io()) }
+        Walk { reader, gate, plan, tally, claim: Claim::empty(reader.io()) }
     }
 
     pub fn needs_every_row(&self) -> bool {
@@ -51,35 +51,31 @@ impl<'a, R: Reader> Walk<'a, R> {
         self.needs_every_row() || self.tally.missing() > 0
     }
 
-    pub fn hits(&self) -> usize {
-        self.tally.found.hits.len()
+    /// How many more hits are wanted.
+    pub fn missing(&self) -> usize {
+        self.tally.missing()
     }
 
     pub fn finish(self) -> Found {
         self.tally.found
     }
 
-    pub async fn through(&mut self, mut findings: Findings<'_, R::Io>) -> Result<()> {
-        let first = findings.rows.start;
-        let mut possible = Bits::of_ranges(self.scope, &findings.rows);
-        let mut sure = possible.clone();
+    pub async fn through(&mut self, mut findings: Findings<'_, R::Io>, possible: Possible) -> Result<()> {
+        let Possible { first, all: mut possible, sure } = possible;
         let mut pace = Pace::default();
-        for word in 0..possible.0.len() {
-            let truth = findings.truth(self.plan, word);
-            possible.0[word] &= truth.possible;
-            sure.0[word] &= truth.sure;
-            pace.spent(3 * findings.leaves.len()).await;
-        }
-
-        let (mut least, mut counted_settled) = (4, false);
+        let (mut spare, mut counted_settled) = (4, false);
         while self.wants_more() {
             let missing = self.tally.missing();
             if missing == 0 && self.tally.search.facets.is_none() && !std::mem::replace(&mut counted_settled, true) {
                 self.count_settled(&mut possible, &sure, &findings.rows);
             }
-            let wanted = if missing == 0 { MAX_BATCH } else { missing.saturating_add(least).min(MAX_BATCH) };
-            least = (4 * least).min(MAX_BATCH);
-            let slots = possible.take(wanted, self.tally.search.order);
+            let wanted = if missing == 0 { MAX_BATCH } else { missing.saturating_add(spare).min(MAX_BATCH) };
+            spare = (8 * spare).min(MAX_BATCH);
+            let mut slots = possible.take(wanted, self.tally.search.order);
+            // Unsure rows may fail, and settling a second batch would cost a round.
+            let unsure = slots.iter().filter(|&&slot| !sure.has(slot)).count();
+            slots
+                .extend(possible.take(if unsure > 0 && missing > 0 { unsure + 8 } else { 0 }, self.tally.search.order));
             if slots.is_empty() {
                 break;
             }

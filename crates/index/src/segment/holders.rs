@@ -20,6 +20,8 @@ use crate::term::MAX_POSITIONS;
 use crate::{Output, Result};
 
 const BLOCK: usize = 2 << 10;
+/// A block is also the grain at which a search tells which positions its rows hold.
+const BLOCK_POSITIONS: u32 = 32 << 10;
 /// How many uses are held unsorted, at 16 bytes each. Sorted, they take two or three.
 const UNSORTED: usize = 1 << 18;
 
@@ -48,13 +50,19 @@ impl<'a> Entry<'a> {
     }
 
     #[inline]
-    pub fn each_owner(&self, mut each: impl FnMut(u32)) -> Result<()> {
-        let (mut deltas, mut owner) = (Cursor(self.owners), 0u32);
-        while !deltas.is_empty() {
-            owner = owner.wrapping_add(deltas.u32()?);
-            each(owner);
-        }
-        Ok(())
+    pub fn owners(&self) -> impl Iterator<Item = u32> {
+        let (mut bytes, mut owner) = (self.owners.iter(), 0u32);
+        std::iter::from_fn(move || {
+            let mut byte = *bytes.next()?;
+            let (mut delta, mut shift) = (u32::from(byte & 0x7f), 7);
+            while byte >= 0x80 {
+                byte = *bytes.next()?;
+                delta |= u32::from(byte & 0x7f).wrapping_shl(shift);
+                shift = shift.wrapping_add(7);
+            }
+            owner = owner.wrapping_add(delta);
+            Some(owner)
+        })
     }
 
     fn size(&self) -> usize {
@@ -128,11 +136,12 @@ impl HolderWriter {
             heap.extend(next_start(source).map(|start| Reverse((start, at))));
             if heap.peek().is_none_or(|next| next.0.0 > start) {
                 let size = group.iter().map(Entry::size).sum();
-                block.add(&mut writer.tables, start, size, &mut group)?;
+                block.add(&mut writer.tables, start, size, &mut group);
                 writer.spent(8 * size).await?;
             }
         }
-        block.write(&mut writer.tables)
+        block.write(&mut writer.tables);
+        Ok(())
     }
 }
 
@@ -148,13 +157,14 @@ struct OpenBlock<'a> {
 
 impl<'a> OpenBlock<'a> {
     /// Adds all the entries that have one start.
-    fn add(&mut self, tables: &mut Tables, start: u32, size: usize, group: &mut Vec<Entry<'a>>) -> Result<()> {
+    fn add(&mut self, tables: &mut Tables, start: u32, size: usize, group: &mut Vec<Entry<'a>>) {
         let grown = self.fresh + size;
-        if self.fresh > 0 && grown >= BLOCK.max(self.next_try) {
+        let is_full = grown >= BLOCK || start - self.start >= BLOCK_POSITIONS;
+        if self.fresh > 0 && is_full && grown >= self.next_try {
             // Runs that go on are written again, so a block closes only when they are the smaller part.
             let goes_on = |entry: &Entry| entry.run.end() > start;
             if 2 * self.entries.iter().filter(|entry| goes_on(entry)).map(Entry::size).sum::<usize>() <= grown {
-                self.write(tables)?;
+                self.write(tables);
                 self.entries.retain(goes_on);
                 (self.start, self.fresh, self.next_try) = (start, 0, 0);
             } else {
@@ -163,16 +173,13 @@ impl<'a> OpenBlock<'a> {
         }
         self.fresh += size;
         self.entries.append(group);
-        Ok(())
     }
 
-    fn write(&self, tables: &mut Tables) -> Result<()> {
+    fn write(&self, tables: &mut Tables) {
         let (rows, mut first, mut last) = (tables.segment.spans, u32::MAX, 0);
-        for entry in &self.entries {
-            entry.each_owner(|owner| {
-                let reach = owner.checked_sub(rows).map_or((owner, owner), |origin| self.origin_rows[origin as usize]);
-                (first, last) = (first.min(reach.0), last.max(reach.1));
-            })?;
+        for owner in self.entries.iter().flat_map(Entry::owners) {
+            let reach = owner.checked_sub(rows).map_or((owner, owner), |origin| self.origin_rows[origin as usize]);
+            (first, last) = (first.min(reach.0), last.max(reach.1));
         }
         if !self.entries.is_empty() {
             tables.add(Table::Holders, self.start, [first.into(), last.into()], |out| {
@@ -182,6 +189,5 @@ impl<'a> OpenBlock<'a> {
                 });
             });
         }
-        Ok(())
     }
 }

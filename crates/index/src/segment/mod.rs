@@ -18,6 +18,7 @@
 //! opening takes one read. Checksums are the business of whatever implements [`Io`].
 
 mod footer;
+mod frame;
 mod grid;
 mod holders;
 mod identity;
@@ -76,6 +77,8 @@ pub struct Segment {
 pub(crate) struct Layout {
     pub hot_len: u64,
     pub footer_len: u32,
+    /// The length of the table before the footer.
+    pub fields_len: u32,
     pub positions: u32,
     pub pieces: u32,
     /// The longest block, uncompressed.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::footer::Footer;
 use super::grid::partition_point;
-use super::{Segment, Table};
+use super::{Layout, Segment, Table};
 use crate::budget::{Claim, Pace};
 use crate::codec::{Cursor, corrupt, decompress};
 use crate::names::NameList;
@@ -14,6 +14,8 @@ use crate::{Io, Result, Reuse};
 
 /// Tables up to this long are read with the footer. That saves a cold search two rounds, and costs a warm one a copy.
 const SMALL_TABLES: u64 = 96 << 10;
+/// The same for the names of fields alone.
+const SMALL_FIELDS: u32 = 16 << 10;
 /// The most that one round of a visit reads, unless a single block is longer.
 const ROUND_BYTES: u64 = 8 << 20;
 
@@ -28,8 +30,9 @@ pub(crate) struct SegmentReader<'a, I: Io> {
 
 impl<'a, I: Io> SegmentReader<'a, I> {
     pub async fn open(io: &'a I, segment: &'a Segment) -> Result<Self> {
-        let hot_len = segment.layout.hot_len;
-        Self::open_with(io, segment, if hot_len <= SMALL_TABLES { hot_len } else { 0 }, Reuse::Always).await
+        let Layout { hot_len, footer_len, fields_len, .. } = segment.layout;
+        let with_fields = u64::from(footer_len) + if fields_len <= SMALL_FIELDS { fields_len.into() } else { 0 };
+        Self::open_with(io, segment, if hot_len <= SMALL_TABLES { hot_len } else { with_fields }, Reuse::Always).await
     }
 
     /// Opens a segment by reading at least its last `len` bytes.

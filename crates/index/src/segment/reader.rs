@@ -83,27 +83,25 @@ impl<I: Io> SegmentReader<'_, I> {
 }
 
 /// Notes the owners of a block's runs that hold one of a judge's candidates.
-fn note_holders<I: Io>(block: &[u8], judge: &Judge, rows: u32, findings: &mut Findings<I>) -> Result<()> {
+fn note_holders<I: Io>(block: &[u8], mut judge: Judge, rows: u32, findings: &mut Findings<I>) -> Result<()> {
     let (mut entries, mut start) = (Cursor(block), 0);
-    let wave = findings.rows.clone();
-    let mut anchor = judge.next_anchor(0);
+    let (first_row, wave_rows) = (findings.rows.start, findings.origin_slot(0));
+    let slot = |owner: u32| match owner.wrapping_sub(first_row) {
+        slot if slot < wave_rows => slot,
+        _ => owner.checked_sub(rows).map_or(u32::MAX, |origin| wave_rows.saturating_add(origin)),
+    };
+    let mut anchor = judge.skip_to(0).unwrap_or(u32::MAX);
     while !entries.is_empty() {
         let entry = Entry::read(&mut entries, start)?;
         start = entry.run.start;
-        if anchor.is_some_and(|anchor| anchor < start) {
-            anchor = judge.next_anchor(start);
+        if anchor < start {
+            let Some(next) = judge.skip_to(start) else { break };
+            anchor = next;
         }
-        let Some(anchor) = anchor else { break };
         if anchor < entry.run.end()
             && let Some(evidence) = judge.evidence(&entry.run)
         {
-            entry.each_owner(|owner| {
-                if wave.contains(&owner) {
-                    findings.note(judge.leaf, owner - wave.start, evidence);
-                } else if owner >= rows {
-                    findings.note(judge.leaf, findings.origin_slot(owner - rows), evidence);
-                }
-            })?;
+            findings.note(judge.leaf, entry.owners().map(slot), evidence);
         }
     }
     Ok(())
@@ -156,6 +154,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     type Io = I;
 
     const WAVE: u64 = 32 << 10;
+    const HOLE: u32 = 1 << 14;
 
     fn io(&self) -> &I {
         self.io
@@ -208,16 +207,17 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         }))
     }
 
-    fn reach(&self, rows: &Range<u32>) -> Vec<Range<u32>> {
-        if rows.len() == self.rows() as usize {
+    fn zones(&self, rows: &[Range<u32>]) -> Vec<Range<u32>> {
+        if rows.first().is_some_and(|rows| rows.len() == self.rows() as usize) {
             return std::iter::once(0..self.positions()).collect();
         }
         let index = self.footer.index(Table::Holders);
-        let touches =
-            |&block: &u32| index.first_extra(block) < rows.end.into() && index.second_extra(block) >= rows.start.into();
+        let touches = |&block: &u32| {
+            let next = rows.get(rows.partition_point(|rows| u64::from(rows.end) <= index.first_extra(block)));
+            next.is_some_and(|rows| u64::from(rows.start) <= index.second_extra(block))
+        };
         let mut ranges = (0..index.blocks()).filter(touches).map(|block| index.keys(block, self.positions())).collect();
-        // A chunk of a long list covers about this many positions, so a smaller hole saves no read.
-        coalesce(&mut ranges, 1 << 16);
+        coalesce(&mut ranges, Self::HOLE);
         ranges
     }
 
@@ -274,8 +274,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         let index = self.footer.index(Table::Holders);
         let mut blocks = Vec::new();
         for judge in judges {
-            let mut from = 0;
-            while let Some(anchor) = judge.next_anchor(from).filter(|&anchor| anchor < self.positions()) {
+            let (mut judge, mut from) = (*judge, 0);
+            while let Some(anchor) = judge.skip_to(from).filter(|&anchor| anchor < self.positions()) {
                 let block = index.find(anchor);
                 blocks.push(block);
                 from = index.keys(block, u32::MAX).end.max(anchor + 1);
@@ -285,7 +285,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         blocks.dedup();
         let note = |block, bytes: &Bytes| {
             let mut here = judges.iter().filter_map(|judge| judge.within(index.keys(block, u32::MAX)));
-            here.try_for_each(|judge| note_holders(bytes, &judge, self.rows(), findings))
+            here.try_for_each(|judge| note_holders(bytes, judge, self.rows(), findings))
         };
         self.visit(Table::Holders, &blocks, note).await
     }
@@ -350,7 +350,9 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     async fn spells(&self, phrase: &[Term], checks: &[Check]) -> Result<Vec<bool>> {
         let mut order: Vec<usize> = (0..checks.len()).collect();
         order.sort_unstable_by_key(|&at| checks[at].positions.start);
-        let mut ranges = checks.iter().map(|check| check.positions.clone()).collect();
+        let extent =
+            |Check { positions, .. }: &Check| positions.start..positions.end.max(positions.start.saturating_add(1));
+        let mut ranges = checks.iter().map(extent).collect();
         coalesce(&mut ranges, 0);
         let mut agreeing = vec![0; checks.len()];
         let mut spelling = Spelling::default();
@@ -406,23 +408,26 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         if self.resident(&self.segment.hot()).is_some() {
             return Ok(());
         }
-        self.visit(Table::Text, &self.footer.index(Table::Text).covering(ranges), |_, _| Ok(())).await
+        let index = self.footer.index(Table::Text);
+        let mut blocks = index.covering(ranges);
+        blocks.retain(|&block| index.first_extra(block) <= BULKY_BLOCK);
+        self.visit(Table::Text, &blocks, |_, _| Ok(())).await
     }
 }
 
-/// Sets `found[i]` if `positions` has the one `shift` after `anchors[i]`. Both are in order.
+/// Sets `found[i]` if `positions` has the one `shift` after `anchors[i]`. Both are in order, and anchors may repeat.
 fn intersect(anchors: &[u32], shift: i32, positions: &[u32], found: &mut [bool]) {
-    if anchors.len() < positions.len() / 16 {
-        for (anchor, found) in anchors.iter().zip(found) {
-            *found = positions.binary_search(&anchor.wrapping_add_signed(shift)).is_ok();
+    // Each anchor is compared with this many positions at once, which compiles to SIMD.
+    const WIDTH: usize = 16;
+    let mut rest = positions;
+    for (anchor, found) in anchors.iter().zip(found) {
+        let wanted = anchor.wrapping_add_signed(shift);
+        while rest.get(WIDTH - 1).is_some_and(|&last| last < wanted) {
+            rest = &rest[WIDTH..];
         }
-        return;
-    }
-    let (mut a, mut p) = (0, 0);
-    while a < anchors.len() && p < positions.len() {
-        let (wanted, position) = (anchors[a].wrapping_add_signed(shift), positions[p]);
-        found[a] = wanted == position;
-        a += usize::from(wanted <= position);
-        p += usize::from(wanted >= position);
+        *found = match rest.first_chunk::<WIDTH>() {
+            Some(near) => near.iter().fold(false, |found, &position| found | (position == wanted)),
+            None => rest.contains(&wanted),
+        };
     }
 }

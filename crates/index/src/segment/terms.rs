@@ -7,23 +7,21 @@
 //! block = entry*
 //! entry = (32 * bytes shared with the term before, up to 7, + length of the rest - 1):u8  rest  head:varint  list
 //! head  = 2 * position + 1 for a single position, else 4 * length of the list + 2 if it has frames
-//! list  = first position:varint  [count:varint  (bits:u8  128 deltas, bit-packed in 4 lanes)*count]  delta:varint*
+//! list  = first position:varint  [count:varint  frame*count]  delta:varint*
 //! ```
 
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use bitpacking::{BitPacker, BitPacker4x};
-
 use super::footer::Footer;
+use super::frame::{self, FRAME};
 use super::grid::partition_point;
 use super::{Table, Tables};
 use crate::Result;
-use crate::codec::{Cursor, corrupt, put_varint};
+use crate::codec::{Cursor, put_varint};
 use crate::search::List;
 use crate::term::Term;
 
-const FRAME: usize = BitPacker4x::BLOCK_LEN;
 const MAX_SHARED: usize = 7;
 
 pub(crate) struct TermWriter {
@@ -41,7 +39,6 @@ pub(crate) struct TermWriter {
     frame_count: u32,
     loose: Vec<u32>,
     list: Vec<u8>,
-    packer: BitPacker4x,
 }
 
 impl TermWriter {
@@ -66,7 +63,6 @@ impl TermWriter {
             frame_count: 0,
             loose: Vec::new(),
             list: Vec::new(),
-            packer: BitPacker4x::new(),
         }
     }
 
@@ -85,8 +81,10 @@ impl TermWriter {
             let (now, later) = positions.split_at(positions.len().min(FRAME - self.loose.len()));
             self.loose.extend_from_slice(now);
             positions = later;
-            if self.loose.len() == FRAME {
-                self.pack_frame();
+            if let Some(full) = self.loose.as_array() {
+                frame::pack(std::mem::replace(&mut self.last, full[FRAME - 1]), full, &mut self.frames);
+                self.frame_count += 1;
+                self.loose.clear();
                 if self.frames.len() >= self.block_len {
                     self.end_chunk(tables);
                     self.goes_on = true;
@@ -98,17 +96,6 @@ impl TermWriter {
     pub fn finish(mut self, tables: &mut Tables) {
         self.end_chunk(tables);
         self.end_block(tables);
-    }
-
-    fn pack_frame(&mut self) {
-        let bits = self.packer.num_bits_sorted(self.last, &self.loose);
-        self.frames.push(bits);
-        let at = self.frames.len();
-        self.frames.resize(at + BitPacker4x::compressed_block_size(bits), 0);
-        self.packer.compress_sorted(self.last, &self.loose, &mut self.frames[at..], bits);
-        self.last = self.loose[FRAME - 1];
-        self.frame_count += 1;
-        self.loose.clear();
     }
 
     fn end_chunk(&mut self, tables: &mut Tables) {
@@ -211,16 +198,11 @@ pub(crate) fn decode_positions(chunk: Chunk, out: &mut Vec<u32>) -> Result<()> {
     let mut last = list.u32()?;
     out.push(last);
     if chunk.head & 2 != 0 {
-        let packer = BitPacker4x::new();
+        let mut positions = [0; FRAME];
         for _ in 0..list.count()? {
-            let bits = list.byte()?;
-            if !(1..=32).contains(&bits) {
-                return Err(corrupt("a frame has an impossible width"));
-            }
-            let at = out.len();
-            out.resize(at + FRAME, 0);
-            packer.decompress_sorted(last, list.take(BitPacker4x::compressed_block_size(bits))?, &mut out[at..], bits);
-            last = out[at + FRAME - 1];
+            frame::unpack(&mut list, last, &mut positions)?;
+            out.extend_from_slice(&positions);
+            last = positions[FRAME - 1];
         }
     }
     while !list.is_empty() {

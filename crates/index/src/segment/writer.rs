@@ -116,12 +116,14 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         fields.write(0, &mut names);
         fields.iter().for_each(|field| self.keys.add_field(field));
         let tables = &mut self.tables;
+        let fields_at = tables.len();
         tables.add_compressed(Table::Fields, 0, &names, None);
         let footer_at = tables.len();
         write_footer(origins, &tables.indexes, &tables.term_keys, &mut tables.pending);
         tables.segment.layout = Layout {
             hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),
             footer_len: (tables.len() - footer_at) as u32,
+            fields_len: (footer_at - fields_at) as u32,
             resident_len: tables.segment.layout.resident_len + names.len() as u64,
             ..tables.segment.layout
         };

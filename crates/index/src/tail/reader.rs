@@ -10,7 +10,7 @@ use crate::names::NameList;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
 use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceText, Pieces, Reader};
-use crate::term::{Term, coalesce};
+use crate::term::Term;
 use crate::{Error, Io, Result};
 
 /// A run of positions shares one bit in the filter that spares most runs a binary search.
@@ -82,6 +82,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
     type Io = I;
 
     const WAVE: u64 = 256;
+    const HOLE: u32 = 256;
 
     fn io(&self) -> &I {
         self.io
@@ -119,24 +120,8 @@ impl<I: Io> Reader for TailReader<'_, I> {
         Vec::new()
     }
 
-    fn reach(&self, rows: &Range<u32>) -> Vec<Range<u32>> {
-        /// Sorting more runs than this takes longer than scanning the whole stream.
-        const MAX_RUNS: usize = 1 << 14;
-        let (mut ranges, mut last_origin) = (Vec::new(), None);
-        for &span in self.spans_in(rows) {
-            let origin = self.tail.spans[span as usize].origin;
-            let origin_runs =
-                if last_origin.replace(origin) == Some(origin) { &[] } else { self.tail.recipe(Owner::Origin(origin)) };
-            let runs = self.tail.recipe(Owner::Span(span));
-            if ranges.len() + runs.len() + origin_runs.len() > MAX_RUNS || rows.len() as u32 > self.rows() / 4 {
-                ranges.clear();
-                ranges.push(0..self.positions());
-                break;
-            }
-            ranges.extend(runs.iter().chain(origin_runs).map(|run| run.start..run.end()));
-        }
-        coalesce(&mut ranges, 256);
-        ranges
+    fn zones(&self, _: &[Range<u32>]) -> Vec<Range<u32>> {
+        std::iter::once(0..self.positions()).collect()
     }
 
     fn list(&self, term: Term) -> Option<List> {
@@ -168,13 +153,17 @@ impl<I: Io> Reader for TailReader<'_, I> {
     async fn holders(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
         let _claim = Claim::new(self.io, (self.positions() / GRAIN / 8) as usize)?;
         let mut pace = Pace::default();
-        let first_origin = findings.origin_slot(0);
+        let (rows, first_row, first_origin) = (findings.scope.clone(), findings.rows.start, findings.origin_slot(0));
         for judge in judges {
             let grains = Grains::of(judge, self.positions());
-            let first_anchor = judge.next_anchor(0).unwrap_or(u32::MAX);
-            let spans = self.spans_in(&findings.rows).iter().map(|&span| Owner::Span(span));
+            let first_anchor = { *judge }.skip_to(0).unwrap_or(u32::MAX);
+            let spans = rows
+                .iter()
+                .cloned()
+                .flatten()
+                .map(|row| (row - first_row, Owner::Span(self.tail.stream.order[row as usize])));
             let origins = (0..self.origins()).map(Owner::Origin);
-            for (slot, owner) in (0..).zip(spans).chain((first_origin..).zip(origins)) {
+            for (slot, owner) in spans.chain((first_origin..).zip(origins)) {
                 let runs = self.tail.recipe(owner);
                 // An owner's skeleton was the last of the stream when it came, so it holds nothing after that.
                 if runs.last().is_some_and(|skeleton| skeleton.start < first_anchor) {
@@ -183,7 +172,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
                 // The newest text of a conversation is at its end, and so is what is rare.
                 let touching = runs.iter().rev().filter(|run| run.len > 0 && grains.may_touch(run));
                 for evidence in touching.filter_map(|run| judge.evidence(run)) {
-                    findings.note(judge.leaf, slot, evidence);
+                    findings.note(judge.leaf, [slot], evidence);
                     if matches!(evidence, Evidence::Sure { .. }) {
                         break;
                     }

@@ -1,15 +1,18 @@
-//! Finds a term in the flat stream.
+//! Finds a term in the flat stream, with SIMD.
 
-/// Compared without branches, which the compiler turns into SIMD on every target.
-const STRIDE: usize = 64;
+use wide::u32x4;
+
+/// Terms that are compared before the first branch.
+const STRIDE: usize = 32;
 
 /// Appends the positions at which `id` stands, until there are `enough`. `terms` starts at position `first`.
 pub(super) fn positions_of(id: u32, terms: &[u32], first: u32, enough: usize, out: &mut Vec<u32>) {
     let (strides, rest) = terms.as_chunks::<STRIDE>();
-    let mut position = first;
+    let (wanted, mut position) = (u32x4::splat(id), first);
     for stride in strides {
-        if stride.iter().fold(false, |found, &term| found | (term == id)) {
-            let mut mask = stride.iter().enumerate().fold(0, |mask, (at, &term)| mask | u64::from(term == id) << at);
+        let equal = stride.as_chunks().0.iter().map(|&lanes| u32x4::from_array(lanes).simd_eq(wanted));
+        if equal.clone().fold(u32x4::splat(0), |any, lanes| any | lanes).to_bitmask() != 0 {
+            let mut mask = equal.rev().fold(0, |mask, lanes| mask << 4 | lanes.to_bitmask());
             while mask != 0 {
                 out.push(position + mask.trailing_zeros());
                 mask &= mask - 1;

@@ -257,7 +257,7 @@ fn run_case(seed: u64, batch_size: usize) -> usize {
 }
 
 /// `TIDEWRACK_CASES` multiplies the number of seeds.
-fn seeds(first: u64, count: u64) -> std::ops::Range<u64> {
+pub fn seeds(first: u64, count: u64) -> std::ops::Range<u64> {
     let times = std::env::var("TIDEWRACK_CASES").map_or(1, |times| times.parse().unwrap());
     first..first + count * times
 }

@@ -1,1 +1,206 @@
+//! What searches cost in a segment that is too large to read whole: rounds, bytes and memory.
 
+use std::sync::{LazyLock, Mutex};
+
+use fastrand::Rng;
+use tidewrack_index::{Error, Filter, Keep, Order, Search, Segment, Source, merge};
+use tidewrack_spans::otlp::Span;
+use tidewrack_spans::query::Query;
+
+use crate::corpus::{draft, json_array, sealed, spans, tail_of, text};
+use crate::oracle::{Copy, check, everything, phrase};
+use crate::shelf::{Cost, Shelf};
+
+/// Sixteen sealed batches of conversations, merged: about six million tokens, half of them four common words.
+struct Large {
+    shelf: Shelf,
+    batches: Vec<Vec<Span>>,
+    copies: Vec<Copy>,
+    segment: Segment,
+    merge_cost: Cost,
+}
+
+const SPANS: u64 = 16 * 500;
+
+static LARGE: LazyLock<Mutex<Large>> = LazyLock::new(|| {
+    let mut rng = Rng::with_seed(7);
+    let mut message = |start: u64| {
+        let word = |_| match rng.u32(..8) {
+            common @ 0..4 => ["the", "of", "and", "to"][common as usize].to_owned(),
+            _ => format!("w{}", rng.u32(..3000)),
+        };
+        let mut words: Vec<String> = (0..750).map(word).collect();
+        words[300] = format!("id{start:012}");
+        words[500] = if start.is_multiple_of(40) { "seldom the of and to the of".into() } else { "mostly".into() };
+        words.join(" ")
+    };
+    let mut conversation = Vec::new();
+    let mut span = |start: u64| {
+        conversation.truncate(if start.is_multiple_of(2) { 0 } else { 1 });
+        conversation.push(message(start));
+        draft(start / 2, start, vec![text("input.value", json_array(&conversation))])
+    };
+    let batches: Vec<Vec<Span>> =
+        (0..16).map(|batch| spans((0..500).map(|at| span(500 * batch + at)).collect())).collect();
+    let shelf = Shelf::default();
+    let inputs: Vec<Segment> = batches.iter().map(|batch| sealed(&shelf, batch.clone(), 1)).collect();
+    let (written, merge_cost) = shelf.measure(merge(&shelf, &inputs, &Keep::default(), &mut shelf.output()));
+    let copies = batches.iter().flatten().map(|span| Copy::new(span, 1)).collect();
+    Mutex::new(Large { segment: written.unwrap().segments.remove(0).0, shelf, batches, copies, merge_cost })
+});
+
+fn large() -> std::sync::MutexGuard<'static, Large> {
+    LARGE.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+/// The cost of a search with its snippets, with the hot part cached and with nothing cached.
+fn costs(shelf: &Shelf, segment: &Segment, search: &Search) -> [Cost; 2] {
+    [Some((segment.object, segment.hot())), None].map(|cached| {
+        shelf.cache_only(cached);
+        let ((), cost) = shelf.measure(async {
+            let found = Source::Segment(segment).search(shelf, search, &everything()).await.unwrap();
+            let places: Vec<_> = found.hits.into_iter().map(|hit| hit.place).collect();
+            Source::Segment(segment).snippets(shelf, &search.query, &places).await.unwrap();
+        });
+        cost
+    })
+}
+
+impl Large {
+    /// Checks the answer, and returns the costs.
+    fn ask(&self, search: &Search) -> [Cost; 2] {
+        check(&self.shelf, Source::Segment(&self.segment), &self.copies, search, &everything());
+        costs(&self.shelf, &self.segment, search)
+    }
+
+    /// Some tokens of one span's conversation.
+    fn passage(&self, span: usize, tokens: std::ops::Range<usize>) -> Query {
+        let value = self.copies[span].values.iter().find(|value| value.field == "input.value").unwrap();
+        phrase(value.spaced.split_whitespace().take(tokens.end).skip(tokens.start))
+    }
+}
+
+fn newest(query: &str) -> Search {
+    Search::new(Query::parse(query).unwrap(), 20)
+}
+
+#[test]
+fn each_kind_of_query_keeps_to_its_rounds() {
+    let large = large();
+    let count = |query| Search { count: true, limit: 0, ..newest(query) };
+    let cases = [
+        (newest("absent"), 1, 2),
+        (newest("id000000004321"), 2, 5),
+        (newest("the"), 2, 5),
+        (newest("\"of the\""), 2, 5),
+        (newest("@input:w17"), 2, 5),
+        (newest("w1 OR w2 OR w3 NOT w4"), 2, 5),
+        (newest("\"seldom the of and\""), 3, 6),
+        (newest("id000000004321 the"), 3, 8),
+        (Search::new(large.passage(4000, 100..300), 20), 2, 6),
+        (Search::new(large.passage(4001, 700..800), 20), 2, 6),
+        (count("w17"), 1, 3),
+        (count("\"of the\""), 1, 3),
+        (count(""), 0, 1),
+    ];
+    for (search, hot, cold) in cases {
+        let rounds = large.ask(&search).map(|cost| cost.rounds);
+        assert!(rounds[0] <= hot && rounds[1] <= cold, "{} takes {rounds:?} rounds", search.query);
+    }
+}
+
+#[test]
+fn a_small_segment_is_searched_in_two_rounds_from_cold() {
+    let shelf = Shelf::default();
+    let segment = sealed(&shelf, large().batches[0][..100].to_vec(), 1);
+    let search = Search { count: true, limit: 0, ..newest("\"of the\" OR @input:w5") };
+    assert_eq!(costs(&shelf, &segment, &search).map(|cost| cost.rounds), [1, 2]);
+    assert_eq!(costs(&shelf, &segment, &newest("\"of the\"")).map(|cost| cost.rounds), [2, 3]);
+}
+
+#[test]
+fn long_lists_are_read_only_in_part_unless_counted() {
+    let large = large();
+    let postings = |search: &Search| {
+        large.ask(search);
+        large.shelf.cache_only(Some((large.segment.object, large.segment.hot())));
+        large.shelf.measure(Source::Segment(&large.segment).search(&large.shelf, search, &everything())).1.bytes
+    };
+    let whole = postings(&Search { count: true, ..newest("\"of the\"") });
+    let trace = Filter { trace: Some(large.copies[3000].span.key.trace), ..Filter::default() };
+    let searches = [
+        newest("\"of the\""),
+        Search { after: Some(large.copies[5000].span.key), ..newest("\"of the\"") },
+        Search { filter: trace, count: true, ..newest("\"of the\"") },
+        newest("id000000004321 \"of the\""),
+    ];
+    for search in searches {
+        let part = postings(&search);
+        assert!(part < whole / 5, "{part} of {whole} bytes for {search:?}");
+    }
+    assert!(postings(&Search { order: Order::Oldest, ..newest("\"of the\"") }) < whole / 3);
+}
+
+#[test]
+fn searches_in_waves_match_the_oracle() {
+    let large = large();
+    let (tail, _) = tail_of(&large.shelf, &large.batches);
+    let sources = [Source::Segment(&large.segment), Source::Tail { tail: &tail, saved: &[1; 16] }];
+    let mut rng = Rng::with_seed(3);
+    let common =
+        ["the the the the the the the the", "seldom the of and to the of", "of of of to to to and", "mostly the"];
+    let mut queries: Vec<Query> = common.iter().map(|words| phrase(words.split(' '))).collect();
+    queries.extend(
+        ["NOT \"the of\"", "the NOT w5", "seldom \"of the to and of the\"", "w9 \"the the the the the the\""]
+            .map(|query| Query::parse(query).unwrap()),
+    );
+    for len in [2, 4, 5, 8, 12, 13, 60] {
+        // Across the seam between two messages.
+        let first = 751 - rng.usize(1..len);
+        queries.push(large.passage(2 * rng.usize(..SPANS as usize / 2) + 1, first..first + len));
+    }
+    for query in queries {
+        for (order, count) in [(Order::Newest, false), (Order::Oldest, false), (Order::Newest, true)] {
+            let after = rng.bool().then(|| large.copies[rng.usize(..SPANS as usize)].span.key);
+            let search = Search {
+                order,
+                count,
+                after,
+                by_trace: rng.u8(..5) == 0,
+                ..Search::new(query.clone(), rng.usize(1..60))
+            };
+            sources.iter().for_each(|&source| _ = check(&large.shelf, source, &large.copies, &search, &everything()));
+        }
+    }
+}
+
+#[test]
+fn a_trace_is_read_in_one_round_and_few_requests() {
+    let large = large();
+    let (shelf, source) = (&large.shelf, Source::Segment(&large.segment));
+    let filter = Filter { trace: Some(large.copies[1234].span.key.trace), ..Filter::default() };
+    shelf.cache_only(Some((large.segment.object, large.segment.hot())));
+    let (spans, cost) = shelf.measure(async {
+        let hits = source.search(shelf, &Search { filter, ..newest("") }, &everything()).await.unwrap().hits;
+        source.spans(shelf, &hits.into_iter().map(|hit| hit.place).collect::<Vec<_>>()).await.unwrap()
+    });
+    assert_eq!((spans.len(), cost.rounds), (2, 1));
+    assert!(cost.requests <= 3, "{cost:?}");
+}
+
+#[test]
+fn a_merge_reads_in_large_ranges() {
+    let cost = large().merge_cost;
+    assert!(cost.requests <= 16 * 10 && cost.rounds <= 30, "{cost:?}");
+}
+
+#[test]
+fn a_search_that_outgrows_its_memory_says_so() {
+    let shelf = Shelf::default();
+    let segment = sealed(&shelf, large().batches[0].clone(), 1);
+    let search = Search { count: true, ..newest("the") };
+    let [needed, _] = costs(&shelf, &segment, &Search { limit: 0, ..search.clone() }).map(|cost| cost.memory);
+    shelf.limit_memory(needed - 1);
+    let found = shelf.run(Source::Segment(&segment).search(&shelf, &search, &everything()));
+    assert!(matches!(found, Err(Error::Outgrown(bytes)) if bytes >= needed), "{found:?}");
+}

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewrack_index::{Error, Io, Object, Output, Result, Reuse};
@@ -37,6 +37,11 @@ struct State {
 #[derive(Default)]
 pub struct Shelf(Mutex<State>);
 
+/// The CPU time of this thread.
+pub fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
 struct Woken(AtomicBool);
 
 impl Wake for Woken {
@@ -57,9 +62,9 @@ impl Shelf {
         let waker = Waker::from(woken.clone());
         let (mut operation, mut longest_step) = (Box::pin(operation), Duration::ZERO);
         loop {
-            let start = Instant::now();
+            let start = cpu_time();
             let step = operation.as_mut().poll(&mut Context::from_waker(&waker));
-            longest_step = longest_step.max(start.elapsed());
+            longest_step = longest_step.max(cpu_time() - start);
             if let Poll::Ready(output) = step {
                 drop(operation);
                 let state = self.state();

@@ -1,1 +1,122 @@
+//! Spans at the limits, and what is and isn't stored.
 
+use opentelemetry_proto::tonic::common::v1::any_value::Value;
+use tidewrack_index::{Keep, Search, Segment, Source, merge, seal};
+use tidewrack_spans::otlp::Span;
+use tidewrack_spans::query::Query;
+
+use crate::corpus::{attribute, draft, json_array, sealed, spans, tail_of, text, with_resource};
+use crate::oracle::{Copy, check, everything, phrase};
+use crate::shelf::Shelf;
+
+fn prose(seed: u64, bytes: usize) -> String {
+    let (mut rng, mut prose) = (fastrand::Rng::with_seed(seed), String::new());
+    while prose.len() < bytes {
+        prose += &format!("w{}{}", rng.u32(..5000), [" ", " ", " ", "\n", "\" ", " é "][rng.usize(..6)]);
+    }
+    prose
+}
+
+fn merged(shelf: &Shelf, inputs: &[Segment], keep: &Keep) -> Segment {
+    shelf.run(merge(shelf, inputs, keep, &mut shelf.output())).unwrap().segments.remove(0).0
+}
+
+#[test]
+fn a_span_of_sixty_megabytes_comes_back_and_its_snippet_reads_little() {
+    let (token, long) = ("a1".repeat(5 << 20), prose(1, 10 << 20));
+    let attributes = vec![
+        text("plain", format!("{long} the needle {token} after")),
+        text("json", json_array(&[long, "second needle".into()])),
+        attribute("blob", Value::BytesValue(vec![7; 28 << 20])),
+    ];
+    let batch = spans(vec![draft(1, 1, attributes)]);
+    let (shelf, copies) = (Shelf::default(), [Copy::new(&batch[0], 1)]);
+    let segment = merged(&shelf, &[sealed(&shelf, batch, 1)], &Keep::default());
+    let source = Source::Segment(&segment);
+    assert_eq!(check(&shelf, source, &copies, &Search::new(phrase(["needle", &token, "after"]), 1), &everything()), 1);
+    let other = shelf.run(source.search(&shelf, &Search::new(phrase([token + "1"]), 1), &everything()));
+    assert_eq!(other.unwrap().hits, []);
+
+    let search = Search::new(phrase(["second", "needle"]), 1);
+    let hit = shelf.run(source.search(&shelf, &search, &everything())).unwrap().hits.remove(0);
+    shelf.cache_only(None);
+    let (snippets, cost) = shelf.measure(source.snippets(&shelf, &search.query, &[hit.place]));
+    assert!(snippets.unwrap()[0][0].text.contains("second needle"));
+    assert!(cost.bytes < 300_000 && cost.memory < 1_000_000, "{cost:?}");
+}
+
+#[test]
+fn tiny_spans_share_their_resource_and_take_little_room() {
+    const SPANS: u64 = 200_000;
+    let resource =
+        |host: u64| (0..200).map(|key| text(&format!("key{key}"), format!("host{host} value{key}"))).collect();
+    let batch = |host: u64| {
+        with_resource(resource(host), (0..SPANS / 2).map(|at| draft(at / 1000, 2 * at + host, Vec::new())).collect())
+    };
+    let shelf = Shelf::default();
+    let (tail, records) = tail_of(&shelf, &[batch(0), batch(1)]);
+    assert!(tail.memory() < 400 * SPANS as usize, "{}", tail.memory());
+    assert!(records.iter().map(|record| record.len()).sum::<usize>() < 60 * SPANS as usize);
+    let keep = Keep { max_spans: 70_000, ..Keep::default() };
+    let written = shelf.run(seal(&tail, &[1, 2], &keep, &mut shelf.output())).unwrap();
+    let inputs: Vec<Segment> = written.segments.into_iter().map(|(segment, _)| segment).collect();
+    assert!(inputs.len() == 3 && inputs.windows(2).all(|pair| pair[0].last_start < pair[1].first_start));
+    let segment = merged(&shelf, &inputs, &Keep::default());
+    assert!(segment.object.len < 80 * SPANS, "{}", segment.object.len);
+    for source in [Source::Tail { tail: &tail, saved: &[1, 2] }, Source::Segment(&segment)] {
+        let search = Search { count: true, ..Search::new(Query::parse("\"host1 value7\" step").unwrap(), 2) };
+        let (found, cost) = shelf.measure(source.search(&shelf, &search, &everything()));
+        let found = found.unwrap();
+        assert_eq!((found.total, found.hits[1].key.start), (SPANS / 2, SPANS - 3));
+        assert!(cost.memory < 64 * SPANS as usize, "{cost:?}");
+    }
+}
+
+/// A tool's output, and then the conversations that quote it in each style of JSON, two levels deep too.
+fn quoted_again(output: &str) -> Vec<Span> {
+    let once = json_array(&["tool".into(), output.into()]);
+    let values = [
+        output.to_owned(),
+        once.replace('é', "\\u00e9"),
+        once.replace("<end>", "\\u003cend\\u003e"),
+        json_array(std::slice::from_ref(&once)),
+        once,
+    ];
+    spans(values.into_iter().zip(1..).map(|(value, start)| draft(1, start, vec![text("note", value)])).collect())
+}
+
+#[test]
+fn text_is_stored_once_however_it_is_escaped() {
+    let output = prose(2, 200_000) + "<end>";
+    let (shelf, batch) = (Shelf::default(), quoted_again(&output));
+    let batches: Vec<Vec<Span>> = batch.iter().map(|span| vec![span.clone()]).collect();
+    let (tail, records) = tail_of(&shelf, &batches);
+    assert!(tail.text_bytes() < output.len() + 2000, "{}", tail.text_bytes());
+    assert!(records[1..].iter().all(|record| record.len() < 500));
+
+    let inputs: Vec<Segment> = batches.into_iter().map(|batch| sealed(&shelf, batch, 1)).collect();
+    let segment = merged(&shelf, &inputs, &Keep::default());
+    assert!(segment.text_bytes < output.len() as u64 + 2000, "{}", segment.text_bytes);
+    let copies: Vec<Copy> = batch.iter().map(|span| Copy::new(span, 1)).collect();
+    assert_eq!(check(&shelf, Source::Segment(&segment), &copies, &Search::new(phrase(["end"]), 9), &everything()), 5);
+}
+
+#[test]
+fn a_deleted_trace_leaves_no_text_and_no_term() {
+    let shared = prose(3, 3000);
+    let span = |trace, own: &str| {
+        draft(trace, trace, vec![text("note", json_array(&[shared.clone(), own.into(), shared.clone()]))])
+    };
+    let (kept, gone) = (span(1, &prose(4, 3000)), span(2, &"secret ".repeat(500)));
+    let shelf = Shelf::default();
+    let alone = sealed(&shelf, spans(vec![kept.clone()]), 1);
+    let both = spans(vec![kept, gone]);
+    let keep = Keep { deleted: vec![both[1].key.trace], ..Keep::default() };
+    let (tail, _) = tail_of(&shelf, std::slice::from_ref(&both));
+    let by_seal = shelf.run(seal(&tail, &[1], &keep, &mut shelf.output())).unwrap().segments.remove(0).0;
+    let by_merge = merged(&shelf, &[sealed(&shelf, both, 1)], &keep);
+    for segment in [by_seal, by_merge] {
+        assert_eq!(segment.text_bytes, alone.text_bytes);
+        assert!(!shelf.bytes(segment.object).windows(5).any(|bytes| bytes == b"ecret"));
+    }
+}

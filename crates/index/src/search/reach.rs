@@ -1,0 +1,46 @@
+//! Finds the part of the position stream that some rows hold, so that long lists are read only there.
+
+use std::ops::Range;
+
+use super::Reader;
+use crate::Result;
+use crate::budget::Claim;
+use crate::recipe::{Owner, Run};
+use crate::row::Row;
+use crate::term::coalesce;
+
+/// The most rows whose recipes are read for it.
+pub(super) const MAX_ROWS: usize = 2048;
+/// The most runs that are worth sorting for it.
+const MAX_RUNS: usize = 1 << 15;
+
+/// `listed` is about how many positions the search's lists have in all.
+pub(super) async fn reach<R: Reader>(reader: &R, rows: &[Range<u32>], listed: u64) -> Result<Vec<Range<u32>>> {
+    let total = |ranges: &[Range<u32>]| ranges.iter().map(|range| range.len()).sum::<usize>();
+    let zones = reader.zones(rows);
+    let listed_there = listed * total(&zones) as u64 / u64::from(reader.positions().max(1));
+    if listed_there < 5 * R::WAVE || total(rows) > MAX_ROWS.min(reader.rows() as usize / 4) {
+        return Ok(zones);
+    }
+
+    let mut owners = Vec::new();
+    let numbers: Vec<u32> = rows.iter().cloned().flatten().collect();
+    reader
+        .visit_rows(&numbers, |_, row: &Row| owners.extend([Owner::Span(row.recipe), Owner::Origin(row.origin)]))
+        .await?;
+    owners.sort_unstable();
+    owners.dedup();
+    let _claim = Claim::new(reader.io(), 2 * MAX_RUNS * size_of::<Range<u32>>())?;
+    let (mut ranges, mut is_whole) = (Vec::new(), true);
+    let add = |_, runs: &[Run]| {
+        if is_whole && ranges.len() + runs.len() > MAX_RUNS {
+            coalesce(&mut ranges, R::HOLE);
+            is_whole = ranges.len() + runs.len() <= MAX_RUNS / 2;
+        }
+        ranges.extend(runs.iter().filter(|_| is_whole).map(|run| run.start..run.end()));
+        Ok(())
+    };
+    reader.visit_recipes(&owners, add).await?;
+    coalesce(&mut ranges, R::HOLE);
+    Ok(if is_whole { ranges } else { zones })
+}

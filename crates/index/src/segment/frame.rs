@@ -1,0 +1,116 @@
+//! Packs 128 positions.
+//!
+//! ```text
+//! frame = low:u8  high:u8  the low bits of each delta, packed in 4 lanes  [mask:16  the high bits of the masked]
+//! ```
+//!
+//! Words come in bursts, so a frame's deltas are mostly small with a few large, and packing all at the width of the
+//! largest loses even to varints. Here the large ones are marked in a mask, and keep their high bits apart.
+
+use bitpacking::{BitPacker, BitPacker4x};
+
+use crate::Result;
+use crate::codec::{Cursor, corrupt};
+
+pub(super) const FRAME: usize = BitPacker4x::BLOCK_LEN;
+
+/// Appends the frame of some positions that come after `before`.
+pub(super) fn pack(before: u32, positions: &[u32; FRAME], out: &mut Vec<u8>) {
+    let mut deltas = [positions[0].wrapping_sub(before); FRAME];
+    for at in 1..FRAME {
+        deltas[at] = positions[at].wrapping_sub(positions[at - 1]);
+    }
+    let width = u32::BITS - deltas.iter().fold(1, |bits, delta| bits | delta).leading_zeros();
+    // Counting is done in SIMD lanes, and the cost has one minimum, which is seldom far below the full width.
+    let (mut low, mut least) = (width, FRAME as u32 * width);
+    for bits in (0..width).rev() {
+        let large: u32 = deltas.iter().map(|delta| u32::from(delta >> bits != 0)).sum();
+        let cost = FRAME as u32 * (bits + 1) + large * (width - bits);
+        if cost < least {
+            (low, least) = (bits, cost);
+        } else if cost > least + FRAME as u32 {
+            break;
+        }
+    }
+    let high = width - low;
+    out.extend_from_slice(&[low as u8, high as u8]);
+
+    let lows = deltas.map(|delta| delta & u32::MAX.unbounded_shr(32 - low));
+    let at = out.len();
+    out.resize(at + BitPacker4x::compressed_block_size(low as u8), 0);
+    BitPacker4x::new().compress(&lows, &mut out[at..], low as u8);
+    if high > 0 {
+        let half = |deltas: &[u32]| deltas.iter().rev().fold(0, |mask, delta| mask << 1 | u64::from(delta >> low != 0));
+        let masks = [half(&deltas[..64]), half(&deltas[64..])];
+        masks.iter().for_each(|mask| out.extend_from_slice(&mask.to_le_bytes()));
+        let (mut highs, mut pending, mut bits) = ([0; 4 * FRAME + 8], 0, 0);
+        each_marked(masks, |at| {
+            pending |= u64::from(deltas[at] >> low) << (bits % 8);
+            highs[bits / 8..][..8].copy_from_slice(&pending.to_le_bytes());
+            pending >>= (bits % 8 + high as usize) / 8 * 8;
+            bits += high as usize;
+        });
+        out.extend_from_slice(&highs[..bits.div_ceil(8)]);
+    }
+}
+
+/// Reads the frame of the positions that come after `before`.
+#[inline]
+pub(super) fn unpack(bytes: &mut Cursor, mut before: u32, positions: &mut [u32; FRAME]) -> Result<()> {
+    let [low, high] = bytes.array()?;
+    if !(1..=32).contains(&low.saturating_add(high)) {
+        return Err(corrupt("a frame has an impossible width"));
+    }
+    BitPacker4x::new().decompress(bytes.take(BitPacker4x::compressed_block_size(low))?, positions, low);
+    if high > 0 {
+        let masks = [bytes.array()?, bytes.array()?].map(u64::from_le_bytes);
+        let len = ((masks[0].count_ones() + masks[1].count_ones()) as usize * usize::from(high)).div_ceil(8);
+        let mut highs = [0; 4 * FRAME + 8];
+        highs[..len].copy_from_slice(bytes.take(len)?);
+        let mut bits = 0;
+        each_marked(masks, |at| {
+            let word = highs[bits / 8 % (4 * FRAME)..].first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
+            positions[at] |= ((word >> (bits % 8) & !(u64::MAX << high)) as u32) << low;
+            bits += usize::from(high);
+        });
+    }
+    for position in positions {
+        before = before.wrapping_add(*position);
+        *position = before;
+    }
+    Ok(())
+}
+
+#[inline]
+fn each_marked(masks: [u64; 2], mut each: impl FnMut(usize)) {
+    for (mut mask, first) in masks.into_iter().zip([0, 64]) {
+        while mask != 0 {
+            each(first + mask.trailing_zeros() as usize % 64);
+            mask &= mask - 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn any_deltas_come_back(before: u32, usual in 0..32u32, deltas in prop::collection::vec((any::<u32>(), 0..300u32), FRAME)) {
+            let (mut positions, mut last) = ([0; FRAME], before);
+            for (position, (delta, shift)) in positions.iter_mut().zip(deltas) {
+                last = last.wrapping_add(delta >> if shift < 32 { shift } else { usual });
+                *position = last;
+            }
+            let (mut bytes, mut back) = (Vec::new(), [7; FRAME]);
+            pack(before, &positions, &mut bytes);
+            let mut rest = Cursor(&bytes);
+            unpack(&mut rest, before, &mut back).unwrap();
+            prop_assert_eq!(back, positions);
+            prop_assert!(rest.is_empty());
+        }
+    }
+}
