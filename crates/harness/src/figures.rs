@@ -53,7 +53,7 @@ pub struct Sample {
     pub attempts: u32,
     /// Those that were refused.
     pub refusals: u32,
-    /// The status and body of the first of those.
+    /// The first of those, and the search.
     pub first_refusal: Option<String>,
     /// The cost of the attempt that was answered.
     pub stats: Stats,
@@ -109,6 +109,10 @@ pub fn print_table(samples: &[Sample]) {
     }
 }
 
+fn printable(text: &str) -> String {
+    text.chars().take(3000).collect::<String>().replace(char::is_control, " ")
+}
+
 /// Prints how the searches went, and fails if an answer was wrong or missing.
 pub fn require_exact(samples: &[Sample]) -> anyhow::Result<()> {
     let wrong: Vec<&String> = samples.iter().filter_map(|sample| sample.wrong.as_ref()).collect();
@@ -123,14 +127,18 @@ pub fn require_exact(samples: &[Sample]) -> anyhow::Result<()> {
         samples.iter().filter(|sample| sample.attempts > 1).count(),
         percentile(samples.iter().map(|sample| sample.late_ms), 1.0),
     );
-    let mut causes: BTreeMap<String, usize> = BTreeMap::new();
+    // One example of each cause: a search that succeeds at the second try can hide a fault.
+    let mut causes: BTreeMap<&str, (usize, &str)> = BTreeMap::new();
     for refusal in samples.iter().filter_map(|sample| sample.first_refusal.as_deref()) {
-        *causes.entry(refusal.split(",\"retry_after").take(1).collect()).or_default() += 1;
+        let cause = refusal.split("\"message\":\"").nth(1).and_then(|rest| rest.split('"').next());
+        causes.entry(cause.unwrap_or("")).or_insert((0, refusal)).0 += 1;
     }
-    causes.iter().take(8).for_each(|(cause, searches)| println!("{searches} were first refused with {cause}"));
+    for (searches, example) in causes.values().take(8) {
+        println!("{searches} were first refused like this: {}", printable(example));
+    }
     for (what, cases) in [("WRONG", &wrong), ("FAILED", &failed)] {
         for case in cases.iter().take(8) {
-            println!("{what} {}", case.chars().take(1500).collect::<String>().replace(char::is_control, " "));
+            println!("{what} {}", printable(case));
         }
     }
     anyhow::ensure!(wrong.is_empty() && failed.is_empty(), "{} wrong answers, {} failures", wrong.len(), failed.len());

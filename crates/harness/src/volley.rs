@@ -53,7 +53,7 @@ impl Shot {
             late_ms: (self.sent - self.due).as_secs_f64() * 1e3,
             attempts: self.tried.attempts,
             refusals: self.tried.refusals,
-            first_refusal: self.tried.first_refusal.clone(),
+            first_refusal: self.tried.first_refusal.as_ref().map(|refusal| self.describe(refusal)),
             stats: self.tried.result.as_ref().map(|reply| reply.stats).unwrap_or_default(),
             matches: None,
             failed: self.tried.result.as_ref().err().map(|failure| self.describe(&failure.to_string())),
