@@ -1,9 +1,11 @@
 //! `tidewrack node`: puts a node on this machine's disk, network and clock.
 
 use std::{
+    convert::Infallible,
     net::{IpAddr, SocketAddr},
     path::PathBuf,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -98,6 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
     let node = tokio::select! {
         node = Node::start(config, host) => node?,
         () = &mut stop => return Ok(()),
+        never = args.explain_wait() => match never {},
     };
     let mut registry = Registry::default();
     node.register(&mut registry);
@@ -111,6 +114,16 @@ pub async fn run(args: Args) -> Result<()> {
 impl Args {
     pub fn cores(&self) -> usize {
         self.tuning.cores.map_or_else(process::cores, Into::into)
+    }
+
+    /// A node with an empty data folder can't start before it has read the bucket, and a mistyped URL looks like an
+    /// outage.
+    async fn explain_wait(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            let bucket = self.bucket.store_url.join(",");
+            tracing::warn!(bucket, "still starting; check that the object store is reachable");
+        }
     }
 
     fn address(&self) -> Addr {

@@ -92,7 +92,7 @@ fn replicas(text: &str) -> Result<usize, &'static str> {
 pub struct Bucket {
     /// The bucket, as http(s)://host[:port]/bucket[/prefix]. With several, objects are spread over them
     #[arg(long, env = "TIDEWRACK_STORE_URL", value_name = "URL", value_delimiter = ',', required = true)]
-    store_url: Vec<String>,
+    pub store_url: Vec<String>,
 }
 
 impl Bucket {

@@ -5,7 +5,7 @@ import { linkTo } from "./route.js";
 
 const MAX_BARS = 100;
 const DAY = 86400e3;
-const ROUND_MILLIS = [1, 10, 100, 1e3, 5e3, 15e3, 60e3, 300e3, 900e3, 1800e3, 3600e3, 10800e3, 21600e3, DAY, 7 * DAY];
+const ROUND_MILLIS = [1, 10, 100, 1e3, 5e3, 15e3, 60e3, 300e3, 900e3, 1800e3, 3600e3, 10800e3, 21600e3, DAY];
 
 /**
  * A round number of milliseconds that divides the time from `first` to `last` into few enough bars.

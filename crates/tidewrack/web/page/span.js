@@ -26,6 +26,8 @@ import { linkTo } from "./route.js";
 
 /** A text starts out this long, in characters, and grows on request. */
 const EXCERPT = 2000;
+/** A longer value goes below its key instead of beside it. */
+const SHORT_VALUE = 300;
 const STATUS_ERROR = 2;
 
 /**
@@ -128,8 +130,12 @@ function contents(owner, title, look) {
     }),
     title && split.others.length > 0 && make("h2", {}, title),
     paged(split.others, 200, ([key, value]) => {
-      const raw = () => (typeof value === "string" ? value : JSON.stringify(value));
-      return div("attribute", span("field", clip(key)), excerpt(look.raw ? raw() : readable(value), look));
+      const text = !look.raw ? readable(value) : typeof value === "string" ? value : JSON.stringify(value);
+      return div(
+        text.length > SHORT_VALUE ? "attribute wide" : "attribute",
+        span("field", clip(key)),
+        excerpt(text, look),
+      );
     }),
   );
 }

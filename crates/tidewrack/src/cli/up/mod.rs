@@ -248,7 +248,8 @@ async fn until_serving(cluster: &Cluster) -> Result<()> {
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(6)).build()?;
     let check = async || {
         for node in &cluster.nodes {
-            let reply = http.get(format!("{}/readyz", node.url)).send().await?;
+            let reply = http.get(format!("{}/readyz", node.url)).send().await;
+            let reply = reply.with_context(|| format!("{} does not answer; see {}.log", node.url, node.data_dir))?;
             if !reply.status().is_success() {
                 anyhow::bail!("{}: {}", node.url, reply.json::<ErrorReply>().await?.error.message);
             }
