@@ -192,3 +192,21 @@ pub(crate) fn coalesce(ranges: &mut Vec<Range<u32>>, gap: u32) {
         joins
     });
 }
+
+/// Splits ranges into groups that each cover at most `size` positions.
+pub(crate) fn groups(ranges: Vec<Range<u32>>, size: u32) -> Vec<Vec<Range<u32>>> {
+    let (mut groups, mut room) = (Vec::<Vec<_>>::new(), 0);
+    for mut range in ranges {
+        while !range.is_empty() {
+            if room == 0 {
+                groups.push(Vec::new());
+                room = size.max(1);
+            }
+            let taken = room.min(range.end - range.start);
+            groups.last_mut().into_iter().for_each(|group| group.push(range.start..range.start + taken));
+            range.start += taken;
+            room -= taken;
+        }
+    }
+    groups
+}

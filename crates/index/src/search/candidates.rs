@@ -6,15 +6,15 @@
 use std::ops::Range;
 
 use super::plan::{PhrasePlan, Probe};
-use super::{Blocks, Evidence, List, Reader};
+use super::{Blocks, Effort, Evidence, List, Reader};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::Run;
-use crate::term::{CONTEXT, coalesce};
+use crate::term::{CONTEXT, coalesce, groups};
 use crate::{Result, pause};
 
 /// A list with no more positions than this is read at once: a round costs more than reading it.
-const SHORT_LIST: u64 = 256 << 10;
+const SHORT_LIST: u64 = 384 << 10;
 /// With no more candidates than this, their text is read in place of the long lists. Snippets need it anyway.
 const FEW_CANDIDATES: usize = 24;
 /// Candidates handled in one step.
@@ -181,6 +181,7 @@ pub(super) async fn find<R: Reader>(
     reader: &R,
     phrases: &[&PhrasePlan],
     ranges: &[Range<u32>],
+    effort: Effort,
     claim: &mut Claim<'_, R::Io>,
 ) -> Result<Vec<Candidates>> {
     let covered: u64 = ranges.iter().map(|range| range.len() as u64).sum();
@@ -191,7 +192,7 @@ pub(super) async fn find<R: Reader>(
     let is_early = |phrase: &PhrasePlan, index: usize| {
         let (lead, own) = (share(&phrase.probes[0].list), share(&phrase.probes[index].list));
         // Near that many candidates lies nearly every block of the second list.
-        index == 0 || own <= SHORT_LIST.max(4 * lead) || (index == 1 && lead >= own / 1024)
+        effort == Effort::Quick || index == 0 || own <= SHORT_LIST.max(4 * lead) || (index == 1 && lead >= own / 1024)
     };
     let probes = phrases.iter().flat_map(|phrase| phrase.probes.iter().enumerate().map(move |probe| (phrase, probe)));
     let early = probes.filter(|(phrase, (index, _))| is_early(phrase, *index));
@@ -251,18 +252,11 @@ impl<'a> Sieve<'a> {
         // Each step decodes about `STEP` positions.
         let stride =
             (STEP as u64 * u64::from(reader.positions()) / u64::from(lead.list.count)).clamp(STEP as u64, 1 << 31);
-        for range in shifted(ranges, lead.shift) {
-            for start in range.clone().step_by(stride as usize) {
-                let known = anchors.len();
-                reader.decode(
-                    blocks,
-                    &lead.list,
-                    start..range.end.min(start.saturating_add(stride as u32)),
-                    &mut anchors,
-                )?;
-                claim.grow(each * (anchors.len() - known))?;
-                pace.spent(2000 + 2 * (anchors.len() - known)).await;
-            }
+        for ranges in groups(shifted(ranges, lead.shift), stride as u32) {
+            let known = anchors.len();
+            reader.decode(blocks, &lead.list, &ranges, &mut anchors)?;
+            claim.grow(each * (anchors.len() - known))?;
+            pace.spent(2000 * ranges.len() + 4 * (anchors.len() - known)).await;
         }
         anchors.iter_mut().for_each(|position| *position = position.wrapping_add_signed(-lead.shift));
         if !anchors.is_sorted() {

@@ -9,13 +9,13 @@ use tidewrack_spans::otlp::{Origin, Span};
 use tidewrack_spans::query::{Phrase, Query};
 use tidewrack_spans::text::{Tokenizer, snippet};
 
+use super::reach::admitted_owners;
 use super::{Gate, Pieces, Reader};
 use crate::budget::{Claim, Pace};
 use crate::codec::{Cursor, MAX_RAW_BYTES, corrupt};
 use crate::form::Joiner;
 use crate::model::Witness;
 use crate::recipe::{Owner, Path, Run, SKELETON, SkeletonReader};
-use crate::row::Row;
 use crate::term::{CONTEXT, coalesce};
 use crate::{Io, Place, Result, Snippet};
 
@@ -203,15 +203,7 @@ pub(crate) async fn fields<R: Reader>(reader: &R, gate: &Gate<'_>) -> Result<Vec
             break;
         }
         let rows: Vec<u32> = (first..reader.rows().min(first.saturating_add(BATCH))).collect();
-        let mut owners = Vec::new();
-        let admit = |_, row: &Row| {
-            if gate.admits(row) {
-                owners.extend([Owner::Span(row.recipe), Owner::Origin(row.origin)]);
-            }
-        };
-        reader.visit_rows(&rows, admit).await?;
-        owners.sort_unstable();
-        owners.dedup();
+        let owners = admitted_owners(reader, gate, &rows).await?;
         let note = |_, runs: &[Run]| {
             runs.iter().for_each(|run| used.get_mut(run.field as usize).into_iter().for_each(|used| *used = true));
             Ok(())

@@ -6,10 +6,11 @@ use super::bits::Bits;
 use super::candidates::{self, Candidates, Partial, Proof};
 use super::plan::{Leaf, PhrasePlan, Plan, Truth};
 use super::reach::reach;
-use super::{Check, Reader, verify};
+use super::{Check, Effort, Gate, Reader, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
+use crate::term::groups;
 use crate::{Io, Result};
 
 /// About how much memory the lists take that are read and held at a time.
@@ -46,7 +47,7 @@ struct Link {
 
 /// Each row of the wave has a *slot*, and after them each origin has one.
 pub(crate) struct Findings<'a, I: Io> {
-    /// The rows that matter. Nothing is known of those between them.
+    /// The rows that matter. Nothing is known of those between them, or of those that the gate shuts out.
     pub scope: Vec<Range<u32>>,
     /// From the first of them to the last.
     pub rows: Range<u32>,
@@ -142,8 +143,9 @@ impl<'a, I: Io> Findings<'a, I> {
     pub(super) async fn gather<R: Reader<Io = I>>(
         reader: &'a R,
         plan: &Plan,
+        gate: &Gate<'_>,
         scope: &[Range<u32>],
-        every_row: bool,
+        effort: Effort,
     ) -> Result<Self> {
         let rows = scope.first().zip(scope.last()).map_or(0..0, |(first, last)| first.start..last.end);
         let slots = (rows.len() as u32).saturating_add(reader.origins());
@@ -169,14 +171,16 @@ impl<'a, I: Io> Findings<'a, I> {
         }
         let (leaves, phrases): (Vec<usize>, Vec<&PhrasePlan>) = plan.phrases().unzip();
         if !phrases.is_empty() {
-            for window in windows(reach(reader, scope, plan.positions()).await?, plan.memory(), reader.positions()) {
+            for window in
+                windows(reach(reader, gate, scope, plan.positions()).await?, plan.memory(), reader.positions())
+            {
                 let mut claim = Claim::empty(reader.io());
-                let found = candidates::find(reader, &phrases, &window, &mut claim).await?;
+                let found = candidates::find(reader, &phrases, &window, effort, &mut claim).await?;
                 findings.add(reader, leaves.iter().copied().zip(phrases.iter().copied()).zip(found).collect()).await?;
             }
         }
         for (leaf, phrase) in plan.phrases() {
-            findings.confirm(reader, leaf, phrase, every_row).await?;
+            findings.confirm(reader, leaf, phrase, effort == Effort::Exhaustive).await?;
         }
         findings.hand_down(reader, plan).await?;
         Ok(findings)
@@ -326,18 +330,5 @@ impl Owners {
 /// Splits ranges of a stream of `length` into groups, each with a bounded share of the lists' `bytes`.
 fn windows(ranges: Vec<Range<u32>>, bytes: u64, length: u32) -> Vec<Vec<Range<u32>>> {
     let size = (WINDOW_BYTES * u64::from(length) / bytes.max(1)).clamp(1 << 16, u32::MAX.into()) as u32;
-    let (mut windows, mut room) = (Vec::<Vec<_>>::new(), 0);
-    for mut range in ranges {
-        while !range.is_empty() {
-            if room == 0 {
-                windows.push(Vec::new());
-                room = size;
-            }
-            let taken = room.min(range.end - range.start);
-            windows.last_mut().into_iter().for_each(|window| window.push(range.start..range.start + taken));
-            range.start += taken;
-            room -= taken;
-        }
-    }
-    windows
+    groups(ranges, size)
 }

@@ -33,33 +33,32 @@ use crate::{Found, Order, Result, Search};
 
 pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>) -> Result<Found> {
     let plan = Plan::new(reader, search).await?;
-    let mut expected = plan.expected_positions();
-    if expected == 0 {
+    if plan.expected_positions() == 0 {
         return Ok(Found::default());
     }
     let mut scope = reader.scope(gate).await?;
+    let mut walk = Walk::new(reader, search, gate, &plan);
+    let every_row = walk.needs_every_row();
+    let mut size = if every_row { u64::MAX } else { first_wave(reader, search, &plan, &scope) };
     if let Some(rare) = plan.rare_part(12 * R::WAVE).filter(|_| !scope.is_empty()) {
         // The long lists are then read only where the rows are that the rare part leaves.
-        let possible = Findings::gather(reader, &rare, &scope, false).await?.possible(&rare).await;
-        (scope, expected) = (possible.ranges(), 0);
+        let findings = Findings::gather(reader, &rare, gate, &scope, Effort::Lazy).await?;
+        (scope, size) = (findings.possible(&rare).await.ranges(), u64::MAX);
     }
 
-    let mut walk = Walk::new(reader, search, gate, &plan);
-    // A wave costs its rounds again, so only long lists that promise many hits are worth reading in part.
-    let in_part = !walk.needs_every_row() && expected >= R::WAVE && plan.positions() >= 8 * R::WAVE;
-    let mut size = if in_part { u64::from(reader.rows()) * R::WAVE / expected } else { u64::MAX };
-    if in_part && (search.order == Order::Oldest || scope.last().is_some_and(|rows| rows.end < reader.rows())) {
-        // The stream is laid out for the newest rows. The text of others must be found through their recipes.
-        size = size.min(reach::MAX_ROWS as u64);
-    }
-    size = size.max((search.limit as u64).saturating_mul(4));
     let mut is_first = true;
     while !scope.is_empty() && walk.wants_more() {
-        let (rows, rest) = split(&scope, size, search.order);
-        let findings = Findings::gather(reader, &plan, &rows, walk.needs_every_row()).await?;
+        // A wave costs its rounds again, which pays only if it spares most of the work.
+        let (rows, rest) =
+            split(&scope, if size > u64::from(reader.rows() / 4) { u64::MAX } else { size }, search.order);
+        let effort = match (every_row, rest.is_empty()) {
+            (true, _) => Effort::Exhaustive,
+            (false, true) => Effort::Lazy,
+            (false, false) => Effort::Quick,
+        };
+        let findings = Findings::gather(reader, &plan, gate, &rows, effort).await?;
         let possible = findings.possible(&plan).await;
-        let count = possible.count() as u64;
-        let missing = walk.missing() as u64;
+        let (count, missing) = (possible.count() as u64, walk.missing() as u64);
         // A wave that cannot be the last is not worth the rounds of settling it. The next one covers its rows again.
         if count >= missing || rest.is_empty() {
             walk.through(findings, possible).await?;
@@ -69,6 +68,31 @@ pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'
         size = if count > 0 && std::mem::take(&mut is_first) { guess } else { u64::MAX };
     }
     Ok(walk.finish())
+}
+
+/// What a wave is for, which decides what is worth reading.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Effort {
+    /// It has few of the rows, so all its lists are read at once.
+    Quick,
+    /// Only its first matches are needed.
+    Lazy,
+    /// All its matches are needed.
+    Exhaustive,
+}
+
+/// How many rows are likely to give enough hits.
+fn first_wave<R: Reader>(reader: &R, search: &Search, plan: &Plan, scope: &[Range<u32>]) -> u64 {
+    if plan.positions() < 8 * R::WAVE {
+        return u64::MAX;
+    }
+    let mut size = u64::from(reader.rows()) * R::WAVE / plan.plenty().max(1);
+    let is_newest = search.order == Order::Newest && scope.last().is_some_and(|rows| rows.end == reader.rows());
+    if !is_newest && size <= u64::from(reader.rows() / 4) {
+        // The stream is laid out for the newest rows. The text of others must be found through their recipes.
+        size = size.min(reach::MAX_ROWS as u64);
+    }
+    size.max((search.limit as u64).saturating_mul(4))
 }
 
 /// Splits rows into the `count` that come first in `order`, and the rest.

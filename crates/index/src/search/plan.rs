@@ -126,6 +126,15 @@ impl Plan {
         self.expected(&self.root)
     }
 
+    /// Like [`Plan::expected_positions`], but more for a query that most of those positions will match.
+    pub fn plenty(&self) -> u64 {
+        let times = match (&self.root, &self.leaves[..]) {
+            (Node::Leaf(_), [Leaf::Phrase(phrase)]) if phrase.fields.is_none() => [16, 2].get(phrase.terms.len() - 1),
+            _ => None,
+        };
+        self.expected_positions() * times.unwrap_or(&1)
+    }
+
     fn expected(&self, node: &Node) -> u64 {
         const ANY: u64 = u32::MAX as u64;
         match node {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Reader;
+use super::{Gate, Reader};
 use crate::Result;
 use crate::budget::Claim;
 use crate::recipe::{Owner, Run};
@@ -15,21 +15,22 @@ pub(super) const MAX_ROWS: usize = 2048;
 const MAX_RUNS: usize = 1 << 15;
 
 /// `listed` is about how many positions the search's lists have in all.
-pub(super) async fn reach<R: Reader>(reader: &R, rows: &[Range<u32>], listed: u64) -> Result<Vec<Range<u32>>> {
+pub(super) async fn reach<R: Reader>(
+    reader: &R,
+    gate: &Gate<'_>,
+    rows: &[Range<u32>],
+    listed: u64,
+) -> Result<Vec<Range<u32>>> {
     let total = |ranges: &[Range<u32>]| ranges.iter().map(|range| range.len()).sum::<usize>();
     let zones = reader.zones(rows);
     let listed_there = listed * total(&zones) as u64 / u64::from(reader.positions().max(1));
-    if listed_there < 5 * R::WAVE || total(rows) > MAX_ROWS.min(reader.rows() as usize / 4) {
+    // Recipes cost a cold node two rounds. They pay much sooner for the few rows of one trace or rare term.
+    let worth = if gate.filter.trace.is_some() || total(rows) <= 32 { R::WAVE } else { 5 * R::WAVE };
+    if listed_there < worth || total(rows) > MAX_ROWS.min(reader.rows() as usize / 4) {
         return Ok(zones);
     }
 
-    let mut owners = Vec::new();
-    let numbers: Vec<u32> = rows.iter().cloned().flatten().collect();
-    reader
-        .visit_rows(&numbers, |_, row: &Row| owners.extend([Owner::Span(row.recipe), Owner::Origin(row.origin)]))
-        .await?;
-    owners.sort_unstable();
-    owners.dedup();
+    let owners = admitted_owners(reader, gate, &rows.iter().cloned().flatten().collect::<Vec<_>>()).await?;
     let _claim = Claim::new(reader.io(), 2 * MAX_RUNS * size_of::<Range<u32>>())?;
     let (mut ranges, mut is_whole) = (Vec::new(), true);
     let add = |_, runs: &[Run]| {
@@ -43,4 +44,18 @@ pub(super) async fn reach<R: Reader>(reader: &R, rows: &[Range<u32>], listed: u6
     reader.visit_recipes(&owners, add).await?;
     coalesce(&mut ranges, R::HOLE);
     Ok(if is_whole { ranges } else { zones })
+}
+
+/// The spans among some rows that the gate admits, and their origins.
+pub(super) async fn admitted_owners(reader: &impl Reader, gate: &Gate<'_>, rows: &[u32]) -> Result<Vec<Owner>> {
+    let mut owners = Vec::new();
+    let admit = |_, row: &Row| {
+        if gate.admits(row) {
+            owners.extend([Owner::Span(row.recipe), Owner::Origin(row.origin)]);
+        }
+    };
+    reader.visit_rows(rows, admit).await?;
+    owners.sort_unstable();
+    owners.dedup();
+    Ok(owners)
 }

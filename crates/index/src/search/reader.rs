@@ -107,8 +107,8 @@ pub(crate) trait Reader: Sync {
         blocks: &mut Blocks<'_, Self::Io>,
     ) -> impl Future<Output = Result<()>> + Send;
 
-    /// Appends the positions that a loaded list has in a range, in order.
-    fn decode(&self, blocks: &Blocks<Self::Io>, list: &List, range: Range<u32>, out: &mut Vec<u32>) -> Result<()>;
+    /// Appends the positions that a loaded list has in some ranges, in order.
+    fn decode(&self, blocks: &Blocks<Self::Io>, list: &List, ranges: &[Range<u32>], out: &mut Vec<u32>) -> Result<()>;
 
     /// Sets `found[i]` to whether a loaded list has the position `shift` after `anchors[i]`, which are in order.
     fn probe(

@@ -242,12 +242,17 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         Ok(())
     }
 
-    fn decode(&self, blocks: &Blocks<I>, list: &List, range: Range<u32>, out: &mut Vec<u32>) -> Result<()> {
-        for number in self.footer.chunks(list, &range) {
-            let known = out.len();
-            decode_term(blocks.get(number)?, &list.term, out)?;
-            out.truncate(known + out[known..].partition_point(|&position| position < range.end));
-            out.drain(known..known + out[known..].partition_point(|&position| position < range.start));
+    fn decode(&self, blocks: &Blocks<I>, list: &List, ranges: &[Range<u32>], out: &mut Vec<u32>) -> Result<()> {
+        let (mut decoded, mut positions) = (None, Vec::new());
+        for range in ranges {
+            for number in self.footer.chunks(list, range) {
+                if decoded.replace(number) != Some(number) {
+                    positions.clear();
+                    decode_term(blocks.get(number)?, &list.term, &mut positions)?;
+                }
+                let from = &positions[positions.partition_point(|&position| position < range.start)..];
+                out.extend_from_slice(&from[..from.partition_point(|&position| position < range.end)]);
+            }
         }
         Ok(())
     }

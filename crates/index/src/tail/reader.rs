@@ -133,12 +133,14 @@ impl<I: Io> Reader for TailReader<'_, I> {
         Ok(())
     }
 
-    fn decode(&self, _: &Blocks<I>, list: &List, range: Range<u32>, out: &mut Vec<u32>) -> Result<()> {
-        let (id, first) = (list.at.0, list.at.1.max(range.start));
-        if let Some(terms) = self.tail.stream.terms.get(first as usize..range.end.min(self.positions()) as usize)
-            && out.len() < list.count as usize
-        {
-            scan::positions_of(id, terms, first, list.count as usize, out);
+    fn decode(&self, _: &Blocks<I>, list: &List, ranges: &[Range<u32>], out: &mut Vec<u32>) -> Result<()> {
+        for range in ranges {
+            let (id, first) = (list.at.0, list.at.1.max(range.start));
+            if let Some(terms) = self.tail.stream.terms.get(first as usize..range.end.min(self.positions()) as usize)
+                && out.len() < list.count as usize
+            {
+                scan::positions_of(id, terms, first, list.count as usize, out);
+            }
         }
         Ok(())
     }
