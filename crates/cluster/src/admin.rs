@@ -273,6 +273,8 @@ impl Core {
             }
             sleep(3 * POLL).await;
         }
-        Err(Fault::unavailable("the node's groups have not moved yet; drain it again"))
+        Err(Fault::unavailable(
+            "the node's groups have not moved yet; drain any node that is down for good, then this one again",
+        ))
     }
 }

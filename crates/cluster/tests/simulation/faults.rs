@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tidewrack_mesh::sim::{DiskImage, NetFaults, Rng};
+use tidewrack_mesh::sim::{DiskImage, NetFaults, Rng, SimDisk};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::world::{Machine, POLL, World, seconds};
@@ -25,6 +25,7 @@ pub enum Fault {
     BadNetwork,
     WipedDisk,
     OldDisk,
+    RottenDisk,
     FullDisk,
     FailedSync,
     SlowDisk,
@@ -36,7 +37,7 @@ pub enum Fault {
     Destroy,
 }
 
-pub const ALL: [Fault; 19] = {
+pub const ALL: [Fault; 20] = {
     use Fault::*;
     [
         Crash,
@@ -49,6 +50,7 @@ pub const ALL: [Fault; 19] = {
         BadNetwork,
         WipedDisk,
         OldDisk,
+        RottenDisk,
         FullDisk,
         FailedSync,
         SlowDisk,
@@ -70,11 +72,33 @@ pub struct Nemesis<'a> {
     pub leaving: RefCell<Vec<Rc<Machine>>>,
     /// Counts the faults that really struck.
     pub struck: Cell<u64>,
+    pub disks_lost: Cell<u64>,
+}
+
+/// Flips a bit in some files, and cuts others short.
+fn rot(disk: &SimDisk, rng: &mut Rng) {
+    disk.power_loss();
+    for (path, mut content) in disk.files().into_iter().filter(|(_, content)| !content.is_empty()) {
+        let at = rng.index(content.len());
+        match rng.index(6) {
+            0 => content[at] ^= 1 << rng.index(8),
+            1 => content.truncate(at),
+            _ => continue,
+        }
+        tracing::info!("{path} is damaged at byte {at}");
+        disk.overwrite(&path, content);
+    }
 }
 
 impl<'a> Nemesis<'a> {
     pub fn new(world: &'a World) -> Self {
-        Self { world, images: RefCell::default(), leaving: RefCell::default(), struck: Cell::new(0) }
+        Self {
+            world,
+            images: RefCell::default(),
+            leaving: RefCell::default(),
+            struck: Cell::new(0),
+            disks_lost: Cell::new(0),
+        }
     }
 
     /// Draws faults for a while, and returns once all have ended.
@@ -124,7 +148,7 @@ impl<'a> Nemesis<'a> {
                 sleep(2 * length).await;
                 sim.set_faults(NetFaults::default());
             }
-            Fault::WipedDisk | Fault::OldDisk => self.lose_disk(machine, fault, length, rng).await,
+            Fault::WipedDisk | Fault::OldDisk | Fault::RottenDisk => self.lose_disk(machine, fault, length, rng).await,
             Fault::FullDisk => {
                 disk.set_free_bytes(*rng.pick(&[0, 3_000, 1 << 20]));
                 sleep(length).await;
@@ -215,19 +239,19 @@ impl<'a> Nemesis<'a> {
     }
 
     async fn lose_disk(&self, machine: Rc<Machine>, fault: Fault, length: Duration, mut rng: Rng) {
-        let (machine, image) = match fault {
-            Fault::OldDisk => {
-                Some(rng.pick(&self.images.borrow()).clone()).map(|(machine, image)| (machine, Some(image)))
-            }
-            _ => None,
-        }
-        .unwrap_or((machine, None));
+        let (imaged, image) = rng.pick(&self.images.borrow()).clone();
+        let machine = if fault == Fault::OldDisk { imaged } else { machine };
         if machine.retired.get() || !self.may_forget(&machine) {
             return self.spare();
         }
+        self.disks_lost.set(self.disks_lost.get() + 1);
         tracing::info!("{} loses its disk", machine.addr);
         let disk = self.world.sim.disk(&machine.addr);
-        image.map_or_else(|| disk.wipe(), |image| disk.roll_back(&image));
+        match fault {
+            Fault::WipedDisk => disk.wipe(),
+            Fault::OldDisk => disk.roll_back(&image),
+            _ => rot(&disk, &mut rng),
+        }
         machine.forgetful.set(true);
         self.stop(&machine, 0, length, rng.chance(0.5)).await;
     }

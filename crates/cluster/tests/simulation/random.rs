@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
+use futures::future::join_all;
 use tidewrack_cluster::Config;
 use tidewrack_mesh::sim::{Rng, Sim};
 use tokio::time::{sleep, timeout};
@@ -75,7 +76,8 @@ pub fn run(seed: u64) -> Report {
             world.machines().iter().for_each(|machine| world.boot(machine));
             nemesis.run(&kinds, gap_ms / 4, seconds(2)).await;
         }
-        world.start_all().await;
+        // A founder that has not stored its first state yet looks like one that lost it.
+        let overrides = u64::from(revive(&world, nemesis.disks_lost.get() > 0).await);
         add_teams(&world, *rng.pick(&[1, 1, 2])).await;
         if rng.chance(0.01) {
             // Only with age are replaced copies dropped.
@@ -87,13 +89,13 @@ pub fn run(seed: u64) -> Report {
 
         tracing::info!("the faults have ended");
         world.bucket.set_weather(30..100, 0.0);
-        let overrides = u64::from(revive(&world).await);
-        for machine in nemesis.leaving.take() {
-            world.retire(&machine).await;
-        }
+        let overrides = overrides + u64::from(revive(&world, world.destroyed()).await);
+        // Together, since a dead member still counts toward the number of replicas that the others must make up.
+        join_all(nemesis.leaving.take().iter().map(|machine| world.retire(machine))).await;
         let report = Report { faults: nemesis.struck.get(), overrides, ..examine(&world, rng.chance(0.25)).await };
         match backup {
             Some((flushed, bucket)) if rng.chance(0.8) => examine_restored(&world, flushed, bucket).await,
+            _ if rng.chance(0.5) => lose_a_minority(&world).await,
             _ => lose_the_majority(&world, rng).await,
         }
         Report { messages_digest: sim.history(), simulated: sim.now(), ..report }
@@ -102,8 +104,8 @@ pub fn run(seed: u64) -> Report {
 
 /// Brings every node back. If one has died for good and another has restarted since, a group may wait for the operator;
 /// the override must then lose nothing, as only a minority is gone. Returns whether it was needed.
-async fn revive(world: &World) -> bool {
-    let needed = world.destroyed() && timeout(seconds(20), world.start_all()).await.is_err();
+async fn revive(world: &World, may_override: bool) -> bool {
+    let needed = may_override && timeout(seconds(20), world.start_all()).await.is_err();
     if needed {
         world.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
     }
@@ -200,6 +202,15 @@ async fn wait_until_tidy(world: &World) {
 pub async fn examine_restored(world: &World, flushed: Moment, bucket: Bucket) {
     tracing::info!("restoring from the bucket");
     examine_remains(world, flushed, &world.restore("restored", bucket).await).await;
+}
+
+/// Whatever it has been through, a cluster whose nodes are all ready can spare its minority again.
+async fn lose_a_minority(world: &World) {
+    world.start_all().await;
+    (0..world.config.seeds.len() / 2).for_each(|_| world.switch_off(&world.any()));
+    workload::run(world, seconds(3)).await;
+    examine(world, false).await;
+    world.flush().await;
 }
 
 /// Under load, leaves one node behind and then destroys all the others. The operator goes on with that one.

@@ -67,6 +67,25 @@ fn five_nodes_serve_with_any_two_destroyed() {
     }
 }
 
+/// Slow disks stretch each step of a change of voters.
+#[test]
+fn growing_to_five_nodes_is_finished_after_a_power_cut_at_any_time() {
+    for cut_after in (1_000..7_000).step_by(750) {
+        play(3, calm(), async |world| {
+            (0..2).for_each(|_| world.boot(&world.add_machine()));
+            let (machines, disks) = (world.machines(), world.machines().into_iter().map(|at| world.sim.disk(&at.addr)));
+            disks.clone().for_each(|disk| disk.set_sync_ms(150..151));
+            wait(cut_after).await;
+            disks.for_each(|disk| disk.set_sync_ms(1..4));
+            world.restart_all().await;
+            wait(8_000).await;
+            machines[..2].iter().for_each(|machine| world.switch_off(machine));
+            world.save(TEAM, &[span(1)]).await;
+            world.team_statuses().await;
+        });
+    }
+}
+
 #[test]
 fn every_founder_can_die_for_good_if_there_are_spares() {
     play(3, Config { replace_after: seconds(5), ..calm() }, async |world| {

@@ -147,6 +147,22 @@ fn a_corrupt_or_missing_object_gives_an_error_or_the_right_answer() {
 }
 
 #[test]
+fn expired_spans_leave_searches_and_then_the_bucket() {
+    play(3, busy_config(), async |world| {
+        world.seal_each([1, 2]).await;
+        let name = world.team_statuses().await.remove(0).name;
+        let set = world.any().ask(async move |node| node.set_retention(&name, Some(seconds(30))).await).await;
+        assert_eq!((set, world.spans().await.len()), (Some(Ok(())), 2));
+        wait(40_000).await;
+        world.save(TEAM, &[span(1)]).await;
+        assert_eq!(world.spans().await, []);
+        world.until("the bucket is empty", async || world.bucket.data().await.is_empty().then_some(())).await;
+        // The checker knows nothing of retention.
+        world.clients.history(TEAM).reads.clear();
+    });
+}
+
+#[test]
 fn a_store_that_is_down_for_minutes_loses_nothing() {
     play(3, busy_config(), async |world| {
         world.seal_each([1]).await;
