@@ -9,7 +9,8 @@
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
 //!
-//! A node's data folder has a copy of `charter`. Each record is a format version byte, now 1, and postcard.
+//! Each record is a format version byte, now 1, and postcard. A node's data folder has a copy of `charter`, followed
+//! by its XXH3-64.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Disk;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Config, ledger::Checkpoint, peer::NUMBERINGS, random::Random};
 
@@ -94,11 +96,10 @@ impl Charter {
         random: &Random,
     ) -> Result<Self, StartError> {
         let charter = match disk.read(CHARTER, 0..u64::MAX).await {
-            Ok(bytes) => match decode::<Self>(CHARTER, &bytes) {
-                Ok(own) if own.knows(&config.secret) => return own.confirm(store).await,
-                // The bucket's copy tells a damaged file from another cluster's.
-                Ok(own) => Self::stored(store).await?.filter(|stored| stored.id == own.id || stored.proof == own.proof),
-                Err(_) => Self::stored(store).await?,
+            Ok(bytes) => match Self::from_file(&bytes) {
+                Some(own) if own.knows(&config.secret) => return own.confirm(store).await,
+                Some(_) => None,
+                None => Self::stored(store).await?,
             },
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 if Self::stored(store).await?.is_none() {
@@ -117,11 +118,18 @@ impl Charter {
 
     /// Ties the data folder to this cluster.
     pub async fn keep(&self, disk: &Arc<dyn Disk>) -> io::Result<()> {
-        let bytes = encode(self);
+        let record = encode(self);
+        let bytes = Bytes::from([&record[..], &xxh3_64(&record).to_le_bytes()].concat());
         if disk.read(CHARTER, 0..u64::MAX).await.is_ok_and(|kept| kept == bytes) {
             return Ok(());
         }
         disk.write_atomic(CHARTER, bytes).await
+    }
+
+    /// `None` if the file is damaged. A wrong number of groups would send the node to the wrong ledger for a team.
+    fn from_file(bytes: &[u8]) -> Option<Self> {
+        let (record, _) = bytes.split_last_chunk().filter(|(record, sum)| xxh3_64(record).to_le_bytes() == **sum)?;
+        decode(CHARTER, record).ok()
     }
 
     fn knows(&self, secret: &str) -> bool {

@@ -33,7 +33,7 @@ const REPLANS: usize = 8;
 /// A request meets several waits, each with a limit of its own. Together they must leave time to refuse within five seconds.
 pub const DEADLINE: Duration = Duration::from_millis(4_700);
 /// A request to a large team may have real work for longer: another second for each of these many bytes or segments.
-const SLOWEST: (u64, u64) = (8 << 20, 100);
+const SLOWEST: (u64, u64) = (8 << 20, 500);
 
 /// Gives up on a request at its [`Snapshot::deadline`].
 pub async fn in_time<T>(deadline: Instant, request: impl Future<Output = Outcome<T>>) -> Outcome<T> {

@@ -138,6 +138,23 @@ fn a_node_refuses_another_clusters_bucket() {
 }
 
 #[test]
+fn no_damage_to_its_copy_of_the_charter_misleads_a_node() {
+    play(1, calm(), async |world| {
+        world.save(TEAM, &[span(1)]).await;
+        let disk = world.sim.disk(&world.any().addr);
+        let intact = disk.files().remove("charter").unwrap();
+        for at in 0..intact.len() {
+            let mut damaged = intact.clone();
+            damaged[at] ^= 0x82;
+            disk.overwrite("charter", damaged);
+            world.restart_all().await;
+            assert_eq!(disk.files()["charter"], intact);
+        }
+        assert_eq!(world.spans().await, [span(1)]);
+    });
+}
+
+#[test]
 fn the_override_keeps_what_was_flushed_and_what_the_survivor_holds() {
     play_every_cast(calm(), async |world, [survivor, first, second]| {
         world.seal_each([1]).await;
