@@ -69,7 +69,7 @@ where
     F: Future<Output = index::Result<T>> + Send + 'static,
 {
     loop {
-        let permit = work.reserve(memory).await?;
+        let permit = work.reserve_step(memory).await?;
         let got_all = permit.bytes() >= memory;
         match work.run(operation(Arc::new(Reader { work: work.clone(), memory: Mutex::new((permit, 0)) }))).await {
             Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),

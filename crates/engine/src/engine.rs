@@ -55,6 +55,7 @@ pub(crate) struct Parts {
     pub ingest: Arc<Door>,
     /// By class.
     pub memory: [Arc<Budget>; 3],
+    pub steps: Arc<Budget>,
     pub overdue: [AtomicU64; 3],
     pub pool: Option<Arc<Pool>>,
     pub reader: Arc<Reader>,
@@ -89,6 +90,7 @@ impl Engine {
             scans: Door::new(long, limits.seed ^ 1),
             ingest: Door::new(quick, limits.seed ^ 2),
             memory: Class::ALL.map(|class| Budget::new(shares.size(class), Some(cache.clone()))),
+            steps: Budget::new(shares.steps_size(), Some(cache)),
             overdue: Default::default(),
             pool,
             prefetch: Prefetch::new(reader.clone()),

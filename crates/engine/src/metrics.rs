@@ -50,6 +50,7 @@ impl Writer<'_> {
             ("search_places", parts.searches.places.usage()),
             ("scan_places", parts.scans.places.usage()),
             ("ingest_places", parts.ingest.places.usage()),
+            ("step_bytes", parts.steps.usage()),
             ("search_bytes", parts.memory[0].usage()),
             ("ingest_bytes", parts.memory[1].usage()),
             ("upkeep_bytes", parts.memory[2].usage()),

@@ -3,7 +3,6 @@
 use std::{
     future::poll_fn,
     ops::Range,
-    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -60,10 +59,23 @@ impl Work {
     /// when the request is [overdue](Self::overdue). Two requests that each call this while holding a permit may block
     /// each other until then, so holders use [`Permit::try_grow`] or [`Self::grow`].
     pub async fn reserve(&self, bytes: usize) -> Result<Permit, Overloaded> {
-        let granted = pin!(self.engine.0.memory[self.account.class as usize].acquire(&self.account, bytes));
+        self.in_time(self.engine.0.memory[self.account.class as usize].acquire(&self.account, bytes)).await
+    }
+
+    /// Reserves memory for one step, which must wait for no other memory and for no client while it holds this. It
+    /// comes from a share of its own, so a request may hold a [reservation](Self::reserve) while its steps take their
+    /// turns, here or on other nodes. Upkeep has only its one share.
+    pub async fn reserve_step(&self, bytes: usize) -> Result<Permit, Overloaded> {
+        match self.account.class {
+            Class::Upkeep => self.reserve(bytes).await,
+            _ => self.in_time(self.engine.0.steps.acquire(&self.account, bytes)).await,
+        }
+    }
+
+    async fn in_time<T>(&self, turn: impl Future<Output = T>) -> Result<T, Overloaded> {
         tokio::select! {
             biased;
-            permit = granted => Ok(permit),
+            granted = turn => Ok(granted),
             refusal = self.overdue() => Err(refusal),
         }
     }
@@ -71,11 +83,7 @@ impl Work {
     /// Adds `more` to a permit, up to the whole share, going ahead of new reservations. Requests that grow at once may
     /// block each other until one is overdue, so callers let few do so.
     pub async fn grow(&self, permit: &mut Permit, more: usize) -> Result<(), Overloaded> {
-        tokio::select! {
-            biased;
-            () = permit.grow(more) => Ok(()),
-            refusal = self.overdue() => Err(refusal),
-        }
+        self.in_time(permit.grow(more)).await
     }
 
     /// Ends once the request has spent nearly 2 s in all waiting for its turns, with none of it being served. Racing a

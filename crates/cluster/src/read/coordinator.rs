@@ -32,7 +32,7 @@ use crate::{
 /// pages on few nodes, and lets few doors see all of its load.
 const COORDINATORS: usize = 6;
 /// What a hit and its snippets usually take, while it is merged and sent.
-const HIT_MEMORY: usize = 4 << 10;
+const HIT_MEMORY: usize = 1536;
 const KNOWN_FIELDS: usize = 100_000;
 /// The most fields of one query that are looked for in the team's spans.
 const FIELDS_CHECKED: usize = 16;

@@ -13,10 +13,11 @@ use crate::{MIB, engine, limits};
 async fn shares_fit_the_largest_request_and_leave_slack() {
     for memory in [1 << 30, 3 << 29, 4 << 30, 64 << 30] {
         let shares = engine(Limits { memory, ..limits() }).shares();
-        assert!(shares.ingest >= 256 * MIB * 13 / 10 && shares.search >= 128 * MIB && shares.upkeep >= 150_000_000);
-        let headroom = shares.search / 7 + shares.ingest / 21;
-        let all = shares.search + shares.ingest + shares.upkeep + shares.tails + shares.ledger + shares.cache;
-        assert!(all + headroom <= memory / 8 * 7);
+        assert!(shares.ingest >= 256 * MIB * 13 / 10 && shares.steps >= 128 * MIB && shares.upkeep >= 150_000_000);
+        let headroom = shares.steps / 8 + shares.search / 5 + shares.ingest / 21;
+        let all =
+            shares.steps + shares.search + shares.ingest + shares.upkeep + shares.tails + shares.ledger + shares.cache;
+        assert!(all + headroom <= memory / 10 * 9);
     }
 }
 
@@ -29,8 +30,9 @@ async fn a_team_alone_has_the_whole_share_yet_a_quiet_one_never_waits() {
     assert!(!all.try_grow(1) && !all.try_grow(usize::MAX));
     let mut more = Box::pin(flood.reserve(1));
     assert!((&mut more).now_or_never().is_none());
-    assert!(engine.work(2, Class::Search).reserve(8 * MIB).now_or_never().unwrap().is_ok());
+    assert!(engine.work(2, Class::Search).reserve(4 * MIB).now_or_never().unwrap().is_ok());
     assert!(engine.work(1, Class::Upkeep).reserve(100 * MIB).now_or_never().unwrap().is_ok());
+    assert!(flood.reserve_step(100 * MIB).now_or_never().unwrap().is_ok());
     all.shrink_to(MIB);
     assert!(more.now_or_never().unwrap().is_ok());
     assert!(all.try_grow(engine.shares().search - MIB));

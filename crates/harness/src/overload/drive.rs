@@ -68,6 +68,10 @@ impl std::fmt::Display for Tally {
                 write!(out, "; {} {what} at p50 {p50:.1} ms, p99 {p99:.1} ms", times.len())?;
             }
         }
+        let slow = self.refused.iter().filter(|took| **took > 10.0).count();
+        if slow > 0 {
+            write!(out, ", {:.1}% over 10 ms", 100.0 * slow as f64 / self.refused.len() as f64)?;
+        }
         if self.broken > 0 { write!(out, "; {} broken", self.broken) } else { Ok(()) }
     }
 }

@@ -35,6 +35,8 @@ pub enum Scenario {
     TinySpans,
     /// All teams together send the incident's searches at 2, 10 and 50 times capacity.
     Crowd,
+    /// The same with costly counts.
+    CostlyCrowd,
     /// 600 searches start at once, with a store whose every read takes the same time.
     Instant,
     /// Clients stall in the middle of uploads.
@@ -43,6 +45,8 @@ pub enum Scenario {
     Deaf,
     /// Many requests of nearly 256 MiB come at once.
     Huge,
+    /// Spans of 64 MiB are saved, sent again, searched and read.
+    Largest,
     /// Small requests inflate to gigabytes, or to millions of spans.
     Bombs,
     /// The store is down while spans keep coming.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
 use prost::Message;
@@ -46,11 +47,13 @@ pub async fn run(stage: &Stage<'_>, scenario: Scenario) -> anyhow::Result<()> {
         }
         Scenario::BigSpans => stage.flood(fresh_spans(stage, 12, (1, 20_000_000)).await?, (9, 100)).await,
         Scenario::TinySpans => stage.flood(fresh_spans(stage, 12, (10_000, 10)).await?, (24, 500)).await,
-        Scenario::Crowd => crowd(stage).await,
+        Scenario::Crowd => crowd(stage, incident(stage, 1200, true)?).await,
+        Scenario::CostlyCrowd => crowd(stage, block_in_place(|| costly(stage))?).await,
         Scenario::Instant => instant(stage).await,
         Scenario::Stalled => stalled(stage).await,
         Scenario::Deaf => deaf(stage).await,
         Scenario::Huge => at_once(stage, fresh_spans(stage, 1, (265, 1_000_000)).await?, 9).await,
+        Scenario::Largest => largest(stage).await,
         Scenario::Bombs => bombs(stage).await,
         Scenario::Outage => outage(stage).await,
         Scenario::Teams => {
@@ -132,8 +135,24 @@ fn incident(stage: &Stage, searches: usize, even: bool) -> anyhow::Result<Vec<As
     })
 }
 
-async fn crowd(stage: &Stage<'_>) -> anyhow::Result<()> {
-    let load = Arc::new(Searches::load(&stage.bench.teams, incident(stage, 1200, true)?));
+/// For each team, a few counts of any of many common phrases. No client could send 50 times too many of anything cheap.
+fn costly(stage: &Stage) -> anyhow::Result<Vec<Ask>> {
+    let of_team = |(team, spans)| {
+        let mut rng = Rng::new(&[stage.bench.run, team as u64, 8]);
+        let phrases = Drawer::new(spans, &mut rng)?.choose(&[Kind::CommonPhrase; 12], &mut rng)?.join(" ");
+        let words: Vec<&str> = phrases.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).collect();
+        let mut query =
+            || (0..60).map(|_| format!("\"{} {}\"", rng.pick(&words), rng.pick(&words))).collect::<Vec<_>>();
+        let ask = |_| Ask { team, label: "crowd", search: Search { count: true, ..Search::new(query().join(" OR ")) } };
+        Ok((0..3).map(ask).collect::<Vec<_>>())
+    };
+    let mut asks = stage.bench.spans.par_iter().enumerate().map(of_team).collect::<anyhow::Result<Vec<_>>>()?.concat();
+    Rng::new(&[9]).shuffle(&mut asks);
+    Ok(asks)
+}
+
+async fn crowd(stage: &Stage<'_>, asks: Vec<Ask>) -> anyhow::Result<()> {
+    let load = Arc::new(Searches::load(&stage.bench.teams, asks));
     let capacity = stage.capacity(&load, 64).await?.max(stage.capacity(&load, 512).await?);
     let pinned = stage.bench.cluster.pin_load()?;
     for times in [2.0, 10.0, 50.0] {
@@ -213,6 +232,31 @@ async fn at_once(stage: &Stage<'_>, load: Load, width: usize) -> anyhow::Result<
     let tally = stage.beside(stage.drive(&load, Pace { rate: None, width }, stage.period())).await?;
     println!("  {width} at a time: {tally}");
     stage.verify(&load).await
+}
+
+/// Saves four of the largest spans in one request, and again once they are sealed. Then every node reads them at once.
+async fn largest(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let (client, team, mut rng) = (&stage.bench.cluster.client, stage.new_team().await?, Rng::new(&[64]));
+    let mut span = |index: u64| {
+        let mut text = Writer::text(&mut rng, index, generate::Kind::Log, 64 << 20);
+        text.truncate(text.floor_char_boundary((64 << 20) - 1000));
+        lone_span(&mut rng, EPOCH + index, text + " the very last words")
+    };
+    let spans: Vec<Record> = block_in_place(|| (0..4).map(&mut span).collect());
+    let (export, call) = (Export::new(&spans, false), Call::trace(&team, &spans[0].span.trace_id));
+    for state in ["fresh", "sealed, then sent again"] {
+        let start = Instant::now();
+        client.call(&Call::export(&team, &export), 4 * PATIENCE, 4 * PATIENCE).await.result?;
+        let saved = start.elapsed();
+        let hits = client.search(&team, &Search::new("\"the very last words\"")).await.result?.hits;
+        ensure!(hits.len() == 4 && hits.iter().all(|hit| !hit.snippets.is_empty()), "{} of 4 were found", hits.len());
+        for read in join_all((0..6).map(|_| client.call(&call, PATIENCE, 4 * PATIENCE))).await {
+            require_same(otlp::to_records(otlp::Request::decode(read.result?)?), spans[..1].to_vec())?;
+        }
+        println!("  {state}: saved in {saved:.1?}, then found and read 6 times in {:.1?}", start.elapsed() - saved);
+        stage.bench.cluster.settle().await?;
+    }
+    Ok(())
 }
 
 async fn bombs(stage: &Stage<'_>) -> anyhow::Result<()> {

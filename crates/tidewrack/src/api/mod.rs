@@ -66,8 +66,8 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
         memory: Memory::new(shares),
     };
     let router = router(api).layer(middleware::from_fn_with_state(timings, health::time));
-    // About a sixteenth of the memory limit, which is half of what the shares leave.
-    server::Server::new(router, tls, shares.search / 5 * 2, metrics).run(listeners, shutdown).await
+    // About a twentieth of the memory limit, which is half of what the shares leave.
+    server::Server::new(router, tls, shares.steps / 5 * 2, metrics).run(listeners, shutdown).await
 }
 
 fn router(api: Api) -> Router {

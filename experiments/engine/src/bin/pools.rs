@@ -117,7 +117,7 @@ impl Server {
                     false => engine.admit(search.team, Class::Search).await?,
                 };
                 let segments = (0..search.segments).map(|_| async move {
-                    let permit = work.reserve(READ as usize + DECODED).await?;
+                    let permit = work.reserve_step(READ as usize + DECODED).await?;
                     let (inner, range) = (work.clone(), range());
                     let step = async move {
                         let range = if search.cached { 0..0 } else { range };
