@@ -25,9 +25,6 @@ const HASHES_PER_STEP: usize = 64 << 10;
 pub struct KeySet {
     /// Tags of the latest hashes, indexed by their top bits.
     recent: Vec<u32>,
-    /// Hashes that were not among the recent ones, on their way to the buckets.
-    fresh: Box<[u64; 512]>,
-    fresh_len: usize,
     buckets: Box<[Bucket; BUCKETS]>,
     rarity: u32,
     /// The bytes that each bucket's runs may take.
@@ -56,8 +53,6 @@ impl KeySet {
         };
         KeySet {
             recent: vec![0; insertions.clamp(RECENT.0, RECENT.1).next_power_of_two() as usize],
-            fresh: Box::new([0; _]),
-            fresh_len: 0,
             buckets: Box::new(std::array::from_fn(bucket)),
             rarity,
             share: budget / BUCKETS,
@@ -73,23 +68,20 @@ impl KeySet {
         pending + runs + insertions.min(2 * budget) / BUCKETS * 24 + 4 * RECENT.1 as usize + (64 << 10)
     }
 
-    /// Most hashes are repeats, and which ones can't be predicted, so they are weeded out without a branch.
-    #[inline]
-    pub fn insert(&mut self, hash: u64) {
-        let index_bits = self.recent.len().trailing_zeros();
-        // The index and the tag together cover every bit that is kept, and no tag is zero like an unused entry.
-        let tag = (hash << index_bits >> u32::BITS) as u32 | 1;
-        let seen = std::mem::replace(&mut self.recent[(hash >> (64 - index_bits)) as usize], tag) == tag;
-        self.fresh[self.fresh_len] = hash;
-        self.fresh_len += usize::from(!seen);
-        if self.fresh_len == self.fresh.len() {
-            self.deal();
+    /// Adds hashes, using their slice as scratch space.
+    pub fn insert(&mut self, hashes: &mut [u64]) {
+        // Most are repeats, and which ones can't be predicted, so they are weeded out without a branch.
+        let recent = &mut self.recent[..];
+        let (index_bits, mut fresh) = (recent.len().trailing_zeros(), 0);
+        for at in 0..hashes.len() {
+            let hash = hashes[at];
+            // The index and the tag together cover every bit that is kept, and no tag is zero like an unused entry.
+            let tag = (hash << index_bits >> u32::BITS) as u32 | 1;
+            let seen = std::mem::replace(&mut recent[(hash >> (64 - index_bits)) as usize], tag) == tag;
+            hashes[fresh] = hash;
+            fresh += usize::from(!seen);
         }
-    }
-
-    #[inline(never)]
-    fn deal(&mut self) {
-        for hash in &self.fresh[..std::mem::take(&mut self.fresh_len)] {
+        for hash in &hashes[..fresh] {
             let bucket = &mut self.buckets[(hash >> (64 - BUCKET_BITS)) as usize];
             bucket.pending.push((hash >> (64 - PRECISION)) as u32);
             if bucket.pending.len() == bucket.pending_limit {
@@ -99,8 +91,7 @@ impl KeySet {
     }
 
     /// Writes the set as a section of one column.
-    pub async fn write(mut self, offset: u64, out: &mut impl Output) -> Result<Section> {
-        self.deal();
+    pub async fn write(self, offset: u64, out: &mut impl Output) -> Result<Section> {
         // Hashes are uniform, so a sixteenth of the buckets tells the number of distinct ones well enough.
         let mut distinct = 0;
         for bucket in self.buckets.iter().step_by(16) {

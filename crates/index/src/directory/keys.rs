@@ -16,9 +16,15 @@ const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
 /// For each section: the memory past which a huge segment's filter gets coarser instead of larger.
 const BUDGET: [usize; SECTIONS] = [24 << 20, 24 << 20, 48 << 20, 40 << 20];
 
+/// Hashes go to the sets about this many at a time, so that their cache misses overlap.
+const BATCH: usize = 512;
+
 /// The keys of a segment that is being written.
 pub struct Keys {
     sets: [KeySet; SECTIONS],
+    /// Hashes on their way to each set, and how many there are.
+    batches: Box<[[u64; 2 * BATCH]; SECTIONS]>,
+    lens: [usize; SECTIONS],
 }
 
 impl Keys {
@@ -27,7 +33,11 @@ impl Keys {
 
     /// An empty set, for a segment of at most this many tokens, trace ids and field names.
     pub fn new(tokens_at_most: u64) -> Keys {
-        Keys { sets: std::array::from_fn(|section| KeySet::new(tokens_at_most, RARITY[section], BUDGET[section])) }
+        Keys {
+            sets: std::array::from_fn(|section| KeySet::new(tokens_at_most, RARITY[section], BUDGET[section])),
+            batches: Box::new([[0; _]; _]),
+            lens: [0; _],
+        }
     }
 
     /// The most memory that collecting and writing the keys of such a segment takes.
@@ -46,29 +56,43 @@ impl Keys {
     pub fn add_run(&mut self, digests: &[u64]) {
         // The hashes of the runs that end at the current token, and how many of them have no id-like token.
         let (mut hashes, mut plain) = ([0; SECTIONS], 0);
-        for &digest in digests {
-            hashes = std::array::from_fn(|at| if at == 0 { digest } else { key::chain(hashes[at - 1], digest) });
-            plain = if key::is_id(digest) { 0 } else { plain + 1 };
-            for (section, set) in self.sets.iter_mut().enumerate() {
-                if section == 0 || section < plain {
-                    set.insert(hashes[section]);
+        for block in digests.chunks(BATCH) {
+            let mut lens = self.lens;
+            for &digest in block {
+                hashes = std::array::from_fn(|at| if at == 0 { digest } else { key::chain(hashes[at - 1], digest) });
+                plain = (plain + 1) * usize::from(!key::is_id(digest));
+                for section in 0..SECTIONS {
+                    self.batches[section][lens[section] % (2 * BATCH)] = hashes[section];
+                    lens[section] += usize::from(section == 0 || section < plain);
                 }
             }
+            self.lens = lens;
+            // No section has more hashes waiting than the first.
+            if lens[0] >= BATCH {
+                self.flush();
+            }
+        }
+    }
+
+    fn flush(&mut self) {
+        for ((set, batch), len) in self.sets.iter_mut().zip(&mut *self.batches).zip(std::mem::take(&mut self.lens)) {
+            set.insert(&mut batch[..len]);
         }
     }
 
     /// Notes that the segment holds a span of this trace.
     pub fn add_trace(&mut self, trace: TraceId) {
-        self.sets[0].insert(Key::trace(trace).hash);
+        self.sets[0].insert(&mut [Key::trace(trace).hash]);
     }
 
     /// Notes that the segment holds a value of this field.
     pub fn add_field(&mut self, name: &str) {
-        self.sets[0].insert(Key::field(name).hash);
+        self.sets[0].insert(&mut [Key::field(name).hash]);
     }
 
     /// Writes the filter as a new object: a directory of one column.
-    pub async fn write(self, out: &mut impl Output) -> Result<Directory> {
+    pub async fn write(mut self, out: &mut impl Output) -> Result<Directory> {
+        self.flush();
         out.write(HEADER).await?;
         let mut sections = Vec::new();
         for set in self.sets {

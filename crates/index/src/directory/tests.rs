@@ -287,7 +287,7 @@ fn a_trace_id_prunes_even_when_the_query_cannot() {
 fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     const BUDGET: usize = 3 << 20;
     let mut set = KeySet::new(4_000_000, 12, BUDGET);
-    (0..4_000_000).for_each(|index| set.insert(random(1, index)));
+    (0..4_000_000).for_each(|index| set.insert(&mut [random(1, index)]));
     let mut shelf = Shelf::default();
     let section = shelf.add(async |_, out| set.write(0, out).await).unwrap();
     let len = section.len();
