@@ -17,8 +17,9 @@ const BUCKETS: usize = 1 << BUCKET_BITS;
 const PRECISION: u32 = BUCKET_BITS + u32::BITS;
 /// The most hashes that a bucket holds uncoded.
 const PENDING: usize = 16 << 10;
-/// The least and the most entries of the table of recent hashes. Four of the largest fit a core's own cache.
-const RECENT: (u64, u64) = (1 << (PRECISION - 31), 1 << 16);
+/// The least and the most entries of the table of recent hashes. Larger ones cost more in cache misses
+/// than they save in sorting.
+const RECENT: (u64, u64) = (1 << (PRECISION - 31), 1 << 14);
 /// About a millisecond of sorting or coding.
 const HASHES_PER_STEP: usize = 64 << 10;
 
