@@ -32,7 +32,7 @@ use crate::otlp::{self, Record};
 pub const PATIENCE: Duration = Duration::from_secs(30);
 const TOP_SEARCH_SILENCE: Duration = Duration::from_secs(1);
 /// For counts and writes: longer than a node may take to say that it can't serve.
-const LONG_SILENCE: Duration = Duration::from_secs(6);
+pub const LONG_SILENCE: Duration = Duration::from_secs(6);
 /// The media type of OTLP protobuf.
 pub const PROTOBUF: &str = "application/x-protobuf";
 

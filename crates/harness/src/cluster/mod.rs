@@ -409,6 +409,11 @@ impl Cluster {
         self.past_cpu + self.pids().filter_map(process::cpu_seconds).sum::<f64>()
     }
 
+    /// For each node, how long its threads have waited for a core. If that rivals their CPU time, cores are short.
+    pub fn starved_seconds(&self) -> Vec<f64> {
+        self.nodes().iter().map(|node| node.pid.and_then(process::starved_seconds).unwrap_or(0.0)).collect()
+    }
+
     /// The most resident memory that any local node has had.
     pub fn peak_memory(&self) -> u64 {
         self.pids().filter_map(|pid| process::memory(pid, "VmHWM")).fold(self.past_peak, u64::max)

@@ -78,6 +78,14 @@ pub fn cpu_seconds(pid: u32) -> Option<f64> {
     Some(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
 }
 
+/// How long its present threads have been ready to run without a core, in seconds.
+pub fn starved_seconds(pid: u32) -> Option<f64> {
+    let of_thread = |task: fs::DirEntry| {
+        fs::read_to_string(task.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse::<f64>().ok()
+    };
+    Some(fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten().filter_map(of_thread).sum::<f64>() / 1e9)
+}
+
 /// A size in `/proc/PID/status`, in bytes: `VmRSS` is resident memory, and `VmHWM` its peak.
 pub fn memory(pid: u32, field: &str) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;

@@ -8,6 +8,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::bench::Bench;
+use crate::client::LONG_SILENCE;
 use crate::cluster::{Cluster, Setup};
 use crate::corpus::Recipe;
 use crate::feed::{Sent, Shape};
@@ -71,6 +72,7 @@ pub struct Options {
 #[derive(Default)]
 struct Spent {
     cpu: f64,
+    starved: f64,
     gets: u64,
     bytes_read: u64,
     ingest: Vec<Sent>,
@@ -112,7 +114,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     figures::require_exact(&samples)?;
     health?;
     let behind = percentile(figures::acknowledgments(&spent.ingest), 1.0);
-    ensure!(spent.ingest.is_empty() || behind < 5000.0, "ingest did not keep its rate: it fell {behind:.0} ms behind");
+    // A write that is sent to a frozen node first waits out the client's own silence.
+    let allowed = 5000.0 + if matches!(options.fault, Some(Fault::Freeze)) { ms(LONG_SILENCE) } else { 0.0 };
+    ensure!(spent.ingest.is_empty() || behind < allowed, "ingest did not keep its rate: it fell {behind:.0} ms behind");
     let p99 = |count| latency(samples.iter().filter(|sample| sample.count == count), 0.99);
     if options.sweep.is_empty() {
         println!(
@@ -141,6 +145,7 @@ fn report(samples: &[Sample], spent: &Spent, peak: u64) {
         spent.cpu,
         peak >> 20,
     );
+    println!("the nodes' threads waited {:.1} s for a core", spent.starved);
 }
 
 async fn one_burst(
@@ -161,10 +166,12 @@ async fn one_burst(
     sleep(Duration::from_secs(if options.cold { 0 } else { options.lead_in })).await;
     let (store, cpu) = (bench.cluster.store_stats().await?, bench.cluster.cpu_seconds());
     let (window, victim) = (Duration::from_secs(options.window), number % bench.cluster.nodes().len());
-    let client = bench.cluster.client.clone();
+    let (client, starved) = (bench.cluster.client.clone(), bench.cluster.starved_seconds());
     let searches = volley::open_loop(&client, &bench.teams, asks, window);
     let (shots, ()) = tokio::try_join!(searches, strike(&mut bench.cluster, options.fault, victim, window / 2))?;
     spent.cpu += bench.cluster.cpu_seconds() - cpu;
+    let waits = bench.cluster.starved_seconds().into_iter().zip(starved);
+    spent.starved += waits.map(|(now, before)| (now - before).max(0.0)).sum::<f64>();
     let after = bench.cluster.store_stats().await?;
     spent.gets += after.get - store.get;
     spent.bytes_read += after.bytes_read - store.bytes_read;
