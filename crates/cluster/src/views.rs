@@ -21,6 +21,7 @@ use crate::{
 
 /// Leaves time to refuse within five seconds.
 const BARRIER_PATIENCE: Duration = Duration::from_millis(3_500);
+const SLOW: Duration = Duration::from_millis(150);
 /// A view that nobody has asked for this long is dropped.
 const IDLE: Duration = Duration::from_secs(30 * 60);
 
@@ -74,7 +75,11 @@ impl Core {
             }
             let number = slot.started.fetch_add(1, Ordering::SeqCst) + 1;
             let since = last.as_ref().map(|(current, _)| current.view.version);
+            let began = Instant::now();
             let answer = self.query(self.group_of(team), Query::View { team, since }).await?;
+            if began.elapsed() > SLOW {
+                tracing::debug!(group = self.group_of(team), took = ?began.elapsed(), "a read barrier was slow");
+            }
             let mut current = last.take().map(|(current, _)| current).unwrap_or_default();
             let layout = current.view.layout;
             match answer {

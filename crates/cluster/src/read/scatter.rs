@@ -24,6 +24,7 @@ use crate::{
 
 /// Longer than a cold search of a few segments takes. A searcher that has died is noticed sooner, by the network.
 const HEDGE_AFTER: Duration = Duration::from_millis(700);
+const SLOW: Duration = Duration::from_millis(300);
 /// More targets than this are slow for their own reasons, and are not hedged.
 const HEDGE_TARGETS: usize = 64;
 /// A searcher that could not reach the store is worth replacing only if it said so quickly.
@@ -123,6 +124,10 @@ impl Snapshot {
                 }
             }
         };
+        if began.elapsed() > SLOW {
+            let (kind, targets, remote) = (ask.kind(), ask.targets.len(), outcome.as_ref().map(|told| told.remote));
+            tracing::debug!(%node, kind, targets, took = ?began.elapsed(), ?remote, "a searcher was slow");
+        }
         match outcome {
             Err(Fault::Elsewhere(_)) => pass_on().await,
             Err(first @ Fault::Final(Error::Unavailable(_))) if began.elapsed() < QUICKLY && tried.is_empty() => {

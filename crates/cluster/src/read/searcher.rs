@@ -65,6 +65,19 @@ pub struct Ask {
     pub targets: Vec<Arc<Target>>,
 }
 
+impl Ask {
+    /// For the log.
+    pub fn kind(&self) -> &'static str {
+        let tail = self.targets.iter().any(|target| matches!(target.stored, Stored::Extent { .. }));
+        match (&self.question.operation, tail) {
+            (Operation::Search(_), true) => "tail search",
+            (Operation::Search(_), false) => "segment search",
+            (_, true) => "tail read",
+            (_, false) => "segment read",
+        }
+    }
+}
+
 /// The results of any number of targets.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Told {

@@ -103,7 +103,7 @@ impl Core {
             )
             .await?;
         // Extents that opened together should not all be sealed together.
-        let life = self.config.seal_after.mul_f64(1.0 - (self.random.number() % 200) as f64 / 1_000.0);
+        let life = self.config.seal_after.mul_f64(1.0 - (self.random.number() % 400) as f64 / 1_000.0);
         let own = Arc::new(Own {
             team,
             id,
