@@ -1,11 +1,13 @@
 //! The parts of a request that handlers take: who sent it, and its arguments. Every refusal has the API's error form.
 
+use std::{pin::pin, task::Poll, time::Duration};
+
 use axum::{
     body::Body,
     extract::{FromRequest, FromRequestParts, Request},
     http::{HeaderMap, StatusCode, header, request::Parts},
 };
-use bytes::Bytes;
+use futures::TryStreamExt;
 use http_body::Body as _;
 use serde::de::DeserializeOwned;
 use tidewrack_cluster::{Caller, Node, Scope};
@@ -14,10 +16,8 @@ use tidewrack_engine::{Class, Work};
 use super::{
     Api,
     error::{Error, Result},
+    server::SMALL_BODY,
 };
-
-/// Room for the longest query with every character escaped.
-const MAX_ARGUMENT_BYTES: usize = 128 << 10;
 
 fn bearer(headers: &HeaderMap) -> Result<&str> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
@@ -36,7 +36,16 @@ pub struct Team {
 
 impl Team {
     pub async fn authenticate(api: &Api, headers: &HeaderMap, needs: Scope) -> Result<Team> {
-        Ok(Team { api: api.clone(), caller: api.node.authenticate(bearer(headers)?, needs).await? })
+        let mut check = pin!(api.node.authenticate(bearer(headers)?, needs));
+        let caller = match futures::poll!(&mut check) {
+            Poll::Ready(caller) => caller?,
+            // A key that this node has not seen is looked up in the ledger, before any door can bound the waiting.
+            Poll::Pending => {
+                let _turn = api.key_lookups.try_acquire().map_err(|_| Error::overloaded(Duration::from_secs(1)))?;
+                check.await?
+            }
+        };
+        Ok(Team { api: api.clone(), caller })
     }
 
     pub fn node(&self) -> &Node {
@@ -83,15 +92,19 @@ impl FromRequestParts<Api> for Admin {
 }
 
 /// Reads a body of arguments. It is small enough for the connection's own allowance, and so needs no permit.
-pub async fn small_body(body: Body) -> Result<Bytes> {
-    let too_large = || Error::invalid("the body is over the limit of 128 KiB, and a query's limit is 16 KiB");
-    if body.size_hint().lower() > MAX_ARGUMENT_BYTES as u64 {
-        return Err(too_large());
+pub async fn small_body(body: Body) -> Result<Vec<u8>> {
+    let within_limit = |len: u64| match len <= SMALL_BODY as u64 {
+        true => Ok(()),
+        false => Err(Error::invalid("the body is over the limit of 128 KiB, and a query's limit is 16 KiB")),
+    };
+    within_limit(body.size_hint().lower())?;
+    let (mut parts, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(part) = parts.try_next().await.map_err(|_| Error::invalid("the body broke off"))? {
+        within_limit((bytes.len() + part.len()) as u64)?;
+        // Keeping the parts would keep the whole buffers that they arrived in.
+        bytes.extend_from_slice(&part);
     }
-    axum::body::to_bytes(body, MAX_ARGUMENT_BYTES).await.map_err(|error| {
-        let over_limit = error.into_inner().is::<http_body_util::LengthLimitError>();
-        if over_limit { too_large() } else { Error::invalid("the body could not be read") }
-    })
+    Ok(bytes)
 }
 
 /// Reads arguments from a JSON object, naming the member at fault.

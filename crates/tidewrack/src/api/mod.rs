@@ -24,6 +24,7 @@ use std::{io, net::TcpListener, sync::Arc};
 use axum::{Router, http::StatusCode, middleware};
 use prometheus_client::registry::Registry;
 use tidewrack_cluster::Node;
+use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 
 use error::Error;
@@ -49,6 +50,7 @@ struct Api {
     admin_token: blake3::Hash,
     registry: Arc<Registry>,
     memory: Memory,
+    key_lookups: Arc<Semaphore>,
 }
 
 /// Serves until `shutdown` ends, then stops accepting and gives the requests in flight ten seconds to finish.
@@ -64,6 +66,7 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
         admin_token: blake3::hash(admin_token.as_bytes()),
         registry: Arc::new(registry),
         memory: Memory::new(shares),
+        key_lookups: Arc::new(Semaphore::new(1024)),
     };
     let router = router(api).layer(middleware::from_fn_with_state(timings, health::time));
     // About a twentieth of the memory limit, which is half of what the shares leave.

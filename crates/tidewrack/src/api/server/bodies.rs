@@ -12,7 +12,7 @@ use hyper::body::Incoming;
 use tidewrack_spans::otlp::MAX_REQUEST_BYTES;
 
 use super::{
-    QUANTUM,
+    QUANTUM, SMALL_BODY,
     lobby::{Busy, Debt},
 };
 
@@ -20,7 +20,7 @@ use super::{
 pub struct Upload {
     /// `None` once it has ended or failed.
     open: Option<(Incoming, Busy)>,
-    debt: Option<Debt>,
+    debts: Vec<Debt>,
     received: usize,
     unread: Unread,
 }
@@ -39,7 +39,7 @@ pub enum Unread {
 
 impl Upload {
     pub fn new(body: Incoming, busy: Busy, unread: Unread) -> Upload {
-        Upload { open: (!body.is_end_stream()).then_some((body, busy)), debt: None, received: 0, unread }
+        Upload { open: (!body.is_end_stream()).then_some((body, busy)), debts: Vec::new(), received: 0, unread }
     }
 
     async fn drain(mut self) {
@@ -59,7 +59,9 @@ impl Body for Upload {
             this.unread = Unread::Drain;
         }
         let Poll::Ready(frame) = Pin::new(&mut *body).poll_frame(cx) else {
-            this.debt.get_or_insert_with(|| busy.0.debt());
+            // One for hyper's buffer, and more for what a handler may have gathered without a permit.
+            let gathered = if this.received <= SMALL_BODY { (this.received + QUANTUM / 2) / QUANTUM } else { 0 };
+            this.debts.resize_with(1 + gathered, || busy.0.debt());
             return Poll::Pending;
         };
         match &frame {
@@ -67,14 +69,14 @@ impl Body for Upload {
                 let before = this.received;
                 this.received += frame.data_ref().map_or(0, Bytes::len);
                 if this.received / QUANTUM > before / QUANTUM {
-                    this.debt = None;
+                    this.debts.clear();
                 }
             }
             _ => {
                 if matches!(frame, Some(Err(_))) {
                     busy.0.left_mid_body();
                 }
-                (this.debt, this.open) = (None, None);
+                (this.debts, this.open) = (Vec::new(), None);
             }
         }
         Poll::Ready(frame)

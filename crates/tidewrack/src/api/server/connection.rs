@@ -41,6 +41,9 @@ use super::{
 const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
 /// How often a waiting connection's debts are looked at.
 const TICK: Duration = Duration::from_secs(1);
+/// How long an idle connection that was told to go away may still start a request.
+const FAREWELL: Duration = Duration::from_millis(250);
+const MAX_STREAMS: u32 = 256;
 /// Enough of the HTTP/2 preface to tell it from any HTTP/1 request.
 const PREFACE: &[u8; 4] = b"PRI ";
 
@@ -52,7 +55,7 @@ pub async fn serve(stream: TcpStream, server: Arc<Server>) {
     loop {
         if socket.unread.is_empty() {
             let mut first = [0; PREFACE.len()];
-            if until_idle_limit(&server, socket.stream.read_exact(&mut first)).await.is_none() {
+            if parked(&server, socket.stream.read_exact(&mut first)).await.is_none() {
                 return;
             }
             socket.unread = Bytes::copy_from_slice(&first);
@@ -65,10 +68,18 @@ pub async fn serve(stream: TcpStream, server: Arc<Server>) {
     }
 }
 
-async fn until_idle_limit<T>(server: &Server, wait: impl Future<Output = std::io::Result<T>>) -> Option<T> {
+/// Waits for the first bytes of a request, without buffers.
+async fn parked<T>(server: &Server, wait: impl Future<Output = std::io::Result<T>>) -> Option<T> {
+    let client = Arc::new(Client::default());
+    let mut seat = server.parked.seat(client.clone());
+    seat.update(1, true);
     tokio::select! {
         biased;
         outcome = timeout(IDLE_LIMIT, wait) => outcome.ok()?.ok(),
+        () = client.changed.notified() => {
+            server.metrics.evicted.inc();
+            None
+        }
         () = server.stopping.cancelled() => None,
     }
 }
@@ -78,7 +89,7 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
     let stream: Box<dyn Stream> = match &server.tls {
         None => Box::new(stream),
         Some(tls) => {
-            until_idle_limit(server, stream.readable()).await?;
+            parked(server, stream.readable()).await?;
             let client = Arc::new(Client::default());
             let mut seat = server.lobby.seat(client.clone());
             seat.update(1, true);
@@ -96,7 +107,7 @@ async fn serve_http1(socket: Socket, server: &Server) -> Option<Socket> {
     let (client, blocked) = (Arc::new(Client::default()), socket.blocked.clone());
     let mut connection = http1::Builder::new()
         .header_read_timeout(None)
-        .max_buf_size(2 * QUANTUM)
+        .max_buf_size(QUANTUM)
         .serve_connection(TokioIo::new(socket), Routes { router: server.router.clone(), client: client.clone() });
     if !drive(&mut connection, http1::Connection::graceful_shutdown, Some(&blocked), &client, server).await {
         return None;
@@ -110,10 +121,10 @@ async fn serve_http2(socket: Socket, server: &Server) {
     let client = Arc::new(Client::default());
     let mut connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
-        .max_concurrent_streams(256)
-        // What a client may send before its request has a permit.
-        .initial_stream_window_size(4 * QUANTUM as u32)
-        .initial_connection_window_size(16 * QUANTUM as u32)
+        .max_concurrent_streams(MAX_STREAMS)
+        .initial_stream_window_size(server.window)
+        // Any less, and streams that wait at the door could stop those that are through it.
+        .initial_connection_window_size(MAX_STREAMS * server.window)
         .max_frame_size(QUANTUM as u32)
         .max_send_buf_size(2 * QUANTUM)
         // Data still in flight for a refused request counts as an error, and overload makes many of those.
@@ -165,10 +176,11 @@ async fn drive<C: Future + Unpin>(
             if !closing && (dismissed || stopping.as_mut().poll(cx).is_ready()) {
                 wind_down(Pin::new(&mut *connection));
                 (idle_since, closing) = (now, true);
+                tick.as_mut().reset(now + FAREWELL);
                 cx.waker().wake_by_ref();
             }
             let waiting_since = if idle && !ask_nicely { Some(idle_since) } else { activity.oldest_debt };
-            if waiting_since.is_none_or(|since| now < since + if idle && closing { TICK } else { PATIENCE }) {
+            if waiting_since.is_none_or(|since| now < since + if idle && closing { FAREWELL } else { PATIENCE }) {
                 seat.update(activity.debts + usize::from(idle && !closing), !ticked);
                 return Poll::Pending;
             }

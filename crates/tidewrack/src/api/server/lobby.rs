@@ -12,8 +12,6 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::{sync::Notify, time::Instant};
 
-use super::QUANTUM;
-
 /// The state of one connection, shared with its requests and their bodies.
 #[derive(Default)]
 pub struct Client {
@@ -99,11 +97,11 @@ impl Drop for Debt {
     }
 }
 
-/// The connections that hold buffers while they wait for their clients, in order of their last sign of life.
+/// Connections that wait for their clients, in order of their last sign of life.
 pub struct Lobby {
     capacity: usize,
     queue: Mutex<Queue>,
-    bytes: Gauge,
+    used: Gauge,
 }
 
 #[derive(Default)]
@@ -123,8 +121,8 @@ pub struct Seat<'a> {
 
 impl Lobby {
     /// With room for this many quanta.
-    pub fn new(capacity: usize, bytes: Gauge) -> Lobby {
-        Lobby { capacity, queue: Mutex::default(), bytes }
+    pub fn new(capacity: usize, used: Gauge) -> Lobby {
+        Lobby { capacity, queue: Mutex::default(), used }
     }
 
     pub fn seat(&self, client: Arc<Client>) -> Seat<'_> {
@@ -157,7 +155,7 @@ impl Seat<'_> {
             client.evicted.store(true, Ordering::Relaxed);
             client.changed.notify_one();
         }
-        self.lobby.bytes.set((queue.quanta * QUANTUM) as i64);
+        self.lobby.used.set(queue.quanta as i64);
     }
 }
 
@@ -182,7 +180,7 @@ mod tests {
         seats[3].update(1, true);
         assert_eq!(clients.each_ref().map(|client| client.take_eviction()), [false, true, false, false]);
         drop(seats);
-        assert_eq!(lobby.bytes.get(), 0);
+        assert_eq!(lobby.used.get(), 0);
     }
 
     #[test]

@@ -4,7 +4,8 @@
 //! * Whenever the server waits for a client to send or take the next [`QUANTUM`] of a body, it records a *debt*. A
 //!   connection with a debt older than [`PATIENCE`] is closed, which frees whatever its requests held.
 //! * Connections that hold buffers while waiting for their client stand in the *lobby*, which has a fixed size. When
-//!   it is full, the one that has been silent longest is closed, so a newcomer never waits.
+//!   it is full, the one that has been silent longest is closed, so a newcomer never waits. Parked connections
+//!   have a second, far larger lobby.
 
 mod bodies;
 mod connection;
@@ -27,8 +28,14 @@ pub use tls::Tls;
 
 /// The unit of progress and of buffer space: about the most that one debt keeps in memory.
 pub const QUANTUM: usize = 64 << 10;
+/// The longest body that needs no permit. It has room for the longest query with every character escaped.
+pub const SMALL_BODY: usize = 2 * QUANTUM;
 /// How long a client may take over a request's head, or one quantum of a body.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// About what a parked connection takes.
+const PARKED_BYTES: usize = 2048;
+/// Files that parked connections leave for busy ones, the store, peers and the disk.
+const OTHER_FILES: usize = 6144;
 /// How long requests in flight get to finish at shutdown.
 const GRACE: Duration = Duration::from_secs(10);
 
@@ -37,6 +44,9 @@ pub struct Server {
     router: Router,
     tls: Option<Tls>,
     lobby: Lobby,
+    parked: Lobby,
+    /// What an HTTP/2 client may send before its request has a permit, and in one round trip after.
+    window: u32,
     stopping: CancellationToken,
     metrics: Metrics,
 }
@@ -44,7 +54,8 @@ pub struct Server {
 #[derive(Clone, Default)]
 pub struct Metrics {
     open: Gauge,
-    lobby_bytes: Gauge,
+    lobby: Gauge,
+    parked: Gauge,
     stalled: Counter,
     evicted: Counter,
 }
@@ -52,11 +63,8 @@ pub struct Metrics {
 impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         registry.register("connections", "Open client connections", self.open.clone());
-        registry.register(
-            "lobby_bytes",
-            "Buffer space of connections waiting for their client",
-            self.lobby_bytes.clone(),
-        );
+        registry.register("parked", "Idle connections that hold no buffers", self.parked.clone());
+        registry.register("lobby", "Buffers of 64 KiB that wait for their clients", self.lobby.clone());
         registry.register("stalled", "Connections closed because their client stalled", self.stalled.clone());
         registry.register("evicted", "Waiting connections closed to make room for others", self.evicted.clone());
     }
@@ -65,8 +73,14 @@ impl Metrics {
 impl Server {
     /// `memory` is for the buffers of connections that wait for their clients.
     pub fn new(router: Router, tls: Option<Tls>, memory: usize, metrics: Metrics) -> Server {
-        let lobby = Lobby::new(memory / QUANTUM, metrics.lobby_bytes.clone());
-        Server { router, tls, lobby, stopping: CancellationToken::new(), metrics }
+        let lobby = Lobby::new(memory / QUANTUM, metrics.lobby.clone());
+        // A node that is out of files can neither accept a connection nor write its log.
+        let files = rlimit::Resource::NOFILE.get_soft().map_or(usize::MAX, |files| files as usize);
+        let most_parked = (files - OTHER_FILES.min(files / 2)).min(memory / PARKED_BYTES);
+        let parked = Lobby::new(most_parked, metrics.parked.clone());
+        // The door lets about a thousand requests wait.
+        let window = (memory / 1024).clamp(QUANTUM, 1 << 20) as u32;
+        Server { router, tls, lobby, parked, window, stopping: CancellationToken::new(), metrics }
     }
 
     /// Serves until `shutdown`, then lets the requests in flight finish.
