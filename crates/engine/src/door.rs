@@ -28,6 +28,9 @@ use crate::{
 /// A request is refused if its wait for a place is expected to be longer than this. One that was let wait, and
 /// has waited longer all the same, is passed by no more newcomers.
 const EXPECTED_WAIT_LIMIT: Duration = Duration::from_millis(600);
+/// Once refusals are booked [`FLOODING`] ahead, this is no burst that a queue could absorb. A short one keeps the
+/// places full, and leaves those admitted nearly all their allowance for the queues inside.
+const OVERLOADED_WAIT_LIMIT: Duration = Duration::from_millis(150);
 /// It is refused after all if it has waited this long, which leaves time for the queues inside.
 const WAIT_LIMIT: Duration = Duration::from_millis(1400);
 /// Bounds on those waiting, since each has a connection and its buffers. A team's first is exempt from the total.
@@ -88,6 +91,8 @@ struct Control {
     /// The mean time spent queued inside.
     queued: Duration,
     last_crowded: Instant,
+    /// When a request last missed the target.
+    last_miss: Instant,
     /// When the last of those refused is due back: of all, and of each team.
     all_due_back: Instant,
     due_back: Map<u32, Instant>,
@@ -110,9 +115,10 @@ impl Control {
         if queued > self.shape.target {
             // Queueing is proportional to the number inside, so this many would have met the target.
             let fitting = inside as f64 * self.shape.target.div_duration_f64(queued);
-            self.places -= (self.places - fitting).max(0.0) / 4.0;
-            self.last_crowded = now;
-        } else if inside as f64 >= self.places * 0.75 {
+            self.places -= (self.places - fitting).max(0.0) / 6.0;
+            (self.last_crowded, self.last_miss) = (now, now);
+        } else if inside as f64 >= self.places * 0.75 && now - self.last_miss >= self.shape.target / 2 {
+            // Short requests go first and so meet the target in any crowd. They must not outvote those that miss it.
             self.places += 0.5 * (1.0 - queued.div_duration_f64(self.shape.target));
         }
         self.places = self.places.clamp(self.shape.least as f64, self.shape.most as f64);
@@ -162,6 +168,7 @@ impl Door {
             company: 0.0,
             queued: Duration::ZERO,
             last_crowded: now,
+            last_miss: now,
             all_due_back: now,
             due_back,
             next_refusal: now,
@@ -210,7 +217,10 @@ impl Door {
         control.last_crowded = Instant::now();
         // Headroom can let in more than the target allows, and what is lost inside can't be spent out here too.
         let excess = control.queued.saturating_sub(control.shape.target).min(EXPECTED_WAIT_LIMIT / 2);
-        bounded && control.gap() * turns as u32 + excess <= EXPECTED_WAIT_LIMIT
+        let wait = control.gap() * turns as u32;
+        let overloaded = control.all_due_back > control.last_crowded + FLOODING;
+        // With one other team waiting, a quiet team's turn is the second.
+        bounded && wait + excess <= EXPECTED_WAIT_LIMIT && (!overloaded || turns <= 2 || wait <= OVERLOADED_WAIT_LIMIT)
     }
 
     /// When the team should come back, given that the wait is known to be `at_least` so long.

@@ -32,7 +32,7 @@ impl Shares {
         let part = |mib: usize, percent: usize| limit.min(GIB) / 1024 * mib + limit.saturating_sub(GIB) / 100 * percent;
         Self {
             steps: part(136, 9),
-            search: part(60, 8),
+            search: part(59, 8),
             ingest: part(333, 8),
             upkeep: part(144, 12),
             tails: part(124, 24),

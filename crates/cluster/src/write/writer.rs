@@ -25,8 +25,9 @@ use crate::{
     peer::{Call, Service, frame},
 };
 
-/// How long a part waits for its turn in a lane.
-const TURN_PATIENCE: Duration = Duration::from_millis(1_500);
+/// How long a part waits for its turn in a lane, and a second more for each so many of its bytes: the one before it
+/// may be its like, from the same request.
+const TURN_PATIENCE: (Duration, usize) = (Duration::from_millis(1_500), 8 << 20);
 /// The memory for parts that arrive compressed.
 const INFLATING_BYTES: usize = 64 << 20;
 /// Long enough to reach the same history in a part's previous span.
@@ -149,7 +150,8 @@ impl Core {
     async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<(u64, u32)> {
         let lane = self.writing.lanes.lock().entry((write.team, write.lane)).or_default().clone();
         let busy = |_| Error::Overloaded(Duration::from_secs(1));
-        let mut lane = timeout(TURN_PATIENCE, lane.lock_owned()).await.map_err(busy)?;
+        let patience = TURN_PATIENCE.0 + Duration::from_secs((write.bytes / TURN_PATIENCE.1) as u64);
+        let mut lane = timeout(patience, lane.lock_owned()).await.map_err(busy)?;
         self.room_in_tails(write.team).await?;
         let claim = loop {
             match lane.as_ref().and_then(|own| own.claim(write.staged)) {

@@ -246,11 +246,11 @@ async fn largest(stage: &Stage<'_>) -> anyhow::Result<()> {
     let (export, call) = (Export::new(&spans, false), Call::trace(&team, &spans[0].span.trace_id));
     for state in ["fresh", "sealed, then sent again"] {
         let start = Instant::now();
-        client.call(&Call::export(&team, &export), 4 * PATIENCE, 4 * PATIENCE).await.result?;
+        client.call(&Call::export(&team, &export), PATIENCE, PATIENCE).await.result?;
         let saved = start.elapsed();
         let hits = client.search(&team, &Search::new("\"the very last words\"")).await.result?.hits;
         ensure!(hits.len() == 4 && hits.iter().all(|hit| !hit.snippets.is_empty()), "{} of 4 were found", hits.len());
-        for read in join_all((0..6).map(|_| client.call(&call, PATIENCE, 4 * PATIENCE))).await {
+        for read in join_all((0..6).map(|_| client.call(&call, PATIENCE, PATIENCE))).await {
             require_same(otlp::to_records(otlp::Request::decode(read.result?)?), spans[..1].to_vec())?;
         }
         println!("  {state}: saved in {saved:.1?}, then found and read 6 times in {:.1?}", start.elapsed() - saved);
