@@ -11,6 +11,7 @@ pub mod corpus;
 pub mod feed;
 pub mod figures;
 pub mod generate;
+pub mod history;
 pub mod oracle;
 pub mod otlp;
 pub mod overload;

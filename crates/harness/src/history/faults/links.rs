@@ -1,0 +1,182 @@
+//! A TCP proxy in front of every node's peer port, which makes partitions without any privilege.
+//!
+//! A cut link holds its bytes and delivers them when it heals, as TCP would. Nothing tells the sender.
+
+use std::collections::HashMap;
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::{BoxFuture, FutureExt, Shared};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::sleep;
+
+/// The address under which nodes know each other. They listen on 127.0.0.1.
+pub const PROXY_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+const POLL: Duration = Duration::from_millis(5);
+/// A slow connection carries this much at a time, and 20 kB a second.
+const TRICKLE: usize = 200;
+const TRICKLE_BYTE: Duration = Duration::from_micros(50);
+
+/// What is wrong with the way from one node to another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Damage {
+    /// No bytes pass in this direction, so no call succeeds in either.
+    Silent,
+    /// Connections that the first node opened carry nothing. Those that the second opened work.
+    NoCalls,
+    /// Small messages pass, and large ones queue.
+    Slow,
+    /// Connections are closed, and what they held is lost.
+    Severed,
+}
+
+#[derive(Default)]
+struct State {
+    damage: HashMap<(usize, usize), Damage>,
+    pids: Vec<Option<u32>>,
+}
+
+/// Which node opened a connection, once that has been found out.
+type Caller = Shared<BoxFuture<'static, Option<usize>>>;
+
+/// The proxies.
+pub struct Links {
+    state: Arc<Mutex<State>>,
+    /// Of its own, so that busy clients can't delay the nodes' heartbeats.
+    runtime: Option<Runtime>,
+}
+
+impl Links {
+    /// Forwards each node's peer port from [`PROXY_HOST`] to the node.
+    pub fn open(ports: &[u16]) -> anyhow::Result<Links> {
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let (handle, state) = (runtime.handle().clone(), Arc::<Mutex<State>>::default());
+        let links = Links { state: state.clone(), runtime: Some(runtime) };
+        for (node, &port) in ports.iter().enumerate() {
+            let listener = std::net::TcpListener::bind((PROXY_HOST, port)).with_context(|| format!("port {port}"))?;
+            listener.set_nonblocking(true)?;
+            handle.spawn(accept(listener, node, state.clone()));
+        }
+        Ok(links)
+    }
+
+    /// Says which processes the nodes are now.
+    pub fn set_pids(&self, pids: Vec<Option<u32>>) {
+        self.state.lock().pids = pids;
+    }
+
+    /// Damages the way from one node to another.
+    pub fn damage(&self, from: usize, to: usize, damage: Damage) {
+        self.state.lock().damage.insert((from, to), damage);
+    }
+
+    /// Repairs everything.
+    pub fn heal(&self) {
+        self.state.lock().damage.clear();
+    }
+}
+
+impl Drop for Links {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+async fn accept(listener: std::net::TcpListener, callee: usize, state: Arc<Mutex<State>>) -> std::io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
+    let port = listener.local_addr()?.port();
+    loop {
+        let Ok((mut inbound, source)) = listener.accept().await else { continue };
+        let state = state.clone();
+        tokio::spawn(async move {
+            let mut outbound = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
+            inbound.set_nodelay(true)?;
+            outbound.set_nodelay(true)?;
+            let lookup = state.clone();
+            // The kernel's table can skip a line while it changes.
+            let found = tokio::task::spawn_blocking(move || (0..5).find_map(|_| owner(source, port, &lookup)));
+            let connection = Connection { caller: found.map(|found| found.ok()?).boxed().shared(), callee, state };
+            let ((from_caller, to_caller), (from_callee, to_callee)) = (inbound.split(), outbound.split());
+            tokio::select! {
+                result = connection.pump(from_caller, to_callee, true) => result,
+                result = connection.pump(from_callee, to_caller, false) => result,
+            }
+        });
+    }
+}
+
+/// The node that holds the socket from `source` to a proxy's port. On loopback all nodes call from one address.
+fn owner(source: SocketAddr, port: u16, state: &Mutex<State>) -> Option<usize> {
+    let (local, remote) = (format!(":{:04X}", source.port()), format!(":{port:04X}"));
+    let table = fs::read_to_string("/proc/net/tcp").ok()?;
+    let inode = table.lines().filter(|line| line.contains(&local)).find_map(|line| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        (fields.get(1)?.ends_with(&local) && fields.get(2)?.ends_with(&remote)).then_some(*fields.get(9)?)
+    })?;
+    let socket = format!("socket:[{inode}]");
+    let holds = |pid: u32| {
+        let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target.as_os_str() == socket.as_str()))
+    };
+    let pids = state.lock().pids.clone();
+    pids.into_iter().position(|pid| pid.is_some_and(holds))
+}
+
+struct Connection {
+    caller: Caller,
+    callee: usize,
+    state: Arc<Mutex<State>>,
+}
+
+impl Connection {
+    /// What happens to bytes on their way to the callee, or back.
+    async fn damage(&self, forward: bool) -> Option<Damage> {
+        if !self.state.lock().damage.keys().any(|&(from, to)| from == self.callee || to == self.callee) {
+            return None;
+        }
+        // A caller that can't be found has closed its socket, and must not get round a partition.
+        let Some(caller) = self.caller.clone().await else { return Some(Damage::Severed) };
+        let damage = &self.state.lock().damage;
+        let (out, back) = (damage.get(&(caller, self.callee)).copied(), damage.get(&(self.callee, caller)).copied());
+        if forward || out == Some(Damage::NoCalls) { out } else { back.filter(|&back| back != Damage::NoCalls) }
+    }
+
+    async fn pump(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, forward: bool) -> std::io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            let read = from.read(&mut buffer).await?;
+            let mut left = &buffer[..read];
+            loop {
+                let passing = match self.damage(forward).await {
+                    None => left.len(),
+                    Some(Damage::Severed) => return Ok(()),
+                    Some(Damage::Slow) => {
+                        sleep(TRICKLE_BYTE * left.len().min(TRICKLE) as u32).await;
+                        left.len().min(TRICKLE)
+                    }
+                    Some(Damage::Silent | Damage::NoCalls) => {
+                        sleep(POLL).await;
+                        continue;
+                    }
+                };
+                to.write_all(&left[..passing]).await?;
+                left = &left[passing..];
+                if left.is_empty() {
+                    break;
+                }
+            }
+            if read == 0 {
+                return Ok(());
+            }
+        }
+    }
+}

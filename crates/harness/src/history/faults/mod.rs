@@ -1,0 +1,214 @@
+//! Faults on a local cluster, one after another. Each is undone, and every node is ready, before the next begins.
+
+mod disks;
+mod links;
+mod stage;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use links::Damage;
+pub use stage::Stage;
+
+use super::load::Load;
+use super::record::Fault;
+use crate::rng::Rng;
+
+/// Time for a signal to take effect, and for bytes that were already on their way to arrive.
+const SETTLE: Duration = Duration::from_millis(200);
+
+/// The kinds of fault. Those up to `DropLink` hit a minority: one node, or with five nodes sometimes two.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Kind {
+    /// SIGKILL, and a restart on the same disk.
+    Kill,
+    /// SIGSTOP.
+    Pause,
+    /// SIGKILL, and a restart on an empty disk.
+    Wipe,
+    /// SIGKILL, and a restart on an earlier copy of the disk.
+    RollBack,
+    /// SIGKILL, and the logs lose their ends.
+    TearLog,
+    /// SIGKILL, and bits flip near the logs' ends.
+    CorruptLog,
+    /// Large messages from the node queue up, and then it is lost with its disk and all that was queued.
+    LagAndWipe,
+    /// Nothing passes between the victims and the others.
+    Isolate,
+    /// The victims hear the others, and are not heard.
+    Mute,
+    /// The victims are heard, and hear nothing.
+    Deafen,
+    /// The victims answer calls, and can make none.
+    BlockCallsOut,
+    /// The victims make calls, and receive none.
+    BlockCallsIn,
+    /// Nothing passes between a victim and one other node.
+    DropLink,
+    /// SIGTERM and a restart for each node in turn.
+    RollingRestart,
+    /// The store is frozen or killed.
+    StoreOutage,
+    /// The store is down, so nothing is sealed, and then a minority is wiped.
+    StoreOutageAndWipe,
+    /// SIGKILL to a majority.
+    KillMajority,
+    /// SIGSTOP to a majority.
+    PauseMajority,
+    /// No node reaches any other.
+    IsolateAll,
+    /// SIGKILL to every node.
+    KillAll,
+    /// SIGKILL to every node, and a minority restarts on empty or earlier disks.
+    KillAllAndLoseDisks,
+}
+
+impl Kind {
+    /// Whether the contract promises service throughout, on the nodes that it spares.
+    pub fn is_within_minority(self) -> bool {
+        self <= Kind::DropLink
+    }
+}
+
+/// Makes faults.
+pub struct Saboteur<'a> {
+    /// What it acts on.
+    pub stage: &'a mut Stage,
+    /// Whose clock and record it uses.
+    pub load: &'a Load,
+    /// Its choices.
+    pub rng: Rng,
+    /// Scales how long faults last.
+    pub pace: f64,
+}
+
+impl Saboteur<'_> {
+    /// Makes one fault, undoes it, and records it. It is an error if the cluster does not recover.
+    pub async fn strike(&mut self, kind: Kind) -> anyhow::Result<()> {
+        self.rest(500, 1_500).await;
+        let count = self.stage.cluster.nodes().len();
+        let mut nodes = Vec::from_iter(0..count);
+        self.rng.shuffle(&mut nodes);
+        let (victims, others) = nodes.split_at(match kind {
+            Kind::StoreOutage => 0,
+            Kind::KillMajority | Kind::PauseMajority => count / 2 + 1,
+            Kind::RollingRestart | Kind::IsolateAll | Kind::KillAll | Kind::KillAllAndLoseDisks => count,
+            _ => self.minority(),
+        });
+        let cut_off = match kind {
+            Kind::Isolate | Kind::Mute | Kind::Deafen | Kind::IsolateAll => victims.to_vec(),
+            // In a larger cluster the rest may still be a majority of some team's replicas.
+            Kind::KillMajority | Kind::PauseMajority if matches!(count, 3 | 5) => others.to_vec(),
+            _ => Vec::new(),
+        };
+        let began = self.load.now();
+        self.apply(kind, victims, others).await?;
+        sleep(SETTLE).await;
+        let in_force = self.load.now();
+        match kind {
+            Kind::RollingRestart => {}
+            // Short faults end in the middle of the reaction to them. Long ones outlast the promised times.
+            _ if self.rng.chance(0.3) => self.rest(0, 1_000).await,
+            _ if cut_off.is_empty() => self.rest(3_300, 4_000).await,
+            _ => self.rest(5_500, 6_500).await,
+        }
+        let lifted = self.load.now();
+        let recovery = self.stage.recover().await;
+        let (victims, recovered) = (victims.to_vec(), self.load.now());
+        self.load.history.lock().faults.push(Fault { kind, victims, cut_off, began, in_force, lifted, recovered });
+        recovery
+    }
+
+    fn minority(&mut self) -> usize {
+        if self.stage.cluster.nodes().len() >= 5 && self.rng.chance(0.4) { 2 } else { 1 }
+    }
+
+    async fn rest(&mut self, least_ms: usize, most_ms: usize) {
+        sleep(Duration::from_millis(self.rng.between(least_ms, most_ms) as u64).mul_f64(self.pace)).await;
+    }
+
+    async fn apply(&mut self, kind: Kind, victims: &[usize], others: &[usize]) -> anyhow::Result<()> {
+        match kind {
+            Kind::Kill | Kind::KillMajority | Kind::KillAll => self.crash(victims, Kind::Kill).await?,
+            Kind::Wipe | Kind::RollBack | Kind::TearLog | Kind::CorruptLog => self.crash(victims, kind).await?,
+            Kind::Pause | Kind::PauseMajority => victims.iter().try_for_each(|&node| self.stage.cluster.pause(node))?,
+            Kind::LagAndWipe => {
+                self.damage(victims, others, Damage::Slow);
+                self.rest(500, 1_500).await;
+                self.damage(victims, others, Damage::Severed);
+                self.crash(victims, Kind::Wipe).await?;
+            }
+            Kind::Isolate => self.separate(victims, others),
+            Kind::Mute => self.damage(victims, others, Damage::Silent),
+            Kind::Deafen => self.damage(others, victims, Damage::Silent),
+            Kind::BlockCallsOut => self.damage(victims, others, Damage::NoCalls),
+            Kind::BlockCallsIn => self.damage(others, victims, Damage::NoCalls),
+            Kind::DropLink => self.separate(victims, &others[..1]),
+            Kind::IsolateAll => self.separate(victims, victims),
+            Kind::RollingRestart => {
+                for &node in victims {
+                    self.stage.terminate(node).await?;
+                    self.stage.recover().await?;
+                }
+            }
+            Kind::StoreOutage if self.rng.chance(0.5) => self.stage.store.signal(Signal::STOP)?,
+            Kind::StoreOutage => self.stage.store.kill(),
+            Kind::StoreOutageAndWipe => {
+                self.stage.store.kill();
+                self.rest(1_000, 3_000).await;
+                self.crash(victims, Kind::Wipe).await?;
+            }
+            Kind::KillAllAndLoseDisks => {
+                let (lost, fate) = (self.minority(), *self.rng.pick(&[Kind::Wipe, Kind::RollBack]));
+                self.kill(victims).await?;
+                victims[..lost].iter().try_for_each(|&node| self.change_disk(node, fate))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn damage(&self, from: &[usize], to: &[usize], damage: Damage) {
+        for &from in from {
+            to.iter().filter(|&&to| to != from).for_each(|&to| self.stage.links.damage(from, to, damage));
+        }
+    }
+
+    fn separate(&self, these: &[usize], those: &[usize]) {
+        self.damage(these, those, Damage::Silent);
+        self.damage(those, these, Damage::Silent);
+    }
+
+    async fn kill(&mut self, victims: &[usize]) -> anyhow::Result<()> {
+        // Frozen first, so that they all stop at one moment.
+        victims.iter().try_for_each(|&node| self.stage.cluster.pause(node))?;
+        for &node in victims {
+            self.stage.cluster.kill(node).await?;
+        }
+        Ok(())
+    }
+
+    async fn crash(&mut self, victims: &[usize], fate: Kind) -> anyhow::Result<()> {
+        self.kill(victims).await?;
+        victims.iter().try_for_each(|&node| self.change_disk(node, fate))
+    }
+
+    /// Every crash leaves a copy of the disk, to which a later one can roll back. Before the first, it was empty.
+    fn change_disk(&mut self, node: usize, fate: Kind) -> anyhow::Result<()> {
+        let data = self.stage.cluster.nodes()[node].data_dir.clone();
+        let earlier: PathBuf = data.with_extension("earlier");
+        Ok(block_in_place(|| match fate {
+            Kind::RollBack if earlier.exists() => disks::copy(&earlier, &data),
+            _ => disks::copy(&data, &earlier).and_then(|()| match fate {
+                Kind::Wipe | Kind::RollBack => disks::wipe(&data),
+                Kind::TearLog | Kind::CorruptLog => disks::damage_logs(&data, fate == Kind::TearLog, &mut self.rng),
+                _ => Ok(()),
+            }),
+        })?)
+    }
+}

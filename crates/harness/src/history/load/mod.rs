@@ -1,0 +1,148 @@
+//! The clients. They record what happens, and judge nothing but whether a span in a reply equals one that was sent.
+
+mod probes;
+mod reads;
+mod writes;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::record::{Attempt, History, Probe, Time};
+use super::spans::Identity;
+use crate::client::{Call, Client, Failure, Team};
+use crate::cluster::Cluster;
+use crate::rng::Rng;
+
+/// How long a client waits for one reply: well past the time in which a node must refuse.
+const SILENCE: Duration = Duration::from_secs(12);
+const CHAPTER_SPANS: usize = 300;
+const WRITERS_A_TEAM: usize = 3;
+
+/// What all clients share.
+pub struct Load {
+    /// The record so far.
+    pub history: Mutex<History>,
+    client: Client,
+    admin_token: String,
+    teams: Vec<Team>,
+    /// By team and chapter, the spans that have been drawn.
+    chapters: Mutex<Vec<Vec<Vec<Identity>>>>,
+    began: Instant,
+    stopping: AtomicBool,
+}
+
+impl Load {
+    /// Makes new teams, so that a cluster can be checked more than once.
+    pub async fn new(cluster: &Cluster, teams: usize) -> anyhow::Result<Arc<Load>> {
+        let (began, since_epoch) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
+        let mut made = Vec::new();
+        for team in 0..teams {
+            made.push(cluster.team(&format!("history-{since_epoch}-{team}")).await?);
+        }
+        let history = History { began: since_epoch, nodes: cluster.nodes().len(), teams, ..History::default() };
+        Ok(Arc::new(Load {
+            history: Mutex::new(history),
+            client: cluster.client.clone(),
+            admin_token: cluster.admin_token().to_owned(),
+            teams: made,
+            chapters: Mutex::new(vec![vec![Vec::new()]; teams]),
+            began,
+            stopping: AtomicBool::new(false),
+        }))
+    }
+
+    /// Starts every client. The writers together aim at `rate` spans a second.
+    pub fn start(self: &Arc<Self>, seed: u64, rate: f64) -> JoinSet<()> {
+        let (mut clients, mut seeds) = (JoinSet::new(), Rng::new(&[seed]));
+        let mut rng = || Rng::new(&[seeds.bits()]);
+        for team in 0..self.teams.len() {
+            for _ in 0..WRITERS_A_TEAM {
+                let share = rate / (self.teams.len() * WRITERS_A_TEAM) as f64;
+                clients.spawn(self.clone().write_forever(team, share, rng()));
+            }
+            for lingers in [false, false, true] {
+                clients.spawn(self.clone().read_forever(team, lingers, rng()));
+            }
+            clients.spawn(self.clone().delete_forever(team, rng()));
+            for node in 0..self.nodes() {
+                clients.spawn(self.clone().probe_forever(Probe::Search, node, team, rng()));
+                clients.spawn(self.clone().probe_forever(Probe::Write, node, team, rng()));
+                clients.spawn(self.clone().probe_forever(Probe::Sdk, node, team, rng()));
+            }
+        }
+        clients.spawn(self.clone().revoke_forever(rng()));
+        clients.spawn(self.clone().flush_forever(rng()));
+        clients
+    }
+
+    /// Asks the clients to finish what they are doing.
+    pub fn stop(&self) {
+        self.stopping.store(true, Relaxed);
+    }
+
+    /// The record's clock.
+    pub fn now(&self) -> Time {
+        self.began.elapsed().as_micros() as Time
+    }
+
+    fn is_running(&self) -> bool {
+        !self.stopping.load(Relaxed)
+    }
+
+    fn nodes(&self) -> usize {
+        self.client.urls().len()
+    }
+
+    fn last_chapter(&self, team: usize) -> u32 {
+        self.chapters.lock()[team].len() as u32 - 1
+    }
+
+    /// Mostly a chapter that is being written, and otherwise any.
+    fn some_chapter(&self, team: usize, rng: &mut Rng) -> u32 {
+        let last = self.last_chapter(team);
+        let back = if rng.chance(0.6) { rng.below(2) } else { rng.below(last as usize + 1) };
+        last.saturating_sub(back as u32)
+    }
+
+    /// Makes one request. The body is empty unless it succeeded.
+    async fn attempt(&self, node: usize, call: &Call, patience: Duration) -> (Attempt, Bytes) {
+        let start = self.now();
+        let result = timeout(patience, self.client.call_at(node, call)).await;
+        let attempt = Attempt { node, start, end: self.now(), ..Attempt::default() };
+        let failed = match result {
+            Ok(Ok(body)) => return (Attempt { status: 200, ..attempt }, body),
+            Ok(Err(Failure::Refused { status, retry_after, message })) => {
+                Attempt { status, retry_after_ms: Some(retry_after.as_millis() as u64), note: message, ..attempt }
+            }
+            Ok(Err(Failure::Rejected { status, message })) => Attempt { status, note: message, ..attempt },
+            Ok(Err(Failure::Broken(note))) => Attempt { note, ..attempt },
+            Err(_) => Attempt { note: "gave up".into(), ..attempt },
+        };
+        (failed, Bytes::new())
+    }
+
+    /// Tries random nodes until one answers or the run ends. Returns every attempt, and the last body.
+    async fn insist(&self, call: &Call, rng: &mut Rng) -> (Vec<Attempt>, Bytes) {
+        let mut attempts = Vec::new();
+        loop {
+            let (attempt, body) = self.attempt(rng.below(self.nodes()), call, SILENCE).await;
+            let again = attempt.is_passing_failure() && self.is_running();
+            attempts.push(attempt);
+            if !again {
+                return (attempts, body);
+            }
+            nap(rng, 200).await;
+        }
+    }
+}
+
+/// Sleeps for up to `most` milliseconds.
+async fn nap(rng: &mut Rng, most: usize) {
+    sleep(Duration::from_millis(rng.below(most + 1) as u64)).await;
+}

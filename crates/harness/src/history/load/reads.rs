@@ -1,0 +1,170 @@
+//! Clients that read: searches, pages, counts, outlines and traces, and the last look at everything.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use prost::Message;
+use serde::Deserialize;
+use tokio::task::block_in_place;
+use tokio::time::Instant;
+
+use super::{Load, SILENCE, nap};
+use crate::client::{Call, Hit, Reply, Search};
+use crate::history::record::{Attempt, CopyId, Count, Page, Read};
+use crate::history::spans::{self, Draft, Scope, TRACES};
+use crate::otlp;
+use crate::rng::Rng;
+
+/// How long the last reads may keep failing.
+const LAST_PATIENCE: Duration = Duration::from_secs(90);
+
+#[derive(Deserialize)]
+struct Outline {
+    spans: Vec<Hit>,
+}
+
+impl Load {
+    /// Adds a span of a reply to a page: as the copy that it names if it equals that, and otherwise as garbled.
+    fn identify(&self, page: &mut Page, name: &str, equals: impl FnOnce(&Draft, CopyId) -> bool) {
+        let draft = |copy: CopyId| self.history.lock().batches.get(copy.0)?.drafts.get(copy.1).copied();
+        match spans::copy_named(name).filter(|&copy| draft(copy).is_some_and(|draft| equals(&draft, copy))) {
+            Some(copy) => page.hits.push(copy),
+            None => page.garbled.push(format!("the span {name:?} is not as it was sent")),
+        }
+    }
+
+    fn add_hits(&self, page: &mut Page, hits: &[Hit], snippets: bool) {
+        for hit in hits {
+            self.identify(page, &hit.name, |draft, copy| draft.is_hit(copy, hit));
+            if snippets && !hit.snippets.iter().any(|snippet| snippet.text.contains(spans::EVERYWHERE)) {
+                page.garbled.push(format!("the hit {:?} has no snippet of its match", hit.name));
+            }
+        }
+    }
+
+    /// One attempt at one page, and its cursor.
+    async fn page(&self, team: usize, search: &Search, node: usize, patience: Duration) -> (Page, Option<String>) {
+        let call = Call::post("/v1/search", &self.teams[team].api_key, search);
+        let (attempt, body) = self.attempt(node, &call, patience).await;
+        let mut page = Page { attempt, ..Page::default() };
+        if !page.attempt.succeeded() {
+            return (page, None);
+        }
+        let reply: Reply = serde_json::from_slice(&body).unwrap_or_else(|error| {
+            page.garbled.push(error.to_string());
+            Reply::default()
+        });
+        self.add_hits(&mut page, &reply.hits, search.snippets);
+        if reply.hits.len() > search.limit || reply.total.is_some() != search.count {
+            page.garbled.push(format!("{} hits and total {:?} for {search:?}", reply.hits.len(), reply.total));
+        }
+        (page.total, page.more) = (reply.total, reply.hits.len() == search.limit && reply.next_cursor.is_some());
+        (page, reply.next_cursor)
+    }
+
+    /// One attempt at the first page of a search.
+    pub(super) async fn search_once(
+        &self,
+        team: usize,
+        scope: Scope,
+        limit: usize,
+        node: usize,
+        patience: Duration,
+    ) -> Attempt {
+        let (page, _) = self.page(team, &scope.search(limit), node, patience).await;
+        let attempt = page.attempt.clone();
+        self.history.lock().reads.push(Read { team, scope, pages: vec![page] });
+        attempt
+    }
+
+    /// Follows cursors from node to node, resting up to `rest` ms between pages. Returns whether it reached the end.
+    async fn search_all(&self, team: usize, scope: Scope, limit: usize, rest: usize, rng: &mut Rng) -> bool {
+        let (mut search, mut pages) = (scope.search(limit), Vec::new());
+        let deadline = Instant::now() + LAST_PATIENCE;
+        let finished = loop {
+            let (page, cursor) = self.page(team, &search, rng.below(self.nodes()), SILENCE).await;
+            let (answered, again, more) = (page.attempt.succeeded(), page.attempt.is_passing_failure(), page.more);
+            pages.push(page);
+            if !(more || again) || Instant::now() > deadline {
+                break answered && !more;
+            }
+            if answered {
+                search.cursor = cursor;
+            }
+            nap(rng, if answered && self.is_running() { rest } else { 200 }).await;
+        };
+        self.history.lock().reads.push(Read { team, scope, pages });
+        finished
+    }
+
+    /// Reads a trace, or its outline. Returns whether it was answered.
+    async fn read_trace(&self, team: usize, chapter: u32, trace: u8, outline: bool, node: usize) -> bool {
+        let mut call = Call::trace(&self.teams[team], &spans::trace_id(chapter, trace).to_be_bytes());
+        if outline {
+            call = Call::get(format!("{}?view=outline", call.path), &self.teams[team].api_key);
+        }
+        let (attempt, body) = self.attempt(node, &call, SILENCE).await;
+        let mut page = Page { attempt, ..Page::default() };
+        if page.attempt.status == 404 {
+            // This says that the trace has no spans, which is an answer to check like any other.
+            page.attempt.status = 200;
+        } else if page.attempt.succeeded() && outline {
+            match serde_json::from_slice::<Outline>(&body) {
+                Ok(outline) => self.add_hits(&mut page, &outline.spans, false),
+                Err(error) => page.garbled.push(error.to_string()),
+            }
+        } else {
+            block_in_place(|| match otlp::Request::decode(body).map(otlp::to_records) {
+                Ok(records) => records.iter().for_each(|record| {
+                    self.identify(&mut page, &record.span.name, |draft, copy| draft.is_record(copy, record));
+                }),
+                Err(error) => page.garbled.push(error.to_string()),
+            });
+        }
+        let answered = page.attempt.succeeded();
+        self.history.lock().reads.push(Read { team, scope: Scope::trace(chapter, trace), pages: vec![page] });
+        answered
+    }
+
+    async fn count(&self, team: usize, query: &str, node: usize) {
+        let (Page { attempt, total, .. }, _) = self.page(team, &Search::count(query), node, SILENCE).await;
+        self.history.lock().counts.push(Count { team, attempt, total });
+    }
+
+    /// A reader that `lingers` keeps its cursors open across seals, merges and faults.
+    pub(super) async fn read_forever(self: Arc<Self>, team: usize, lingers: bool, mut rng: Rng) {
+        while self.is_running() {
+            nap(&mut rng, 200).await;
+            let (chapter, node) = (self.some_chapter(team, &mut rng), rng.below(self.nodes()));
+            let scope = Scope {
+                chapters: Some((chapter.saturating_sub(1), chapter + 1)),
+                trace: None,
+                running: *rng.pick(&[None, None, Some(true), Some(false)]),
+                oldest_first: rng.chance(0.5),
+            };
+            match rng.below(10) {
+                _ if lingers => drop(self.search_all(team, scope, rng.between(100, 300), 4_000, &mut rng).await),
+                0..3 => drop(self.search_once(team, scope, 10_000, node, SILENCE).await),
+                3 => drop(self.search_all(team, scope, rng.between(100, 300), 10, &mut rng).await),
+                4 => drop(self.search_once(team, Scope { chapters: None, ..scope }, 200, node, SILENCE).await),
+                5..7 => self.count(team, rng.pick::<&str>(&["", spans::EVERYWHERE]), node).await,
+                kind => drop(self.read_trace(team, chapter, rng.below(TRACES.into()) as u8, kind == 7, node).await),
+            }
+        }
+    }
+
+    /// Counts every team's spans on every node, and then reads them all.
+    pub async fn sweep(&self) {
+        for team in 0..self.teams.len() {
+            futures::future::join_all((0..self.nodes()).map(|node| self.count(team, "", node))).await;
+            let read = async |first: u32| {
+                let scope = Scope { chapters: Some((first, first + 7)), ..Scope::default() };
+                if !self.search_all(team, scope, 10_000, 0, &mut Rng::new(&[first.into()])).await {
+                    self.history.lock().breakdowns.push(format!("team {team} could not read {scope:?} at the end"));
+                }
+            };
+            stream::iter((0..=self.last_chapter(team)).step_by(8)).for_each_concurrent(4, read).await;
+        }
+    }
+}

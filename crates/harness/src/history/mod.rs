@@ -1,0 +1,145 @@
+//! The history check: records every request and reply while processes fail, and holds the record against the promises.
+//!
+//! `load` makes the requests, `faults` the failures, and `record` is what they leave. `check` judges that, and `report`
+//! takes the figures from it. Times are figures only: a slow machine can't fail the check.
+
+pub mod check;
+pub mod faults;
+pub mod load;
+pub mod record;
+pub mod report;
+pub mod spans;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use clap::ValueEnum;
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{Instant, sleep, timeout};
+
+use faults::{Kind, Saboteur, Stage};
+use load::Load;
+use record::History;
+use report::Report;
+
+use crate::cluster::{Cluster, Setup};
+use crate::rng::Rng;
+
+/// The options of `history`.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// How long to run.
+    #[arg(long, default_value_t = 180)]
+    pub seconds: u64,
+    /// Stop after this many faults, if that comes first.
+    #[arg(long)]
+    pub max_faults: Option<usize>,
+    /// Only these faults, separated by commas. With `--urls` or `--attach` none are made: make them from outside.
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Vec<Kind>,
+    /// Scales how long faults, and the rests between them, last.
+    #[arg(long, default_value_t = 1.0)]
+    pub pace: f64,
+    /// How many teams write and read.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    pub teams: u16,
+    /// The spans a second that writers aim at.
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Seeds the requests and the faults. Their timing is still the machine's.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Save the record in this file.
+    #[arg(long)]
+    pub out: Option<PathBuf>,
+    /// Run nothing: check these saved records, and pool their figures.
+    #[arg(long, num_args = 1..)]
+    pub records: Vec<PathBuf>,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+/// Runs the check. A broken promise is an error.
+pub async fn run(options: &Options) -> anyhow::Result<()> {
+    let (mut report, mut violations) = (Report::default(), 0);
+    let mut judge = |history: &History| {
+        let found = block_in_place(|| check::check(history));
+        report::print_violations(history, &found);
+        violations += found.len();
+        report.add(history);
+        if history.faults.is_empty() {
+            report::print_gaps(history);
+        }
+    };
+    for path in &options.records {
+        println!("{}", path.display());
+        judge(&History::load(path)?);
+    }
+    if options.records.is_empty() {
+        let outside = options.setup.attach || !options.setup.urls.is_empty();
+        let history = if outside { watch(options).await? } else { sabotage(options).await? };
+        options.out.iter().try_for_each(|path| history.save(path))?;
+        judge(&history);
+    }
+    report.print();
+    ensure!(violations == 0, "{violations} violations");
+    println!("no violations");
+    Ok(())
+}
+
+/// Loads a cluster that something else makes fail.
+async fn watch(options: &Options) -> anyhow::Result<History> {
+    let cluster = Cluster::open(&options.setup).await?;
+    let load = Load::new(&cluster, options.teams.into()).await?;
+    let clients = load.start(options.seed, options.rate.into());
+    sleep(Duration::from_secs(options.seconds)).await;
+    Ok(finish(&cluster, &load, clients).await)
+}
+
+/// Starts a cluster, and makes each kind of fault in shuffled rounds while it is loaded.
+async fn sabotage(options: &Options) -> anyhow::Result<History> {
+    ensure!((0.0..=1_000.0).contains(&options.pace), "--pace must be from 0 to 1,000");
+    let temporary = tempfile::Builder::new().prefix("tidewrack-history-").tempdir()?;
+    let dir = std::path::absolute(options.setup.dir.as_deref().unwrap_or(temporary.path()))?;
+    let mut stage = Stage::open(&options.setup, &dir).await?;
+    let load = Load::new(&stage.cluster, options.teams.into()).await?;
+    let clients = load.start(options.seed, options.rate.into());
+
+    let kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults };
+    let (mut order, mut round) = (Rng::new(&[options.seed, 1]), Vec::new());
+    let mut saboteur =
+        Saboteur { stage: &mut stage, load: &load, rng: Rng::new(&[options.seed, 2]), pace: options.pace };
+    let started = Instant::now();
+    for _ in (0..options.max_faults.unwrap_or(usize::MAX)).take_while(|_| started.elapsed().as_secs() < options.seconds)
+    {
+        if round.is_empty() {
+            round = kinds.to_vec();
+            order.shuffle(&mut round);
+        }
+        let kind = round.swap_remove(0);
+        if let Err(error) = saboteur.strike(kind).await {
+            load.history.lock().breakdowns.push(format!("{kind:?}: {error:#}"));
+            break;
+        }
+    }
+    Ok(finish(&stage.cluster, &load, clients).await)
+}
+
+/// Stops the clients, and reads everything: as it is, and again from the bucket.
+async fn finish(cluster: &Cluster, load: &Arc<Load>, clients: JoinSet<()>) -> History {
+    load.stop();
+    clients.join_all().await;
+    let is_whole = || load.history.lock().breakdowns.is_empty();
+    if is_whole() {
+        load.sweep().await;
+    }
+    if is_whole() {
+        match timeout(Duration::from_secs(120), cluster.flush()).await {
+            Ok(Ok(())) => load.sweep().await,
+            failed => load.history.lock().breakdowns.push(format!("the last flush failed: {failed:?}")),
+        }
+    }
+    std::mem::take(&mut *load.history.lock())
+}

@@ -1,0 +1,229 @@
+//! The figures of one or more runs: how much was checked, and how long service paused.
+
+use std::collections::BTreeMap;
+
+use super::check::{Violation, attempts};
+use super::faults::Kind;
+use super::record::{Attempt, Fault, History, NEVER, Probe, SECOND, Time, Wait, acknowledged};
+use crate::figures::percentile;
+
+const SEARCH_GOAL: f64 = 1.5;
+const WRITE_GOAL: f64 = 3.0;
+const REFUSAL_GOAL: f64 = 5.0;
+/// Requests above this are promised more time.
+const SMALL_SPANS: usize = 200;
+const SMALL_BYTES: usize = 1 << 20;
+
+fn seconds(time: Time) -> f64 {
+    time as f64 / SECOND as f64
+}
+
+/// How service fared during one fault, or one gap, on some nodes.
+#[derive(Debug, Clone, Copy, Default)]
+struct Outage {
+    search: f64,
+    write: f64,
+    exports: usize,
+    dropped: usize,
+}
+
+impl Outage {
+    fn of<'a>(waits: impl Iterator<Item = &'a Wait>) -> Outage {
+        let mut outage = Outage::default();
+        for wait in waits {
+            let took = seconds(wait.end - wait.start);
+            match wait.probe {
+                Probe::Search => outage.search = outage.search.max(took),
+                Probe::Write => outage.write = outage.write.max(took),
+                Probe::Sdk => {
+                    outage.exports += 1;
+                    outage.dropped += usize::from(!wait.served);
+                }
+            }
+        }
+        outage
+    }
+
+    /// The waits on spared nodes. One that began earlier is the doing of the fault before.
+    fn during(history: &History, fault: &Fault, previous_end: Time) -> Outage {
+        let spared = |node| fault.victims.len() == history.nodes || !fault.victims.contains(&node);
+        let overlaps = |wait: &Wait| wait.end > fault.began && (previous_end..fault.recovered).contains(&wait.start);
+        Outage::of(history.waits.iter().filter(|wait| spared(wait.node) && overlaps(wait)))
+    }
+}
+
+/// Small requests, which a node must answer or refuse in time.
+fn small_attempts(history: &History) -> impl Iterator<Item = &Attempt> {
+    let small = history.batches.iter().filter(|batch| {
+        batch.drafts.len() <= SMALL_SPANS && batch.drafts.iter().map(|draft| draft.size).sum::<usize>() <= SMALL_BYTES
+    });
+    let reads = history.reads.iter().flat_map(|read| &read.pages).map(|page| &page.attempt);
+    small.flat_map(|batch| &batch.attempts).chain(reads)
+}
+
+/// The sums over some runs.
+#[derive(Default)]
+pub struct Report {
+    runs: usize,
+    spans: usize,
+    requests: usize,
+    answers: usize,
+    hits: usize,
+    deletions: usize,
+    keys: usize,
+    /// By kind, and by whether exactly one node failed: each fault's outage and its time to recover.
+    outages: BTreeMap<(Kind, bool), Vec<(Outage, f64)>>,
+    /// How long each small request to a node without a majority was kept waiting.
+    refusals: Vec<f64>,
+}
+
+impl Report {
+    /// Adds a run, and prints its faults that missed a goal.
+    pub fn add(&mut self, history: &History) {
+        let saved = history.batches.iter().filter(|batch| acknowledged(&batch.attempts) != NEVER);
+        let pages = || history.reads.iter().flat_map(|read| &read.pages).filter(|page| page.attempt.succeeded());
+        self.runs += 1;
+        self.spans += saved.map(|batch| batch.drafts.len()).sum::<usize>();
+        self.requests += attempts(history).count();
+        self.answers += pages().count() + history.counts.iter().filter(|count| count.total.is_some()).count();
+        self.hits += pages().map(|page| page.hits.len()).sum::<usize>();
+        self.deletions += history.deletions.len();
+        self.keys += history.keys.len();
+        let mut previous_end = 0;
+        for fault in &history.faults {
+            let outage = Outage::during(history, fault, previous_end);
+            previous_end = fault.recovered;
+            let single = fault.kind.is_within_minority() && fault.victims.len() == 1;
+            let is_cut_off = |attempt: &&Attempt| {
+                fault.cut_off.contains(&attempt.node) && (fault.in_force..fault.lifted).contains(&attempt.start)
+            };
+            // Those that the end of the fault overtook were not refused, but may still have waited too long.
+            let waited = |attempt: &Attempt| seconds(attempt.end.min(fault.lifted) - attempt.start);
+            let refusals = Vec::from_iter(small_attempts(history).filter(is_cut_off).map(waited));
+            let slowest = refusals.iter().copied().fold(0.0, f64::max);
+            let slow = outage.search > SEARCH_GOAL || outage.write > WRITE_GOAL || outage.dropped > 0;
+            if (single && slow) || slowest > REFUSAL_GOAL {
+                println!(
+                    "missed a goal: {:?} of {:?} at {:.1}-{:.1} s (Unix {:.1}): search {:.2} s, write {:.2} s, {} dropped, refusal {slowest:.2} s",
+                    fault.kind,
+                    fault.victims,
+                    seconds(fault.began),
+                    seconds(fault.lifted),
+                    seconds(history.began + fault.began),
+                    outage.search,
+                    outage.write,
+                    outage.dropped
+                );
+            }
+            self.refusals.extend(refusals);
+            self.outages
+                .entry((fault.kind, single))
+                .or_default()
+                .push((outage, seconds(fault.recovered - fault.lifted)));
+        }
+    }
+
+    /// Prints the sums.
+    pub fn print(&self) {
+        let Report { runs, spans, requests, answers, hits, deletions, keys, .. } = self;
+        let faults: usize = self.outages.values().map(Vec::len).sum();
+        println!("{runs} run(s): {faults} faults, {spans} spans acknowledged, {requests} requests");
+        println!("checked {answers} answers with {hits} spans in them, {deletions} deletions and {keys} revoked keys");
+        if faults == 0 {
+            return;
+        }
+        println!("longest wait in each fault on the nodes spared, in seconds (median, worst, faults over the goal):");
+        println!(
+            "{:28}{:>7}{:>18}{:>18}{:>14}{:>14}",
+            "fault", "count", "search", "write", "SDK dropped", "ready again"
+        );
+        for ((kind, single), outages) in &self.outages {
+            let name = format!("{kind:?}{}", if kind.is_within_minority() && !single { " (two nodes)" } else { "" });
+            print_row(&name, outages.iter());
+        }
+        print_row(
+            "any single failure",
+            self.outages.iter().filter(|((_, single), _)| *single).flat_map(|(_, all)| all),
+        );
+        let late = self.refusals.iter().filter(|&&took| took > REFUSAL_GOAL).count();
+        let slowest = self.refusals.iter().copied().fold(0.0, f64::max);
+        println!(
+            "without a majority: {} requests, the longest kept {slowest:.2} s, {late} over 5 s",
+            self.refusals.len()
+        );
+    }
+}
+
+fn print_row<'a>(name: &str, outages: impl Iterator<Item = &'a (Outage, f64)>) {
+    let (outages, recoveries): (Vec<Outage>, Vec<f64>) = outages.copied().unzip();
+    if outages.is_empty() {
+        return;
+    }
+    let spread =
+        |times: &[f64]| format!("{:.2} {:5.2}", percentile(times.to_vec(), 0.5), percentile(times.to_vec(), 1.0));
+    let column = |time: fn(&Outage) -> f64, goal: f64| {
+        let times = Vec::from_iter(outages.iter().map(time));
+        format!("{} {:3}", spread(&times), times.iter().filter(|&&time| time > goal).count())
+    };
+    let sum = |part: fn(&Outage) -> usize| outages.iter().map(part).sum::<usize>();
+    println!(
+        "{name:28}{:>7}{:>18}{:>18}{:>14}{:>14}",
+        outages.len(),
+        column(|outage| outage.search, SEARCH_GOAL),
+        column(|outage| outage.write, WRITE_GOAL),
+        format!("{}/{}", sum(|outage| outage.dropped), sum(|outage| outage.exports)),
+        spread(&recoveries),
+    );
+}
+
+/// For faults made from outside: each period in which some probe waited over a second, and how each node fared.
+pub fn print_gaps(history: &History) {
+    let mut slow =
+        Vec::from_iter(history.waits.iter().filter(|wait| wait.probe != Probe::Sdk && wait.end - wait.start > SECOND));
+    slow.sort_by_key(|wait| wait.start);
+    let mut gaps: Vec<(Time, Time)> = Vec::new();
+    for wait in slow {
+        match gaps.last_mut() {
+            Some((_, end)) if wait.start <= *end => *end = wait.end.max(*end),
+            _ => gaps.push((wait.start, wait.end)),
+        }
+    }
+    println!("{} gaps in service; by node, the longest search/write wait and slowest 503 in seconds:", gaps.len());
+    for (start, end) in gaps {
+        let describe = |node| {
+            let waits = history.waits.iter().filter(|wait| wait.node == node && wait.end > start && wait.start < end);
+            let Outage { search, write, dropped, .. } = Outage::of(waits);
+            let refused = |attempt: &&Attempt| {
+                attempt.node == node && attempt.status == 503 && (start..end).contains(&attempt.start)
+            };
+            let refusal = small_attempts(history).filter(refused).map(|attempt| attempt.end - attempt.start).max();
+            let refusal = refusal.map_or(String::new(), |took| format!(" 503 {:.1}", seconds(took)));
+            let dropped = if dropped > 0 { format!(" SDK dropped {dropped}") } else { String::new() };
+            format!("{search:.2}/{write:.2}{refusal}{dropped}")
+        };
+        let nodes = Vec::from_iter((0..history.nodes).map(describe)).join(" | ");
+        println!(
+            "at {:6.1} s (Unix {:.1}) for {:4.1} s: {nodes}",
+            seconds(start),
+            seconds(history.began + start),
+            seconds(end - start)
+        );
+    }
+}
+
+/// Prints how often each promise was broken, and the first few cases with the fault before each.
+pub fn print_violations(history: &History, violations: &[Violation]) {
+    let mut by_promise = BTreeMap::<_, Vec<_>>::new();
+    violations.iter().for_each(|violation| by_promise.entry(violation.promise).or_default().push(violation));
+    for (promise, cases) in by_promise {
+        println!("VIOLATION {promise:?}, {} times", cases.len());
+        for Violation { time, detail, .. } in cases.iter().take(3) {
+            let fault = history.faults.iter().rfind(|fault| fault.began <= *time);
+            let fault = fault.map(|fault| {
+                format!(", after {:?} of {:?} at {:.1} s", fault.kind, fault.victims, seconds(fault.began))
+            });
+            let time = if *time == NEVER { "the end".into() } else { format!("{:.3} s", seconds(*time)) };
+            println!("  at {time}{}: {detail}", fault.unwrap_or_default());
+        }
+    }
+}

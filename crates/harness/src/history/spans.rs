@@ -1,0 +1,186 @@
+//! The spans that the check sends, and the questions that it asks about them.
+//!
+//! A team's spans are grouped in chapters of a few hundred. Each span holds its chapter's word, so one search returns
+//! all that a snapshot has of a chapter. Every team uses the same ids and words, so that any mixing of teams shows.
+
+use std::fmt::Write;
+
+use serde::{Deserialize, Serialize};
+
+use super::record::CopyId;
+use crate::client::{Hit, Order, Search};
+use crate::otlp::{self, Origin, Record, Span, Status, Value};
+use crate::rng::{Rng, mix};
+
+/// The traces in a chapter.
+pub const TRACES: u8 = 8;
+const SERVICE: &str = "history";
+/// A word that every span has.
+pub const EVERYWHERE: &str = "tidemark";
+const FIRST_START: u64 = 1_750_000_000 * NANOS;
+const NANOS: u64 = 1_000_000_000;
+
+/// What hits are ordered by: start time, trace id and span id.
+pub type SortKey = (u64, u128, u64);
+
+/// Which span of a team.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Identity {
+    /// Its chapter.
+    pub chapter: u32,
+    /// Its trace within the chapter.
+    pub trace: u8,
+    /// Its number within the chapter.
+    pub span: u16,
+}
+
+/// The id of a chapter's trace.
+pub fn trace_id(chapter: u32, trace: u8) -> u128 {
+    let number = u64::from(chapter) << 8 | u64::from(trace);
+    u128::from(mix(number + 1)) << 64 | u128::from(number)
+}
+
+impl Identity {
+    /// Chapters overlap in time, one span in twenty starts hours early as a root does, and pairs of spans share an id.
+    pub fn key(self) -> SortKey {
+        let mut rng = Rng::new(&[self.chapter.into(), self.span.into()]);
+        let early = if rng.chance(0.05) { rng.below(20_000) as u64 * NANOS } else { 0 };
+        // Coarse, so that starts often tie; the last digit keeps a pair apart.
+        let within = rng.below(300) as u64 * (NANOS / 100) + u64::from(self.span % 2);
+        let start = FIRST_START + u64::from(self.chapter) * NANOS + within - early;
+        (start, trace_id(self.chapter, self.trace), u64::from(self.span / 2) + 1)
+    }
+}
+
+/// One version of a span.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draft {
+    /// Which span.
+    pub id: Identity,
+    /// Its length in seconds, which ranks it among the span's copies. At 0 it is still running.
+    pub stage: u8,
+    /// About how many bytes of text it has.
+    pub size: usize,
+}
+
+fn words(mut rng: Rng, bytes: usize) -> String {
+    let mut text = String::with_capacity(bytes + 64);
+    while text.len() < bytes {
+        let _ = write!(text, "w{} ", rng.below(3_000));
+    }
+    text
+}
+
+/// The copy that a span's name claims it to be.
+pub fn copy_named(name: &str) -> Option<CopyId> {
+    let (batch, index) = name.strip_prefix('b')?.split_once('.')?;
+    Some(CopyId(batch.parse().ok()?, index.parse().ok()?))
+}
+
+impl Draft {
+    fn name(copy: CopyId) -> String {
+        format!("b{}.{}", copy.0, copy.1)
+    }
+
+    fn end(&self) -> u64 {
+        self.id.key().0 + u64::from(self.stage) * NANOS
+    }
+
+    /// The span to send. Half of its text is shared with the rest of its trace.
+    pub fn span(&self, copy: CopyId) -> Span {
+        let (start, trace, span) = self.id.key();
+        let shared = words(Rng::new(&[trace as u64]), self.size / 2);
+        let mut own = words(Rng::new(&[copy.0 as u64, copy.1 as u64]), self.size / 2);
+        let state = if self.stage == 0 { "still running" } else { "running still" };
+        let _ = write!(own, "{EVERYWHERE} c{} {state}", self.id.chapter);
+        Span {
+            trace_id: trace.to_be_bytes().into(),
+            span_id: span.to_be_bytes().into(),
+            name: Draft::name(copy),
+            start_time_unix_nano: start,
+            end_time_unix_nano: self.end(),
+            attributes: vec![
+                otlp::text("input.value", shared),
+                otlp::text("output.value", own),
+                otlp::attribute("stage", Value::IntValue(self.stage.into())),
+            ],
+            status: Some(Status { code: if self.stage == 0 { 1 } else { 2 }, ..Status::default() }),
+            ..Span::default()
+        }
+    }
+
+    /// Whether a hit describes this copy.
+    pub fn is_hit(&self, copy: CopyId, hit: &Hit) -> bool {
+        let (start, trace, span) = self.id.key();
+        (hit.start_time_unix_nano, hit.end_time_unix_nano) == (start, self.end())
+            && hit.trace_id == hex::encode(trace.to_be_bytes())
+            && hit.span_id == hex::encode(span.to_be_bytes())
+            && hit.name == Draft::name(copy)
+            && hit.service == SERVICE
+            && hit.parent_span_id.is_none()
+            && hit.status == if self.stage == 0 { "ok" } else { "error" }
+    }
+
+    /// Whether a span that was read back is this copy, as it was sent.
+    pub fn is_record(&self, copy: CopyId, record: &Record) -> bool {
+        record.span == self.span(copy) && record.origin == Origin::service(SERVICE)
+    }
+}
+
+/// The spans of a batch.
+pub fn records(batch: usize, drafts: &[Draft]) -> Vec<Record> {
+    let origin = Origin::service(SERVICE);
+    let record =
+        |(index, draft): (usize, &Draft)| Record { origin: origin.clone(), span: draft.span(CopyId(batch, index)) };
+    drafts.iter().enumerate().map(record).collect()
+}
+
+/// What a read asks for. The default is all of a team's spans, newest first.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Scope {
+    /// The first and last chapter.
+    pub chapters: Option<(u32, u32)>,
+    /// Only this trace of the first chapter.
+    pub trace: Option<u8>,
+    /// Only spans with the phrase "still running", or only those without. A replacement changes which it is.
+    pub running: Option<bool>,
+    /// The order.
+    pub oldest_first: bool,
+}
+
+impl Scope {
+    /// A whole trace, in the order of trace reads.
+    pub fn trace(chapter: u32, trace: u8) -> Scope {
+        Scope { chapters: Some((chapter, chapter)), trace: Some(trace), running: None, oldest_first: true }
+    }
+
+    /// Whether some copy of this span could match.
+    pub fn covers(&self, id: Identity) -> bool {
+        self.chapters.is_none_or(|(first, last)| (first..=last).contains(&id.chapter))
+            && self.trace.is_none_or(|trace| trace == id.trace)
+    }
+
+    /// Whether this copy matches.
+    pub fn matches(&self, draft: &Draft) -> bool {
+        self.covers(draft.id) && self.running.is_none_or(|running| running == (draft.stage == 0))
+    }
+
+    /// The search that asks for it. Small pages get snippets, and searches of some chapters a count.
+    pub fn search(&self, limit: usize) -> Search {
+        let chapters = |(first, last)| Vec::from_iter((first..=last).map(|chapter| format!("c{chapter}"))).join(" OR ");
+        let state = match self.running {
+            None => "",
+            Some(true) => "\"still running\"",
+            Some(false) => "NOT \"still running\"",
+        };
+        let trace = self.chapters.zip(self.trace).map(|((chapter, _), trace)| trace_id(chapter, trace));
+        Search {
+            limit,
+            order: if self.oldest_first { Order::Oldest } else { Order::Newest },
+            count: self.chapters.is_some() && limit % 2 == 0,
+            snippets: limit <= 20,
+            trace_id: trace.map(|id| hex::encode(id.to_be_bytes())),
+            ..Search::new(format!("({}) {state}", self.chapters.map_or(EVERYWHERE.into(), chapters)))
+        }
+    }
+}
