@@ -156,7 +156,7 @@ impl Core {
         let stream = stream(team, extent);
         let held = self.tails.entry(stream, false);
         let tail = held.tail.clone().read_owned().await;
-        if tail.batches() >= batches && tail.is_indexed() {
+        if tail.indexed_batches() >= batches {
             return Ok(tail);
         }
         drop(tail);
@@ -175,14 +175,16 @@ impl Core {
     ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
         let work = self.engine.work(team_of(stream), Class::Search);
         let mut tail = held.tail.clone().write_owned().await;
-        if tail.batches() >= batches && tail.is_indexed() {
+        if tail.indexed_batches() >= batches {
             return Ok(tail.downgrade());
         }
         let _turn = self.tails.replays.acquire().await;
         self.metrics.tail_replays.inc();
-        while tail.batches() < batches {
-            let records = self.journal.read(stream, tail.batches(), REPLAY_BYTES).await?;
-            if records.is_empty() {
+        while tail.indexed_batches() < batches {
+            let is_behind = tail.batches() < batches;
+            let records =
+                if is_behind { self.journal.read(stream, tail.batches(), REPLAY_BYTES).await? } else { Vec::new() };
+            if is_behind && records.is_empty() {
                 return Err(Fault::elsewhere("the extent has left the journal"));
             }
             let replayed = work.run(async move {

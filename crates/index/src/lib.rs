@@ -24,4 +24,4 @@ pub use model::{Facets, Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Sea
 pub use seal::{seal, seal_memory};
 pub use segment::{Fingerprint, Fingerprints, Segment, Written};
 pub use source::Source;
-pub use tail::Tail;
+pub use tail::{Prepared, Tail};

@@ -41,10 +41,10 @@ impl NameList {
         self.text.capacity() + heap(&self.ends)
     }
 
-    /// Writes how many names there are from `first` on, then each after its length.
-    pub fn write(&self, first: u32, out: &mut Vec<u8>) {
-        put_len(out, (self.len() - first) as usize);
-        (first..self.len()).for_each(|id| put_bytes(out, self.get(id).as_bytes()));
+    /// Writes how many names there are, then each after its length.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        put_len(out, self.ends.len());
+        self.iter().for_each(|name| put_bytes(out, name.as_bytes()));
     }
 
     pub fn read(bytes: &mut Cursor) -> Result<NameList> {

@@ -41,7 +41,7 @@ pub fn seal_memory(tail: &Tail) -> usize {
 }
 
 fn keys_at_most(tail: &Tail, spans: usize) -> u64 {
-    (tail.stream.terms.len() + CONTEXT * tail.stream.pieces.len() + spans) as u64 + u64::from(tail.fields.list.len())
+    (tail.stream.terms.len() + CONTEXT * tail.stream.pieces.len() + spans) as u64 + u64::from(tail.fields.len())
 }
 
 /// Writes what `keep` keeps of a tail's committed batches: as one segment, or as several, split by start time, if it
@@ -66,7 +66,7 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
         starts: vec![UNPLACED; tail.stream.pieces.len()],
         counts: vec![0; tail.stream.dictionary.len()],
         origins: Renumbering::new(tail.origins()),
-        fields: Renumbering::new(tail.fields.list.len() as usize),
+        fields: Renumbering::new(tail.fields.len() as usize),
         placed: Vec::new(),
         terms: Vec::new(),
     };
@@ -133,7 +133,7 @@ impl<'a> Sealer<'a> {
         holders.finish(&mut writer, &origin_rows).await?;
 
         let mut fields = NameList::default();
-        self.fields.old.iter().for_each(|&field| fields.push(self.tail.fields.list.get(field)));
+        self.fields.old.iter().for_each(|&field| fields.push(self.tail.fields.get(field)));
         self.placed.drain(..).for_each(|(piece, _)| self.starts[piece as usize] = UNPLACED);
         self.terms.drain(..).for_each(|term| self.counts[term as usize] = 0);
         self.origins.clear();

@@ -175,29 +175,24 @@ impl Core {
         done: oneshot::Sender<Outcome<(u64, u32)>>,
     ) {
         let (own, held) = (claim.own.clone(), claim.held.clone());
-        let mut tail = held.tail.clone().write_owned().await;
-        let batch = tail.batches();
-        let (mut tail, record) = work
-            .run(async move {
-                let record = tail.append(&spans).await;
-                (tail, record)
+        // The tail is locked for writing only in short steps, so that its searches never wait for a large span.
+        let tail = held.tail.clone();
+        let added = work.run(async move {
+            let (prepared, record) = tail.read().await.prepare(&spans).await;
+            let mut tail = tail.write().await;
+            tail.add(prepared);
+            (tail.batches() - 1, record)
+        });
+        let (batch, record) = added.await;
+        let indexed = async {
+            let tail = held.tail.clone();
+            work.run(async move {
+                while !tail.write().await.index_some() {
+                    tidewrack_index::pause().await;
+                }
             })
             .await;
-        let replicated = async {
-            let outcome = self.replicate(&own, batch, record).await;
-            claim.finish(outcome.is_ok().then_some(batch));
-            if outcome.is_err() {
-                self.retire(&own);
-            }
-            done.send(outcome.map(|()| (own.id, batch))).ok();
-        };
-        let indexed = async {
-            let tail = work
-                .run(async move {
-                    tail.index().await;
-                    tail
-                })
-                .await;
+            let tail = held.tail.read().await;
             self.weigh(&held, &tail);
             if self.is_full(&own, &tail) {
                 self.retire(&own);
@@ -205,6 +200,12 @@ impl Core {
             }
             drop((tail, lane));
         };
-        futures::join!(replicated, indexed);
+        // The reply waits for both, so a committed batch is always searchable on its writer.
+        let (outcome, ()) = futures::join!(self.replicate(&own, batch, record), indexed);
+        claim.finish(outcome.is_ok().then_some(batch));
+        if outcome.is_err() {
+            self.retire(&own);
+        }
+        done.send(outcome.map(|()| (own.id, batch))).ok();
     }
 }

@@ -111,7 +111,7 @@ impl RowWriter {
         tables.add(Table::Rows, (self.origins.len() - self.grid.len()) as u32, extras, |out| {
             write_grid(&self.grid, out);
             put_bytes(out, &self.traces);
-            self.labels.list.write(0, out);
+            self.labels.list.write(out);
             out.append(&mut self.ids);
         });
         self.grid.clear();

@@ -113,7 +113,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
     /// Ends the segment with its fields and footer, and then writes its filter.
     pub async fn finish(mut self, fields: &NameList, origins: u32) -> Result<(Segment, Directory)> {
         let mut names = Vec::new();
-        fields.write(0, &mut names);
+        fields.write(&mut names);
         fields.iter().for_each(|field| self.keys.add_field(field));
         let tables = &mut self.tables;
         let fields_at = tables.len();

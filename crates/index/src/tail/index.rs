@@ -4,8 +4,8 @@ use foldhash::HashMap;
 use tidewrack_spans::text::{Mode, Tokenizer};
 
 use super::dictionary::{Dictionary, GAP};
-use super::{Tail, Texts};
-use crate::budget::{self, Pace, heap};
+use super::{SpanEntry, Tail, Texts, Values};
+use crate::budget::heap;
 use crate::codec::utf8;
 use crate::recipe::Run;
 use crate::term::CONTEXT;
@@ -14,6 +14,8 @@ use crate::term::CONTEXT;
 pub(crate) type TermIds = [u32; CONTEXT];
 
 const NO_PIECE: u32 = u32::MAX;
+/// About how long a step of indexing takes, in nanoseconds.
+const STEP: usize = 1_500_000;
 /// Tokens that are looked up together.
 const QUEUE: usize = 1024;
 
@@ -94,6 +96,24 @@ impl Stream {
         self.pieces.partition_point(|piece| piece.end() <= position)
     }
 
+    fn recipes(&mut self, kind: usize) -> &mut Recipes {
+        if kind == 0 { &mut self.origins } else { &mut self.spans }
+    }
+
+    /// Merges a batch's spans into the order from its end, where most of them belong.
+    fn extend_order(&mut self, spans: &[SpanEntry], batch_order: &[u32]) {
+        let order = &mut self.order;
+        let (first, mut old) = (order.len() as u32, order.len());
+        order.resize(old + batch_order.len(), 0);
+        for (before, span) in batch_order.iter().map(|index| first + index).enumerate().rev() {
+            let stays = |&other: &u32| spans[other as usize].key <= spans[span as usize].key;
+            let staying = if order[..old].last().is_none_or(stays) { old } else { order[..old].partition_point(stays) };
+            order.copy_within(staying..old, staying + before + 1);
+            order[staying + before] = span;
+            old = staying;
+        }
+    }
+
     #[inline]
     fn known_piece(&self, text: u32, before: &TermIds) -> Option<Piece> {
         let first = self.pieces.get(self.first_pieces[text as usize] as usize)?;
@@ -150,72 +170,79 @@ impl Stream {
     }
 }
 
+/// A batch that waits to be indexed, and how far that has come.
+#[derive(Debug)]
+pub(super) struct Unindexed {
+    /// Those of its origins, and those of its spans.
+    values: [Values; 2],
+    order: Vec<u32>,
+    /// Which of the two, which owner and entry of it, and which text of that entry is next.
+    kind: usize,
+    owner: usize,
+    entry: usize,
+    text: u32,
+    context: TermIds,
+}
+
+impl Unindexed {
+    pub fn new(origins: Values, spans: Values, order: Vec<u32>) -> Unindexed {
+        Unindexed { values: [origins, spans], order, kind: 0, owner: 0, entry: 0, text: 0, context: [GAP; CONTEXT] }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.values.iter().map(Values::memory).sum::<usize>() + heap(&self.order)
+    }
+}
+
 impl Tail {
-    /// Tokenizes what [`Tail::append`] and [`Tail::replay`] added. Until then, searches and seals don't see it.
-    /// The future must run to its end.
-    pub async fn index(&mut self) {
-        let mut stream = std::mem::take(&mut self.stream);
-        stream.first_pieces.resize(self.texts.len(), NO_PIECE);
-        let (mut tokenizer, mut pace) = (Tokenizer::new(), Pace::default());
-        let (mut origins, mut spans) = (std::mem::take(&mut stream.origins), std::mem::take(&mut stream.spans));
-        for (values, recipes) in [
-            (std::mem::take(&mut self.unindexed_origins), &mut origins),
-            (std::mem::take(&mut self.unindexed_spans), &mut spans),
-        ] {
-            for values in values.owners(0) {
-                self.index_values(values, &mut stream, &mut recipes.runs, &mut tokenizer, &mut pace).await;
+    /// Indexes for a millisecond or two, and returns whether all that was added is now indexed. A batch becomes
+    /// searchable as a whole, and those before it stay so all the while.
+    pub fn index_some(&mut self) -> bool {
+        let Tail { chunks, texts, spans, unindexed, stream, .. } = self;
+        stream.first_pieces.resize(texts.len(), NO_PIECE);
+        let (mut tokenizer, mut nanos) = (Tokenizer::new(), 0);
+        while nanos < STEP
+            && let Some(batch) = unindexed.front_mut()
+        {
+            let Some(values) = batch.values.get(batch.kind) else {
+                stream.extend_order(spans, &batch.order);
+                nanos += 20 * batch.order.len();
+                unindexed.pop_front();
+                continue;
+            };
+            let Some(&end) = values.ends.get(batch.owner) else {
+                (batch.kind, batch.owner, batch.entry) = (batch.kind + 1, 0, 0);
+                continue;
+            };
+            if batch.entry == end {
+                let recipes = stream.recipes(batch.kind);
                 recipes.ends.push(recipes.runs.len());
+                batch.owner += 1;
+                continue;
             }
-        }
-        (stream.origins, stream.spans) = (origins, spans);
-        self.extend_order(&mut stream.order).await;
-        self.stream = stream;
-    }
 
-    async fn index_values(
-        &self,
-        values: &[Texts],
-        stream: &mut Stream,
-        runs: &mut Vec<Run>,
-        tokenizer: &mut Tokenizer,
-        pace: &mut Pace,
-    ) {
-        let mut context = [GAP; CONTEXT];
-        for &Texts { first, count, field, opens } in values {
+            let Texts { first, count, field, opens } = values.texts[batch.entry];
+            let (id, opens) = (first + batch.text, opens && batch.text == 0);
             if opens {
-                context = [GAP; CONTEXT];
+                batch.context = [GAP; CONTEXT];
             }
-            for text in first..first + count {
-                let mut nanos = 10;
-                let piece = stream.known_piece(text, &context).unwrap_or_else(|| {
-                    let (bytes, form) = self.text(text);
-                    nanos += 100 + 6 * bytes.len();
-                    let words = form.and_then(|form| Some((utf8(bytes).ok()?, form.mode())));
-                    stream.add_piece(text, words, context, tokenizer)
-                });
-                if piece.len > 0 {
-                    context = piece.after;
-                }
-                Run { start: piece.start, len: piece.len, field, opens: opens && text == first }.push_to(runs);
-                pace.spent(nanos).await;
+            let piece = stream.known_piece(id, &batch.context).unwrap_or_else(|| {
+                let text = &texts[id as usize];
+                let (bytes, form) = text.of(&chunks[text.chunk as usize]);
+                nanos += 100 + 5 * bytes.len();
+                let words = form.and_then(|form| Some((utf8(bytes).ok()?, form.mode())));
+                stream.add_piece(id, words, batch.context, &mut tokenizer)
+            });
+            if piece.len > 0 {
+                batch.context = piece.after;
+            }
+            Run { start: piece.start, len: piece.len, field, opens }.push_to(&mut stream.recipes(batch.kind).runs);
+            nanos += 20;
+            batch.text += 1;
+            if batch.text == count {
+                (batch.entry, batch.text) = (batch.entry + 1, 0);
             }
         }
-    }
-
-    /// Merges the new spans into the order from its end, where most of them belong.
-    async fn extend_order(&self, order: &mut Vec<u32>) {
-        let key = |number: u32| self.spans[number as usize].key;
-        let mut new: Vec<_> = (order.len() as u32..self.spans.len() as u32).map(|at| (key(at), at)).collect();
-        budget::sort(&mut new).await;
-        let mut old = order.len();
-        order.resize(self.spans.len(), 0);
-        let mut pace = Pace::default();
-        while let Some((new_key, number)) = new.pop() {
-            let staying = order[..old].partition_point(|&other| key(other) <= new_key);
-            order.copy_within(staying..old, staying + new.len() + 1);
-            order[staying + new.len()] = number;
-            old = staying;
-            pace.spent(100).await;
-        }
+        unindexed.is_empty()
     }
 }

@@ -1,29 +1,40 @@
 //! The tail: an extent's spans in memory, searchable as they come.
 //!
-//! Appending does only what the log record needs: it cuts values and keeps the texts that are new. Indexing then
-//! tokenizes those into the position stream, while the record replicates. There is no inverted index. The stream is a
-//! flat array of term numbers, which a search scans and a seal sorts.
+//! A batch goes in by three steps, and searches of the earlier batches can run during the first and between the rest:
+//!
+//! 1. [`Tail::prepare`] cuts values and keeps the texts that are new, which is all that the log record needs.
+//! 2. [`Tail::add`] takes the result in.
+//! 3. [`Tail::index_some`] tokenizes the new texts into the position stream, while the record replicates.
+//!
+//! There is no inverted index. The stream is a flat array of term numbers, which a search scans and a seal sorts. It
+//! depends only on the records, so a [`Place`](crate::Place) from one holder of an extent is good on every other.
 
-mod append;
 mod dictionary;
 mod index;
 mod parts;
+mod prepare;
 mod reader;
 mod record;
 mod scan;
 
-use foldhash::HashMap;
-use hashbrown::HashTable;
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewrack_spans::otlp::Span;
 use tidewrack_spans::{SpanId, SpanKey, Status};
 
 pub(crate) use self::dictionary::GAP;
+use self::index::Unindexed;
 pub(crate) use self::index::{Piece, Stream, TermIds};
+use self::prepare::Known;
 pub(crate) use self::reader::TailReader;
-use crate::budget::heap;
-use crate::form::{Form, Style};
-use crate::names::Names;
+use crate::budget::{self, heap};
+use crate::form::Form;
+use crate::names::NameList;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
+use crate::{Result, pause};
 
 /// The spans of one extent.
 #[derive(Debug, Default)]
@@ -32,23 +43,39 @@ pub struct Tail {
     chunks: Vec<Vec<u8>>,
     chunk_bytes: usize,
     texts: Vec<Text>,
-    /// The numbers of appended texts, by a hash of their bytes.
-    known_texts: HashTable<(u32, u32)>,
-    /// The texts of each long string, by a seeded hash of it. A string that is sent again is not cut again.
-    remembered: HashMap<u128, Remembered>,
-    remembered_texts: Vec<u32>,
-    /// Origins by their digest.
-    known_origins: HashMap<u128, u32>,
-    hasher: foldhash::fast::RandomState,
-    pub(crate) fields: Names,
+    pub(crate) fields: NameList,
     /// Span names and services.
-    labels: Names,
-    origins: Vec<OriginEntry>,
+    labels: NameList,
+    /// The service of each origin.
+    services: Vec<u32>,
     spans: Vec<SpanEntry>,
-    /// The values of the origins and spans that are not indexed yet.
-    unindexed_origins: Unindexed,
-    unindexed_spans: Unindexed,
+    /// What the writer knows of the above. A batch in preparation has it, and if that is lost so is only some sharing.
+    known: Mutex<Known>,
+    unindexed: VecDeque<Unindexed>,
     pub(crate) stream: Stream,
+}
+
+/// A batch that is ready for [`Tail::add`].
+#[derive(Debug)]
+pub struct Prepared {
+    batch: Batch,
+    known: Known,
+}
+
+/// What a batch adds to a tail. Its numbers go on from those of the tail.
+#[derive(Debug, Default)]
+struct Batch {
+    number: u32,
+    chunk: Vec<u8>,
+    texts: Vec<Text>,
+    fields: NameList,
+    labels: NameList,
+    services: Vec<u32>,
+    spans: Vec<SpanEntry>,
+    origin_values: Values,
+    span_values: Values,
+    /// The indexes of its spans in order of key.
+    order: Vec<u32>,
 }
 
 /// Distinct bytes: a piece without its context, or part of a skeleton.
@@ -59,19 +86,6 @@ struct Text {
     len: u32,
     /// `None` for skeleton.
     form: Option<Form>,
-}
-
-#[derive(Debug, Clone, Copy)]
-struct Remembered {
-    at: u32,
-    len: u32,
-    /// Set for a JSON string that is lifted.
-    style: Option<Style>,
-}
-
-#[derive(Debug, Clone, Copy)]
-struct OriginEntry {
-    service: u32,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -98,15 +112,34 @@ struct Texts {
 
 /// The values of several owners, one after another.
 #[derive(Debug, Default)]
-struct Unindexed {
+struct Values {
     texts: Vec<Texts>,
     /// Where each owner's end.
     ends: Vec<usize>,
 }
 
-impl Unindexed {
-    fn owners(&self, first: usize) -> impl Iterator<Item = &[Texts]> {
-        (first..self.ends.len()).map(|at| &self.texts[at.checked_sub(1).map_or(0, |at| self.ends[at])..self.ends[at]])
+impl Values {
+    fn owners(&self) -> impl Iterator<Item = &[Texts]> {
+        std::iter::once(&0).chain(&self.ends).zip(&self.ends).map(|(&start, &end)| &self.texts[start..end])
+    }
+
+    fn memory(&self) -> usize {
+        heap(&self.texts) + heap(&self.ends)
+    }
+}
+
+impl Text {
+    #[inline]
+    fn of<'a>(&self, chunk: &'a [u8]) -> (&'a [u8], Option<Form>) {
+        (&chunk[self.at as usize..][..self.len as usize], self.form)
+    }
+}
+
+impl Batch {
+    async fn sort(&mut self) {
+        let mut keys: Vec<_> = self.spans.iter().map(|span| span.key).zip(0..).collect();
+        budget::sort(&mut keys).await;
+        self.order = keys.into_iter().map(|(_, index)| index).collect();
     }
 }
 
@@ -116,14 +149,65 @@ impl Tail {
         Tail::default()
     }
 
+    /// Takes in the next batch, quickly.
+    ///
+    /// # Panics
+    ///
+    /// If another batch was added since this one was prepared.
+    pub fn add(&mut self, prepared: Prepared) {
+        let Prepared { mut batch, known } = prepared;
+        assert_eq!(batch.number, self.batches(), "batches are added in the order they were prepared in");
+        *self.known.get_mut() = known;
+        batch.fields.iter().for_each(|field| self.fields.push(field));
+        batch.labels.iter().for_each(|label| self.labels.push(label));
+        self.chunk_bytes += batch.chunk.len();
+        self.chunks.push(batch.chunk);
+        self.texts.append(&mut batch.texts);
+        self.services.append(&mut batch.services);
+        if self.spans.is_empty() {
+            self.spans = batch.spans;
+        } else {
+            self.spans.append(&mut batch.spans);
+        }
+        self.unindexed.push_back(Unindexed::new(batch.origin_values, batch.span_values, batch.order));
+    }
+
+    /// [`Tail::prepare`] and [`Tail::add`] in one. Returns the log record.
+    pub async fn append(&mut self, spans: &[Span]) -> Bytes {
+        let (prepared, record) = self.prepare(spans).await;
+        self.add(prepared);
+        record
+    }
+
+    /// Adds the next batch from its log record. An error leaves the tail as it was.
+    pub async fn replay(&mut self, record: &[u8]) -> Result<()> {
+        let mut batch = self.read_record(record).await?;
+        batch.sort().await;
+        let known = std::mem::take(self.known.get_mut());
+        self.add(Prepared { batch, known });
+        Ok(())
+    }
+
+    /// Indexes all that was added.
+    pub async fn index(&mut self) {
+        while !self.index_some() {
+            pause().await;
+        }
+    }
+
     /// Whether every batch is ready for searching and sealing.
     pub fn is_indexed(&self) -> bool {
-        self.stream.order.len() == self.spans.len()
+        self.unindexed.is_empty()
     }
 
     /// How many batches it holds.
     pub fn batches(&self) -> u32 {
         self.chunks.len() as u32
+    }
+
+    /// How many of them are ready for searching and sealing.
+    pub fn indexed_batches(&self) -> u32 {
+        self.batches() - self.unindexed.len() as u32
     }
 
     /// How many copies of spans it holds.
@@ -138,19 +222,15 @@ impl Tail {
 
     /// The memory that it holds.
     pub fn memory(&self) -> usize {
-        let unindexed = [&self.unindexed_origins, &self.unindexed_spans];
         self.chunk_bytes
             + heap(&self.chunks)
             + heap(&self.texts)
-            + self.known_texts.allocation_size()
-            + self.known_origins.capacity() * size_of::<(u128, u32)>()
-            + self.remembered.capacity() * size_of::<(u128, Remembered)>()
-            + heap(&self.remembered_texts)
             + self.fields.memory()
             + self.labels.memory()
-            + heap(&self.origins)
+            + heap(&self.services)
             + heap(&self.spans)
-            + unindexed.iter().map(|values| heap(&values.texts) + heap(&values.ends)).sum::<usize>()
+            + self.known.lock().memory()
+            + self.unindexed.iter().map(Unindexed::memory).sum::<usize>()
             + self.stream.memory()
     }
 
@@ -158,7 +238,7 @@ impl Tail {
     #[inline]
     pub(crate) fn text(&self, id: u32) -> (&[u8], Option<Form>) {
         let text = &self.texts[id as usize];
-        (&self.chunks[text.chunk as usize][text.at as usize..][..text.len as usize], text.form)
+        text.of(&self.chunks[text.chunk as usize])
     }
 
     pub(crate) fn largest_text(&self) -> usize {
@@ -166,7 +246,7 @@ impl Tail {
     }
 
     pub(crate) fn origins(&self) -> usize {
-        self.origins.len()
+        self.services.len()
     }
 
     /// The span that came `number`th, which is also the number of its recipe.
@@ -178,8 +258,8 @@ impl Tail {
             end: span.end,
             parent: span.parent,
             status: span.status,
-            name: self.labels.list.get(span.name),
-            service: self.labels.list.get(self.origins[span.origin as usize].service),
+            name: self.labels.get(span.name),
+            service: self.labels.get(self.services[span.origin as usize]),
             size: span.size.into(),
             digest: u128::from_le_bytes(span.digest),
             saved: saved.get(span.batch as usize).map_or(0, |&saved| saved),

@@ -26,7 +26,7 @@ pub(crate) struct TailReader<'a, I> {
 impl Tail {
     /// Fails unless every committed batch is here and indexed: a holder never answers with what it happens to have.
     pub(crate) fn check_holds(&self, saved: &[u64]) -> Result<()> {
-        let ready = self.spans.get(self.stream.order.len()).map_or(self.batches(), |unindexed| unindexed.batch);
+        let ready = self.indexed_batches();
         if saved.iter().skip(ready as usize).any(|&saved| saved != 0) {
             return Err(Error::Unavailable(format!("the tail has only {ready} of its committed batches ready")));
         }
@@ -101,7 +101,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
     }
 
     async fn fields(&self) -> Result<Cow<'_, NameList>> {
-        Ok(Cow::Borrowed(&self.tail.fields.list))
+        Ok(Cow::Borrowed(&self.tail.fields))
     }
 
     async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {

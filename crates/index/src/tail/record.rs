@@ -17,10 +17,10 @@
 use bytes::Bytes;
 use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
-use super::{OriginEntry, SpanEntry, Tail, Text, Texts, Unindexed};
+use super::{Batch, SpanEntry, Tail, Text, Texts, Values};
 use crate::Result;
 use crate::budget::Pace;
-use crate::codec::{self, Cursor, MAX_RAW_BYTES, after_step, corrupt, put_bytes, put_len, put_varint, step, utf8};
+use crate::codec::{self, Cursor, MAX_RAW_BYTES, after_step, corrupt, put_bytes, put_len, put_varint, step};
 use crate::form::Form;
 use crate::names::NameList;
 use crate::recipe::{Kinds, SKELETON};
@@ -31,136 +31,70 @@ const VERSION: u8 = 1;
 const FRAME: usize = 256 << 10;
 const LEVEL: i32 = 1;
 
-/// How much a tail held before a batch.
-pub(super) struct Counts {
-    fields: u32,
-    labels: u32,
-    texts: usize,
-    origins: usize,
-    spans: usize,
-    unindexed_origins: usize,
-    unindexed_spans: usize,
-}
-
-impl Counts {
-    pub fn of(tail: &Tail) -> Counts {
-        Counts {
-            fields: tail.fields.list.len(),
-            labels: tail.labels.list.len(),
-            texts: tail.texts.len(),
-            origins: tail.origins.len(),
-            spans: tail.spans.len(),
-            unindexed_origins: tail.unindexed_origins.ends.len(),
-            unindexed_spans: tail.unindexed_spans.ends.len(),
-        }
-    }
-}
-
-/// A record that is read and checked, but not yet part of the tail.
-struct Batch {
-    fields: NameList,
-    labels: NameList,
-    texts: Vec<Text>,
-    origins: Vec<OriginEntry>,
-    spans: Vec<SpanEntry>,
-    origin_values: Unindexed,
-    span_values: Unindexed,
-}
-
-impl Tail {
-    /// The record of the last batch.
-    pub(super) async fn record_since(&self, before: &Counts) -> Bytes {
+impl Batch {
+    pub(super) async fn record(&self) -> Bytes {
         let mut pace = Pace::default();
         let out = &mut Vec::new();
-        self.fields.list.write(before.fields, out);
-        self.labels.list.write(before.labels, out);
-        put_len(out, self.texts.len() - before.texts);
-        for text in &self.texts[before.texts..] {
+        self.fields.write(out);
+        self.labels.write(out);
+        put_len(out, self.texts.len());
+        for text in &self.texts {
             put_varint(out, text.len);
             put_varint(out, text.form.map_or(0, |form| 1 + u32::from(form.0)));
         }
-        put_len(out, self.origins.len() - before.origins);
-        let origin_values = self.unindexed_origins.owners(before.unindexed_origins);
-        for (origin, values) in self.origins[before.origins..].iter().zip(origin_values) {
-            put_varint(out, origin.service);
+        put_len(out, self.services.len());
+        for (&service, values) in self.services.iter().zip(self.origin_values.owners()) {
+            put_varint(out, service);
             write_values(values, out);
         }
-        put_len(out, self.spans.len() - before.spans);
-        for (span, values) in self.spans[before.spans..].iter().zip(self.unindexed_spans.owners(before.unindexed_spans))
-        {
+        put_len(out, self.spans.len());
+        for (span, values) in self.spans.iter().zip(self.span_values.owners()) {
             write_span(span, out);
             write_values(values, out);
             pace.spent(50 + 10 * values.len()).await;
         }
 
-        let batch = self.chunks.len() - 1;
         let mut record = vec![VERSION];
-        put_len(&mut record, batch);
+        put_varint(&mut record, self.number);
         pack(out, &mut record, &mut pace).await;
-        pack(&self.chunks[batch], &mut record, &mut pace).await;
+        pack(&self.chunk, &mut record, &mut pace).await;
         record.shrink_to_fit();
         record.into()
     }
+}
 
-    /// Adds the next batch from the record that [`Tail::append`] returned for it. An error leaves the tail as it was.
-    pub async fn replay(&mut self, record: &[u8]) -> Result<()> {
-        let mut record = Cursor(record);
+impl Tail {
+    /// Reads the next batch, and checks every number that could make the tail panic later.
+    pub(super) async fn read_record(&self, record: &[u8]) -> Result<Batch> {
+        let (mut record, number, pace) = (Cursor(record), self.batches(), &mut Pace::default());
         if record.byte()? != VERSION {
             return Err(corrupt("a log record has an unknown version"));
         }
-        if record.u32()? != self.batches() {
+        if record.u32()? != number {
             return Err(corrupt("a log record is out of order"));
         }
-        let mut pace = Pace::default();
-        let entries = unpack(&mut record, &mut pace).await?;
-        let chunk = unpack(&mut record, &mut pace).await?;
-        let batch = self.read_batch(Cursor(&entries), &chunk, &mut pace).await?;
+        let entries = unpack(&mut record, pace).await?;
+        let bytes = &mut Cursor(&entries);
+        let (fields, labels) = (NameList::read(bytes)?, NameList::read(bytes)?);
+        let mut batch = Batch { number, chunk: unpack(&mut record, pace).await?, fields, labels, ..Batch::default() };
 
-        batch.fields.iter().for_each(|field| _ = self.fields.push(field));
-        batch.labels.iter().for_each(|label| _ = self.labels.push(label));
-        self.chunk_bytes += chunk.len();
-        self.chunks.push(chunk);
-        self.texts.extend(batch.texts);
-        self.origins.extend(batch.origins);
-        self.spans.extend(batch.spans);
-        for (values, new) in
-            [(&mut self.unindexed_origins, batch.origin_values), (&mut self.unindexed_spans, batch.span_values)]
-        {
-            values.ends.extend(new.ends.iter().map(|end| values.texts.len() + end));
-            values.texts.extend(new.texts);
-        }
-        Ok(())
-    }
-
-    async fn read_batch(&self, mut entries: Cursor<'_>, chunk: &[u8], pace: &mut Pace) -> Result<Batch> {
-        let bytes = &mut entries;
-        let mut batch = Batch {
-            fields: NameList::read(bytes)?,
-            labels: NameList::read(bytes)?,
-            texts: Vec::new(),
-            origins: Vec::new(),
-            spans: Vec::new(),
-            origin_values: Unindexed::default(),
-            span_values: Unindexed::default(),
-        };
-        let mut rest = Cursor(chunk);
+        let mut rest = Cursor(&batch.chunk);
         for _ in 0..bytes.count()? {
-            let (at, len) = ((chunk.len() - rest.0.len()) as u32, bytes.u32()?);
+            let (at, len) = ((batch.chunk.len() - rest.0.len()) as u32, bytes.u32()?);
             let form = bytes.u32()?.checked_sub(1).map(|form| Form(form as u16));
-            let text = rest.take(len as usize)?;
-            form.map(|_| utf8(text)).transpose()?;
-            batch.texts.push(Text { chunk: self.batches(), at, len, form });
-            pace.spent(20 + text.len() / 8).await;
+            rest.take(len as usize)?;
+            batch.texts.push(Text { chunk: number, at, len, form });
+            pace.spent(20).await;
         }
-        let fields = self.fields.list.len() + batch.fields.len();
+        let fields = self.fields.len() + batch.fields.len();
         let texts = (self.texts.len() + batch.texts.len()) as u32;
         for _ in 0..bytes.count()? {
-            batch.origins.push(OriginEntry { service: bytes.u32()? });
+            batch.services.push(bytes.u32()?);
             read_values(bytes, fields, texts, &mut batch.origin_values)?;
         }
         for _ in 0..bytes.count()? {
-            let span = read_span(bytes, self.batches())?;
-            if span.origin as usize >= self.origins.len() + batch.origins.len() {
+            let span = read_span(bytes, number)?;
+            if span.origin as usize >= self.origins() + batch.services.len() {
                 return Err(corrupt("a span has an unknown origin"));
             }
             batch.spans.push(span);
@@ -210,7 +144,7 @@ fn write_values(values: &[Texts], out: &mut Vec<u8>) {
 }
 
 /// Adds one owner's values, which may use numbers below `fields` and `texts`. Returns how many entries they took.
-fn read_values(bytes: &mut Cursor, fields: u32, texts: u32, values: &mut Unindexed) -> Result<usize> {
+fn read_values(bytes: &mut Cursor, fields: u32, texts: u32, values: &mut Values) -> Result<usize> {
     let (mut kinds, mut next) = (Kinds::default(), 0);
     let entries = bytes.count()?;
     for entry in 0..entries {

@@ -214,6 +214,10 @@ impl Case {
         self.shelf.run(replica.index());
         let sources = [&tail, &replica].map(|tail| Source::Tail { tail, saved: &saved });
         self.check(&sources, &copies, None, 20);
+        // Snippets may be asked of another holder than the one that found the hits.
+        let search = Search::new(self.query(1), 100);
+        let [ours, theirs] = sources.map(|source| self.shelf.run(source.search(&self.shelf, &search, &everything())));
+        assert_eq!(ours, theirs);
 
         let keep = self.keep();
         let [written, again] =
@@ -355,6 +359,28 @@ fn a_passage_that_many_spans_share_is_counted_exactly() {
     });
     let matches = check_everywhere(&[spans(drafts)], [phrase(&prompt)].into_iter().chain(near_misses));
     assert_eq!((matches[0], matches[1..].iter().sum::<usize>()), (400, 0));
+}
+
+#[test]
+fn earlier_batches_stay_searchable_while_a_large_one_is_indexed() {
+    let shelf = Shelf::default();
+    let first = conversation(1, &["w1 w2 w3", "w4 w5"]);
+    let words: String = (0..400_000).map(|word| format!("w{} ", word + 1)).collect();
+    let second = spans(vec![draft(2, 2, vec![text("note", words)])]);
+    let (mut tail, _) = tail_of(&shelf, std::slice::from_ref(&first));
+    let copies = [Copy::new(&first[0], 1), Copy::new(&second[0], 2)];
+    let search = Search { count: true, ..Search::new(phrase(["w1", "w2", "w3", "w4", "w5"]), 5) };
+
+    drop(shelf.run(tail.prepare(&conversation(3, &["given up"]))));
+    tail.add(shelf.run(tail.prepare(&second)).0);
+    let mut steps = 0;
+    while !tail.index_some() {
+        assert_eq!(tail.indexed_batches(), 1);
+        check(&shelf, Source::Tail { tail: &tail, saved: &[1] }, &copies[..1], &search, &everything());
+        steps += 1;
+    }
+    assert!(steps >= 5);
+    assert_eq!(check(&shelf, Source::Tail { tail: &tail, saved: &[1, 2] }, &copies, &search, &everything()), 2);
 }
 
 #[test]

@@ -1,0 +1,292 @@
+//! Cuts incoming spans into texts, and keeps those that the tail lacks.
+
+use std::hash::{BuildHasher, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hashbrown::HashTable;
+use tidewrack_spans::otlp::{Origin, Span, Value};
+use tidewrack_spans::text::{Mode, cut};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::parts::{LONG, cut_json, long_strings, split_head};
+use super::{Batch, Prepared, SpanEntry, Tail, Text, Texts, Values};
+use crate::budget::{Pace, heap};
+use crate::codec::put_len;
+use crate::form::{Form, Style};
+use crate::names::{NameList, Names};
+use crate::recipe::{SKELETON, Skeleton};
+
+/// A skeleton is stored in parts of this size, so that a large bytes attribute makes no large block.
+const SKELETON_PART: usize = 64 << 10;
+
+/// The numbers that a tail has given out, by what they stand for. Only its writer needs them.
+#[derive(Debug, Default)]
+pub(super) struct Known {
+    /// A hash of each text, and its number.
+    texts: HashTable<(u32, u32)>,
+    /// The texts of each long string, by a seeded hash of it. A string that is sent again is not cut again.
+    strings: HashMap<u128, KnownString>,
+    string_texts: Vec<u32>,
+    /// By digest.
+    origins: HashMap<u128, u32>,
+    fields: Names,
+    labels: Names,
+    hasher: foldhash::fast::RandomState,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct KnownString {
+    at: u32,
+    len: u32,
+    /// Set for a JSON string that is lifted.
+    style: Option<Style>,
+}
+
+impl Known {
+    pub fn memory(&self) -> usize {
+        self.texts.allocation_size()
+            + self.strings.capacity() * size_of::<(u128, KnownString)>()
+            + heap(&self.string_texts)
+            + self.origins.capacity() * size_of::<(u128, u32)>()
+            + self.fields.memory()
+            + self.labels.memory()
+    }
+}
+
+struct Preparer<'a> {
+    tail: &'a Tail,
+    known: Known,
+    batch: Batch,
+    /// The values of the message in hand, each after its field.
+    values: Vec<(u32, Value<'a>)>,
+    skeleton: Skeleton,
+    /// The texts of the value in hand.
+    texts: Vec<u32>,
+    pieces: Vec<(Range<usize>, Mode)>,
+    scratch: String,
+    pace: Pace,
+}
+
+impl Tail {
+    /// Prepares the next batch, whose keys are distinct, and makes its log record. The record is compressed, and holds
+    /// only text that is new to this tail.
+    pub async fn prepare(&self, spans: &[Span]) -> (Prepared, Bytes) {
+        let mut known = std::mem::take(&mut *self.known.lock());
+        for (known, all) in [(&mut known.fields, &self.fields), (&mut known.labels, &self.labels)] {
+            (known.list.len()..all.len()).for_each(|id| _ = known.push(all.get(id)));
+        }
+        let mut preparer = Preparer {
+            tail: self,
+            known,
+            batch: Batch { number: self.batches(), spans: Vec::with_capacity(spans.len()), ..Batch::default() },
+            values: Vec::new(),
+            skeleton: Skeleton::default(),
+            texts: Vec::new(),
+            pieces: Vec::new(),
+            scratch: String::new(),
+            pace: Pace::default(),
+        };
+        for spans in spans.chunk_by(|a, b| Arc::ptr_eq(&a.origin, &b.origin)) {
+            let origin = preparer.add_origin(&spans[0].origin).await;
+            for span in spans {
+                preparer.add_span(span, origin).await;
+            }
+        }
+        let Preparer { known, mut batch, .. } = preparer;
+        batch.chunk.shrink_to_fit();
+        batch.fields = names_from(&known.fields.list, self.fields.len());
+        batch.labels = names_from(&known.labels.list, self.labels.len());
+        batch.sort().await;
+        let record = batch.record().await;
+        (Prepared { batch, known }, record)
+    }
+}
+
+fn names_from(names: &NameList, first: u32) -> NameList {
+    let mut later = NameList::default();
+    (first..names.len()).for_each(|id| later.push(names.get(id)));
+    later
+}
+
+impl<'a> Preparer<'a> {
+    async fn add_span(&mut self, span: &'a Span, origin: u32) {
+        span.values(|field, value| self.values.push((self.known.fields.id(field), value)));
+        let mut values = std::mem::take(&mut self.batch.span_values);
+        self.add_values(&mut values).await;
+        let start = self.batch.chunk.len();
+        self.skeleton.finish(&span.body, &mut self.batch.chunk);
+        self.add_skeleton(start, &mut values);
+        self.batch.span_values = values;
+
+        let Span { key, end, parent, status, .. } = *span;
+        let (name, size, batch) = (self.known.labels.id(span.name()), span.body.len() as u32, self.batch.number);
+        let digest = span.digest().to_le_bytes();
+        self.batch.spans.push(SpanEntry { key, end, parent, status, name, origin, size, batch, digest });
+        self.pace.spent(300 + span.body.len() / 8).await;
+    }
+
+    async fn add_origin(&mut self, origin: &'a Origin) -> u32 {
+        let next = (self.tail.origins() + self.batch.services.len()) as u32;
+        let number = *self.known.origins.entry(origin.digest()).or_insert(next);
+        if number == next {
+            origin.values(|field, value| self.values.push((self.known.fields.id(field), value)));
+            let mut values = std::mem::take(&mut self.batch.origin_values);
+            self.add_values(&mut values).await;
+            let (start, chunk) = (self.batch.chunk.len(), &mut self.batch.chunk);
+            put_len(chunk, origin.resource.len());
+            self.skeleton.finish(&origin.resource, chunk);
+            chunk.extend_from_slice(&origin.scope);
+            self.add_skeleton(start, &mut values);
+            self.batch.origin_values = values;
+            self.batch.services.push(self.known.labels.id(origin.service()));
+        }
+        number
+    }
+
+    async fn add_values(&mut self, out: &mut Values) {
+        let mut digits = itoa::Buffer::new();
+        let mut values = std::mem::take(&mut self.values);
+        for (field, value) in values.drain(..) {
+            let (text, place) = match value {
+                Value::Text { text, at } => (text, Some(at..at + text.len())),
+                Value::Bool(value) => (if value { "true" } else { "false" }, None),
+                Value::Int(value) => (digits.format(value), None),
+            };
+            self.skeleton.value(place);
+            self.texts.clear();
+            if text.len() <= LONG {
+                self.add_text(text, Form::new(Mode::of_whole(text), false, None));
+            } else {
+                self.add_long(text).await;
+            }
+            for (index, texts) in self.texts.chunk_by(|a, b| a + 1 == *b).enumerate() {
+                out.texts.push(Texts { first: texts[0], count: texts.len() as u32, field, opens: index == 0 });
+            }
+            self.pace.spent(80).await;
+        }
+        self.values = values;
+    }
+
+    /// Adds the texts of a value, or of a lifted string.
+    async fn add_long(&mut self, value: &str) {
+        if Mode::of_whole(value) != Mode::PLAIN {
+            return self.add_json(value).await;
+        }
+        let hash = xxh3_128_with_seed(value.as_bytes(), self.known.hasher.hash_one(0));
+        if !self.recall(hash) {
+            let first = self.texts.len();
+            cut(value, |piece, mode| self.pieces.push((piece, mode)));
+            split_head(value, false, &mut self.pieces);
+            self.add_pieces(value, false, None).await;
+            self.remember(hash, None, first);
+        }
+        self.pace.spent(value.len() / 8).await;
+    }
+
+    async fn add_json(&mut self, value: &str) {
+        let (mut from, mut closes) = (0, false);
+        for string in long_strings(value) {
+            // Whether a string is lifted decides the form of the piece before it, so the string is looked at first.
+            let quoted = &value[string.clone()];
+            let hash = xxh3_128_with_seed(quoted.as_bytes(), self.known.hasher.hash_one(1));
+            let known = self.known.strings.get(&hash).map(|known| known.style);
+            let lifted = if known.is_none() { Style::lift(quoted) } else { None };
+            let style = known.unwrap_or(lifted.as_ref().map(|(_, style)| *style));
+            self.pace.spent(50 + quoted.len() / if known.is_some() { 4 } else { 1 }).await;
+            self.add_between(&value[from..string.start], from == 0, closes, style).await;
+            (from, closes) = (string.end, style.is_some());
+
+            if !self.recall(hash) {
+                let first = self.texts.len();
+                if let Some((text, _)) = lifted {
+                    Box::pin(self.add_long(&text)).await;
+                } else {
+                    // One quoted string starts like JSON, so it has the tokens that it had in its value.
+                    cut(quoted, |piece, mode| self.pieces.push((piece, mode)));
+                    self.add_pieces(quoted, false, None).await;
+                }
+                self.remember(hash, style, first);
+            }
+        }
+        self.add_between(&value[from..], from == 0, closes, None).await;
+    }
+
+    /// Adds the JSON that stands between long strings.
+    async fn add_between(&mut self, json: &str, is_first: bool, closes: bool, opens: Option<Style>) {
+        cut_json(json, &mut self.scratch, &mut self.pieces);
+        if is_first {
+            split_head(json, true, &mut self.pieces);
+        }
+        self.add_pieces(json, closes, opens).await;
+    }
+
+    /// Appends the texts of a long string, if it was cut before.
+    fn recall(&mut self, hash: u128) -> bool {
+        let Some(&KnownString { at, len, .. }) = self.known.strings.get(&hash) else { return false };
+        self.texts.extend_from_slice(&self.known.string_texts[at as usize..][..len as usize]);
+        true
+    }
+
+    /// Notes that a string became the texts from `first` on.
+    fn remember(&mut self, hash: u128, style: Option<Style>, first: usize) {
+        let (known, texts) = (&mut self.known, &self.texts[first..]);
+        known.strings.insert(hash, KnownString { at: known.string_texts.len() as u32, len: texts.len() as u32, style });
+        known.string_texts.extend_from_slice(texts);
+    }
+
+    /// Adds the pieces in hand, which are of `text`. A lifted string may close before them and open after them.
+    async fn add_pieces(&mut self, text: &str, closes: bool, opens: Option<Style>) {
+        let count = self.pieces.len();
+        for index in 0..count {
+            let (piece, mode) = self.pieces[index].clone();
+            self.pace.spent(40 + piece.len() / 2).await;
+            self.add_text(&text[piece], Form::new(mode, closes && index == 0, opens.filter(|_| index + 1 == count)));
+        }
+        self.pieces.clear();
+    }
+
+    /// Finds or adds a text, and appends its number.
+    #[inline]
+    fn add_text(&mut self, text: &str, form: Form) {
+        let mut hasher = self.known.hasher.build_hasher();
+        hasher.write(text.as_bytes());
+        let short = hasher.finish() as u32;
+        // The table wants hash bits at both ends of the word, and asks again when it grows.
+        let spread = |short: u32| u64::from(short) * 0x1_0000_0001;
+        let is_it = |&(hash, id): &(u32, u32)| hash == short && self.text(id) == (text.as_bytes(), Some(form));
+        if let Some(&(_, id)) = self.known.texts.find(spread(short), is_it) {
+            return self.texts.push(id);
+        }
+        let at = self.batch.chunk.len();
+        self.batch.chunk.extend_from_slice(text.as_bytes());
+        let id = self.push_text(at..at + text.len(), Some(form));
+        self.known.texts.insert_unique(spread(short), (short, id), |&(hash, _)| spread(hash));
+        self.texts.push(id);
+    }
+
+    #[inline]
+    fn text(&self, id: u32) -> (&[u8], Option<Form>) {
+        match (id as usize).checked_sub(self.tail.texts.len()) {
+            Some(new) => self.batch.texts[new].of(&self.batch.chunk),
+            None => self.tail.text(id),
+        }
+    }
+
+    /// Ends an owner's values with its skeleton, which is the batch's bytes from `start` on.
+    fn add_skeleton(&mut self, start: usize, values: &mut Values) {
+        let end = self.batch.chunk.len();
+        for at in (start..end).step_by(SKELETON_PART) {
+            let first = self.push_text(at..end.min(at + SKELETON_PART), None);
+            values.texts.push(Texts { first, count: 1, field: SKELETON, opens: true });
+        }
+        values.ends.push(values.texts.len());
+    }
+
+    fn push_text(&mut self, range: Range<usize>, form: Option<Form>) -> u32 {
+        self.batch.texts.push(Text { chunk: self.batch.number, at: range.start as u32, len: range.len() as u32, form });
+        (self.tail.texts.len() + self.batch.texts.len() - 1) as u32
+    }
+}
