@@ -13,11 +13,11 @@ use crate::{
     Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope,
     fault::{Fault, Outcome},
     ledger::{
-        Answer, Command, Done, Held, Inputs, Query, Refusal, TeamCommand, TeamId,
+        Answer, Command, Done, Held, Query, Refusal, TeamCommand, TeamId,
         root::{RootCommand, Standing},
     },
     node::Core,
-    upkeep::Checkpointed,
+    upkeep::{Assign, Checkpointed},
     views::Current,
 };
 
@@ -232,7 +232,7 @@ impl Core {
             // Once an extent is closed, its group's leader sees to it.
             if round % 10 == 0 {
                 let seal = async |held: &Held| {
-                    drop(self.assign(held.team, Inputs::Extent(held.extent), held.replicas.clone()).await)
+                    drop(self.assign(Assign::seal(held.team, held.extent), held.replicas.clone()).await)
                 };
                 stream::iter(waiting.iter().filter(|held| !held.closed)).for_each_concurrent(64, seal).boxed().await;
             }

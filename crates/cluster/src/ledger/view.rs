@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Mark, Segment, directory::Directory};
+use tidewrack_index::{Mark, Object, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
@@ -283,6 +283,12 @@ impl View {
             || self.jobs.contains_key(&job)
             || self.segments.contains_key(&id)
             || self.directories.contains_key(&id)
+    }
+
+    /// The segment or directory with this id.
+    pub fn object(&self, id: u128) -> Option<Object> {
+        let directory = || self.directories.get(&id).map(|listing| listing.directory.object);
+        self.segments.get(&id).map(|sealed| sealed.segment.object).or_else(directory)
     }
 
     /// The extents, segments and directories that jobs are replacing.

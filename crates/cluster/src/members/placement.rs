@@ -61,8 +61,8 @@ impl Placement {
         self.ranked(mix(team.into(), 1), |roles| roles.search)
     }
 
-    pub fn compactors(&self, object: u128) -> Vec<Addr> {
-        self.ranked(mix(object as u64, (object >> 64) as u64), |roles| roles.compact)
+    pub fn compactors(&self, random: u64) -> Vec<Addr> {
+        self.ranked(random, |roles| roles.compact)
     }
 
     /// The holders of a new extent: its writer, then healthy nodes in as many zones as there are.

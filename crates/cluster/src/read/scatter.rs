@@ -22,8 +22,8 @@ use crate::{
     members::{Placement, mix},
 };
 
-/// Longer than a cold search of a few segments takes. A searcher that has died is noticed sooner, by the network.
-const HEDGE_AFTER: Duration = Duration::from_millis(700);
+/// Two rounds of reads and a retry. The second searcher starts cold, so a later hedge would rarely be in time.
+const HEDGE_AFTER: Duration = Duration::from_millis(270);
 const SLOW: Duration = Duration::from_millis(300);
 /// More targets than this are slow for their own reasons, and are not hedged.
 const HEDGE_TARGETS: usize = 64;

@@ -19,6 +19,7 @@ use tokio::{
     sync::{Semaphore, watch},
     time::Instant,
 };
+pub use worker::Assign;
 
 use crate::{
     Config,
@@ -39,7 +40,8 @@ pub struct Upkeep {
     /// The KiB of upkeep's memory that merges may take. The rest is sealing's own, since only sealing frees tails.
     merging: Semaphore,
     merging_bytes: usize,
-    merge_slots: Arc<Semaphore>,
+    /// For light merges and for heavy ones. A node with none free refuses, and the merge goes to another.
+    merge_slots: [Arc<Semaphore>; 2],
     seal_slots: Semaphore,
     /// For each group, the last checkpoint that this node stored.
     checkpoints: Vec<tokio::sync::Mutex<Option<u64>>>,
@@ -60,7 +62,7 @@ impl Upkeep {
             failed: Mutex::default(),
             merging: Semaphore::new(merging >> 10),
             merging_bytes: merging,
-            merge_slots: Arc::new(Semaphore::new(2 * config.cores + 2)),
+            merge_slots: [2 * config.cores + 2, (config.cores - 1).max(1)].map(|slots| Arc::new(Semaphore::new(slots))),
             seal_slots: Semaphore::new(32),
             checkpoints: (0..groups).map(|_| tokio::sync::Mutex::default()).collect(),
             bucket_checked: tokio::sync::Mutex::default(),

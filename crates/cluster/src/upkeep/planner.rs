@@ -67,13 +67,13 @@ impl Core {
             }
         }
         drop(ledger);
-        let seal = async |(team, id, holders)| drop(self.assign(team, Inputs::Extent(id), holders).await);
+        let seal = async |(team, id, holders)| drop(self.assign(Assign::seal(team, id), holders).await);
         stream::iter(due).for_each_concurrent(64, seal).boxed().await;
     }
 
     /// Offers a job to each of the nodes in turn, healthy ones first.
-    pub async fn assign(&self, team: TeamId, inputs: Inputs, nodes: Vec<Addr>) -> Outcome<()> {
-        let (call, mut outcome) = (Assign { team, inputs }, Err(Fault::elsewhere("no node takes the job")));
+    pub async fn assign(&self, call: Assign, nodes: Vec<Addr>) -> Outcome<()> {
+        let mut outcome = Err(Fault::elsewhere("no node takes the job"));
         for node in self.healthy_first(&self.placement(), nodes) {
             outcome = self.call(&node, &call).await;
             if !matches!(outcome, Err(Fault::Elsewhere(_))) {
@@ -83,13 +83,12 @@ impl Core {
         outcome
     }
 
-    pub(super) async fn assign_merge(&self, team: TeamId, inputs: Inputs) -> Outcome<()> {
+    pub(super) async fn assign_merge(&self, call: Assign) -> Outcome<()> {
         let placement = self.placement();
-        let mut nodes =
-            placement.compactors(inputs.ids().first().map_or(0, |id| id ^ u128::from(self.random.number())));
+        let mut nodes = placement.compactors(self.random.number());
         nodes.retain(|node| self.healthy(&placement, node));
         nodes.truncate(3);
-        self.assign(team, inputs, nodes).await
+        self.assign(call, nodes).await
     }
 
     /// `settled` remembers the states in which a team had nothing due, so that its plan is not made again.
@@ -105,14 +104,15 @@ impl Core {
                 if merges.is_empty() {
                     settled.insert(view.team, state(&view));
                 }
-                due.push((self.random.number(), view.team, merges));
+                let calls = merges.into_iter().take(MERGES_PER_TEAM).map(|inputs| Assign::merge(&view, inputs));
+                due.push((self.random.number(), calls.collect()));
             }
         }
         // In a new order each round, so that no team's merges always come last.
-        due.sort_unstable_by_key(|&(turn, _, _)| turn);
-        let start = async |(_, team, merges): (u64, TeamId, Vec<Inputs>)| {
-            for inputs in merges.into_iter().take(MERGES_PER_TEAM) {
-                self.assign_merge(team, inputs).await.ok();
+        due.sort_unstable_by_key(|&(turn, _)| turn);
+        let start = async |(_, calls): (u64, Vec<Assign>)| {
+            for call in calls {
+                self.assign_merge(call).await.ok();
             }
         };
         stream::iter(due).for_each_concurrent(8, start).boxed().await;

@@ -11,6 +11,7 @@ use tidewrack_index::Mark;
 use tidewrack_spans::{SpanKey, TraceId};
 use tokio::time::sleep;
 
+use super::Assign;
 use crate::{
     fault::{Fault, Outcome},
     ledger::{Inputs, TeamCommand, TeamId},
@@ -79,7 +80,7 @@ impl Core {
         let busy = view.busy();
         let free = doubtful.into_keys().filter(|id| !busy.contains(id) && !view.segments[id].damaged);
         for id in free.take(REWRITES_PER_ROUND).collect::<Vec<_>>() {
-            self.assign_merge(team, Inputs::Segments(vec![id])).await.ok();
+            self.assign_merge(Assign::merge(&view, Inputs::Segments(vec![id]))).await.ok();
         }
         Ok(())
     }

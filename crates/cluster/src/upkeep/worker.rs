@@ -21,6 +21,7 @@ use crate::{
 
 /// A node does not take a job again for this long after it failed there, so that another gets its turn.
 const REST: Duration = Duration::from_secs(3);
+const HEAVY_BYTES: u64 = 16 << 20;
 /// The step in which an input that may be damaged is read through.
 const PROBE_BYTES: u64 = 4 << 20;
 
@@ -29,6 +30,19 @@ const PROBE_BYTES: u64 = 4 << 20;
 pub struct Assign {
     pub team: TeamId,
     pub inputs: Inputs,
+    /// Whether it is a merge that will keep a core busy, and not mostly wait for the store.
+    pub heavy: bool,
+}
+
+impl Assign {
+    pub fn seal(team: TeamId, extent: u64) -> Self {
+        Self { team, inputs: Inputs::Extent(extent), heavy: false }
+    }
+
+    pub fn merge(view: &View, inputs: Inputs) -> Self {
+        let stored: u64 = inputs.ids().iter().filter_map(|id| view.object(*id)).map(|object| object.len).sum();
+        Self { team: view.team, inputs, heavy: stored > HEAVY_BYTES }
+    }
 }
 
 impl Call for Assign {
@@ -38,9 +52,7 @@ impl Call for Assign {
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
         if !matches!(self.inputs, Inputs::Extent(extent) if core.retire_if_own(self.team, extent)) {
             // A task of its own, so that a job which has begun is also done.
-            tokio::spawn(async move { core.begin_job(self.team, self.inputs).await })
-                .await
-                .map_err(Fault::elsewhere)??;
+            tokio::spawn(async move { core.begin_job(self).await }).await.map_err(Fault::elsewhere)??;
         }
         Ok(((), Vec::new()))
     }
@@ -75,7 +87,7 @@ impl Drop for Taken {
 
 impl Core {
     /// Claims the inputs in the ledger, and leaves the rest of the job running.
-    pub async fn begin_job(self: &Arc<Self>, team: TeamId, inputs: Inputs) -> Outcome<()> {
+    pub async fn begin_job(self: &Arc<Self>, Assign { team, inputs, heavy }: Assign) -> Outcome<()> {
         let (key, ticket) = ((team, inputs.clone()), self.random.number());
         self.upkeep.failed.lock().retain(|_, at| at.elapsed() < REST);
         if self.upkeep.failed.lock().contains_key(&key) {
@@ -91,7 +103,9 @@ impl Core {
             _ if self.config.roles.ingest && self.writing.balance.is_above_mean(10) => {
                 return Err(Fault::elsewhere("busy with writes"));
             }
-            _ => Some(self.upkeep.merge_slots.clone().try_acquire_owned().map_err(Fault::elsewhere)?),
+            _ => Some(
+                self.upkeep.merge_slots[usize::from(heavy)].clone().try_acquire_owned().map_err(Fault::elsewhere)?,
+            ),
         };
         let job = self.propose_new(team, TeamCommand::Begin(Job { inputs, worker: self.me.clone(), ticket })).await?;
         tokio::spawn(async move {
@@ -126,7 +140,8 @@ impl Taken {
         }
         if let Inputs::Extent(extent) = self.inputs {
             core.metrics.seals.inc();
-            core.drop_extent(stream(self.team, extent));
+            // Searches that planned before the swap are still to come. Without the tail, another holder would rebuild it.
+            core.tails.spare(stream(self.team, extent), Duration::ZERO);
         } else {
             core.metrics.merges.inc();
         }
@@ -154,12 +169,8 @@ impl Taken {
     /// Finds the inputs that can't be read, so that they don't hold up the others for good.
     async fn report_damage(&self) -> Outcome<()> {
         let view = self.core.latest(self.team).await?.view;
-        let object = |id: &u128| {
-            let directory = || view.directories.get(id).map(|listing| listing.directory.object);
-            view.segments.get(id).map(|sealed| sealed.segment.object).or_else(directory)
-        };
         let mut objects = Vec::new();
-        for Object { id, len } in self.inputs.ids().iter().filter_map(object).collect::<Vec<_>>() {
+        for Object { id, len } in self.inputs.ids().into_iter().filter_map(|id| view.object(id)).collect::<Vec<_>>() {
             let _memory = self.work.reserve(PROBE_BYTES as usize).await?;
             for start in (0..len).step_by(PROBE_BYTES as usize) {
                 let range = start..len.min(start + PROBE_BYTES);

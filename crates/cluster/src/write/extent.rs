@@ -16,9 +16,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     fault::Outcome,
-    ledger::{Inputs, TeamCommand, TeamId},
+    ledger::{TeamCommand, TeamId},
     node::Core,
     tails::{Held, stream},
+    upkeep::Assign,
 };
 
 /// Distinct text in one extent. The longer an extent lasts, the more of a trace's history it has seen already; but
@@ -138,7 +139,7 @@ impl Core {
         tokio::spawn(async move {
             core.wait_for_commits(&own).await;
             // If this fails, the group's leader will see an extent that is due and have a holder seal it.
-            core.begin_job(own.team, Inputs::Extent(own.id)).await.ok();
+            core.begin_job(Assign::seal(own.team, own.id)).await.ok();
             core.writing.own.lock().remove(&stream);
         });
     }

@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_millis(1_500);
 const SLOWEST: usize = 8 << 20;
 /// It is also left behind when this much is waiting for it, so that a slow one can't fill the writer's memory.
 const MAX_LAG: usize = 48 << 20;
-const DROP_EVERY: Duration = Duration::from_secs(4);
+const DROP_EVERY: Duration = Duration::from_secs(3);
 
 /// Asks a holder to put the payload on disk as one batch of an extent.
 #[derive(Serialize, Deserialize)]
@@ -93,7 +93,7 @@ impl Core {
         outcome.map(drop)
     }
 
-    pub fn drop_extent(self: &Arc<Self>, stream: u128) {
+    fn drop_extent(self: &Arc<Self>, stream: u128) {
         self.retire_if_own(team_of(stream), stream as u64);
         self.journal.remove(stream);
         self.tails.remove(stream);
@@ -101,24 +101,28 @@ impl Core {
 }
 
 pub async fn drop_sealed(core: Arc<Core>) {
+    let mut sealed = Vec::new();
     loop {
         sleep(DROP_EVERY).await;
+        // A round later than it could be, for the searches that planned before the swap.
+        sealed.drain(..).for_each(|stream| core.drop_extent(stream));
         // An extent is in the ledger before any holder hears of it. So one that was here before the question was
         // asked, and is not in the answer, has been sealed.
         let mut groups = BTreeMap::<u32, BTreeSet<u128>>::new();
         for stream in core.journal.streams().into_iter().chain(core.tails.streams()) {
             groups.entry(core.group_of(team_of(stream))).or_default().insert(stream);
         }
-        let drop_in = async |(group, mut streams): (u32, BTreeSet<u128>)| {
-            if let Ok(Answer::Extents(live)) = core.query(group, Query::Extents { holder: Some(core.me.clone()) }).await
-            {
-                for held in live {
-                    streams.remove(&stream(held.team, held.extent));
-                }
-                streams.into_iter().for_each(|stream| core.drop_extent(stream));
+        let sealed_in = async |(group, mut streams): (u32, BTreeSet<u128>)| {
+            let Ok(Answer::Extents(live)) = core.query(group, Query::Extents { holder: Some(core.me.clone()) }).await
+            else {
+                return BTreeSet::new();
+            };
+            for held in live {
+                streams.remove(&stream(held.team, held.extent));
             }
+            streams
         };
-        futures::future::join_all(groups.into_iter().map(drop_in)).await;
+        sealed.extend(futures::future::join_all(groups.into_iter().map(sealed_in)).await.into_iter().flatten());
         core.trim_tails();
         core.views.forget_idle();
         core.metrics.journal_bytes.set(core.journal.bytes() as i64);
