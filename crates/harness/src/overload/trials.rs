@@ -123,7 +123,11 @@ impl<'a> Stage<'a> {
     /// Measures a load's capacity, then floods with it while the quiet teams search.
     pub async fn flood(&self, load: Load, (busy, widest): (usize, usize)) -> anyhow::Result<()> {
         let load = Arc::new(load);
-        let capacity = self.capacity(&load, busy).await?;
+        let mut capacity = self.capacity(&load, busy).await?;
+        if matches!(*load, Load::Searches(_)) {
+            // Searches that wait for the store need far more in flight to keep the cores busy.
+            capacity = capacity.max(self.capacity(&load, 8 * busy).await?);
+        }
         if matches!(*load, Load::Exports(_)) {
             self.bench.cluster.settle().await?;
         }
