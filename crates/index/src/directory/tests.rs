@@ -245,6 +245,18 @@ fn a_merge_keeps_every_answer_of_segments_of_mixed_sizes() {
 }
 
 #[test]
+fn a_merge_of_more_than_one_window_loses_nothing() {
+    let mut shelf = Shelf::default();
+    let segment = prose(0, 400_000);
+    let filter = shelf.filter(&segment);
+    let directory = shelf.merge(&vec![(filter, vec![true]); 24]).unwrap();
+    assert!(shelf.reads.load(Relaxed) > 24 * directory.sections.len(), "some section took several reads of each input");
+    for tokens in segment.values[0].chunks(3).step_by(50) {
+        assert_eq!(shelf.candidates(&directory, &phrase(tokens)), [true; 24]);
+    }
+}
+
+#[test]
 fn absent_keys_cost_one_short_read_and_leave_few_candidates() {
     let mut shelf = Shelf::default();
     let directory = shelf.directory(&(0..40).map(|number| prose(number, 30_000)).collect::<Vec<_>>());
