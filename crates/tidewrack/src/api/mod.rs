@@ -69,8 +69,8 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
         key_lookups: Arc::new(Semaphore::new(1024)),
     };
     let router = router(api).layer(middleware::from_fn_with_state(timings, health::time));
-    // About a twentieth of the memory limit, which is half of what the shares leave.
-    server::Server::new(router, tls, shares.steps / 5 * 2, metrics).run(listeners, shutdown).await
+    // About half of what the shares leave: enough for 30,000 parked connections on the smallest node.
+    server::Server::new(router, tls, shares.steps / 20 * 9, metrics).run(listeners, shutdown).await
 }
 
 fn router(api: Api) -> Router {

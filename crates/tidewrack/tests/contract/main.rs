@@ -14,6 +14,7 @@ mod grpc;
 mod ingest;
 mod mcp;
 mod memory;
+mod outage;
 mod search;
 mod spans;
 mod traces;

@@ -1,0 +1,40 @@
+//! What clients see when the object store goes away.
+
+use std::io::BufRead;
+
+use opentelemetry_proto::tonic::common::v1::any_value::Value::BytesValue;
+use prost::Message;
+use reqwest::Method;
+
+use crate::{
+    client::*,
+    cluster::{Cluster, signal},
+};
+
+#[test]
+fn without_the_store_a_stream_breaks_and_searches_get_503_or_429() {
+    let cluster = Cluster::start(&["--nodes", "1", "--cores", "2", "--memory-cache", "0", "--disk-cache", "0"]);
+    let team = cluster.team();
+    let spans = (1..=100).map(|number| protobuf_span(1, number, BytesValue(vec![number as u8; 1 << 20])));
+    let spans = spans.chain([protobuf_text(2, 101, "sealed")]).collect();
+    assert_eq!(team.export(PROTOBUF, "identity", protobuf_request(spans).encode_to_vec()).status, 200);
+    cluster.flush();
+
+    let mut stream = team.raw(&format!("GET {}", trace_path(1)), "");
+    assert!(stream.0.fill_buf().unwrap().starts_with(b"HTTP/1.1 200"));
+    signal("KILL", &cluster.file["store"]["pid"]);
+    assert!(!stream.rest().ends_with(b"\r\n0\r\n\r\n"), "a cut reply looks whole");
+
+    let count = || Reply::of(team.request(Method::POST, "/v1/search").body(r#"{"q": "sealed", "count": true}"#));
+    let replies: Vec<_> = std::thread::scope(|scope| {
+        let clients = Vec::from_iter((0..200).map(|_| scope.spawn(count)));
+        clients.into_iter().map(|client| client.join().unwrap()).collect()
+    });
+    for reply in &replies {
+        let error = &reply.json()["error"];
+        assert!([(429, "overloaded"), (503, "unavailable")].contains(&(reply.status, error["code"].as_str().unwrap())));
+        let seconds = error["retry_after_ms"].as_u64().unwrap().div_ceil(1000);
+        assert_eq!(reply.headers["retry-after"], seconds.to_string());
+    }
+    assert!([429, 503].iter().all(|&status| replies.iter().any(|reply| reply.status == status)));
+}
