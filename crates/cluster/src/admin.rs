@@ -159,6 +159,15 @@ impl Node {
         Ok(())
     }
 
+    /// Flushes, and starts merging each team's segments into as few as the caps allow.
+    pub async fn compact(&self) -> Result<()> {
+        let core = &self.0;
+        core.seal_all(None).await?;
+        let start = (0..core.charter.groups).map(|group| core.ledgers.propose(group, Command::Compact));
+        try_join_all(start).await.map_err(Fault::from)?;
+        Ok(())
+    }
+
     /// Moves a node's work to others. Once this returns, the node can be switched off for good.
     pub async fn drain(&self, node: &str) -> Result<()> {
         let core = &self.0;

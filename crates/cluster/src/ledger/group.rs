@@ -102,9 +102,7 @@ impl Ledger {
             return;
         }
         self.clock += tick.elapsed;
-        for team in self.accounts.keys().copied().collect::<Vec<_>>() {
-            self.edit(team, |account| account.tick(tick));
-        }
+        self.edit_all(|account| account.tick(tick));
         if self.retired.front().is_some_and(|&(at, _)| at + RETIRED_MS < self.clock) {
             Arc::make_mut(&mut self.retired).retain(|&(at, _)| at + RETIRED_MS >= self.clock);
         }
@@ -122,6 +120,12 @@ impl Ledger {
             Arc::make_mut(&mut self.retired).extend(account.retired.drain(..).map(|id| (self.clock, id)));
         }
         Some(outcome)
+    }
+
+    fn edit_all(&mut self, edit: impl Fn(&mut Account)) {
+        for team in self.accounts.keys().copied().collect::<Vec<_>>() {
+            self.edit(team, &edit);
+        }
     }
 
     fn team_command(&mut self, team: TeamId, command: TeamCommand) -> Result<Done, Refusal> {
@@ -190,6 +194,10 @@ impl Machine for Ledger {
             Command::Team(team, command) => return self.team_command(team, command),
             Command::Tick(tick) => self.tick(&tick),
             Command::Leap(checkpoint) => self.leap(checkpoint),
+            Command::Compact => self.edit_all(|account| {
+                let sealed = account.view.sealed_through();
+                account.change_settings(|settings| settings.compact_through = sealed);
+            }),
         }
         Ok(Done::Plain)
     }

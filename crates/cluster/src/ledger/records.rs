@@ -26,6 +26,8 @@ pub enum Command {
     /// An operator has accepted that the log may have lost its end. Numbers jump past any that the lost end used,
     /// and the bucket's checkpoint takes the state's place if it is newer.
     Leap(Option<Checkpoint>),
+    /// Has every team's present segments merged into as few as can be.
+    Compact,
 }
 
 /// A command about one team.

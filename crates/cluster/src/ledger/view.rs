@@ -134,6 +134,8 @@ pub struct Settings {
     pub retain_from: u64,
     /// Snapshots from this one on can be read.
     pub horizon: u64,
+    /// Segments that hold nothing saved after this sequence number are merged as far as the caps allow.
+    pub compact_through: u64,
     /// Sequence numbers of batches that an operator gave up. The team waits until its marks are repaired.
     pub lost: BTreeSet<u64>,
 }

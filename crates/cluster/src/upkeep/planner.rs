@@ -95,7 +95,13 @@ impl Core {
     async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 5]>) {
         let state = |view: &View| {
             let (settings, jobs) = (&view.settings, view.jobs.len() as u64);
-            [view.layout, view.next_id, jobs, settings.horizon, settings.retain_from / 10_000_000_000]
+            [
+                view.layout,
+                view.next_id,
+                jobs,
+                settings.horizon + settings.compact_through,
+                settings.retain_from / 10_000_000_000,
+            ]
         };
         let mut due = Vec::new();
         for view in self.led_views(group) {

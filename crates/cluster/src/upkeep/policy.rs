@@ -47,7 +47,7 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     let mut due = directory_merges(view, caps, &busy);
     let mut free: Vec<&Sealed> = view.segments.values().map(|sealed| &**sealed).collect();
     free.retain(|sealed| !sealed.damaged && !busy.contains(&sealed.id()));
-    for run in runs(&free, caps) {
+    for run in runs(&free, view.settings.compact_through, caps) {
         busy.extend(&run);
         due.push(Inputs::Segments(run));
     }
@@ -56,14 +56,13 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     due
 }
 
-/// Runs of segments of one tier that are neighbours in time.
-fn runs(free: &[&Sealed], caps: &Caps) -> Vec<Vec<u128>> {
-    let mut tiers = BTreeMap::<usize, Vec<&Segment>>::new();
+/// Runs of segments of one tier that are neighbours in time. Those that an operator had compacted are a tier of their own.
+fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
+    let mut tiers = BTreeMap::<Option<usize>, Vec<&Segment>>::new();
     for sealed in free.iter().filter(|sealed| !caps.is_final(&sealed.segment)) {
-        tiers
-            .entry(TIERS.partition_point(|&(end, _)| end < sealed.segment.text_bytes))
-            .or_default()
-            .push(&sealed.segment);
+        let segment = &sealed.segment;
+        let by_size = TIERS.partition_point(|&(end, _)| end < segment.text_bytes);
+        tiers.entry((segment.last_saved > compact_through).then_some(by_size)).or_default().push(segment);
     }
     let ids = |run: &[Segment]| run.iter().map(|segment| segment.object.id).collect();
     let mut runs = Vec::new();
@@ -77,7 +76,7 @@ fn runs(free: &[&Sealed], caps: &Caps) -> Vec<Vec<u128>> {
                 runs.extend((full.len() > 1).then(|| ids(&full)));
             }
         }
-        runs.extend((run.len() >= TIERS[tier].1).then(|| ids(&run)));
+        runs.extend((run.len() >= tier.map_or(2, |tier| TIERS[tier].1)).then(|| ids(&run)));
     }
     runs
 }

@@ -28,6 +28,7 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(rotate_key))
         .routes(routes!(status))
         .routes(routes!(flush))
+        .routes(routes!(compact))
         .routes(routes!(drain))
         .routes(routes!(accept_loss))
 }
@@ -134,6 +135,13 @@ async fn status(Admin(node): Admin) -> Result<Json<ClusterReport>> {
 #[utoipa::path(post, path = "/v1/admin/flush", responses((status = OK, body = Done)))]
 async fn flush(Admin(node): Admin) -> Result<Json<Done>> {
     node.flush().await?;
+    Ok(Json(Done {}))
+}
+
+/// Starts merging each team's spans into as few segments as the caps allow. `compactions_pending` shows the progress.
+#[utoipa::path(post, path = "/v1/admin/compact", responses((status = OK, body = Done)))]
+async fn compact(Admin(node): Admin) -> Result<Json<Done>> {
+    node.compact().await?;
     Ok(Json(Done {}))
 }
 

@@ -43,6 +43,11 @@ pub enum Command {
         #[command(flatten)]
         admin: AsAdmin,
     },
+    /// Start merging everything saved so far into as few segments as possible, as after a large import
+    Compact {
+        #[command(flatten)]
+        admin: AsAdmin,
+    },
     /// Move a node's work to the others, so that it can be switched off for good
     Drain {
         /// The node's URL or peer address, as `status` shows it
@@ -113,6 +118,10 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Flush { admin } => {
             admin.connect()?.patient().send(Method::POST, &["admin", "flush"], |request| request).await?;
             print("Everything saved so far is on object storage.")
+        }
+        Command::Compact { admin } => {
+            admin.connect()?.patient().send(Method::POST, &["admin", "compact"], |request| request).await?;
+            print("Merging has started; `tidewrack status` shows what is pending.")
         }
         Command::Drain { node, admin } => {
             admin.connect()?.patient().post::<Done>(&["admin", "drain"], &Drain { node: node.clone() }).await?;
