@@ -18,6 +18,8 @@ pub struct Profile {
     pub cores: usize,
     /// New at every start.
     pub boot: u64,
+    /// It is much slower than the others at present.
+    pub resting: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

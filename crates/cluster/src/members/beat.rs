@@ -30,6 +30,8 @@ pub struct Beat {
     pub led: Vec<(u32, Vec<Addr>)>,
     /// What taking writes costs it.
     pub load: u32,
+    /// How long they take.
+    pub lag: u32,
     roster: u64,
 }
 
@@ -40,8 +42,8 @@ pub struct Heard {
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
-    /// The roster's changes, and the mean load of the nodes that take writes.
-    News(Option<Roster>, u32),
+    /// The roster's changes, and the mean load and the median lag of the nodes that take writes.
+    News(Option<Roster>, u32, u32),
     /// The node does not lead; one of these may.
     Try(Vec<Addr>),
 }
@@ -58,7 +60,8 @@ impl Call for Beat {
         };
         let news = roster.since(self.roster);
         core.members.heard.lock().insert(self.from.clone(), Heard { beat: self, at: Instant::now() });
-        Ok((Reply::News(news, core.writing.balance.mean.load(Ordering::Relaxed)), Vec::new()))
+        let (mean, median) = (&core.writing.balance.mean, &core.members.lag.median);
+        Ok((Reply::News(news, mean.load(Ordering::Relaxed), median.load(Ordering::Relaxed)), Vec::new()))
     }
 }
 
@@ -71,11 +74,13 @@ impl Core {
             roles: config.roles,
             cores: config.cores,
             boot: self.boot,
+            resting: self.members.lag.resting.load(Ordering::Relaxed),
         };
         let led = (0..self.charter.groups).filter(|&group| self.ledgers.leading(group).is_some());
         let led = led.filter_map(|group| Some((group, self.ledgers.voters(group)?))).collect();
         let load = self.writing.balance.own.load(Ordering::Relaxed);
-        Beat { from: self.me.clone(), profile, led, load, roster: self.placement().roster.version }
+        let lag = self.members.lag.own.load(Ordering::Relaxed);
+        Beat { from: self.me.clone(), profile, led, load, lag, roster: self.placement().roster.version }
     }
 
     /// Whether the roster has this life of the node as up.
@@ -108,7 +113,8 @@ pub async fn beat(core: Arc<Core>) {
             continue;
         };
         match core.call(&node, &core.own_beat()).await {
-            Ok(Reply::News(news, mean)) => {
+            Ok(Reply::News(news, mean, median)) => {
+                core.members.lag.median.store(median, Ordering::Relaxed);
                 core.writing.balance.mean.store(mean, Ordering::Relaxed);
                 news.into_iter().for_each(|news| core.absorb(news));
                 *core.members.answered.lock() = Instant::now();

@@ -2,6 +2,7 @@
 
 mod beat;
 mod founding;
+mod lag;
 mod placement;
 mod readiness;
 mod signpost;
@@ -27,6 +28,7 @@ pub struct Members {
     signposted: Mutex<Vec<Addr>>,
     /// When the root leader last answered.
     answered: Mutex<Instant>,
+    pub lag: lag::Lag,
     /// What the root leader has heard from each node.
     heard: Mutex<BTreeMap<Addr, beat::Heard>>,
 }
@@ -40,6 +42,7 @@ impl Members {
             signposted: Mutex::default(),
             answered: Mutex::new(Instant::now()),
             heard: Mutex::default(),
+            lag: lag::Lag::default(),
         }
     }
 }
@@ -52,6 +55,7 @@ pub fn start(core: &Arc<Core>) {
     core.keep_running(readiness::join(core.clone()));
     core.keep_running(signpost::tend(core.clone()));
     core.keep_running(beat::beat(core.clone()));
+    core.keep_running(lag::watch(core.clone()));
     core.keep_running(steward::steward(core.clone()));
 }
 
@@ -64,6 +68,11 @@ impl Core {
     pub fn healthy(&self, placement: &Placement, node: &Addr) -> bool {
         *node == self.me
             || (placement.roster.members.get(node).is_some_and(|member| member.up) && !self.network.suspect(node))
+    }
+
+    /// Whether a node should get work that others could do as well.
+    pub fn fit(&self, placement: &Placement, node: &Addr) -> bool {
+        self.healthy(placement, node) && placement.roster.members.get(node).is_none_or(|member| !member.profile.resting)
     }
 
     /// Keeps the order, but with the nodes that seem down last.

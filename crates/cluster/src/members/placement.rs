@@ -39,6 +39,13 @@ impl Placement {
         Self { roster, replicas, serving }
     }
 
+    /// Whether one more node may rest. A quarter may, if that leaves more than a set of replicas.
+    pub fn can_spare_one(&self) -> bool {
+        let working =
+            self.roster.members.values().filter(|member| member.takes_work() && !member.profile.resting).count();
+        working > self.replicas + 1 && 4 * working > 3 * self.serving.len()
+    }
+
     pub fn hash(node: &Addr) -> u64 {
         xxh3_64(node.as_str().as_bytes())
     }
@@ -69,12 +76,15 @@ impl Placement {
     ///
     /// Nodes that are down fill the list if need be. They won't hold the extent, but they count toward its majority.
     pub fn holders(&self, writer: &Addr, team: TeamId, healthy: impl Fn(&Addr) -> bool) -> Vec<Addr> {
+        let resting = |node: &Addr| self.roster.members.get(node).is_some_and(|member| member.profile.resting);
         // A writer has only a few sets of peers, so its connections don't grow with the cluster.
         let mut others = self.ranked(mix(Self::hash(writer), u64::from(team % 3)), |roles| roles.ingest);
         others.retain(|node| node != writer);
         let mut holders = vec![writer.clone()];
         while holders.len() < self.replicas && !others.is_empty() {
-            let cost = |&at: &usize| (Reverse(healthy(&others[at])), self.neighbours(&others[at], &holders));
+            let cost = |&at: &usize| {
+                (Reverse(healthy(&others[at])), self.neighbours(&others[at], &holders), resting(&others[at]))
+            };
             let best = (0..others.len()).min_by_key(cost).unwrap_or(0);
             holders.push(others.remove(best));
         }

@@ -51,7 +51,7 @@ pub async fn steward(core: Arc<Core>) {
         if round.elapsed() > ROUND + BEAT {
             term = None;
         }
-        core.average_loads();
+        core.find_norms();
         let now = Instant::now();
         let term = term.get_or_insert(Term { began: now, changed: (0, now), chosen: (0, now) });
         if let Some(command) = core.liveness(&roster, term).or_else(|| core.better_voters(&roster, term)) {
@@ -85,11 +85,16 @@ impl Core {
         join_all((0..).zip(wanted).map(reached)).await.into_iter().all(|reached| reached)
     }
 
-    fn average_loads(&self) {
+    /// Works out what is normal among the nodes that take writes.
+    fn find_norms(&self) {
         let heard = self.members.heard.lock();
-        let writers = heard.values().filter(|heard| heard.at.elapsed() < SILENCE && heard.beat.profile.roles.ingest);
-        let (sum, count) = writers.fold((0, 0), |(sum, count), heard| (sum + heard.beat.load, count + 1));
-        self.writing.balance.mean.store(sum / u32::max(count, 1), Ordering::Relaxed);
+        let beats = heard.values().filter(|heard| heard.at.elapsed() < SILENCE).map(|heard| &heard.beat);
+        let writers: Vec<_> = beats.filter(|beat| beat.profile.roles.ingest && !beat.profile.resting).collect();
+        let mean = writers.iter().map(|beat| beat.load).sum::<u32>() / writers.len().max(1) as u32;
+        self.writing.balance.mean.store(mean, Ordering::Relaxed);
+        let mut lags: Vec<_> = writers.iter().map(|beat| beat.lag).filter(|&lag| lag > 0).collect();
+        lags.sort_unstable();
+        self.members.lag.median.store(lags.get(lags.len() / 2).copied().unwrap_or(0), Ordering::Relaxed);
     }
 
     fn silence(&self, node: &Addr, term: &Term) -> Duration {
@@ -168,6 +173,9 @@ impl Core {
     async fn hand_over<M: Machine>(&self, groups: &Groups<M>, group: u32) {
         let (placement, mut others) = (self.placement(), groups.voters(group).unwrap_or_default());
         others.retain(|voter| *voter != self.me && self.healthy(&placement, voter));
+        if others.iter().any(|voter| self.fit(&placement, voter)) {
+            others.retain(|voter| self.fit(&placement, voter));
+        }
         if groups.leading(group).is_some() && !others.is_empty() {
             groups.hand_over(group, &others[group as usize % others.len()]).await;
         }

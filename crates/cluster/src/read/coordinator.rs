@@ -65,10 +65,11 @@ impl Node {
         let mut coordinators = placement.searchers(caller.team);
         coordinators.truncate(COORDINATORS);
         let (mut call, began) = (Coordinate(*caller, request, Duration::ZERO), Instant::now());
-        if !coordinators.is_empty() && !coordinators.contains(&core.me) {
+        let here = coordinators.is_empty() || (coordinators.contains(&core.me) && core.fit(&placement, &core.me));
+        if !here {
             let first = core.random.number() as usize % coordinators.len();
             coordinators.rotate_left(first);
-            for node in coordinators.iter().filter(|node| core.healthy(&placement, node)).take(3) {
+            for node in coordinators.iter().filter(|node| core.fit(&placement, node)).take(3) {
                 match core.call(node, &call).await {
                     Err(Fault::Elsewhere(_)) => call.2 = began.elapsed(),
                     outcome => return Ok(outcome.inspect(|reply| work.charge_remote(reply.stats))?),

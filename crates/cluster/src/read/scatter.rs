@@ -78,7 +78,7 @@ impl Snapshot {
     /// Groups segments by searcher. Each extent goes alone, since a holder may have one and lack another.
     fn assign(&self, targets: Vec<Arc<Target>>, tried: &[Addr]) -> Outcome<Vec<(Addr, Vec<Arc<Target>>)>> {
         let healthy = |node: &Addr| self.core.healthy(&self.placement, node);
-        let searchers = self.searchers.only(|node| !tried.contains(node) && healthy(node));
+        let searchers = self.searchers.only(|node| !tried.contains(node) && self.core.fit(&self.placement, node));
         let (mut extents, mut segments) = (Vec::new(), BTreeMap::<Addr, Vec<_>>::new());
         for target in targets {
             match &target.stored {

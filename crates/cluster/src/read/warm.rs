@@ -71,7 +71,7 @@ impl Core {
     /// Tells the searchers of these segments to prefetch them. It is only a hint, so failures are ignored.
     pub async fn warm(&self, view: &View, catalog: &Catalog, segments: impl Iterator<Item = &Segment>) {
         let placement = self.placement();
-        let Some(searchers) = catalog.searchers(&placement, view).only(|node| self.healthy(&placement, node)) else {
+        let Some(searchers) = catalog.searchers(&placement, view).only(|node| self.fit(&placement, node)) else {
             return;
         };
         let mut lists = BTreeMap::<_, Vec<_>>::new();

@@ -86,7 +86,7 @@ impl Core {
     pub(super) async fn assign_merge(&self, call: Assign) -> Outcome<()> {
         let placement = self.placement();
         let mut nodes = placement.compactors(self.random.number());
-        nodes.retain(|node| self.healthy(&placement, node));
+        nodes.retain(|node| self.fit(&placement, node));
         nodes.truncate(3);
         self.assign(call, nodes).await
     }

@@ -190,13 +190,15 @@ impl Core {
         Ok(())
     }
 
+    /// Retires every extent that this node writes, and says whether there were any.
+    pub fn retire_open(self: &Arc<Self>) -> bool {
+        let own: Vec<_> = self.writing.own.lock().values().cloned().collect();
+        own.iter().for_each(|own| self.retire(own));
+        !own.is_empty()
+    }
+
     pub async fn retire_all(self: &Arc<Self>) {
-        loop {
-            let own: Vec<_> = self.writing.own.lock().values().cloned().collect();
-            if own.is_empty() && !self.upkeep.is_sealing() {
-                return;
-            }
-            own.iter().for_each(|own| self.retire(own));
+        while self.retire_open() || self.upkeep.is_sealing() {
             sleep(Duration::from_millis(20)).await;
         }
     }

@@ -133,10 +133,11 @@ impl Attempt {
         // A team that needs most of the nodes has nowhere better to go.
         let choosy = advice.avoid.len() + (advice.width as usize) < writers.len();
         let avoided = |node: &Addr| choosy && advice.avoid.contains(&Placement::hash(node));
-        let unfit = |node: &Addr| (!self.core.healthy(&placement, node), avoided(node));
+        let unfit =
+            |node: &Addr| (!self.core.fit(&placement, node), !self.core.healthy(&placement, node), avoided(node));
         writers.sort_by_cached_key(unfit);
-        let healthy = writers.partition_point(|node| !unfit(node).0);
-        let usable = writers.get(..healthy.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
+        let fit = writers.partition_point(|node| !unfit(node).0);
+        let usable = writers.get(..fit.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
         let (slots, shared) = (split::slots(&placement, usable, &advice), spans.clone());
         let part_spans = self.core.config.part_spans;
         let pieces = cpu_if(spans.len() > 256, &self.work, move || split::split(&shared, &slots, part_spans)).await;

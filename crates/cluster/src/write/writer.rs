@@ -13,7 +13,7 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::{self, Span};
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore, oneshot},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use super::extent::{Claim, Own};
@@ -133,10 +133,13 @@ impl Core {
         };
         let append = async {
             // An extent that fails takes no more parts, so the second try is on a new one.
-            match self.append(&write, spans, work).await {
+            let began = Instant::now();
+            let outcome = match self.append(&write, spans, work).await {
                 Err(Fault::Moved(_)) => self.append(&write, spans, work).await,
                 outcome => outcome,
-            }
+            };
+            self.members.lag.note(write.bytes, began.elapsed());
+            outcome
         };
         let ((extent, batch), (spans, (checked_through, sealed))) =
             futures::try_join!(append, check).map_err(|fault| match fault {
