@@ -84,8 +84,21 @@ fn make_room_for_sockets() {
     _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit.min(16_384) as i32 - 1);
 }
 
+/// The same place in path style, if the URL is in AWS's virtual-hosted style. Taken as it is, its prefix would pass for
+/// a bucket: puts and gets would work, so the cluster would start, but it could never list or delete.
+fn path_style(url: &Url) -> Option<String> {
+    let host = url.host_str().filter(|host| host.ends_with(".amazonaws.com") || host.ends_with(".amazonaws.com.cn"))?;
+    let (bucket, service) = host.split_at(host.rfind(".s3.").or_else(|| host.rfind(".s3-"))?);
+    // A VPC endpoint's own name has `s3` in the middle.
+    let is_regional = !service.contains(".vpce.");
+    is_regional.then(|| format!("{}://{}/{bucket}{}", url.scheme(), &service[1..], url.path().trim_end_matches('/')))
+}
+
 fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::error::Error>> {
     let url = Url::parse(url)?;
+    if let Some(instead) = path_style(&url) {
+        return Err(format!("the bucket goes in the path, not in the host: {instead}").into());
+    }
     let path = url.path().trim_matches('/');
     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
     if !matches!(url.scheme(), "http" | "https") || bucket.is_empty() {
@@ -109,4 +122,23 @@ fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::er
     let prefix = Path::from_url_path(prefix)?;
     let ranged = (url.scheme() == "http").then(|| Arc::new(ranged::Client::new(config, &url, bucket, &prefix)));
     Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Making a store sends nothing.
+    #[test]
+    fn a_bucket_in_the_host_is_refused_with_the_url_to_use() {
+        let refusal = |url: &str| {
+            let (access_key, secret_key, region) = ("a".into(), "s".into(), "eu-west-1".into());
+            let config = StoreConfig { urls: vec![url.into()], access_key, secret_key, session_token: None, region };
+            Store::s3(&config).err().map(|error| error.to_string())
+        };
+        let hosted = refusal("http://my.bucket.s3.eu-west-1.amazonaws.com/traces").unwrap();
+        assert!(hosted.ends_with(" http://s3.eu-west-1.amazonaws.com/my.bucket/traces"), "{hosted}");
+        assert_eq!(refusal("http://s3.eu-west-1.amazonaws.com/my.bucket/traces"), None);
+        assert_eq!(refusal("http://bucket.vpce-1a2b.s3.eu-west-1.vpce.amazonaws.com/my.bucket"), None);
+    }
 }
