@@ -1,4 +1,5 @@
-//! Gets deleted traces out of storage, and repairs a team whose operator gave up some of its extents.
+//! Gets deleted traces out of storage, tries damaged segments again, and repairs a team whose operator gave up some
+//! of its extents.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,27 +10,36 @@ use std::{
 use tidewrack_engine::Class;
 use tidewrack_index::Mark;
 use tidewrack_spans::{SpanKey, TraceId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Assign;
 use crate::{
     fault::{Fault, Outcome},
-    ledger::{Inputs, TeamCommand, TeamId},
+    ledger::{Inputs, TeamCommand, TeamId, View},
     node::Core,
     objects::{USUAL_MEMORY, metered},
     write::sealed_copies,
 };
 
 const ROUND: Duration = Duration::from_secs(2);
+/// A try that fails has read much of the object, and has the bucket swept.
+const RETRY_DAMAGED: Duration = Duration::from_secs(300);
 const REWRITES_PER_ROUND: usize = 32;
 const MARKS_PER_RECORD: usize = 4_096;
 
 pub async fn purge(core: Arc<Core>, group: u32) {
+    let (mut goals, mut retried) = (BTreeMap::new(), Instant::now());
     loop {
+        if retried.elapsed() > RETRY_DAMAGED {
+            for view in core.led_views(group) {
+                core.retry_damaged(&view).await;
+            }
+            retried = Instant::now();
+        }
         for view in core.led_views(group) {
             let outcome = match (view.settings.lost.is_empty(), view.purging.is_empty()) {
                 (false, _) => core.repair(view.team).await,
-                (true, false) => core.purge(view.team).await,
+                (true, false) => core.purge(view.team, goals.entry(view.team).or_default()).await,
                 (true, true) => Ok(()),
             };
             if let Err(fault) = outcome {
@@ -41,11 +51,26 @@ pub async fn purge(core: Arc<Core>, group: u32) {
 }
 
 impl Core {
+    /// An operator may have put an object back. If so its segment can be rewritten, and the new one is not damaged.
+    async fn retry_damaged(&self, view: &View) {
+        for sealed in view.segments.values().filter(|sealed| sealed.damaged && view.settings.lost.is_empty()) {
+            self.assign_merge(view.team, Inputs::Segments(vec![sealed.id()])).await.ok();
+        }
+    }
+
     /// A deletion is done when, in one view, no extent is older than it and no segment may hold its trace. Every later
     /// segment is made of those, or of extents in which the ledger marked the trace's spans as never saved.
-    async fn purge(&self, team: TeamId) -> Outcome<()> {
+    ///
+    /// `goal` stays put until the deletions up to it are done. Otherwise new ones could keep any from ever finishing.
+    async fn purge(&self, team: TeamId, goal: &mut u64) -> Outcome<()> {
         let view = self.latest(team).await?.view;
-        let through = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
+        let reachable = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
+        // A damaged segment may hold up the goal for good, and the other segments must not wait for it.
+        let damaged = view.segments.values().any(|sealed| sealed.damaged);
+        if damaged || view.purging.values().all(|number| number > goal) {
+            *goal = reachable;
+        }
+        let through = reachable.min(*goal);
         let traces = |since: u64| -> Arc<[TraceId]> {
             view.purging
                 .iter()

@@ -180,3 +180,41 @@ fn a_store_that_is_down_for_minutes_loses_nothing() {
         examine(world, true).await;
     });
 }
+
+#[test]
+fn an_object_that_is_put_back_is_merged_and_purged_again() {
+    play(1, calm(), async |world| {
+        world.save(TEAM, &[span(1), Version::new(2, 1, 0)]).await;
+        world.flush().await;
+        let (backup, objects) = (world.bucket.copy(), world.bucket.objects());
+        for object in backup.data().await {
+            objects.delete(&object.location).await.unwrap();
+        }
+        world.restart_all().await;
+        world.until("it is deleted", async || world.delete(TEAM, &world.any(), trace(2)).await.then_some(())).await;
+        let status = async || world.team_statuses().await.remove(0);
+        world.until("the damage is listed", async || status().await.damaged_objects.pop()).await;
+        wait(310_000).await;
+        for object in backup.data().await {
+            let bytes = backup.objects().get(&object.location).await.unwrap().bytes().await.unwrap();
+            objects.put(&object.location, bytes.into()).await.unwrap();
+        }
+        wait(310_000).await;
+        assert_eq!((status().await.damaged_objects.len(), status().await.deletions_pending), (0, 0));
+        assert_eq!(world.spans().await, [span(1)]);
+    });
+}
+
+#[test]
+fn deletions_finish_while_more_keep_coming() {
+    play(1, calm(), async |world| {
+        world.save(TEAM, &Vec::from_iter((1..=200).map(|number| Version::new(number, 1, 0)))).await;
+        world.flush().await;
+        for number in 1..=200 {
+            assert!(world.delete(TEAM, &world.any(), trace(number)).await);
+            wait(300).await;
+        }
+        let pending = world.team_statuses().await[0].deletions_pending;
+        assert!(pending < 50, "every search is sent {pending} deleted traces");
+    });
+}
