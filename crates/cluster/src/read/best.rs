@@ -74,6 +74,10 @@ impl<T> Best<T> {
         least.is_none_or(|key| last >= key.start) && greatest.is_none_or(|key| first <= key.start)
     }
 
+    pub fn kept(&self) -> &[(T, Hit)] {
+        &self.hits
+    }
+
     /// Everything that was kept.
     pub fn into_all(self) -> Vec<(T, Hit)> {
         self.hits

@@ -5,6 +5,7 @@ mod best;
 mod catalog;
 mod coordinator;
 mod cursor;
+mod gathered;
 mod plan;
 mod scatter;
 mod searcher;

@@ -6,7 +6,12 @@ use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use tidewrack_index::{Facets, Hit, Search, directory::can_prune};
 use tokio::{sync::OnceCell, time::timeout};
 
-use super::{best::Best, searcher::Operation, snapshot::Snapshot};
+use super::{
+    best::Best,
+    gathered::{Room, hits_memory},
+    searcher::Operation,
+    snapshot::Snapshot,
+};
 use crate::{
     fault::{Fault, Outcome},
     ledger::{Listing, TeamCommand},
@@ -75,10 +80,12 @@ impl<'a> Plan<'a> {
         // With many candidates the probe is likely to fill the page. With few, waiting for it only adds a round.
         let mut wait = unread.len() > 2 * WAVE;
         let (mut searched, missing_before) = (0, best.missing());
+        let mut room = Room::new(&self.snapshot.core.engine, &self.snapshot.work, search.limit);
         loop {
             while wait && let Some(hits) = running.try_next().await? {
                 best.add(hits);
             }
+            room.cover(hits_memory(best.kept()))?;
             let size = wave_size(searched, missing_before.saturating_sub(best.missing()), best.missing());
             let mut next = Vec::new();
             unread.retain(|&segment| {
@@ -123,11 +130,7 @@ impl<'a> Plan<'a> {
         };
         let (mut told, more) = futures::try_join!(count(&self.extents), segments)?;
         told.add(more);
-        if by_trace {
-            told.total =
-                told.hits.iter().map(|(_, hit)| hit.key.trace).collect::<std::collections::HashSet<_>>().len() as u64;
-        }
-        Ok((told.total, told.facets))
+        Ok((if by_trace { told.traces.len() as u64 } else { told.total }, told.facets))
     }
 
     async fn candidates(&self) -> Outcome<&Vec<bool>> {

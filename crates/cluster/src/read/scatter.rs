@@ -13,7 +13,8 @@ use tidewrack_mesh::Addr;
 use tokio::time::{Instant, timeout};
 
 use super::{
-    searcher::{Ask, Operation, Question, Stored, Target, Told},
+    gathered::Gathered,
+    searcher::{Ask, Operation, Question, Stored, Target, Told, places},
     snapshot::Snapshot,
 };
 use crate::{
@@ -63,14 +64,15 @@ impl Snapshot {
         tried: Vec<Addr>,
     ) -> BoxFuture<'_, Outcome<Told>> {
         async move {
+            let mut gathered = Gathered::new(&self.core.engine, &self.work, &question.operation, places(&targets));
             let groups = self.assign(targets, &tried)?.into_iter();
             let asked = groups
                 .map(|(node, targets)| self.ask_or_pass_on(node, Ask { question: question.clone(), targets }, &tried));
-            let (mut asked, mut told) = (asked.collect::<FuturesUnordered<_>>(), Told::default());
+            let mut asked = asked.collect::<FuturesUnordered<_>>();
             while let Some(one) = asked.try_next().await? {
-                told.add(one);
+                gathered.add(one)?;
             }
-            Ok(told)
+            Ok(gathered.finish())
         }
         .boxed()
     }
@@ -142,7 +144,7 @@ impl Snapshot {
 fn is_light(ask: &Ask) -> bool {
     let light = match &ask.question.operation {
         Operation::Search(search) => !search.count && search.facets.is_none() && search.limit <= HEDGE_TARGETS,
-        Operation::Snippets(_) => ask.targets.iter().map(|target| target.places.len()).sum::<usize>() <= HEDGE_TARGETS,
+        Operation::Snippets(_) => places(&ask.targets) <= HEDGE_TARGETS,
         Operation::Spans | Operation::Fields => false,
     };
     light

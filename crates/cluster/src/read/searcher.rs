@@ -1,6 +1,9 @@
 //! Searches the extents and segments that a coordinator names, as of the snapshot that it describes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,7 +17,7 @@ use tidewrack_spans::{
     query::Query,
 };
 
-use super::best::Best;
+use super::gathered::Gathered;
 use crate::{
     fault::{Fault, Outcome},
     ledger::TeamId,
@@ -50,6 +53,11 @@ pub struct Target {
     pub places: Vec<Place>,
 }
 
+/// How many hits the targets name.
+pub fn places(targets: &[Arc<Target>]) -> usize {
+    targets.iter().map(|target| target.places.len()).sum()
+}
+
 /// What is asked of every target.
 #[derive(Serialize, Deserialize)]
 pub struct Question {
@@ -83,6 +91,8 @@ impl Ask {
 pub struct Told {
     pub hits: Vec<(u32, Hit)>,
     pub total: u64,
+    /// For a count by trace, in place of hits.
+    pub traces: BTreeSet<TraceId>,
     pub facets: Facets,
     /// For each target, the snippets of each of its places.
     pub snippets: Vec<(u32, Vec<Vec<Snippet>>)>,
@@ -98,6 +108,7 @@ impl Told {
     pub fn add(&mut self, other: Self) {
         self.hits.extend(other.hits);
         self.total += other.total;
+        self.traces.extend(other.traces);
         self.facets.add(other.facets);
         self.snippets.extend(other.snippets);
         self.spans.extend(other.spans);
@@ -115,12 +126,22 @@ impl Call for Ask {
         let inner = work.clone();
         let answer = async move {
             let mut told = core.answer(&self, &inner).await?;
-            let payload = otlp::encode(&std::mem::take(&mut told.spans));
+            let payload = encode_in_any_order(std::mem::take(&mut told.spans));
             Outcome::Ok((told, payload))
         };
         let (told, payload) = work.run(answer).await?;
         Ok((Told { remote: work.stats(), ..told }, payload))
     }
+}
+
+/// Only neighbours share an origin on the wire. Spans that alternate between two large ones would repeat them each time.
+fn encode_in_any_order(mut spans: Vec<Span>) -> Vec<u8> {
+    let mut origins = HashMap::new();
+    spans.sort_by_cached_key(|span| {
+        let next = origins.len();
+        *origins.entry(Arc::as_ptr(&span.origin)).or_insert(next)
+    });
+    otlp::encode(&spans)
 }
 
 impl Core {
@@ -130,7 +151,7 @@ impl Core {
         }
         let bulky = match &ask.question.operation {
             Operation::Search(search) => search.limit > 1_000,
-            Operation::Snippets(_) => ask.targets.iter().map(|target| target.places.len()).sum::<usize>() > 300,
+            Operation::Snippets(_) => places(&ask.targets) > 300,
             Operation::Spans => true,
             Operation::Fields => false,
         };
@@ -150,15 +171,12 @@ impl Core {
 
     async fn answer(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Told> {
         let each = stream::iter(&ask.targets).map(|target| self.answer_one(&ask.question, target, work));
-        let (mut each, mut told) = (each.buffer_unordered(SOURCES_AT_ONCE).boxed(), Told::default());
-        let mut best =
-            if let Operation::Search(search) = &ask.question.operation { Some(Best::new(search)) } else { None };
-        while let Some(mut one) = each.try_next().await? {
-            best.iter_mut().for_each(|best| best.add(std::mem::take(&mut one.hits)));
-            told.add(one);
+        let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();
+        let mut gathered = Gathered::new(&self.engine, work, &ask.question.operation, places(&ask.targets));
+        while let Some(one) = each.try_next().await? {
+            gathered.add(one)?;
         }
-        told.hits = best.map(Best::into_all).unwrap_or_default();
-        Ok(told)
+        Ok(gathered.finish())
     }
 
     async fn answer_one(
@@ -193,7 +211,11 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
     match &question.operation {
         Operation::Search(search) => {
             let found = source.search(io, search, &visible()).await?;
-            told.hits = found.hits.into_iter().map(|hit| (target.tag, hit)).collect();
+            if search.by_trace && search.count {
+                told.traces = found.hits.iter().map(|hit| hit.key.trace).collect();
+            } else {
+                told.hits = found.hits.into_iter().map(|hit| (target.tag, hit)).collect();
+            }
             (told.total, told.facets) = (found.total, found.facets);
         }
         Operation::Snippets(query) => {
@@ -203,4 +225,25 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
         Operation::Fields => told.fields.extend(source.fields(io, &visible()).await?),
     }
     Ok(told)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewrack_spans::otlp::Origin;
+
+    use super::*;
+
+    #[test]
+    fn spans_that_alternate_between_origins_send_each_once() {
+        let schema_url = |letter: u8| [&[3 << 3 | 2, 120][..], &[letter; 120]].concat();
+        let origins =
+            [b'a', b'b'].map(|letter| Arc::new(Origin::new(schema_url(letter).into(), Bytes::new()).unwrap()));
+        let span = |id: u8| {
+            let body = [&[1 << 3 | 2, 16][..], &[1; 16], &[2 << 3 | 2, 8], &[id; 8]].concat();
+            Span::new(origins[usize::from(id % 2)].clone(), body.into()).unwrap()
+        };
+        let payload = encode_in_any_order((1..=100).map(span).collect());
+        assert_eq!(payload.windows(120).filter(|text| *text == [b'a'; 120]).count(), 1);
+        assert_eq!(otlp::parse(payload.into()).unwrap().spans.len(), 100);
+    }
 }

@@ -72,7 +72,7 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
             piece.form.decode(&piece.text, &mut tokenizer, &mut decoded)?;
         }
         let text = snippet(&decoded, &phrase.tokens).ok_or_else(|| corrupt("a match is not in its text"))?;
-        claim.grow(text.len())?;
+        claim.grow(text.len() + fields.get(excerpt.field).len())?;
         let snippet = Snippet { field: fields.get(excerpt.field).to_owned(), text };
         if !snippets[place].contains(&snippet) {
             snippets[place].push(snippet);

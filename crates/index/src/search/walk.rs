@@ -17,6 +17,8 @@ use crate::{Facets, Found, Hit, Place, Result, Search};
 
 /// The most rows that are read together.
 const MAX_BATCH: usize = 4096;
+/// A batch of hits whose names are shorter takes little memory before it is claimed.
+const LONG_NAMES: usize = 256;
 
 pub(super) struct Walk<'a, R: Reader> {
     reader: &'a R,
@@ -85,13 +87,18 @@ impl<'a, R: Reader> Walk<'a, R> {
             if slots.iter().any(|&slot| is_open(slot)) {
                 rows = self.settle(&rows, &sure, &mut findings).await?;
             }
-            let (gate, tally) = (self.gate, &mut self.tally);
+            let (gate, tally, claim, mut covered) = (self.gate, &mut self.tally, &mut self.claim, Ok(()));
             let visit = |number: u32, row: &Row| {
-                if gate.admits(row) {
+                if covered.is_ok() && gate.admits(row) {
                     tally.add(row, || findings.witnesses(number - first, row.origin));
+                    // Each hit has its own copy of a name, however long, so a batch can't wait for its end to ask.
+                    if row.name.len() + row.service.len() > LONG_NAMES {
+                        covered = claim.cover(tally.memory);
+                    }
                 }
             };
             self.reader.visit_rows(&rows, visit).await?;
+            covered?;
             self.claim.cover(self.tally.memory)?;
             pace.spent(100 * rows.len()).await;
         }

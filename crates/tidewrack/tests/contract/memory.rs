@@ -127,3 +127,15 @@ fn idle_connections_are_parked_and_still_work() {
         eventually("all to be parked", || (cluster.metric("tidewrack_http_parked") >= 400.0).then_some(()));
     }
 }
+
+#[test]
+fn a_long_name_that_every_hit_repeats_is_refused_before_it_fills_memory() {
+    let cluster = node();
+    let team = cluster.team();
+    let spans = document(&"-".repeat(400_000), (1..=4_000).map(|number| span(1, number, "short")));
+    assert_eq!(team.export("application/json", "identity", spans.to_string()).status, 200);
+    let reply = Reply::of(team.request(Method::POST, "/v1/search").json(&json!({"limit": 4_000})));
+    assert!([429, 503].contains(&reply.status), "{}", reply.status);
+    assert_eq!(team.find(json!({"limit": 2})), [4_000, 3_999]);
+    assert_inside_limit(&cluster);
+}

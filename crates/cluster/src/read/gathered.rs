@@ -1,0 +1,134 @@
+//! Adds up the results of many sources, within the node's memory for searches.
+//!
+//! A step's reservation ends with the step, and its results live on. Usually they are one page of short hits. But names
+//! can be megabytes long, and counts by trace or by name grow with the data.
+
+use futures::FutureExt;
+use tidewrack_engine::{Engine, Permit, Work};
+use tidewrack_index::Hit;
+
+use super::{
+    best::Best,
+    searcher::{Operation, Told},
+};
+use crate::{
+    Error,
+    fault::{Fault, Outcome},
+};
+
+/// What a request's place at the door, and its reservation for each hit of its page, cover.
+const COVERED: (usize, usize) = (1 << 20, 1 << 10);
+/// An entry of a map or a set, apart from its text.
+const ENTRY: usize = 40;
+
+/// Memory for results that are larger than usual.
+pub struct Room<'a> {
+    work: &'a Work,
+    covered: usize,
+    most: usize,
+    permit: Option<Permit>,
+}
+
+impl<'a> Room<'a> {
+    pub fn new(engine: &Engine, work: &'a Work, hits: usize) -> Self {
+        Self { work, covered: COVERED.0 + hits * COVERED.1, most: engine.shares().search, permit: None }
+    }
+
+    /// It never waits, because more results would pile up meanwhile.
+    pub fn cover(&mut self, bytes: usize) -> Outcome<()> {
+        let (needed, held) = (bytes.saturating_sub(self.covered), self.permit.as_ref().map_or(0, Permit::bytes));
+        if needed > self.most {
+            return Err(Fault::unavailable(
+                "the results take more memory than --memory-limit allows a search; narrow it, or ask for fewer hits",
+            ));
+        }
+        if needed <= held {
+            return Ok(());
+        }
+        let granted = match &mut self.permit {
+            Some(permit) => permit.try_grow(needed - held),
+            none => {
+                *none = self.work.reserve(needed).now_or_never().and_then(Result::ok);
+                none.is_some()
+            }
+        };
+        if granted { Ok(()) } else { Err(Error::Overloaded(std::time::Duration::from_secs(1)).into()) }
+    }
+}
+
+/// The results so far. Of the hits it keeps only those that can still enter the page.
+pub struct Gathered<'a> {
+    told: Told,
+    best: Option<Best<u32>>,
+    room: Room<'a>,
+    /// Their size when last measured, and all that was added since.
+    measured: usize,
+    added: usize,
+}
+
+impl<'a> Gathered<'a> {
+    pub fn new(engine: &Engine, work: &'a Work, operation: &Operation, places: usize) -> Self {
+        let search = if let Operation::Search(search) = operation { Some(search) } else { None };
+        // A hit has up to three snippets.
+        let room = Room::new(engine, work, search.map_or(3 * places, |search| search.limit));
+        Self { told: Told::default(), best: search.map(Best::new), room, measured: 0, added: 0 }
+    }
+
+    pub fn add(&mut self, mut one: Told) -> Outcome<()> {
+        self.added += memory(&one);
+        self.best.iter_mut().for_each(|best| best.add(std::mem::take(&mut one.hits)));
+        self.told.add(one);
+        // Sources mostly repeat each other's names, and measuring after each would take quadratic time.
+        if self.added > self.measured / 8 + COVERED.0 / 2 {
+            self.measured = memory(&self.told) + self.best.as_ref().map_or(0, |best| hits_memory(best.kept()));
+            self.added = 0;
+            self.room.cover(self.measured + self.measured / 8)?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Told {
+        Told { hits: self.best.map(Best::into_all).unwrap_or_default(), ..self.told }
+    }
+}
+
+pub fn hits_memory(hits: &[(u32, Hit)]) -> usize {
+    size_of_val(hits) + hits.iter().map(|(_, hit)| hit.name.len() + hit.service.len()).sum::<usize>()
+}
+
+/// Spans are not counted: a trace's reader has reserved them.
+fn memory(told: &Told) -> usize {
+    let names = told.facets.name.keys().chain(told.facets.service.keys()).chain(&told.fields);
+    let snippets = told.snippets.iter().flat_map(|(_, places)| places).flatten();
+    hits_memory(&told.hits)
+        + ENTRY * (told.traces.len() + told.facets.time.len())
+        + names.map(|name| 2 * ENTRY + name.len()).sum::<usize>()
+        + snippets.map(|snippet| 2 * ENTRY + snippet.field.len() + snippet.text.len()).sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewrack_engine::{Class, Limits, Store};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn results_are_refused_once_they_outgrow_the_memory_for_searches() {
+        let limits = Limits { memory: 1 << 30, cores: 1, disk_cache: None, memory_cache: None, inline: true, seed: 0 };
+        let engine = Engine::new(limits, Store::new(vec![Arc::new(object_store::memory::InMemory::new())])).unwrap();
+        let work = engine.work(1, Class::Search);
+        let gather = |distinct: usize| {
+            let mut gathered = Gathered::new(&engine, &work, &Operation::Fields, 0);
+            let field = |source: usize| format!("{}{}", source % distinct, "x".repeat(1 << 20));
+            (0..200).try_for_each(|source| gathered.add(Told { fields: [field(source)].into(), ..Told::default() }))?;
+            Outcome::Ok(gathered)
+        };
+        assert!(gather(200).is_err());
+        let first = gather(40).unwrap();
+        assert!(matches!(gather(40), Err(Fault::Final(Error::Overloaded(_)))), "the first holds its memory");
+        assert_eq!(first.finish().fields.len(), 40);
+        assert!(gather(40).is_ok());
+    }
+}
