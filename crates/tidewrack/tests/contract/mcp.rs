@@ -123,3 +123,11 @@ fn a_mistake_is_a_tool_error_that_names_it() {
         assert!(reply["error"]["message"].as_str().unwrap().contains(words), "{reply}");
     }
 }
+
+#[test]
+fn a_call_from_a_web_page_is_forbidden() {
+    let request = SHARED.team().request(Method::POST, "/mcp").header("accept", "application/json, text/event-stream");
+    let ping =
+        request.header("origin", "https://page.example").json(&json!({"jsonrpc": "2.0", "id": 1, "method": "ping"}));
+    assert_eq!(Reply::of(ping).status, 403);
+}

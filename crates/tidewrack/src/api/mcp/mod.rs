@@ -27,11 +27,13 @@ use super::{
 static TOOLS: LazyLock<Vec<Tool>> = LazyLock::new(catalog::tools);
 
 pub fn routes() -> Router<Api> {
-    // Checking `Host` guards servers that need no key against DNS rebinding. Here every call needs one.
+    // Checking `Host` guards servers that need no key against DNS rebinding. Here every call needs one. The protocol
+    // requires a check of `Origin` all the same, and no web page is meant to call this.
     let config = StreamableHttpServerConfig::default()
         .with_legacy_session_mode(false)
         .with_json_response(true)
-        .disable_allowed_hosts();
+        .disable_allowed_hosts()
+        .enforce_origin_validation();
     let service = StreamableHttpService::new(|| Ok(Server), Arc::new(NeverSessionManager::default()), config);
     let handler = async move |team: Team, request: Request| -> Result<Response> {
         let (mut parts, body) = request.into_parts();
