@@ -103,17 +103,10 @@ impl Report {
             let slowest = refusals.iter().copied().fold(0.0, f64::max);
             let slow = outage.search > SEARCH_GOAL || outage.write > WRITE_GOAL || outage.dropped > 0;
             if (single && slow) || slowest > REFUSAL_GOAL {
-                println!(
-                    "missed a goal: {:?} of {:?} at {:.1}-{:.1} s (Unix {:.1}): search {:.2} s, write {:.2} s, {} dropped, refusal {slowest:.2} s",
-                    fault.kind,
-                    fault.victims,
-                    seconds(fault.began),
-                    seconds(fault.lifted),
-                    seconds(history.began + fault.began),
-                    outage.search,
-                    outage.write,
-                    outage.dropped
-                );
+                let Fault { kind, victims, began, lifted, recovered, .. } = fault;
+                let (unix, nodes) = (seconds(history.began + began), by_node(history, *began, *recovered));
+                let period = format!("{:.1}-{:.1} s (Unix {unix:.1})", seconds(*began), seconds(*lifted));
+                println!("missed a goal: {kind:?} of {victims:?} at {period}: {nodes}");
             }
             self.refusals.extend(refusals);
             self.outages
@@ -176,6 +169,21 @@ fn print_row<'a>(name: &str, outages: impl Iterator<Item = &'a (Outage, f64)>) {
     );
 }
 
+/// For each node, the longest waits of a search and of a write in a period, the slowest 503, and the SDK's drops.
+fn by_node(history: &History, start: Time, end: Time) -> String {
+    let describe = |node| {
+        let waits = history.waits.iter().filter(|wait| wait.node == node && wait.end > start && wait.start < end);
+        let Outage { search, write, dropped, .. } = Outage::of(waits);
+        let refused =
+            |attempt: &&Attempt| attempt.node == node && attempt.status == 503 && (start..end).contains(&attempt.start);
+        let refusal = small_attempts(history).filter(refused).map(|attempt| attempt.end - attempt.start).max();
+        let refusal = refusal.map_or(String::new(), |took| format!(" 503 {:.1}", seconds(took)));
+        let dropped = if dropped > 0 { format!(" SDK dropped {dropped}") } else { String::new() };
+        format!("{search:.2}/{write:.2}{refusal}{dropped}")
+    };
+    Vec::from_iter((0..history.nodes).map(describe)).join(" | ")
+}
+
 /// For faults made from outside: each period in which some probe waited over a second, and how each node fared.
 pub fn print_gaps(history: &History) {
     let mut slow =
@@ -190,18 +198,7 @@ pub fn print_gaps(history: &History) {
     }
     println!("{} gaps in service; by node, the longest search/write wait and slowest 503 in seconds:", gaps.len());
     for (start, end) in gaps {
-        let describe = |node| {
-            let waits = history.waits.iter().filter(|wait| wait.node == node && wait.end > start && wait.start < end);
-            let Outage { search, write, dropped, .. } = Outage::of(waits);
-            let refused = |attempt: &&Attempt| {
-                attempt.node == node && attempt.status == 503 && (start..end).contains(&attempt.start)
-            };
-            let refusal = small_attempts(history).filter(refused).map(|attempt| attempt.end - attempt.start).max();
-            let refusal = refusal.map_or(String::new(), |took| format!(" 503 {:.1}", seconds(took)));
-            let dropped = if dropped > 0 { format!(" SDK dropped {dropped}") } else { String::new() };
-            format!("{search:.2}/{write:.2}{refusal}{dropped}")
-        };
-        let nodes = Vec::from_iter((0..history.nodes).map(describe)).join(" | ");
+        let nodes = by_node(history, start, end);
         println!(
             "at {:6.1} s (Unix {:.1}) for {:4.1} s: {nodes}",
             seconds(start),

@@ -3,19 +3,19 @@
 //! A cut link holds its bytes and delivers them when it heals, as TCP would. Nothing tells the sender.
 
 use std::collections::HashMap;
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
+
+use super::sockets::owner;
 
 /// The address under which nodes know each other. They listen on 127.0.0.1.
 pub const PROXY_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
@@ -42,9 +42,6 @@ struct State {
     damage: HashMap<(usize, usize), Damage>,
     pids: Vec<Option<u32>>,
 }
-
-/// Which node opened a connection, once that has been found out.
-type Caller = Shared<BoxFuture<'static, Option<usize>>>;
 
 /// The proxies.
 pub struct Links {
@@ -101,10 +98,7 @@ async fn accept(listener: std::net::TcpListener, callee: usize, state: Arc<Mutex
             let mut outbound = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
             inbound.set_nodelay(true)?;
             outbound.set_nodelay(true)?;
-            let lookup = state.clone();
-            // The kernel's table can skip a line while it changes.
-            let found = tokio::task::spawn_blocking(move || (0..5).find_map(|_| owner(source, port, &lookup)));
-            let connection = Connection { caller: found.map(|found| found.ok()?).boxed().shared(), callee, state };
+            let connection = Connection { source, port, caller: OnceLock::new(), callee, state };
             let ((from_caller, to_caller), (from_callee, to_callee)) = (inbound.split(), outbound.split());
             tokio::select! {
                 result = connection.pump(from_caller, to_callee, true) => result,
@@ -114,37 +108,27 @@ async fn accept(listener: std::net::TcpListener, callee: usize, state: Arc<Mutex
     }
 }
 
-/// The node that holds the socket from `source` to a proxy's port. On loopback all nodes call from one address.
-fn owner(source: SocketAddr, port: u16, state: &Mutex<State>) -> Option<usize> {
-    let (local, remote) = (format!(":{:04X}", source.port()), format!(":{port:04X}"));
-    let table = fs::read_to_string("/proc/net/tcp").ok()?;
-    let inode = table.lines().filter(|line| line.contains(&local)).find_map(|line| {
-        let fields = Vec::from_iter(line.split_whitespace());
-        (fields.get(1)?.ends_with(&local) && fields.get(2)?.ends_with(&remote)).then_some(*fields.get(9)?)
-    })?;
-    let socket = format!("socket:[{inode}]");
-    let holds = |pid: u32| {
-        let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target.as_os_str() == socket.as_str()))
-    };
-    let pids = state.lock().pids.clone();
-    pids.into_iter().position(|pid| pid.is_some_and(holds))
-}
-
 struct Connection {
-    caller: Caller,
+    source: SocketAddr,
+    port: u16,
+    /// Which node opened it, found out when that first matters.
+    caller: OnceLock<Option<usize>>,
     callee: usize,
     state: Arc<Mutex<State>>,
 }
 
 impl Connection {
     /// What happens to bytes on their way to the callee, or back.
-    async fn damage(&self, forward: bool) -> Option<Damage> {
+    fn damage(&self, forward: bool) -> Option<Damage> {
         if !self.state.lock().damage.keys().any(|&(from, to)| from == self.callee || to == self.callee) {
             return None;
         }
         // A caller that can't be found has closed its socket, and must not get round a partition.
-        let Some(caller) = self.caller.clone().await else { return Some(Damage::Severed) };
+        let find = || {
+            let pids = self.state.lock().pids.clone();
+            owner(self.source, (PROXY_HOST, self.port).into(), &pids)
+        };
+        let Some(caller) = *self.caller.get_or_init(find) else { return Some(Damage::Severed) };
         let damage = &self.state.lock().damage;
         let (out, back) = (damage.get(&(caller, self.callee)).copied(), damage.get(&(self.callee, caller)).copied());
         if forward || out == Some(Damage::NoCalls) { out } else { back.filter(|&back| back != Damage::NoCalls) }
@@ -156,7 +140,7 @@ impl Connection {
             let read = from.read(&mut buffer).await?;
             let mut left = &buffer[..read];
             loop {
-                let passing = match self.damage(forward).await {
+                let passing = match self.damage(forward) {
                     None => left.len(),
                     Some(Damage::Severed) => return Ok(()),
                     Some(Damage::Slow) => {

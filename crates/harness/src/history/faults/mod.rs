@@ -2,6 +2,7 @@
 
 mod disks;
 mod links;
+mod sockets;
 mod stage;
 
 use std::path::PathBuf;
@@ -107,6 +108,11 @@ impl Saboteur<'_> {
             Kind::KillMajority | Kind::PauseMajority if matches!(count, 3 | 5) => others.to_vec(),
             _ => Vec::new(),
         };
+        if self.rng.chance(0.5) {
+            // A seal takes a fraction of a second, so chance alone would seldom put a fault inside one.
+            let (node, head_start) = (self.rng.below(count), Duration::from_millis(self.rng.below(200) as u64));
+            self.load.flush(node, head_start).await;
+        }
         let began = self.load.now();
         self.apply(kind, victims, others).await?;
         sleep(SETTLE).await;
@@ -115,6 +121,7 @@ impl Saboteur<'_> {
             Kind::RollingRestart => {}
             // Short faults end in the middle of the reaction to them. Long ones outlast the promised times.
             _ if self.rng.chance(0.3) => self.rest(0, 1_000).await,
+            _ if self.rng.chance(0.15) => self.rest(7_000, 10_000).await,
             _ if cut_off.is_empty() => self.rest(3_300, 4_000).await,
             _ => self.rest(5_500, 6_500).await,
         }

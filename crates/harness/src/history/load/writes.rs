@@ -173,12 +173,16 @@ impl Load {
         }
     }
 
-    /// Flushes make seals that race with writes. Whether they succeed is no matter here.
+    /// Asks a node to flush, and waits for at most `patience`. Whether it succeeds is no matter here.
+    pub async fn flush(&self, node: usize, patience: Duration) {
+        self.attempt(node, &Call::new(Method::POST, "/v1/admin/flush", &self.admin_token), patience).await;
+    }
+
+    /// Flushes make seals that race with writes.
     pub(super) async fn flush_forever(self: Arc<Self>, mut rng: Rng) {
-        let flush = Call::new(Method::POST, "/v1/admin/flush", &self.admin_token);
         while self.is_running() {
             nap(&mut rng, 12_000).await;
-            self.attempt(rng.below(self.nodes()), &flush, Duration::from_secs(3)).await;
+            self.flush(rng.below(self.nodes()), Duration::from_secs(3)).await;
         }
     }
 }
