@@ -26,6 +26,9 @@ use tidewrack_spans::text::{Mode, Tokenizer};
 
 const MB: f64 = 1e6;
 
+#[global_allocator]
+static HEAP: peak_alloc::PeakAlloc = peak_alloc::PeakAlloc;
+
 #[derive(Default)]
 struct Run {
     shelf: Shelf,

@@ -54,6 +54,11 @@ impl Candidates {
         self.whole.is_empty() && self.partial.is_empty()
     }
 
+    /// Whether checking them for any number of owners takes few reads.
+    pub fn are_cheap_to_settle(&self) -> bool {
+        self.proof == Proof::Postings || self.whole.len() + self.partial.len() / 16 <= 128
+    }
+
     pub fn memory(&self) -> usize {
         size_of_val(&self.whole[..]) + size_of_val(&self.partial[..])
     }

@@ -1,5 +1,7 @@
 //! A query, bound to one source's terms and fields.
 
+use std::ops::Range;
+
 use tidewrack_spans::query::{Phrase, Query};
 
 use super::{List, Reader};
@@ -10,8 +12,10 @@ use crate::{Result, Search};
 /// Phrases up to this long are looked up whole. Longer ones are mostly pasted passages, whose text is cheaper to
 /// read than their lists.
 const SHORT_PHRASE: usize = 12;
-/// How many tokens outside its window a longer phrase looks up.
-const EXTRA_PROBES: usize = 3;
+/// How many words from each end of a longer phrase are looked up as a phrase of their own.
+const GUARD: usize = 2;
+/// They are not, if one has more positions than this.
+const GUARD_LIST: u32 = 32 << 10;
 
 #[derive(Debug)]
 pub(super) struct Plan {
@@ -59,6 +63,26 @@ pub(super) struct Probe {
 }
 
 impl PhrasePlan {
+    /// The plan of the phrase whose tokens have these lists, in any field. `None` if there are none.
+    fn new(lists: &[List]) -> Option<PhrasePlan> {
+        let window = rarest_window(lists, CONTEXT + 1)?;
+        let anchor = window.end - 1;
+        let mut chosen: Vec<(&List, i32)> = lists.iter().zip(-(anchor as i32)..).collect();
+        if lists.len() > SHORT_PHRASE {
+            // A token that is far from the anchor is often in another run, where it says nothing.
+            let cost = |(list, shift): &(&List, i32)| list.count.ilog2() + shift.unsigned_abs().max(4).ilog2();
+            let mut others = chosen.split_off(window.end);
+            others.extend(chosen.drain(..window.start));
+            chosen.extend(others.into_iter().min_by_key(cost));
+        }
+        let mut probes: Vec<Probe> =
+            chosen.into_iter().map(|(list, shift)| Probe { list: list.clone(), shift }).collect();
+        probes.sort_by_key(|probe| (!probe.in_window(), probe.list.count));
+        let (before, after) = (anchor as u32, (lists.len() - 1 - anchor) as u32);
+        let terms = lists.iter().map(|list| list.term).collect();
+        Some(PhrasePlan { terms, before, after, probes, fields: None, shown: None })
+    }
+
     fn positions(&self) -> u64 {
         self.probes.iter().map(|probe| u64::from(probe.list.count)).sum()
     }
@@ -187,52 +211,60 @@ fn names_fields(query: &Query) -> bool {
 
 impl<R: Reader> Planner<'_, R> {
     fn node(&mut self, query: &Query) -> Node {
-        let leaf = match query {
-            Query::Not(inner) => return Node::Not(Box::new(self.node(inner))),
-            Query::And(parts) => return Node::And(parts.iter().map(|part| self.node(part)).collect()),
-            Query::Or(parts) => return Node::Or(parts.iter().map(|part| self.node(part)).collect()),
-            Query::Phrase(phrase) => self.phrase(phrase).map(Leaf::Phrase),
+        match query {
+            Query::Not(inner) => Node::Not(Box::new(self.node(inner))),
+            Query::And(parts) => Node::And(parts.iter().map(|part| self.node(part)).collect()),
+            Query::Or(parts) => Node::Or(parts.iter().map(|part| self.node(part)).collect()),
+            Query::Phrase(phrase) => self.phrase(phrase).unwrap_or(Node::Never),
             Query::HasField(name) => {
-                self.fields.iter().position(|field| field == name).map(|id| Leaf::Field(id as u32))
+                let field = self.fields.iter().position(|field| field == name);
+                field.map_or(Node::Never, |field| self.leaf(Leaf::Field(field as u32)))
             }
-        };
-        leaf.map_or(Node::Never, |leaf| {
-            self.leaves.push(leaf);
-            Node::Leaf(self.leaves.len() - 1)
-        })
+        }
+    }
+
+    fn leaf(&mut self, leaf: Leaf) -> Node {
+        self.leaves.push(leaf);
+        Node::Leaf(self.leaves.len() - 1)
     }
 
     /// `None` if it cannot match.
-    fn phrase(&self, phrase: &Phrase) -> Option<PhrasePlan> {
+    fn phrase(&mut self, phrase: &Phrase) -> Option<Node> {
         let fields: Option<Vec<bool>> =
             phrase.fields.as_ref().map(|wanted| self.fields.iter().map(|field| wanted.contains(field)).collect());
         if fields.as_ref().is_some_and(|fields| !fields.contains(&true)) {
             return None;
         }
-        let terms: Vec<Term> = phrase.tokens.iter().map(|token| Term::of_token(token.as_bytes())).collect();
-        let lists: Vec<List> = terms.iter().map(|&term| self.reader.list(term)).collect::<Option<_>>()?;
-
-        // The rarest token bounds the work, so it counts most.
-        let width = lists.len().clamp(1, CONTEXT + 1);
-        let commonness = |window: &[List]| {
-            let logs = window.iter().map(|list| list.count.ilog2());
-            logs.clone().sum::<u32>() + 4 * logs.min().unwrap_or(0)
-        };
-        let (first, _) = lists.windows(width).enumerate().min_by_key(|(_, window)| commonness(window))?;
-        let anchor = first + width - 1;
-
-        let shifts = (0..).map(|offset| offset - anchor as i32);
-        let mut probes: Vec<Probe> = lists.into_iter().zip(shifts).map(|(list, shift)| Probe { list, shift }).collect();
-        if terms.len() > SHORT_PHRASE {
-            // A token that is far from the anchor is often in another run, where it says nothing.
-            probes.sort_by_key(|probe| {
-                (!probe.in_window(), probe.list.count.ilog2() + probe.shift.unsigned_abs().max(4).ilog2())
-            });
-            probes.truncate(width + EXTRA_PROBES);
-        }
-        probes.sort_by_key(|probe| (!probe.in_window(), probe.list.count));
+        let list = |token: &String| self.reader.list(Term::of_token(token.as_bytes()));
+        let lists: Vec<List> = phrase.tokens.iter().map(list).collect::<Option<_>>()?;
         let shown = self.shown.iter().position(|&shown| std::ptr::eq(shown, phrase)).map(|index| index as u32);
-        let (before, after) = (anchor as u32, (terms.len() - 1 - anchor) as u32);
-        Some(PhrasePlan { terms, before, after, probes, fields, shown })
+        let plan = PhrasePlan { fields, shown, ..PhrasePlan::new(&lists)? };
+        let anchor = plan.before as usize;
+        let whole = self.leaf(Leaf::Phrase(plan));
+        if lists.len() <= SHORT_PHRASE {
+            return Some(whole);
+        }
+
+        // The window may lie in boilerplate that many spans hold without the rest of the passage. Asking also for a
+        // few words from near each end changes no answer, and spares checking those spans one by one.
+        let (mut parts, third) = (vec![whole], lists.len() / 3);
+        for end in [0..third, lists.len() - third..lists.len()].into_iter().filter(|end| !end.contains(&anchor)) {
+            let guard = &lists[end.clone()][rarest_window(&lists[end], GUARD)?];
+            if guard.iter().all(|list| list.count <= GUARD_LIST) {
+                parts.push(self.leaf(Leaf::Phrase(PhrasePlan::new(guard)?)));
+            }
+        }
+        Some(Node::And(parts))
     }
+}
+
+fn rarest_window(lists: &[List], width: usize) -> Option<Range<usize>> {
+    let width = width.min(lists.len()).max(1);
+    // The rarest token bounds the work, so it counts most.
+    let commonness = |window: &[List]| {
+        let logs = window.iter().map(|list| list.count.ilog2());
+        logs.clone().sum::<u32>() + 4 * logs.min().unwrap_or(0)
+    };
+    let (first, _) = lists.windows(width).enumerate().min_by_key(|(_, window)| commonness(window))?;
+    Some(first..first + width)
 }

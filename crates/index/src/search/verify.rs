@@ -15,6 +15,8 @@ use crate::term::coalesce;
 const FIRST_TRIES: usize = 4;
 /// Otherwise it tries this many times more, to spare a second round.
 const CHEAP_TRIES: usize = 16;
+/// How many a later round tries, over all owners.
+const MAX_TRIES: usize = 1 << 13;
 
 /// A match, if all its checks hold.
 struct Attempt {
@@ -96,7 +98,7 @@ pub(super) async fn settle<R: Reader>(
                     Leaf::Field(field) => round.try_field(owner, runs, *field),
                     Leaf::Phrase(phrase) => {
                         let candidates = &leaves[index].candidates;
-                        let is_cheap = candidates.proof == Proof::Postings || candidates.whole.len() <= 64;
+                        let is_cheap = candidates.are_cheap_to_settle();
                         let times = if is_cheap { CHEAP_TRIES } else { 1 };
                         round.try_phrase(
                             owner,
@@ -123,7 +125,7 @@ pub(super) async fn settle<R: Reader>(
             }
             round.exhausted.iter().for_each(|&owner| findings.leaves[leaf].maybe.remove(slots[owner]));
         }
-        tries = (tries.0 + tries.1, (8 * tries.1).min((1 << 16) / slots.len()).max(FIRST_TRIES));
+        tries = (tries.0 + tries.1, (MAX_TRIES / slots.len()).max(FIRST_TRIES));
     }
 }
 

@@ -72,12 +72,14 @@ impl<'a, R: Reader> Walk<'a, R> {
                 self.count_settled(&mut possible, &sure, &findings.rows);
             }
             let wanted = if missing == 0 { MAX_BATCH } else { missing.saturating_add(spare).min(MAX_BATCH) };
-            spare = (8 * spare).min(MAX_BATCH);
+            spare = (32 * spare).min(MAX_BATCH);
             let mut slots = possible.take(wanted, self.tally.search.order);
             // Unsure rows may fail, and settling a second batch would cost a round.
-            let unsure = slots.iter().filter(|&&slot| !sure.has(slot)).count();
-            slots
-                .extend(possible.take(if unsure > 0 && missing > 0 { unsure + 8 } else { 0 }, self.tally.search.order));
+            let unsure = slots.iter().filter(|&&slot| missing > 0 && !sure.has(slot)).count();
+            let is_cheap = findings.leaves.iter().all(|owners| owners.candidates.are_cheap_to_settle());
+            slots.extend(
+                possible.take(unsure.min(MAX_BATCH / 8) * if is_cheap { 8 } else { 2 }, self.tally.search.order),
+            );
             if slots.is_empty() {
                 break;
             }
