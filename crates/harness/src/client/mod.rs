@@ -32,7 +32,7 @@ use crate::otlp::{self, Record};
 pub const PATIENCE: Duration = Duration::from_secs(30);
 const TOP_SEARCH_SILENCE: Duration = Duration::from_secs(1);
 /// For counts and writes: longer than a node may take to say that it can't serve.
-pub const LONG_SILENCE: Duration = Duration::from_secs(6);
+const LONG_SILENCE: Duration = Duration::from_secs(6);
 /// The media type of OTLP protobuf.
 pub const PROTOBUF: &str = "application/x-protobuf";
 
@@ -115,6 +115,8 @@ pub struct Client {
     turn: Arc<AtomicUsize>,
     /// How far the turn moves with each request: 0 for a client that stays with one node.
     step: usize,
+    /// A node whose silence is never borne for longer than that to a top search.
+    doubted: Option<usize>,
 }
 
 fn broken(error: impl Into<anyhow::Error>) -> Failure {
@@ -133,12 +135,17 @@ impl Client {
         connector.set_connect_timeout(Some(Duration::from_secs(3)));
         let http = legacy::Client::builder(hyper_util::rt::TokioExecutor::new()).build(connector);
         let urls = urls.into_iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
-        Client { http, urls, turn: Arc::default(), step: 1 }
+        Client { http, urls, turn: Arc::default(), step: 1, doubted: None }
     }
 
     /// A client with connections of its own that asks one node first, as an agent's SDK would.
     pub fn staying_with(&self, node: usize) -> Client {
         Client { urls: self.urls.clone(), turn: Arc::new(node.into()), step: 0, ..Client::new([]) }
+    }
+
+    /// The same client, except that any request to this node goes to the next as well after a second of silence.
+    pub fn doubting(&self, node: usize) -> Client {
+        Client { doubted: Some(node), ..self.clone() }
     }
 
     /// The nodes' URLs.
@@ -209,9 +216,11 @@ impl Client {
                         };
                     }
                     () = ready_at(next_try), if waiting.len() < self.urls.len().min(3) => {
-                        waiting.push(self.call_at(first + tried.attempts as usize, call));
+                        let node = (first + tried.attempts as usize) % self.urls.len();
+                        waiting.push(self.call_at(node, call));
                         tried.attempts += 1;
-                        next_try = Instant::now() + silence;
+                        let doubted = self.doubted == Some(node);
+                        next_try = Instant::now() + if doubted { silence.min(TOP_SEARCH_SILENCE) } else { silence };
                     }
                 }
             }
@@ -271,6 +280,12 @@ impl Client {
     pub async fn flush(&self, admin_token: &str) -> anyhow::Result<()> {
         let call = Call::new(Method::POST, "/v1/admin/flush", admin_token);
         self.call(&call, 20 * PATIENCE, 40 * PATIENCE).await.result.map(drop).context("flushing")
+    }
+
+    /// Starts merging every team's segments as far as the caps allow.
+    pub async fn compact(&self, admin_token: &str) -> anyhow::Result<()> {
+        let call = Call::new(Method::POST, "/v1/admin/compact", admin_token);
+        self.call(&call, 20 * PATIENCE, 40 * PATIENCE).await.result.map(drop).context("compacting")
     }
 
     /// The cluster's status.

@@ -51,3 +51,13 @@ async fn a_rejection_or_a_refusal_without_a_hint_is_final() {
         assert!(matches!(tried.result, Err(Failure::Rejected { status: got, .. }) if got == status));
     }
 }
+
+#[tokio::test]
+async fn only_a_doubted_node_is_passed_over_early() {
+    for (doubted, answer) in [(0, Some("yes".into())), (1, None)] {
+        let urls = [node(vec![SILENCE]).await, node(vec![(200, "yes")]).await];
+        let patience = if answer.is_some() { PATIENCE / 2 } else { 2 * TOP_SEARCH_SILENCE };
+        let tried = Client::new(urls).doubting(doubted).call(&Call::get("/", "key"), PATIENCE, patience).await;
+        assert_eq!(tried.result.ok(), answer);
+    }
+}

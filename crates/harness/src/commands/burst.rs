@@ -8,7 +8,6 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::bench::Bench;
-use crate::client::LONG_SILENCE;
 use crate::cluster::{Cluster, Setup};
 use crate::corpus::Recipe;
 use crate::feed::{Sent, Shape};
@@ -32,6 +31,9 @@ pub struct Options {
     /// Cap segments so that the largest team has at least this many.
     #[arg(long, conflicts_with = "segment_max_spans")]
     segments: Option<u64>,
+    /// First have every team merged as far as the caps allow.
+    #[arg(long)]
+    compact: bool,
     /// How many bursts to pool.
     #[arg(long, default_value_t = 3)]
     bursts: usize,
@@ -81,7 +83,11 @@ struct Spent {
 /// Runs the bursts, checks every answer, and prints the figures.
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let mut bench = Bench::open(&options.setup, &options.recipe, options.segments).await?;
-    bench.settle().await?;
+    if options.compact {
+        bench.compact().await?
+    } else {
+        bench.settle().await?
+    };
     let sizes: Vec<usize> = match &options.sweep[..] {
         [] => vec![options.searches; options.bursts],
         rates => rates.iter().map(|rate| rate * options.window as usize).collect(),
@@ -114,9 +120,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     figures::require_exact(&samples)?;
     health?;
     let behind = percentile(figures::acknowledgments(&spent.ingest), 1.0);
-    // A write that is sent to a frozen node first waits out the client's own silence.
-    let allowed = 5000.0 + if matches!(options.fault, Some(Fault::Freeze)) { ms(LONG_SILENCE) } else { 0.0 };
-    ensure!(spent.ingest.is_empty() || behind < allowed, "ingest did not keep its rate: it fell {behind:.0} ms behind");
+    ensure!(spent.ingest.is_empty() || behind < 5000.0, "ingest did not keep its rate: it fell {behind:.0} ms behind");
     let p99 = |count| latency(samples.iter().filter(|sample| sample.count == count), 0.99);
     if options.sweep.is_empty() {
         println!(
@@ -159,14 +163,18 @@ async fn one_burst(
         bench.cluster.restart_all(true).await?;
     }
     let _pinned = bench.cluster.pin_load()?;
-    let feed = bench.start_feed(
+    let (window, victim) = (Duration::from_secs(options.window), number % bench.cluster.nodes().len());
+    let client = bench.cluster.client.clone();
+    // A frozen node can't answer, so waiting for it would only time the client. The others get no such second chance.
+    let writer = if matches!(options.fault, Some(Fault::Freeze)) { client.doubting(victim) } else { client.clone() };
+    let feed = bench.start_feed_through(
+        &writer,
         Some(options.ingest_rate as f64),
         Shape { request_bytes: 250_000, compress: false, in_flight: 1024 },
     )?;
     sleep(Duration::from_secs(if options.cold { 0 } else { options.lead_in })).await;
     let (store, cpu) = (bench.cluster.store_stats().await?, bench.cluster.cpu_seconds());
-    let (window, victim) = (Duration::from_secs(options.window), number % bench.cluster.nodes().len());
-    let (client, starved) = (bench.cluster.client.clone(), bench.cluster.starved_seconds());
+    let starved = bench.cluster.starved_seconds();
     let searches = volley::open_loop(&client, &bench.teams, asks, window);
     let (shots, ()) = tokio::try_join!(searches, strike(&mut bench.cluster, options.fault, victim, window / 2))?;
     spent.cpu += bench.cluster.cpu_seconds() - cpu;

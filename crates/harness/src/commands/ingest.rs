@@ -24,6 +24,9 @@ const LIVE: Shape = Shape { request_bytes: 700_000, compress: false, in_flight: 
 /// Options of `ingest`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
+    /// Have every team merged as far as the caps allow, and count that too.
+    #[arg(long)]
+    compact: bool,
     /// Afterwards, time acknowledgments for this many seconds at half the rate of the load, and then 20 MB spans.
     #[arg(long)]
     latency: Option<u64>,
@@ -58,7 +61,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let mut bench = Bench::open(&options.setup, &options.recipe, None).await?;
     ensure!(bench.run == 0, "the cost of ingest can only be measured in a new folder");
     let (loading_cpu, megabytes) = (bench.cluster.cpu_seconds(), mb(bench.size.bytes));
-    let stored = bench.settle().await?.sum().stored_bytes;
+    let stored = if options.compact { bench.compact().await? } else { bench.settle().await? }.sum().stored_bytes;
     let (cpu, store) = (bench.cluster.cpu_seconds(), bench.cluster.store_stats().await?);
     let of_nodes = bench.cluster.nodes().iter().filter_map(|node| process::cpu_seconds(node.pid?));
     println!(
