@@ -8,10 +8,14 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tidewrack_mesh::sim::{DiskImage, NetFaults, Rng, SimDisk};
+use tidewrack_cluster::Service;
+use tidewrack_mesh::sim::{DiskImage, NetFaults, Rng, SimDisk, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::world::{Machine, POLL, World, seconds};
+use crate::{
+    bucket::Verb,
+    world::{Machine, POLL, World, seconds},
+};
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Fault {
@@ -26,6 +30,7 @@ pub enum Fault {
     WipedDisk,
     OldDisk,
     RottenDisk,
+    Ambush,
     FullDisk,
     FailedSync,
     SlowDisk,
@@ -37,7 +42,7 @@ pub enum Fault {
     Destroy,
 }
 
-pub const ALL: [Fault; 20] = {
+pub const ALL: [Fault; 22] = {
     use Fault::*;
     [
         Crash,
@@ -51,6 +56,8 @@ pub const ALL: [Fault; 20] = {
         WipedDisk,
         OldDisk,
         RottenDisk,
+        Ambush,
+        Ambush,
         FullDisk,
         FailedSync,
         SlowDisk,
@@ -149,6 +156,7 @@ impl<'a> Nemesis<'a> {
                 sim.set_faults(NetFaults::default());
             }
             Fault::WipedDisk | Fault::OldDisk | Fault::RottenDisk => self.lose_disk(machine, fault, length, rng).await,
+            Fault::Ambush => self.ambush(machine, length, rng).await,
             Fault::FullDisk => {
                 disk.set_free_bytes(*rng.pick(&[0, 3_000, 1 << 20]));
                 sleep(length).await;
@@ -241,7 +249,36 @@ impl<'a> Nemesis<'a> {
     async fn lose_disk(&self, machine: Rc<Machine>, fault: Fault, length: Duration, mut rng: Rng) {
         let (imaged, image) = rng.pick(&self.images.borrow()).clone();
         let machine = if fault == Fault::OldDisk { imaged } else { machine };
-        if machine.retired.get() || !self.may_forget(&machine) {
+        self.forget(&machine, fault, &image, length, rng).await;
+    }
+
+    /// Lets spans be saved on a bare majority and keeps them unsealed. Then one node forgets, and others are cut off.
+    async fn ambush(&self, victim: Rc<Machine>, length: Duration, mut rng: Rng) {
+        let (world, sim) = (self.world, &self.world.sim);
+        let (image, minority) = (sim.disk(&victim.addr).image(), world.config.seeds.len() / 2);
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        if rng.chance(0.5) {
+            (0..minority).for_each(|_| world.isolate(&world.any()));
+        } else {
+            let (mut rng, lose) = (rng.fork(), *rng.pick(&[0.1, 0.5, 1.0]));
+            sim.intercept(move |message| match Service::Append.is_numbered(message.service) && rng.chance(lose) {
+                true => Verdict::Lose,
+                false => Verdict::Pass,
+            });
+        }
+        sleep(rng.millis(200..2_000)).await;
+        sim.intercept(|_| Verdict::Pass);
+        sim.heal();
+        (0..rng.index(minority + 1)).for_each(|_| world.isolate(&world.any()));
+        let loss = *rng.pick(&[Fault::WipedDisk, Fault::OldDisk]);
+        self.forget(&victim, loss, &image, Duration::ZERO, rng).await;
+        sleep(seconds(1) + length).await;
+        sim.heal();
+        world.bucket.release();
+    }
+
+    async fn forget(&self, machine: &Machine, fault: Fault, image: &DiskImage, length: Duration, mut rng: Rng) {
+        if machine.retired.get() || !self.may_forget(machine) {
             return self.spare();
         }
         self.disks_lost.set(self.disks_lost.get() + 1);
@@ -249,11 +286,11 @@ impl<'a> Nemesis<'a> {
         let disk = self.world.sim.disk(&machine.addr);
         match fault {
             Fault::WipedDisk => disk.wipe(),
-            Fault::OldDisk => disk.roll_back(&image),
+            Fault::OldDisk => disk.roll_back(image),
             _ => rot(&disk, &mut rng),
         }
         machine.forgetful.set(true);
-        self.stop(&machine, 0, length, rng.chance(0.5)).await;
+        self.stop(machine, 0, length, rng.chance(0.5)).await;
     }
 
     /// Adds a node and has another leave, in good order or by dying for good.

@@ -119,9 +119,10 @@ fn slow_steps_do_not_add_up_to_a_late_refusal() {
         world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("data"));
         world.restart_all().await;
         assert_eq!(world.spans_via(&reader).await, None);
+        wait(30_000).await;
         [&first, &second].into_iter().for_each(|other| world.sim.pause(&other.addr));
         let resume = async {
-            wait(2_000).await;
+            wait(2_200).await;
             [&first, &second].into_iter().for_each(|other| world.sim.resume(&other.addr));
         };
         assert_eq!(tokio::join!(world.spans_via(&reader), resume).0, None);
