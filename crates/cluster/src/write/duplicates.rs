@@ -26,6 +26,9 @@ use crate::{
 const SHARE_OF_TAILS: usize = 6;
 /// One team's fingerprints are loaded ahead of need, newest first, up to this part of their memory.
 const SHARE_AHEAD: usize = 4;
+/// One refresh loads at most this many of segments that were known already. After a start that is all of them, and
+/// loading thousands at once would take the store's requests from the searches that also find the caches empty.
+const CATCH_UP: usize = 16;
 const READS_AT_ONCE: usize = 64;
 
 /// Segments that hold every copy saved up to `through`. They need not be the newest.
@@ -163,18 +166,20 @@ impl Core {
     /// Loads the fingerprints of the team's new segments in the background, and only then checks against them.
     pub fn refresh_checker(self: &Arc<Self>, team: TeamId) {
         let checkers = &self.writing.checkers;
-        if checkers.get(team).is_none() || !checkers.refreshing.lock().insert(team) {
-            return;
-        }
+        let Some(known) = checkers.get(team).filter(|_| checkers.refreshing.lock().insert(team)) else { return };
         let core = self.clone();
         tokio::spawn(async move {
             if let Ok(current) = core.latest(team).await {
                 let mut newest: Vec<_> = current.view.segments.values().collect();
                 newest.sort_by_key(|sealed| Reverse(sealed.segment.last_start));
-                let mut room = (core.tails.budget / SHARE_OF_TAILS / SHARE_AHEAD) as i64;
+                let budget = core.tails.budget / SHARE_OF_TAILS;
+                let (mut room, mut old) = ((budget / SHARE_AHEAD) as i64, 0);
                 newest.retain(|sealed| {
                     room -= 256 + 5 * i64::from(sealed.segment.spans);
-                    room > 0
+                    let wanted = room > 0 && core.writing.checkers.prints.lock().get(sealed.id(), budget).is_none();
+                    let is_old = wanted && known.segments.contains_key(&sealed.id());
+                    old += usize::from(is_old);
+                    wanted && (!is_old || old <= CATCH_UP)
                 });
                 let work = core.engine.work(team, Class::Search);
                 let loads =

@@ -5,9 +5,10 @@
 use tidewrack_spans::SpanKey;
 
 use super::grid::partition_point;
+use super::open::SMALL_TABLES;
 use super::{RowBlock, Segment, SegmentReader, SegmentWriter, Table};
 use crate::budget::{self, Claim};
-use crate::{Io, Output, Result, Saved};
+use crate::{Io, Output, Result, Reuse, Saved};
 
 const BLOCK_KEYS: usize = 64 << 10;
 
@@ -64,7 +65,10 @@ impl Fingerprints {
 impl Segment {
     /// Reads the fingerprints, which take 8 bytes a span.
     pub async fn fingerprints(&self, io: &impl Io) -> Result<Fingerprints> {
-        let reader = SegmentReader::open(io, self).await?;
+        // They lie just before the tables, so a small segment's come with one read. A writer has no use for the rest.
+        let with_tables = self.layout.hot_len + 8 * u64::from(self.spans);
+        let len = if with_tables <= SMALL_TABLES { with_tables } else { 0 };
+        let reader = SegmentReader::open_with(io, self, len, Reuse::Never).await?;
         let _claim = Claim::new(io, 8 * self.spans as usize)?;
         let mut all = Vec::with_capacity(self.spans as usize);
         let blocks: Vec<u32> = (0..reader.footer.index(Table::Fingerprints).blocks()).collect();
