@@ -54,7 +54,7 @@ impl Core {
     /// An operator may have put an object back. If so its segment can be rewritten, and the new one is not damaged.
     async fn retry_damaged(&self, view: &View) {
         for sealed in view.segments.values().filter(|sealed| sealed.damaged && view.settings.lost.is_empty()) {
-            self.assign_merge(view.team, Inputs::Segments(vec![sealed.id()])).await.ok();
+            self.assign_merge(Assign::merge(view, Inputs::Segments(vec![sealed.id()]))).await.ok();
         }
     }
 
