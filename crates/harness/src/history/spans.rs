@@ -177,7 +177,7 @@ impl Scope {
         Search {
             limit,
             order: if self.oldest_first { Order::Oldest } else { Order::Newest },
-            count: self.chapters.is_some() && limit % 2 == 0,
+            count: self.chapters.is_some() && limit.is_multiple_of(2),
             snippets: limit <= 20,
             trace_id: trace.map(|id| hex::encode(id.to_be_bytes())),
             ..Search::new(format!("({}) {state}", self.chapters.map_or(EVERYWHERE.into(), chapters)))

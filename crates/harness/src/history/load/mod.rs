@@ -66,8 +66,8 @@ impl Load {
                 let share = rate / (self.teams.len() * WRITERS_A_TEAM) as f64;
                 clients.spawn(self.clone().write_forever(team, share, rng()));
             }
-            for lingers in [false, false, true] {
-                clients.spawn(self.clone().read_forever(team, lingers, rng()));
+            for rest in [None, None, Some(4_000), Some(400_000)] {
+                clients.spawn(self.clone().read_forever(team, rest, rng()));
             }
             clients.spawn(self.clone().delete_forever(team, rng()));
             for node in 0..self.nodes() {

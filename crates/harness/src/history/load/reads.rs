@@ -16,8 +16,10 @@ use crate::history::spans::{self, Draft, Scope, TRACES};
 use crate::otlp;
 use crate::rng::Rng;
 
-/// How long the last reads may keep failing.
-const LAST_PATIENCE: Duration = Duration::from_secs(90);
+/// Readers stop resting when their cursor is this old, and so finish within the ten minutes that it must last.
+const LONGEST_REST: Duration = Duration::from_secs(530);
+/// How long a page may keep failing.
+const PAGE_PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Deserialize)]
 struct Outline {
@@ -81,7 +83,7 @@ impl Load {
     /// Follows cursors from node to node, resting up to `rest` ms between pages. Returns whether it reached the end.
     async fn search_all(&self, team: usize, scope: Scope, limit: usize, rest: usize, rng: &mut Rng) -> bool {
         let (mut search, mut pages) = (scope.search(limit), Vec::new());
-        let deadline = Instant::now() + LAST_PATIENCE;
+        let (opened, mut deadline) = (Instant::now(), Instant::now() + PAGE_PATIENCE);
         let finished = loop {
             let (page, cursor) = self.page(team, &search, rng.below(self.nodes()), SILENCE).await;
             let (answered, again, more) = (page.attempt.succeeded(), page.attempt.is_passing_failure(), page.more);
@@ -91,8 +93,14 @@ impl Load {
             }
             if answered {
                 search.cursor = cursor;
+                let rested = Instant::now() + Duration::from_millis(rng.below(rest + 1) as u64);
+                while self.is_running() && Instant::now() < rested.min(opened + LONGEST_REST) {
+                    nap(rng, rest.min(200)).await;
+                }
+                deadline = Instant::now() + PAGE_PATIENCE;
+            } else {
+                nap(rng, 200).await;
             }
-            nap(rng, if answered && self.is_running() { rest } else { 200 }).await;
         };
         self.history.lock().reads.push(Read { team, scope, pages });
         finished
@@ -132,8 +140,8 @@ impl Load {
         self.history.lock().counts.push(Count { team, attempt, total });
     }
 
-    /// A reader that `lingers` keeps its cursors open across seals, merges and faults.
-    pub(super) async fn read_forever(self: Arc<Self>, team: usize, lingers: bool, mut rng: Rng) {
+    /// A reader with a `rest` only pages, and keeps its cursors open across seals, merges and faults.
+    pub(super) async fn read_forever(self: Arc<Self>, team: usize, rest: Option<usize>, mut rng: Rng) {
         while self.is_running() {
             nap(&mut rng, 200).await;
             let (chapter, node) = (self.some_chapter(team, &mut rng), rng.below(self.nodes()));
@@ -144,12 +152,14 @@ impl Load {
                 oldest_first: rng.chance(0.5),
             };
             match rng.below(10) {
-                _ if lingers => drop(self.search_all(team, scope, rng.between(100, 300), 4_000, &mut rng).await),
-                0..3 => drop(self.search_once(team, scope, 10_000, node, SILENCE).await),
-                3 => drop(self.search_all(team, scope, rng.between(100, 300), 10, &mut rng).await),
-                4 => drop(self.search_once(team, Scope { chapters: None, ..scope }, 200, node, SILENCE).await),
+                _ if let Some(rest) = rest => {
+                    _ = self.search_all(team, scope, rng.between(100, 300), rest, &mut rng).await;
+                }
+                0..3 => _ = self.search_once(team, scope, 10_000, node, SILENCE).await,
+                3 => _ = self.search_all(team, scope, rng.between(100, 300), 10, &mut rng).await,
+                4 => _ = self.search_once(team, Scope { chapters: None, ..scope }, 200, node, SILENCE).await,
                 5..7 => self.count(team, rng.pick::<&str>(&["", spans::EVERYWHERE]), node).await,
-                kind => drop(self.read_trace(team, chapter, rng.below(TRACES.into()) as u8, kind == 7, node).await),
+                kind => _ = self.read_trace(team, chapter, rng.below(TRACES.into()) as u8, kind == 7, node).await,
             }
         }
     }

@@ -68,7 +68,7 @@ impl Load {
     /// The request that sends a batch with some key.
     pub(super) fn export(&self, batch: usize, team: &Team) -> Call {
         let drafts = self.history.lock().batches[batch].drafts.clone();
-        let make = || Call::export(team, &Export::new(&spans::records(batch, &drafts), batch % 2 == 0));
+        let make = || Call::export(team, &Export::new(&spans::records(batch, &drafts), batch.is_multiple_of(2)));
         if drafts.iter().map(|draft| draft.size).sum::<usize>() > 100_000 { block_in_place(make) } else { make() }
     }
 
