@@ -101,6 +101,10 @@ recent ones, probed without a branch, took a third to a half off the cost. A lar
 a seal, where it shares the cache: 16K entries cost a sixth less than 64K there. Filters are still about a tenth of ingest's
 CPU.
 
-Memory has a ceiling, 238 MB, whatever the segment's size. Past it the hashes lose low bits, which adds false positives and
-never a miss. The last row above is there already. At the extreme, 150 million tokens in random order peaked at 191 MB, and
+Memory has a ceiling, 224 MB, whatever the segment's size. Past it the hashes lose low bits, which adds false positives and
+never a miss. The last row above is there already. At the extreme, 150 million tokens in random order peaked at 174 MB, and
 their filter had under one bit for each run: it would rule out little but absent words.
+
+A fixed ceiling was a mistake: a 1 GiB node has less than that for a whole merge, so it never merged. Callers now state
+what they can spare. On generated segments of 500 MB, 2 bytes a token gave the full filter at 60 ns a token instead of 38,
+and 1 byte, the least that is offered, gave one of half the size at 115.

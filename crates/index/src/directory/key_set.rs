@@ -15,8 +15,6 @@ const BUCKET_BITS: u32 = 8;
 const BUCKETS: usize = 1 << BUCKET_BITS;
 /// The most bits of a hash that are kept.
 const PRECISION: u32 = BUCKET_BITS + u32::BITS;
-/// The most hashes that a bucket holds uncoded.
-const PENDING: usize = 16 << 10;
 /// The least and the most entries of the table of recent hashes. Larger ones cost more in cache misses
 /// than they save in sorting.
 const RECENT: (u64, u64) = (1 << (PRECISION - 31), 1 << 14);
@@ -48,7 +46,7 @@ impl KeySet {
         let dropped = PRECISION - precision_for(insertions, rarity);
         let bucket = |index| Bucket {
             pending: Vec::new(),
-            pending_limit: PENDING - index * PENDING / 2 / BUCKETS,
+            pending_limit: pending_limit(budget) * (2 * BUCKETS - index) / (2 * BUCKETS),
             runs: Vec::new(),
             dropped,
         };
@@ -63,8 +61,9 @@ impl KeySet {
     /// The most memory that a set with this budget takes for this many insertions.
     pub fn memory(budget: usize, insertions: u64) -> usize {
         let insertions = usize::try_from(insertions).unwrap_or(usize::MAX);
-        let pending = insertions.saturating_mul(8).min(4 * PENDING * BUCKETS);
-        let runs = if insertions < PENDING / 4 * BUCKETS { 0 } else { insertions.saturating_mul(3).min(budget) };
+        let most_pending = pending_limit(budget) * BUCKETS;
+        let pending = 4 * insertions.saturating_mul(2).min(most_pending * 3 / 4);
+        let runs = if insertions < most_pending / 4 { 0 } else { insertions.saturating_mul(3).min(budget) };
         // One bucket at a time is decoded, sorted and coded again, with some 24 bytes a hash.
         pending + runs + insertions.min(2 * budget) / BUCKETS * 24 + 4 * RECENT.1 as usize + (64 << 10)
     }
@@ -84,10 +83,10 @@ impl KeySet {
         }
         for hash in &hashes[..fresh] {
             let bucket = &mut self.buckets[(hash >> (64 - BUCKET_BITS)) as usize];
-            bucket.pending.push((hash >> (64 - PRECISION)) as u32);
-            if bucket.pending.len() == bucket.pending_limit {
-                bucket.spill(self.share);
+            if bucket.pending.len() == bucket.pending.capacity() {
+                bucket.make_room(self.share);
             }
+            bucket.pending.push((hash >> (64 - PRECISION)) as u32);
         }
     }
 
@@ -126,6 +125,13 @@ impl KeySet {
 
 impl Bucket {
     #[cold]
+    fn make_room(&mut self, share: usize) {
+        match self.pending_limit.saturating_sub(self.pending.len()) {
+            0 => self.spill(share),
+            left => self.pending.reserve_exact(self.pending.len().max(8).min(left)),
+        }
+    }
+
     fn spill(&mut self, share: usize) {
         let mut hashes = std::mem::take(&mut self.pending);
         sort(&mut hashes);
@@ -155,6 +161,11 @@ impl Bucket {
         sort(&mut later);
         Ok(if first.is_empty() { later } else { union(&first, &later) })
     }
+}
+
+/// The most hashes that a bucket holds uncoded. Together they take three eighths as much as the runs may.
+fn pending_limit(budget: usize) -> usize {
+    budget / BUCKETS / 8
 }
 
 /// How many bits of each hash a filter of this many keys needs.

@@ -1,5 +1,7 @@
 //! Collects one segment's keys and writes its filter.
 
+use std::ops::RangeInclusive;
+
 use tidewrack_spans::TraceId;
 
 use super::{
@@ -13,8 +15,10 @@ use crate::{Output, Result};
 /// For each section: a segment seems to hold about one absent key in two to this power. A run of four only has to
 /// sift the segments that hold its triples, so a few bits are enough.
 const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
-/// For each section: the memory past which a huge segment's filter gets coarser instead of larger.
-const BUDGET: [usize; SECTIONS] = [24 << 20, 24 << 20, 48 << 20, 40 << 20];
+/// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
+const BUDGET: [usize; SECTIONS] = [384 << 10, 384 << 10, 768 << 10, 640 << 10];
+/// The least scale leaves room for a section in which every bit is set.
+const SCALES: RangeInclusive<usize> = 4..=64;
 
 /// Hashes go to the sets about this many at a time, so that their cache misses overlap.
 const BATCH: usize = 512;
@@ -33,8 +37,16 @@ impl Keys {
 
     /// An empty set, for a segment of at most this many tokens, trace ids and field names.
     pub fn new(tokens_at_most: u64) -> Keys {
+        Keys::within(tokens_at_most, usize::MAX)
+    }
+
+    /// Like [`Keys::new`], but it stays within `memory` if that is at least [`Keys::least_memory`]. The less it has,
+    /// the slower it is, and in the end the more false positives its filter gives.
+    pub fn within(tokens_at_most: u64, memory: usize) -> Keys {
+        let fits = |&scale: &usize| memory_at(scale, tokens_at_most) <= memory;
+        let scale = SCALES.rev().find(fits).unwrap_or(*SCALES.start());
         Keys {
-            sets: std::array::from_fn(|section| KeySet::new(tokens_at_most, RARITY[section], BUDGET[section])),
+            sets: std::array::from_fn(|section| KeySet::new(tokens_at_most, RARITY[section], scale * BUDGET[section])),
             batches: Box::new([[0; _]; _]),
             lens: [0; _],
         }
@@ -42,8 +54,13 @@ impl Keys {
 
     /// The most memory that collecting and writing the keys of such a segment takes.
     pub fn memory(tokens_at_most: u64) -> usize {
-        let sets: usize = BUDGET.iter().map(|&budget| KeySet::memory(budget, tokens_at_most)).sum();
-        sets + 3 * WRITE_BYTES
+        SCALES.map(|scale| memory_at(scale, tokens_at_most)).max().unwrap_or(0)
+    }
+
+    /// The least memory in which typical text still gets a filter that is worth having.
+    pub fn least_memory(tokens_at_most: u64) -> usize {
+        let for_quality = usize::try_from(tokens_at_most).unwrap_or(usize::MAX);
+        for_quality.clamp(memory_at(*SCALES.start(), tokens_at_most), Keys::memory(tokens_at_most))
     }
 
     /// What [`Keys::add_run`] needs to know of a token.
@@ -100,4 +117,8 @@ impl Keys {
         }
         Ok(Directory { object: out.finish().await?, version: VERSION, sections })
     }
+}
+
+fn memory_at(scale: usize, tokens: u64) -> usize {
+    BUDGET.iter().map(|&budget| KeySet::memory(scale * budget, tokens)).sum::<usize>() + 3 * WRITE_BYTES
 }

@@ -71,7 +71,8 @@ impl Shelf {
     }
 
     fn filter(&mut self, segment: &Content) -> Directory {
-        let mut keys = Keys::new(segment.values.iter().map(|value| value.len() as u64).sum());
+        let tokens = segment.values.iter().map(|value| value.len() as u64).sum();
+        let mut keys = Keys::within(tokens, Keys::least_memory(tokens));
         for value in &segment.values {
             let digests: Vec<_> = value.iter().map(|token| Keys::digest(token.as_bytes())).collect();
             for start in (0..digests.len()).step_by(17) {
