@@ -3,9 +3,12 @@
 //! A step's reservation ends with the step, and its results live on. Usually they are one page of short hits. But names
 //! can be megabytes long, and counts by trace or by name grow with the data.
 
+use std::{collections::HashSet, sync::Arc};
+
 use futures::FutureExt;
 use tidewrack_engine::{Engine, Permit, Work};
 use tidewrack_index::Hit;
+use tidewrack_spans::otlp::Span;
 
 use super::{
     best::Best,
@@ -79,7 +82,8 @@ impl<'a> Gathered<'a> {
         self.best.iter_mut().for_each(|best| best.add(std::mem::take(&mut one.hits)));
         self.told.add(one);
         // Sources mostly repeat each other's names, and measuring after each would take quadratic time.
-        if self.added > self.measured / 8 + COVERED.0 / 2 {
+        // One span is always let through, however large its origin.
+        if self.added > self.measured / 8 + COVERED.0 / 2 && self.told.spans.len() != 1 {
             self.measured = memory(&self.told) + self.best.as_ref().map_or(0, |best| hits_memory(best.kept()));
             self.added = 0;
             self.room.cover(self.measured + self.measured / 8)?;
@@ -96,11 +100,18 @@ pub fn hits_memory(hits: &[(u32, Hit)]) -> usize {
     size_of_val(hits) + hits.iter().map(|(_, hit)| hit.name.len() + hit.service.len()).sum::<usize>()
 }
 
-/// Spans are not counted: a trace's reader has reserved them.
+/// A trace's reader has reserved its spans, but could not know their origins.
+fn origins_memory(spans: &[Span]) -> usize {
+    let mut seen = HashSet::new();
+    let origins = spans.iter().map(|span| &span.origin).filter(|origin| seen.insert(Arc::as_ptr(origin)));
+    origins.map(|origin| origin.resource.len() + origin.scope.len()).sum()
+}
+
 fn memory(told: &Told) -> usize {
     let names = told.facets.name.keys().chain(told.facets.service.keys()).chain(&told.fields);
     let snippets = told.snippets.iter().flat_map(|(_, places)| places).flatten();
     hits_memory(&told.hits)
+        + origins_memory(&told.spans)
         + ENTRY * (told.traces.len() + told.facets.time.len())
         + names.map(|name| 2 * ENTRY + name.len()).sum::<usize>()
         + snippets.map(|snippet| 2 * ENTRY + snippet.field.len() + snippet.text.len()).sum::<usize>()
@@ -108,16 +119,33 @@ fn memory(told: &Told) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidewrack_engine::{Class, Limits, Store};
+    use tidewrack_spans::otlp::Origin;
 
     use super::*;
 
+    fn engine() -> Engine {
+        let limits = Limits { memory: 1 << 30, cores: 1, disk_cache: None, memory_cache: None, inline: true, seed: 0 };
+        Engine::new(limits, Store::new(vec![Arc::new(object_store::memory::InMemory::new())])).unwrap()
+    }
+
+    #[tokio::test]
+    async fn the_origins_of_spans_count_once_each() {
+        // A schema URL of 1 MiB.
+        let resource = bytes::Bytes::from([&[3 << 3 | 2, 0x80, 0x80, 0x40][..], &vec![b'x'; 1 << 20]].concat());
+        let origin = || Arc::new(Origin::new(resource.clone(), bytes::Bytes::new()).unwrap());
+        let body = [&[1 << 3 | 2, 16][..], &[1; 16], &[2 << 3 | 2, 8], &[1; 8]].concat();
+        let told = |origin| Told { spans: vec![Span::new(origin, body.clone().into()).unwrap()], ..Told::default() };
+        let (engine, shared) = (engine(), origin());
+        let work = engine.work(1, Class::Search);
+        let mut gathered = Gathered::new(&engine, &work, &Operation::Spans, 400);
+        assert!((0..200).try_for_each(|_| gathered.add(told(shared.clone()))).is_ok());
+        assert!((0..200).try_for_each(|_| gathered.add(told(origin()))).is_err());
+    }
+
     #[tokio::test]
     async fn results_are_refused_once_they_outgrow_the_memory_for_searches() {
-        let limits = Limits { memory: 1 << 30, cores: 1, disk_cache: None, memory_cache: None, inline: true, seed: 0 };
-        let engine = Engine::new(limits, Store::new(vec![Arc::new(object_store::memory::InMemory::new())])).unwrap();
+        let engine = engine();
         let work = engine.work(1, Class::Search);
         let gather = |distinct: usize| {
             let mut gathered = Gathered::new(&engine, &work, &Operation::Fields, 0);
