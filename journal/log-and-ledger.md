@@ -33,6 +33,9 @@ extent is capped at 16 MB of distinct text instead, so that a rebuild is short.
 a file twice puts a mark on every sealed copy, and each mark stays in the ledger until its segment is rewritten. Each
 identity therefore carries a 128-bit digest, and an identical copy is marked as never having stood. Nobody can tell the
 difference, and the mark retires at the next seal. It costs 16 bytes a span in the segment and in the record.
+One mark a span was still too much: with a request of a million small spans sent to three nodes at once, the next search
+took a node of 1 GiB to 2,521 MiB. So a batch in which nothing stands is now committed as void, with no marks. Leaving it
+uncommitted would have been simpler, but a proposal that arrives twice and late could then have made it stand.
 
 **The floor trails sealing by 3 s.** With the floor raised at the swap, every write that had checked a moment earlier would be
 refused, and the next would wait for the new segment's fingerprints from the store. With the lag, a writer goes on checking

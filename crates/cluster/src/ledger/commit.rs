@@ -109,12 +109,15 @@ impl Account {
             }
         }
 
-        let batches = parts.iter().map(|part| (part.extent, part.batch, part.content())).collect();
         self.spread.inflow += parts.iter().map(|part| part.bytes).sum::<u64>();
         let (saved, mut marks) = (self.view.sequence + 1, Vec::new());
         // A request has each identity once, so its parts are settled against earlier requests only.
         let stood: Vec<_> = parts.iter().map(|part| self.settle(part, saved, &mut marks)).collect();
+        let mut batches = Vec::new();
         for (part, stood) in parts.into_iter().zip(stood) {
+            let content =
+                if stood.contains(&true) { part.content() } else { Content { bytes: part.bytes, ..Content::NONE } };
+            batches.push((part.extent, part.batch, content));
             self.recent.add(saved, part, &stood);
         }
         self.change(Change::Commit(batches, marks));
@@ -124,9 +127,9 @@ impl Account {
 
     /// Marks the loser wherever a span of the part meets an earlier copy, and says which of its spans stand.
     fn settle(&self, part: &Part, saved: u64, marks: &mut Vec<Mark>) -> Vec<bool> {
-        let mut sealed = part.sealed.iter().peekable();
+        let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());
         let spans = (0..).zip(&part.spans).zip(self.recent.standing(part));
-        spans
+        let stood: Vec<_> = spans
             .map(|((index, &(key, version)), recent)| {
                 let sealed = sealed.next_if(|(at, _)| *at == index).map(|&(_, copy)| copy);
                 if key.start < self.view.settings.retain_from {
@@ -140,6 +143,11 @@ impl Account {
                 marks.extend(loser.map(|loser| Mark { key, saved: loser, replaced: saved }));
                 !loses
             })
-            .collect()
+            .collect();
+        // The batch will be void. Otherwise a large request that is sent again would take a mark for every span.
+        if !stood.contains(&true) {
+            marks.truncate(before);
+        }
+        stood
     }
 }

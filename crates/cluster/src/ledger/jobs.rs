@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tidewrack_index::Mark;
 
 use super::{
-    Change, Done, Extent, Inputs, Job, Listing, Outputs, Refusal, Sealed, Swap, account::Account, recent::Recent,
+    Change, Done, Extent, Inputs, Job, Listing, Outputs, Refusal, Sealed, Swap, VOID, account::Account, recent::Recent,
 };
 
 impl Account {
@@ -112,7 +112,9 @@ impl Account {
         let mut extent = Extent { closed: true, ..Extent::clone(extent) };
         let lost = extent.saved.split_off(extent.saved.len().min(batches as usize));
         while extent.saved.pop_if(|saved| *saved == 0).is_some() {}
-        self.change_settings(|settings| settings.lost.extend(lost.into_iter().filter(|&saved| saved != 0)));
+        self.change_settings(|settings| {
+            settings.lost.extend(lost.into_iter().filter(|&saved| saved != 0 && saved != VOID))
+        });
         if extent.saved.is_empty() {
             self.swap(Swap { extent: Some(id), ..Swap::default() });
         } else {

@@ -101,7 +101,22 @@ fn the_later_end_stands_and_then_the_later_copy() {
         team.save(extent, 1, version(end, text)).unwrap();
     }
     // The second replaces the first. A late retry and an exact resend never stand. The last replaces the second.
-    assert_eq!(team.marks(), [(1, 2), (2, 5), (3, 3), (4, 4)]);
+    assert_eq!(team.marks(), [(1, 2), (2, 5)]);
+    assert_eq!(team.view().extents[&extent].visible(), [1, 2, 0, 0, 5]);
+}
+
+#[test]
+fn a_resend_takes_marks_only_beside_spans_that_stand() {
+    let mut team = Team::new();
+    let extent = team.open();
+    let spans = |count| (0..count).map(|span| (key(span), version(5, 1))).collect();
+    let (first, again, more) = (team.part(extent, spans(2)), team.part(extent, spans(2)), team.part(extent, spans(3)));
+    team.commit(first).unwrap();
+    team.commit(again.clone()).unwrap();
+    assert_eq!(team.marks(), []);
+    assert_eq!(team.commit(again), Err(Refusal::Gone), "a void batch is committed, and can't be again");
+    team.commit(more).unwrap();
+    assert_eq!(team.marks(), [(3, 3), (3, 3)]);
 }
 
 #[test]
@@ -116,8 +131,8 @@ fn large_parts_are_settled_like_small_ones() {
     let view = team.view();
     let of =
         |span| view.marks.range((key(span), 0)..(key(span + 1), 0)).map(|(mark, &at)| (mark.1, at)).collect::<Vec<_>>();
-    assert_eq!(of(499), [(1, 3), (2, 2)]);
-    assert_eq!(of(500), [(1, 3), (2, 2), (3, 4)]);
+    assert_eq!(of(499), [(1, 3)]);
+    assert_eq!(of(500), [(1, 3), (3, 4)]);
 }
 
 #[test]
@@ -203,7 +218,7 @@ fn a_deleted_trace_and_a_revoked_key_stay_gone() {
     team.run(TeamCommand::Delete { key: KEY, trace: key(1).trace }).unwrap();
     team.run(TeamCommand::Purged { through: 1 }).unwrap();
     team.save(extent, 1, version(5, 1)).unwrap();
-    assert_eq!(team.marks(), [(1, 1)]);
+    assert_eq!(team.view().extents[&extent].visible(), [0]);
     team.run(TeamCommand::Keys { add: None, revoke: Some(KEY), first: false }).unwrap();
     team.run(TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: false }).unwrap();
     assert_eq!(team.save(extent, 2, version(5, 1)), Err(Refusal::NoKey));

@@ -16,6 +16,9 @@ use tidewrack_spans::{SpanKey, TraceId};
 use super::TeamId;
 use crate::Scope;
 
+/// In place of a sequence number: the batch is committed, but none of its spans stood. So it needs no marks.
+pub const VOID: u64 = u64::MAX;
+
 /// A short log with one writer. Its bytes are with its replicas; only their order is here.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
@@ -29,7 +32,7 @@ pub struct Extent {
     pub deletions: u64,
     /// A closed extent takes no more commits.
     pub closed: bool,
-    /// Each batch's sequence number, or 0 while it is not committed. The last is never 0.
+    /// Each batch's sequence number, [`VOID`], or 0 while it is not committed. The last is never 0.
     pub saved: Vec<u64>,
     /// What its committed batches hold.
     pub content: Content,
@@ -56,9 +59,14 @@ impl Content {
 }
 
 impl Extent {
-    /// The sequence numbers of its committed batches.
+    /// Each batch's sequence number, or 0 if no search may see it.
+    pub fn visible(&self) -> Vec<u64> {
+        self.saved.iter().map(|&saved| if saved == VOID { 0 } else { saved }).collect()
+    }
+
+    /// The sequence numbers of its committed batches that are not void.
     pub fn sequences(&self) -> impl Iterator<Item = u64> + '_ {
-        self.saved.iter().copied().filter(|&saved| saved != 0)
+        self.saved.iter().copied().filter(|&saved| saved != 0 && saved != VOID)
     }
 
     pub fn bounds(&self) -> Bounds {
@@ -173,7 +181,7 @@ pub enum Change {
     Settings(Arc<Settings>),
     /// An extent is opened, closed or cut short.
     Extent(u64, Arc<Extent>),
-    /// A request is committed. All its batches share the next sequence number.
+    /// A request is committed. All its batches share the next sequence number, except that one without spans is void.
     Commit(Vec<(u64, u32, Content)>, Vec<Mark>),
     Staging(u64, bool),
     Job(u64, Option<Job>),
@@ -233,7 +241,7 @@ impl View {
             let Some(extent) = self.extents.get_mut(&extent).map(Arc::make_mut) else { continue };
             let batch = batch as usize;
             extent.saved.resize(extent.saved.len().max(batch + 1), 0);
-            extent.saved[batch] = self.sequence;
+            extent.saved[batch] = if content.spans == 0 { VOID } else { self.sequence };
             extent.content.add(content);
         }
         if !marks.is_empty() {

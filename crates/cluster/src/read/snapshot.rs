@@ -151,7 +151,7 @@ impl Snapshot {
         let stored = match source.checked_sub(self.segments()) {
             Some(extent) => {
                 let (id, extent, _) = &self.extents[extent as usize];
-                Stored::Extent { id: *id, saved: extent.saved.clone() }
+                Stored::Extent { id: *id, saved: extent.visible() }
             }
             None => Stored::Segment(self.current.catalog().segments[source as usize].segment.clone()),
         };

@@ -215,7 +215,7 @@ impl Taken {
     async fn seal(&self, job: u64, view: &View, id: u64) -> Outcome<Outputs> {
         let extent = view.extents.get(&id).ok_or(Refusal::Gone)?.clone();
         let (keep, marked_through) = self.keep(view, &[extent.bounds()], Some(id));
-        if extent.saved.is_empty() {
+        if extent.sequences().next().is_none() {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
         }
         let _slot = self.core.upkeep.seal_slots.acquire().await;
@@ -225,7 +225,7 @@ impl Taken {
         let _memory = self.work.reserve(memory + UPLOAD_MEMORY.min(memory)).await?;
         let (tail, mut uploader) = (tail().await?, self.uploader(job));
         let written = self.work.run(async move {
-            let written = index::seal(&tail, &extent.saved, &keep, &mut uploader).await?;
+            let written = index::seal(&tail, &extent.visible(), &keep, &mut uploader).await?;
             drop(tail);
             uploader.stored().await.map(|()| written)
         });
