@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use crate::client::{Client, Status, Team};
+use crate::client::{Status, Team};
 use crate::cluster::{Cluster, Setup};
 use crate::corpus::{Recipe, Size, Spans};
 use crate::feed::{self, Feed, Sent, Shape, Source};
@@ -152,17 +152,12 @@ impl Bench {
 
     /// Goes on with every team's stream, at `rate` bytes a second in all, or as fast as the cluster takes them.
     pub fn start_feed(&self, rate: Option<f64>, shape: Shape) -> anyhow::Result<Feed> {
-        self.start_feed_through(&self.cluster.client, rate, shape)
-    }
-
-    /// The same, with another client.
-    pub fn start_feed_through(&self, client: &Client, rate: Option<f64>, shape: Shape) -> anyhow::Result<Feed> {
         use rayon::prelude::*;
         self.save(false)?;
         let shares = zipf_shares(self.teams.len());
         let source = |index: usize| Source {
             team: self.teams[index].clone(),
-            clients: vec![client.clone()],
+            clients: vec![self.cluster.client.clone()],
             stream: self.spans[index].rest(),
             until: if rate == Some(0.0) { 0 } else { u64::MAX },
             rate: rate.filter(|&rate| rate > 0.0).map(|rate| rate * shares[index]),

@@ -19,6 +19,7 @@ use hyper::body::Incoming;
 use hyper::{Method, header};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse;
+use parking_lot::Mutex;
 use prost::Message;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -33,6 +34,7 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 const TOP_SEARCH_SILENCE: Duration = Duration::from_secs(1);
 /// For counts and writes: longer than a node may take to say that it can't serve.
 const LONG_SILENCE: Duration = Duration::from_secs(6);
+const INGEST_PATH: &str = "/v1/traces";
 /// The media type of OTLP protobuf.
 pub const PROTOBUF: &str = "application/x-protobuf";
 
@@ -90,7 +92,7 @@ impl Call {
 
     /// An ingest request.
     pub fn export(team: &Team, export: &Export) -> Call {
-        let call = Call { body: export.body.clone(), ..Call::new(Method::POST, "/v1/traces", &team.api_key) };
+        let call = Call { body: export.body.clone(), ..Call::new(Method::POST, INGEST_PATH, &team.api_key) };
         let call = call.with(header::CONTENT_TYPE, PROTOBUF);
         if export.encoding == "identity" { call } else { call.with(header::CONTENT_ENCODING, export.encoding) }
     }
@@ -115,8 +117,8 @@ pub struct Client {
     turn: Arc<AtomicUsize>,
     /// How far the turn moves with each request: 0 for a client that stays with one node.
     step: usize,
-    /// A node whose silence is never borne for longer than that to a top search.
-    doubted: Option<usize>,
+    /// A node, and when it freezes. Only writes take notice.
+    freeze: Arc<Mutex<Option<(usize, Instant)>>>,
 }
 
 fn broken(error: impl Into<anyhow::Error>) -> Failure {
@@ -135,7 +137,7 @@ impl Client {
         connector.set_connect_timeout(Some(Duration::from_secs(3)));
         let http = legacy::Client::builder(hyper_util::rt::TokioExecutor::new()).build(connector);
         let urls = urls.into_iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
-        Client { http, urls, turn: Arc::default(), step: 1, doubted: None }
+        Client { http, urls, turn: Arc::default(), step: 1, freeze: Arc::default() }
     }
 
     /// A client with connections of its own that asks one node first, as an agent's SDK would.
@@ -143,9 +145,10 @@ impl Client {
         Client { urls: self.urls.clone(), turn: Arc::new(node.into()), step: 0, ..Client::new([]) }
     }
 
-    /// The same client, except that any request to this node goes to the next as well after a second of silence.
-    pub fn doubting(&self, node: usize) -> Client {
-        Client { doubted: Some(node), ..self.clone() }
+    /// Says which node freezes, and when. A write that has waited on it for a second since then goes to the next node
+    /// as well, because a longer wait would time only the client. All other requests are treated as before.
+    pub fn expect_freeze(&self, freeze: Option<(usize, Instant)>) {
+        *self.freeze.lock() = freeze;
     }
 
     /// The nodes' URLs.
@@ -219,8 +222,11 @@ impl Client {
                         let node = (first + tried.attempts as usize) % self.urls.len();
                         waiting.push(self.call_at(node, call));
                         tried.attempts += 1;
-                        let doubted = self.doubted == Some(node);
-                        next_try = Instant::now() + if doubted { silence.min(TOP_SEARCH_SILENCE) } else { silence };
+                        next_try = Instant::now() + silence;
+                        let freeze = self.freeze.lock().filter(|_| call.path == INGEST_PATH);
+                        if let Some((_, at)) = freeze.filter(|&(frozen, _)| frozen == node) {
+                            next_try = next_try.min(at.max(Instant::now()) + TOP_SEARCH_SILENCE);
+                        }
                     }
                 }
             }

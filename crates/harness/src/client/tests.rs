@@ -53,11 +53,13 @@ async fn a_rejection_or_a_refusal_without_a_hint_is_final() {
 }
 
 #[tokio::test]
-async fn only_a_doubted_node_is_passed_over_early() {
-    for (doubted, answer) in [(0, Some("yes".into())), (1, None)] {
+async fn a_write_leaves_only_a_frozen_node_early() {
+    for (frozen, answer) in [(0, Some("yes".into())), (1, None)] {
         let urls = [node(vec![SILENCE]).await, node(vec![(200, "yes")]).await];
         let patience = if answer.is_some() { PATIENCE / 2 } else { 2 * TOP_SEARCH_SILENCE };
-        let tried = Client::new(urls).doubting(doubted).call(&Call::get("/", "key"), PATIENCE, patience).await;
+        let client = Client::new(urls);
+        client.expect_freeze(Some((frozen, Instant::now())));
+        let tried = client.call(&Call::get(INGEST_PATH, "key"), PATIENCE, patience).await;
         assert_eq!(tried.result.ok(), answer);
     }
 }

@@ -165,16 +165,15 @@ async fn one_burst(
     let _pinned = bench.cluster.pin_load()?;
     let (window, victim) = (Duration::from_secs(options.window), number % bench.cluster.nodes().len());
     let client = bench.cluster.client.clone();
-    // A frozen node can't answer, so waiting for it would only time the client. The others get no such second chance.
-    let writer = if matches!(options.fault, Some(Fault::Freeze)) { client.doubting(victim) } else { client.clone() };
-    let feed = bench.start_feed_through(
-        &writer,
+    let feed = bench.start_feed(
         Some(options.ingest_rate as f64),
         Shape { request_bytes: 250_000, compress: false, in_flight: 1024 },
     )?;
     sleep(Duration::from_secs(if options.cold { 0 } else { options.lead_in })).await;
     let (store, cpu) = (bench.cluster.store_stats().await?, bench.cluster.cpu_seconds());
     let starved = bench.cluster.starved_seconds();
+    let freezes = matches!(options.fault, Some(Fault::Freeze));
+    client.expect_freeze(freezes.then(|| (victim, tokio::time::Instant::now() + window / 2)));
     let searches = volley::open_loop(&client, &bench.teams, asks, window);
     let (shots, ()) = tokio::try_join!(searches, strike(&mut bench.cluster, options.fault, victim, window / 2))?;
     spent.cpu += bench.cluster.cpu_seconds() - cpu;
@@ -184,6 +183,7 @@ async fn one_burst(
     spent.gets += after.get - store.get;
     spent.bytes_read += after.bytes_read - store.bytes_read;
     spent.ingest.extend(bench.stop_feed(feed).await?);
+    client.expect_freeze(None);
     match options.fault {
         Some(Fault::Kill) => bench.cluster.restart(victim).await?,
         Some(Fault::Freeze) => bench.cluster.resume(victim)?,
