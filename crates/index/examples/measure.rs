@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! tidewrack-harness generate --size 4GB --format protobuf --out /dev/stdout |
-//!     cargo run --release -p tidewrack-index --example measure -- [TAIL_MB [FAN_IN [QUERIES]]]
+//!     cargo run --release -p tidewrack-index --example measure -- [TAIL_MB [FAN_IN [QUERIES [MERGE_MB]]]]
 //! ```
 //!
 //! The input is OTLP requests, as JSON Lines or as protobuf after 4-byte big-endian lengths. A tail is sealed at
 //! `TAIL_MB` of distinct text, and segments are merged `FAN_IN` at a time until one is left; 1 merges nothing.
+//! `QUERIES` of each kind are run at the end, and a merge may use `MERGE_MB` of memory.
 
 #![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
 
@@ -19,7 +20,10 @@ use std::io::{BufRead, BufReader, Read};
 use std::time::Duration;
 
 use shelf::{Cost, Shelf, cpu_time};
-use tidewrack_index::{Keep, Order, Search, Segment, Source, Tail, Visible, merge, merge_memory, seal, seal_memory};
+use tidewrack_index::{
+    Filter, Keep, Object, Order, Output, Search, Segment, Source, Tail, Visible, merge, merge_memory,
+    merge_memory_within, seal, seal_memory,
+};
 use tidewrack_spans::otlp::{self, Span, Value};
 use tidewrack_spans::query::{Phrase, Query};
 use tidewrack_spans::text::{Mode, Tokenizer};
@@ -40,6 +44,27 @@ struct Run {
     filters: u64,
     /// The tokens of some values, to draw queries from.
     samples: Vec<Vec<String>>,
+}
+
+/// An output that keeps nothing, so that it does not count as memory.
+struct Drain;
+
+impl Output for Drain {
+    async fn write(&mut self, _: bytes::Bytes) -> tidewrack_index::Result<()> {
+        Ok(())
+    }
+
+    async fn finish(&mut self) -> tidewrack_index::Result<Object> {
+        Ok(Object { id: 0, len: 0 })
+    }
+}
+
+/// The most MB that some work adds to the heap. Reads from the shelf are not copies, so they don't count.
+fn peak_of<T>(work: impl FnOnce() -> T) -> f64 {
+    HEAP.reset_peak_usage();
+    let before = HEAP.current_usage();
+    work();
+    (HEAP.peak_usage() - before) as f64 / MB
 }
 
 fn next_request(input: &mut BufReader<impl Read>) -> Option<Vec<u8>> {
@@ -109,20 +134,19 @@ impl Run {
         first.unwrap()
     }
 
-    fn merge(&mut self, fan_in: usize, level: usize) {
+    fn merge(&mut self, fan_in: usize, level: usize, memory: usize) {
         self.filters = 0;
+        let keep = Keep { memory, ..Keep::default() };
         for (number, inputs) in std::mem::take(&mut self.segments).chunks(fan_in).enumerate() {
-            let merging = || self.shelf.measure(merge(&self.shelf, inputs, &Keep::default(), &mut self.shelf.output()));
+            let merging = || self.shelf.measure(merge(&self.shelf, inputs, &keep, &mut self.shelf.output()));
             let (written, cost) = timed(&mut self.times, &format!("4 merge {level}"), merging);
             let (segment, filter) = written.unwrap().segments.remove(0);
             if number == 0 {
-                let memory = merge_memory(inputs) as f64 / MB;
-                println!(
-                    "merge of {}: {} requests, at most {} rounds and {memory:.0} MB",
-                    inputs.len(),
-                    cost.requests,
-                    cost.rounds
-                );
+                let [least, most] =
+                    [merge_memory(inputs), merge_memory_within(inputs, memory)].map(|bytes| bytes as f64 / MB);
+                let peak = peak_of(|| self.shelf.run(merge(&self.shelf, inputs, &keep, &mut Drain)));
+                print!("merge of {}: {} requests, at most {} rounds; ", inputs.len(), cost.requests, cost.rounds);
+                println!("needs {least:.0} MB, reserves {most:.0}, peaks at {peak:.0}");
             }
             inputs.iter().for_each(|input| self.shelf.put(input.object.id, Default::default()));
             self.segments.push(segment);
@@ -209,6 +233,31 @@ impl Run {
         (cpu_time() - start, cost)
     }
 
+    /// Reads back the traces of the newest spans, 8 MB at a time.
+    fn print_traces(&self, segment: &Segment) {
+        let (shelf, source, visible) =
+            (&self.shelf, Source::Segment(segment), Visible { snapshot: 1, ..Visible::default() });
+        let all = Search { order: Order::Oldest, ..Search::new(Query::And(Vec::new()), 10_000) };
+        let traces = shelf.run(source.search(shelf, &Search { by_trace: true, limit: 200, ..all.clone() }, &visible));
+        let (start, mut bytes, mut calls, mut read) = (cpu_time(), 0, 0, Cost::default());
+        for trace in traces.unwrap().hits.iter().map(|hit| hit.key.trace) {
+            let search = Search { filter: Filter { trace: Some(trace), ..Filter::default() }, ..all.clone() };
+            let mut hits = shelf.run(source.search(shelf, &search, &visible)).unwrap().hits.into_iter().peekable();
+            while hits.peek().is_some() {
+                let end = bytes + 8_000_000;
+                let part = std::iter::from_fn(|| hits.next_if(|_| bytes < end).inspect(|hit| bytes += hit.size));
+                let places: Vec<_> = part.map(|hit| hit.place).collect();
+                shelf.cache_only(Some((segment.object, segment.hot())));
+                let cost = shelf.measure(source.spans(shelf, &places)).1;
+                (calls, read.requests, read.bytes) =
+                    (calls + 1, read.requests + cost.requests, read.bytes + cost.bytes);
+            }
+        }
+        let (mb, seconds) = (bytes as f64 / MB, (cpu_time() - start).as_secs_f64());
+        print!("traces: {mb:.0} MB in {calls} calls at {:.0} MB a second; ", mb / seconds);
+        println!("{} requests and {:.2} MB a call", read.requests / calls, read.bytes as f64 / MB / calls as f64);
+    }
+
     fn print_searches(&self, sources: &[Source], count: usize) {
         println!(
             "  each of {} sources: median/max µs, mean/max rounds (cold max), mean requests, KB, max claim KB",
@@ -245,18 +294,18 @@ fn main() {
     let mut run = Run::default();
     let tail = run.ingest(tail_bytes);
     println!("input {:.0} MB, log {:.2}%", run.input as f64 / MB, 100.0 * run.log as f64 / run.input as f64);
-    println!(
-        "first tail: {} spans, {:.0} MB, sealing at most {:.0} MB",
-        tail.spans(),
-        tail.memory() as f64 / MB,
-        seal_memory(&tail) as f64 / MB
-    );
+    let saved = vec![1; tail.batches() as usize];
+    let [text, memory, reserved] =
+        [tail.text_bytes(), tail.memory(), seal_memory(&tail)].map(|bytes| bytes as f64 / MB);
+    let peak = peak_of(|| run.shelf.run(seal(&tail, &saved, &Keep::default(), &mut Drain)));
+    print!("first tail: {} spans and {text:.0} MB of text in {memory:.0} MB; ", tail.spans());
+    println!("sealing reserves {reserved:.0}, peaks at {peak:.0}");
     run.print_sizes();
     for level in (1..).take_while(|_| fan_in > 1) {
         if run.segments.len() == 1 {
             break;
         }
-        run.merge(fan_in, level);
+        run.merge(fan_in, level, (argument(4, 1e4) * MB) as usize);
         run.print_sizes();
     }
     for (stage, (time, longest)) in &run.times {
@@ -266,9 +315,10 @@ fn main() {
         "in all {:.0} MB a second",
         run.input as f64 / MB / run.times.values().map(|time| time.0).sum::<Duration>().as_secs_f64()
     );
-    if queries > 0 {
+    if queries > 0 && !run.samples.is_empty() {
+        run.print_traces(&run.segments[0]);
         println!("tail");
-        run.print_searches(&[Source::Tail { tail: &tail, saved: &vec![1; tail.batches() as usize] }], queries);
+        run.print_searches(&[Source::Tail { tail: &tail, saved: &saved }], queries);
         println!("segments");
         run.print_searches(&run.segments.iter().map(Source::Segment).collect::<Vec<_>>(), queries);
     }

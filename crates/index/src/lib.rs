@@ -19,7 +19,7 @@ mod tail;
 mod term;
 
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
-pub use merge::{merge, merge_memory};
+pub use merge::{merge, merge_memory, merge_memory_within};
 pub use model::{Facets, Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
 pub use seal::{seal, seal_memory};
 pub use segment::{Fingerprint, Fingerprints, Segment, Written};

@@ -221,11 +221,20 @@ pub struct Keep {
     pub retain_from: u64,
     /// The most copies in one sealed segment.
     pub max_spans: u32,
+    /// The memory that a merge may use if it helps. See [`merge_memory_within`](crate::merge_memory_within).
+    pub memory: usize,
 }
 
 impl Default for Keep {
     /// Keeps everything, in one segment.
     fn default() -> Keep {
-        Keep { marks: Vec::new(), deleted: Vec::new(), horizon: 0, retain_from: 0, max_spans: u32::MAX }
+        Keep {
+            marks: Vec::new(),
+            deleted: Vec::new(),
+            horizon: 0,
+            retain_from: 0,
+            max_spans: u32::MAX,
+            memory: usize::MAX,
+        }
     }
 }

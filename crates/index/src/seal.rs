@@ -28,7 +28,7 @@ const STEP: usize = 1 << 14;
 pub fn seal_memory(tail: &Tail) -> usize {
     let stream = &tail.stream;
     let positions = stream.terms.len() + (CONTEXT + 1) * stream.pieces.len();
-    Keys::memory(keys_at_most(tail, tail.spans()))
+    keys_memory(keys_at_most(tail, tail.spans()))
         + Tables::memory(2 * tail.text_bytes() as u64)
         + HolderWriter::MEMORY
         + 3 * tail.largest_text()
@@ -38,6 +38,11 @@ pub fn seal_memory(tail: &Tail) -> usize {
         + 8 * stream.runs()
         + (64 + RowWriter::ROW_MEMORY) * tail.spans()
         + 2 * tail.fields.memory()
+}
+
+/// Sealing has little memory, and its filter lasts only until the next merge.
+fn keys_memory(tokens: u64) -> usize {
+    Keys::memory(tokens).min(Keys::least_memory(tokens) + 4 * tokens as usize)
 }
 
 fn keys_at_most(tail: &Tail, spans: usize) -> u64 {
@@ -106,7 +111,8 @@ struct Layout {
 impl<'a> Sealer<'a> {
     /// `spans` are in order of key.
     async fn segment(&mut self, spans: &[u32], out: &mut impl Output) -> Result<(Segment, Directory)> {
-        let mut writer = SegmentWriter::new(out, keys_at_most(self.tail, spans.len()));
+        let tokens = keys_at_most(self.tail, spans.len());
+        let mut writer = SegmentWriter::new(out, Keys::within(tokens, keys_memory(tokens)));
         let by_trace = self.rows_by_trace(spans).await;
         spans.iter().for_each(|&span| _ = self.origins.number(self.tail.row(span, self.saved).origin));
         let origins: Vec<Owner> = self.origins.old.iter().map(|&origin| Owner::Origin(origin)).collect();

@@ -208,6 +208,7 @@ impl Taken {
             horizon: view.settings.horizon,
             retain_from: view.settings.retain_from,
             max_spans: self.core.upkeep.caps.spans,
+            memory: self.core.upkeep.caps.memory,
         };
         (keep, unsealed.first().map_or(view.sequence, |first| first - 1))
     }
@@ -246,7 +247,11 @@ impl Taken {
                 uploader.stored().await.map(|()| written)
             }
         };
-        Ok(outputs(self.merge(index::merge_memory(&shared.0), stored, merge).await?, marked_through, view))
+        Ok(outputs(
+            self.merge(index::merge_memory_within(&shared.0, shared.1.memory), stored, merge).await?,
+            marked_through,
+            view,
+        ))
     }
 
     async fn merge_directories(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use super::feed::{Feed, RecipeFeed};
+use super::feed::{Feed, Inputs, RecipeFeed};
 use crate::budget::Pace;
 use crate::codec::corrupt;
 use crate::keep::Keeper;
 use crate::recipe::Run;
-use crate::segment::{Fingerprint, RowBlock, SegmentReader, Table};
+use crate::segment::{Fingerprint, RowBlock, Table};
 use crate::term::coalesce;
 use crate::{Io, Mark, Result};
 
@@ -31,20 +31,17 @@ pub(super) struct Kept {
 }
 
 impl Census {
-    pub async fn take<I: Io>(readers: &[SegmentReader<'_, I>], keeper: &Keeper) -> Result<Census> {
-        let fingerprints = Vec::with_capacity(readers.iter().map(|reader| reader.segment.spans as usize).sum());
+    pub async fn take<I: Io>(opened: &Inputs<'_, I>, keeper: &Keeper) -> Result<Census> {
+        let fingerprints = Vec::with_capacity(opened.readers.iter().map(|reader| reader.segment.spans as usize).sum());
         let mut census = Census { inputs: Vec::new(), fingerprints, applied: Vec::new() };
-        for feed in Feed::start(readers, Table::Rows).await? {
+        for feed in opened.feeds(Table::Rows).await? {
             census.count(feed.in_turn(), keeper).await?;
         }
         census.applied.sort_unstable();
         census.applied.dedup();
 
         if census.inputs.iter().any(|kept| kept.spans.contains(&false)) && !census.fingerprints.is_empty() {
-            let feeds = Feed::start(readers, Table::Origins)
-                .await?
-                .into_iter()
-                .zip(Feed::start(readers, Table::Recipes).await?);
+            let feeds = opened.feeds(Table::Origins).await?.into_iter().zip(opened.feeds(Table::Recipes).await?);
             for (kept, (origins, spans)) in
                 census.inputs.iter_mut().zip(feeds).filter(|(kept, _)| kept.spans.contains(&false))
             {

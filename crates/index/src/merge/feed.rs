@@ -13,16 +13,14 @@ use crate::recipe::{Run, read_recipe};
 use crate::segment::{SegmentReader, Table};
 use crate::{Io, Result, Reuse};
 
-/// How much the feeds of one pass have asked for and not yet begun to use. They hold as much again in use.
-pub(super) const READ_AHEAD: usize = 12 << 20;
-
 type Read<'a> = MaybeDone<BoxFuture<'a, Result<Vec<Bytes>>>>;
 
 pub(super) struct Feed<'a, I: Io> {
     pub reader: &'a SegmentReader<'a, I>,
     table: Table,
-    /// How much one read asks for.
+    /// How much one read asks for, and how much when no other feed is in use.
     size: u64,
+    alone: u64,
     /// The blocks that are here, the first being number `next`.
     ready: VecDeque<Bytes>,
     next: u32,
@@ -30,23 +28,32 @@ pub(super) struct Feed<'a, I: Io> {
     ahead: Option<(Range<u32>, Read<'a>)>,
 }
 
-impl<'a, I: Io> Feed<'a, I> {
-    /// Makes this the one feed in use, which may read more at a time.
-    pub fn in_turn(self) -> Self {
-        Feed { size: self.size.max(READ_AHEAD as u64 / 2), ..self }
-    }
+/// A merge's inputs, opened.
+pub(super) struct Inputs<'a, I: Io> {
+    pub readers: Vec<SegmentReader<'a, I>>,
+    /// How much the feeds of one pass may have asked for and not yet begun to use.
+    pub read_ahead: usize,
+}
 
+impl<I: Io> Inputs<'_, I> {
     /// Starts reading one table of every input, so that they all share the first round.
-    pub async fn start(readers: &'a [SegmentReader<'a, I>], table: Table) -> Result<Vec<Self>> {
-        let size = READ_AHEAD / readers.len().max(1);
-        let mut feeds = Vec::with_capacity(readers.len());
-        for reader in readers {
-            let mut feed = Feed { reader, table, size: size as u64, ready: VecDeque::new(), next: 0, ahead: None };
+    pub async fn feeds(&self, table: Table) -> Result<Vec<Feed<'_, I>>> {
+        let (size, alone) = ((self.read_ahead / self.readers.len().max(1)) as u64, self.read_ahead as u64 / 2);
+        let mut feeds = Vec::with_capacity(self.readers.len());
+        for reader in &self.readers {
+            let mut feed = Feed { reader, table, size, alone, ready: VecDeque::new(), next: 0, ahead: None };
             feed.ask(0)?;
             feed.nudge().await;
             feeds.push(feed);
         }
         Ok(feeds)
+    }
+}
+
+impl<'a, I: Io> Feed<'a, I> {
+    /// Makes this the one feed in use, which may read more at a time.
+    pub fn in_turn(self) -> Self {
+        Feed { size: self.size.max(self.alone), ..self }
     }
 
     fn ask(&mut self, first: u32) -> Result<()> {
@@ -69,7 +76,7 @@ impl<'a, I: Io> Feed<'a, I> {
     }
 
     /// Lets the read ahead make progress, without waiting for it.
-    pub async fn nudge(&mut self) {
+    async fn nudge(&mut self) {
         if let Some((_, read)) = &mut self.ahead {
             let _ = futures::poll!(read);
         }

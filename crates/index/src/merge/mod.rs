@@ -20,7 +20,7 @@ use std::cmp::Reverse;
 use futures::future::try_join_all;
 
 use self::census::Census;
-use self::feed::READ_AHEAD;
+use self::feed::Inputs;
 use crate::budget::Claim;
 use crate::directory::Keys;
 use crate::keep::Keeper;
@@ -29,36 +29,67 @@ use crate::term::{CONTEXT, MAX_POSITIONS};
 use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 
 /// An input up to this long is read whole, in one request.
-const SMALL_INPUT: u64 = 1 << 20;
+const SMALL_INPUT: u64 = 512 << 10;
+/// The least and the most that a pass reads ahead. Less than the most makes a merge wait for the store.
+const READ_AHEAD: (usize, usize) = (3 << 20, 12 << 20);
 
-/// The most memory that [`merge`] takes, beyond what the output holds. It is `usize::MAX` if the inputs have more
-/// tokens than one segment can, about four billion.
+/// The least memory that [`merge`] can do with, beyond what the output holds. It is `usize::MAX` if the inputs have
+/// more tokens than one segment can, about four billion.
 pub fn merge_memory(inputs: &[Segment]) -> usize {
+    merge_memory_within(inputs, 0)
+}
+
+/// The most memory that [`merge`] takes when [`Keep::memory`] is `allowance`. It is above that only if
+/// [`merge_memory`] is. More memory gives a sharper filter and fewer waits.
+pub fn merge_memory_within(inputs: &[Segment], allowance: usize) -> usize {
     if positions_at_most(inputs) >= MAX_POSITIONS.into() {
         return usize::MAX;
     }
-    // The readers claim these themselves: what they open with, and the field names.
-    let opened: u64 = inputs.iter().map(|input| read_at_once(input).max(input.layout.footer_len.into())).sum();
-    working_memory(inputs) + opened as usize + 3 * largest_block(inputs) * inputs.len().min(2)
+    let shares = Shares::of(inputs, allowance);
+    shares.opened + shares.claimed()
 }
 
-fn largest_block(inputs: &[Segment]) -> usize {
-    inputs.iter().map(|input| input.layout.largest_block as usize).max().unwrap_or(0)
+/// How a merge divides its memory.
+struct Shares {
+    /// What the readers claim for themselves.
+    opened: usize,
+    fixed: usize,
+    keys: usize,
+    read_ahead: usize,
 }
 
-fn working_memory(inputs: &[Segment]) -> usize {
-    let sum = |of: fn(&Segment) -> u64| inputs.iter().map(of).sum::<u64>() as usize;
-    let (stored, pieces) = (sum(|input| input.object.len), sum(|input| input.layout.pieces.into()));
-    // The table of written pieces is gone before the holders are built.
-    let text_pass = text::memory(pieces);
-    let tables_pass = HolderWriter::MEMORY + 3 * sum(|input| input.layout.resident_len) / 2;
-    Keys::memory(keys_at_most(inputs))
-        + Tables::memory(stored as u64)
-        + stored.min(2 * READ_AHEAD)
-        + 4 * largest_block(inputs)
-        + text_pass.max(tables_pass)
-        + remap::PIECE_MEMORY * pieces
-        + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * sum(|input| input.spans.into())
+impl Shares {
+    fn of(inputs: &[Segment], allowance: usize) -> Shares {
+        let sum = |of: fn(&Segment) -> u64| inputs.iter().map(of).sum::<u64>() as usize;
+        let largest_block = inputs.iter().map(|input| input.layout.largest_block as usize).max().unwrap_or(0);
+        let pieces = sum(|input| input.layout.pieces.into());
+        // The table of written pieces is gone before the holders are built.
+        let tables_pass = HolderWriter::MEMORY + 3 * sum(|input| input.layout.resident_len) / 2;
+        let fixed = Tables::memory(sum(|input| input.object.len) as u64)
+            + 4 * largest_block
+            + text::memory(pieces).max(tables_pass)
+            + remap::PIECE_MEMORY * pieces
+            + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * sum(|input| input.spans.into());
+        let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()))
+            + sum(|input| 3 * u64::from(input.layout.names_len) + u64::from(input.layout.fields_len));
+
+        let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
+        // With less than two bytes a token the filter is both slow and coarse, and a smaller merge is the better choice.
+        let keys = (2 * tokens as usize).clamp(Keys::least_memory(tokens), Keys::memory(tokens));
+        let read_ahead = READ_AHEAD.0.min(streamed);
+        let mut shares = Shares { opened, fixed, keys, read_ahead };
+        let spare = allowance.saturating_sub(opened + shares.claimed());
+        shares.read_ahead = (read_ahead + spare / 8).min(READ_AHEAD.1).min(streamed);
+        let spare = allowance.saturating_sub(opened + shares.claimed());
+        let enough = Keys::memory(tokens).min(Keys::least_memory(tokens) + 6 * tokens as usize);
+        shares.keys = keys.saturating_add(spare).min(enough).max(keys);
+        shares
+    }
+
+    fn claimed(&self) -> usize {
+        // Feeds hold as much in use as they have asked for.
+        self.fixed + self.keys + 2 * self.read_ahead
+    }
 }
 
 /// A piece whose predecessor is dropped gains a lead, but the predecessor took at least one position.
@@ -80,12 +111,14 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     if merge_memory(inputs) == usize::MAX {
         return Err(Error::Outgrown(usize::MAX));
     }
-    let _claim = Claim::new(io, working_memory(inputs))?;
+    let shares = Shares::of(inputs, keep.memory);
+    let _claim = Claim::new(io, shares.claimed())?;
     let mut newest_first: Vec<&Segment> = inputs.iter().collect();
     newest_first.sort_by_key(|input| Reverse((input.last_start, input.last_saved)));
     let opening =
         newest_first.into_iter().map(|input| SegmentReader::open_with(io, input, read_at_once(input), Reuse::Never));
     let readers = try_join_all(opening.collect::<Vec<_>>()).await?;
+    let readers = Inputs { readers, read_ahead: shares.read_ahead };
 
     let keeper = Keeper::new(keep);
     let mut census = Census::take(&readers, &keeper).await?;
@@ -93,7 +126,7 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     if census.fingerprints.is_empty() {
         return Ok(written);
     }
-    let mut writer = SegmentWriter::new(out, keys_at_most(inputs));
+    let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
     let (remaps, positions) = text::copy(&readers, &census.inputs, &mut writer).await?;
     terms::merge(&readers, &remaps, positions, &mut writer).await?;
     let rows = census.fingerprints.len() as u32;

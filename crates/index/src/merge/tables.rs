@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use tidewrack_spans::SpanKey;
 
 use super::census::Kept;
-use super::feed::{Feed, RecipeFeed};
+use super::feed::{Feed, Inputs, RecipeFeed};
 use super::remap::Remap;
 use crate::codec::corrupt;
 use crate::keep::Keeper;
@@ -52,17 +52,18 @@ impl Input<'_> {
 
 /// Writes the tables for so many kept `rows`. Returns the fields and the number of origins.
 pub(super) async fn write<I: Io>(
-    readers: &[SegmentReader<'_, I>],
+    opened: &Inputs<'_, I>,
     kept: Vec<Kept>,
     remaps: &[Remap],
     rows: u32,
     keeper: &Keeper,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<(NameList, u32)> {
-    let origin_feeds = Feed::start(readers, Table::Origins).await?;
-    let row_feeds = Feed::start(readers, Table::Rows).await?;
+    let origin_feeds = opened.feeds(Table::Origins).await?;
+    let row_feeds = opened.feeds(Table::Rows).await?;
     let names =
-        futures::future::try_join_all(readers.iter().map(SegmentReader::field_names).collect::<Vec<_>>()).await?;
+        futures::future::try_join_all(opened.readers.iter().map(SegmentReader::field_names).collect::<Vec<_>>())
+            .await?;
     let (mut inputs, mut recipes) = (Vec::new(), 0..);
     for ((kept, remap), field_names) in kept.iter().zip(remaps).zip(names) {
         let recipes =
@@ -97,7 +98,7 @@ pub(super) async fn write<I: Io>(
 
     let mut row_writer = RowWriter::default();
     let row_of_recipe = merge_rows(row_feeds, &inputs, rows, keeper, &mut row_writer, writer).await?;
-    let recipe_feeds = Feed::start(readers, Table::Recipes).await?;
+    let recipe_feeds = opened.feeds(Table::Recipes).await?;
     let origin_rows = row_writer.finish(writer, origins).await?;
 
     let mut recipes = RecipeWriter::new(Table::Recipes);

@@ -6,10 +6,10 @@ use std::collections::binary_heap::PeekMut;
 
 use bytes::Bytes;
 
-use super::feed::Feed;
+use super::feed::{Feed, Inputs};
 use super::remap::Remap;
 use crate::codec::{Cursor, corrupt};
-use crate::segment::{Entries, SegmentReader, SegmentWriter, Table, TermWriter, decode_positions};
+use crate::segment::{Entries, SegmentWriter, Table, TermWriter, decode_positions};
 use crate::term::Term;
 use crate::{Io, Output, Result};
 
@@ -50,13 +50,13 @@ impl<I: Io> Source<'_, I> {
 
 /// Merges the inputs' lists. The inputs follow each other in the output, so one term's lists are simply joined.
 pub(super) async fn merge<I: Io>(
-    readers: &[SegmentReader<'_, I>],
+    opened: &Inputs<'_, I>,
     remaps: &[Remap],
     positions: u32,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<()> {
     let (mut sources, mut heap) = (Vec::new(), BinaryHeap::new());
-    for (feed, remap) in Feed::start(readers, Table::Terms).await?.into_iter().zip(remaps) {
+    for (feed, remap) in opened.feeds(Table::Terms).await?.into_iter().zip(remaps) {
         let mut source =
             Source { feed, remap, block: Bytes::new(), used: 0, term: Term::default(), positions: Vec::new() };
         if source.advance().await? {

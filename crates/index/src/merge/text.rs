@@ -8,11 +8,11 @@ use tidewrack_spans::text::Tokenizer;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::census::Kept;
-use super::feed::Feed;
+use super::feed::Inputs;
 use super::remap::{Fate, Remap};
 use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
-use crate::segment::{SegmentReader, SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
+use crate::segment::{SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
 use crate::term::{CONTEXT, Context, Lead, MAX_POSITIONS, Term, Word};
 use crate::{Io, Output, Result};
 
@@ -114,17 +114,17 @@ struct Copier {
 
 /// Writes the output's text. Returns where each input's positions went, and how many positions there are.
 pub(super) async fn copy<I: Io>(
-    readers: &[SegmentReader<'_, I>],
+    opened: &Inputs<'_, I>,
     kept: &[Kept],
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<(Vec<Remap>, u32)> {
-    let pieces: usize = readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
+    let pieces: usize = opened.readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
     let young = HashMap::with_capacity_and_hasher(pieces.min(GENERATION), Default::default());
     let seed = foldhash::quality::RandomState::default().hash_one(0);
     let seen = Seen { young, old: HashMap::default(), seed, key: Vec::new() };
     let mut copier = Copier { text: TextWriter::default(), seen, tokenizer: Tokenizer::new(), digests: Vec::new() };
     let (mut remaps, mut block) = (Vec::new(), TextBlock::default());
-    for (feed, kept) in Feed::start(readers, Table::Text).await?.into_iter().zip(kept) {
+    for (feed, kept) in opened.feeds(Table::Text).await?.into_iter().zip(kept) {
         let mut feed = feed.in_turn();
         let index = feed.reader.footer.index(Table::Text);
         let used = kept.positions.as_deref();

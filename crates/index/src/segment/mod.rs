@@ -77,8 +77,9 @@ pub struct Segment {
 pub(crate) struct Layout {
     pub hot_len: u64,
     pub footer_len: u32,
-    /// The length of the table before the footer.
+    /// The length of the table before the footer, and of the names in it.
     pub fields_len: u32,
+    pub names_len: u32,
     pub positions: u32,
     pub pieces: u32,
     /// The longest block, uncompressed.

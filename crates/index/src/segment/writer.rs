@@ -81,7 +81,7 @@ pub(crate) struct SegmentWriter<'a, O> {
 }
 
 impl<'a, O: Output> SegmentWriter<'a, O> {
-    pub fn new(out: &'a mut O, keys_at_most: u64) -> Self {
+    pub fn new(out: &'a mut O, keys: Keys) -> Self {
         let tables = Tables {
             pending: Vec::new(),
             sent: 0,
@@ -91,7 +91,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             hot_at: None,
             nanos: 0,
         };
-        SegmentWriter { tables, keys: Keys::new(keys_at_most), out, pace: Pace::default() }
+        SegmentWriter { tables, keys, out, pace: Pace::default() }
     }
 
     /// Notes about this much work. If the time has come, sends the finished blocks on and pauses.
@@ -124,6 +124,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),
             footer_len: (tables.len() - footer_at) as u32,
             fields_len: (footer_at - fields_at) as u32,
+            names_len: names.len() as u32,
             resident_len: tables.segment.layout.resident_len + names.len() as u64,
             ..tables.segment.layout
         };

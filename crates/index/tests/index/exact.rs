@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use tidewrack_index::directory::Directory;
 use tidewrack_index::{Error, Filter, Keep, Mark, Order, Saved, Search, Segment, Source, Tail, Visible, Written};
-use tidewrack_index::{merge, merge_memory, seal};
+use tidewrack_index::{merge, merge_memory_within, seal};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Phrase, Query};
 use tidewrack_spans::text::cut;
@@ -117,6 +117,7 @@ impl Case {
             horizon: self.author.rng.u64(..=self.last_saved),
             retain_from: self.sometimes(|case| case.any_copy().span.key.start).unwrap_or(0),
             max_spans: self.sometimes(|case| case.rng().u32(3..20)).unwrap_or(u32::MAX),
+            memory: [0, usize::MAX][self.rng().usize(..2)],
         }
     }
 
@@ -234,7 +235,7 @@ impl Case {
         let copies: Vec<Copy> = inputs.iter().flat_map(|held| held.copies.iter().cloned()).collect();
         let keep = self.keep();
         let (written, cost) = self.shelf.measure(merge(&self.shelf, &segments, &keep, &mut self.shelf.output()));
-        assert!(cost.memory <= merge_memory(&segments));
+        assert!(cost.memory <= merge_memory_within(&segments, keep.memory));
         self.check_written(written.unwrap(), &copies, &keep)
     }
 }

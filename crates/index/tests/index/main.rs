@@ -7,5 +7,6 @@ mod corruption;
 mod exact;
 mod oracle;
 mod rounds;
+mod samples;
 mod shelf;
 mod sizes;

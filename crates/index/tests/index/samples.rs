@@ -1,0 +1,101 @@
+//! Opens the committed samples of each stored format. If a test here fails, data that users have no longer opens:
+//! keep reading the old version, and add samples of the new one.
+//!
+//! `TIDEWRACK_WRITE_SAMPLES=<folder>` writes what today's code makes of the same spans.
+
+use bytes::Bytes;
+use opentelemetry_proto::tonic::common::v1::any_value::Value;
+use tidewrack_index::{Keep, Mark, Search, Segment, Source, Tail, merge, seal};
+use tidewrack_spans::otlp::Span;
+use tidewrack_spans::query::Query;
+
+use crate::corpus::{attribute, draft, json_array, spans, tail_of, text, with_resource};
+use crate::oracle::{Copy, check, check_fields, everything, phrase};
+use crate::shelf::Shelf;
+
+const RECORDS: [&[u8]; 2] = [include_bytes!("../samples/v1-record-0"), include_bytes!("../samples/v1-record-1")];
+const SEGMENT: &[u8] = include_bytes!("../samples/v1-segment");
+/// The [`Segment`] as the ledger stores it.
+const SEGMENT_RECORD: &[u8] = include_bytes!("../samples/v1-segment-record");
+
+/// They use every part of the formats: frames, leads, long tokens, each style of lifted string, numbers and bytes.
+fn batches() -> [Vec<Span>; 2] {
+    let output: String = (0..300).map(|line| format!("line {line}: the café said \"<ok>\"\n")).collect();
+    let quoted = json_array(&["tool".into(), output.clone(), "f".repeat(70), "then more".into()]);
+    let first = vec![
+        draft(1, 10, vec![text("output.value", output), attribute("tokens", Value::IntValue(-42))]),
+        draft(1, 11, vec![text("input.value", &quoted), attribute("blob", Value::BytesValue(vec![0, 255]))]),
+    ];
+    let second = vec![
+        draft(1, 11, vec![text("input.value", quoted.replace('é', "\\u00e9"))]),
+        draft(2, 12, vec![text("input.value", quoted.replace("<ok>", "\\u003cok\\u003e"))]),
+    ];
+    [spans(first), with_resource(vec![text("host.name", "second host")], second)]
+}
+
+fn keep(batches: &[Vec<Span>; 2]) -> Keep {
+    Keep { marks: vec![Mark { key: batches[0][1].key, saved: 1, replaced: 2 }], ..Keep::default() }
+}
+
+fn copies(batches: &[Vec<Span>; 2]) -> Vec<Copy> {
+    batches.iter().zip(1..).flat_map(|(batch, saved)| batch.iter().map(move |span| Copy::new(span, saved))).collect()
+}
+
+fn check_answers(shelf: &Shelf, source: Source, copies: &[Copy], snapshot: u64, matches: [usize; 6]) {
+    let queries = ["", "\"the café said\"", "\"line 299 the café said ok\"", "@tokens:42", "\"second host\""];
+    let queries = queries.map(|query| Query::parse(query).unwrap());
+    let visible = tidewrack_index::Visible { snapshot, ..everything() };
+    let found = queries.into_iter().chain([phrase(["ok", &"f".repeat(70), "then", "more"])]).map(|query| {
+        check(shelf, source, copies, &Search { count: true, facets: Some(2), ..Search::new(query, 10) }, &visible)
+    });
+    assert_eq!(found.collect::<Vec<_>>(), matches);
+    check_fields(shelf, source, copies, &visible);
+}
+
+#[test]
+fn version_1_records_replay() {
+    let (shelf, mut tail) = (Shelf::default(), Tail::new());
+    RECORDS.iter().for_each(|record| shelf.run(tail.replay(record)).unwrap());
+    shelf.run(tail.index());
+    let copies = copies(&batches());
+    check_answers(&shelf, Source::Tail { tail: &tail, saved: &[1, 0] }, &copies[..2], 1, [2, 2, 2, 1, 0, 1]);
+    check_answers(&shelf, Source::Tail { tail: &tail, saved: &[0, 2] }, &copies[2..], 2, [2, 2, 2, 0, 2, 2]);
+}
+
+#[test]
+fn a_version_1_segment_opens_and_merges() {
+    let (shelf, batches) = (Shelf::default(), batches());
+    let segment: Segment = postcard::from_bytes(SEGMENT_RECORD).unwrap();
+    shelf.put(segment.object.id, Bytes::from_static(SEGMENT));
+    let copies: Vec<Copy> = copies(&batches).iter().filter_map(|copy| copy.kept(&keep(&batches))).collect();
+    let merged = shelf.run(merge(&shelf, std::slice::from_ref(&segment), &Keep::default(), &mut shelf.output()));
+    for segment in [&segment, &merged.unwrap().segments[0].0] {
+        check_answers(&shelf, Source::Segment(segment), &copies, 1, [2, 2, 2, 1, 0, 1]);
+        check_answers(&shelf, Source::Segment(segment), &copies, 2, [3, 3, 3, 1, 2, 2]);
+        let span = &batches[1][1];
+        assert!(shelf.run(segment.fingerprints(&shelf)).unwrap().may_hold(&span.key));
+        assert_eq!(shelf.run(segment.standing(&shelf, &[span.key])).unwrap()[0].unwrap().digest, span.digest());
+    }
+}
+
+#[test]
+fn todays_formats_have_the_version_of_the_samples() {
+    let (shelf, batches) = (Shelf::default(), batches());
+    let (tail, records) = tail_of(&shelf, &batches);
+    let segment = shelf.run(seal(&tail, &[1, 2], &keep(&batches), &mut shelf.output())).unwrap().segments.remove(0).0;
+    let bytes = shelf.bytes(segment.object);
+    if let Some(folder) = std::env::var_os("TIDEWRACK_WRITE_SAMPLES") {
+        let record = postcard::to_stdvec(&segment).unwrap();
+        let files = [
+            ("record-0", &records[0][..]),
+            ("record-1", &records[1]),
+            ("segment", &bytes),
+            ("segment-record", &record),
+        ];
+        for (name, bytes) in files {
+            std::fs::write(std::path::Path::new(&folder).join(format!("v1-{name}")), bytes).unwrap();
+        }
+    }
+    let footer_len = shelf.run(segment.table_sizes(&shelf)).unwrap().pop().unwrap().1 as usize;
+    assert_eq!((records[0][0], bytes[bytes.len() - footer_len]), (1, 1));
+}
