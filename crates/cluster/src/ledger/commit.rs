@@ -50,8 +50,8 @@ impl Account {
         if full { Err(Refusal::Backlog) } else { Ok(()) }
     }
 
-    fn write_outcome(&self) -> Done {
-        Done::Write(Advice { floor: self.floor, layout: self.view.layout, ..self.spread.advice() })
+    pub fn advice(&self) -> Advice {
+        Advice { floor: self.floor, layout: self.view.layout, ..self.spread.advice() }
     }
 
     pub fn stage(&mut self, request: u64, parts: Vec<Arc<Part>>, context: Context) -> Result<Done, Refusal> {
@@ -66,7 +66,7 @@ impl Account {
         let staged = self.staged.entry(request).or_insert(new);
         staged.touched = context.clock;
         staged.parts.extend(parts.into_iter().map(|part| ((part.extent, part.batch), part)));
-        Ok(self.write_outcome())
+        Ok(Done::Write(self.advice()))
     }
 
     pub fn unstage(&mut self, request: u64) -> Vec<Arc<Part>> {
@@ -84,7 +84,7 @@ impl Account {
         context: Context,
     ) -> Result<Done, Refusal> {
         if self.was_applied(request) {
-            return Ok(self.write_outcome());
+            return Ok(Done::Write(self.advice()));
         }
         let admitted = self.staged.contains_key(&request);
         let earlier = self.unstage(request);
@@ -122,7 +122,7 @@ impl Account {
         }
         self.change(Change::Commit(batches, marks));
         self.remember(request);
-        Ok(self.write_outcome())
+        Ok(Done::Write(self.advice()))
     }
 
     /// Marks the loser wherever a span of the part meets an earlier copy, and says which of its spans stand.

@@ -141,6 +141,10 @@ impl Ledger {
                 account.spread.avoid(writer, context.clock);
                 Ok(Done::Plain)
             }
+            TeamCommand::Offered { rate, writer_rate } => {
+                account.spread.offered(rate, writer_rate);
+                Ok(Done::Plain)
+            }
             TeamCommand::Stage { request, parts } => account.stage(request, parts, context),
             TeamCommand::Unstage { request } => {
                 account.unstage(request);
@@ -207,6 +211,7 @@ impl Machine for Ledger {
         Ok(match query {
             Query::View { team, since } => account(team)?.view_since(*since),
             Query::Key { team, key } => Answer::Key(account(team)?.check_key(key)?),
+            Query::Advice { team } => Answer::Advice(account(team)?.advice()),
             Query::Find { name } => Answer::Find(self.names.get(name).ok_or(Refusal::NoTeam)?.0),
             Query::Teams(caps) => Answer::Teams(self.views().map(|(view, _)| status(view, caps)).collect()),
             Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),

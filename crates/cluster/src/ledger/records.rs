@@ -56,6 +56,11 @@ pub enum TeamCommand {
     Avoid {
         writer: u64,
     },
+    /// A writer is being offered this many bytes a second times the team's width, whether or not they get committed.
+    Offered {
+        rate: u64,
+        writer_rate: u64,
+    },
     /// Holds parts of a large request for its commit. The first also keeps the floor from rising until then.
     Stage {
         request: u64,
@@ -217,6 +222,9 @@ pub enum Query {
         team: TeamId,
         key: [u8; 32],
     },
+    Advice {
+        team: TeamId,
+    },
     Find {
         name: String,
     },
@@ -235,6 +243,7 @@ pub enum Answer {
     View(View),
     Changes(Vec<Arc<Change>>),
     Key(Scope),
+    Advice(Advice),
     Find(TeamId),
     Teams(Vec<TeamStatus>),
     Extents(Vec<Held>),

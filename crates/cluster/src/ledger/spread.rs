@@ -8,6 +8,7 @@ use super::{Advice, Tick};
 
 /// One extent takes parts one at a time. It gets this many times the rate that one writer should take of a team.
 const LANE_RATE: u64 = 6;
+const MAX_WIDTH: u32 = 1_024;
 /// How many writers a team passes over at most, and for how long.
 const AVOIDED: (usize, u64) = (32, 30 * 60_000);
 
@@ -50,10 +51,20 @@ impl Spread {
         } else {
             (15 * self.rate + latest.min(2 * self.rate)) / 16
         };
-        let needed = self.rate.div_ceil(tick.writer_rate.max(1)).clamp(1, 4_096) as u32;
+        self.resize(tick.writer_rate);
+        self.avoided.retain(|&(_, at)| at + AVOIDED.1 > tick.from);
+    }
+
+    /// Commits alone can't show that a team needs more writers: one that is swamped commits next to nothing.
+    pub fn offered(&mut self, rate: u64, writer_rate: u64) {
+        self.rate = self.rate.max(rate.min(u64::from(MAX_WIDTH) * writer_rate));
+        self.resize(writer_rate);
+    }
+
+    fn resize(&mut self, writer_rate: u64) {
+        let needed = self.rate.div_ceil(writer_rate.max(1)).clamp(1, MAX_WIDTH.into()) as u32;
         if needed > self.width || 3 * needed <= 2 * self.width {
             self.width = needed;
         }
-        self.avoided.retain(|&(_, at)| at + AVOIDED.1 > tick.from);
     }
 }

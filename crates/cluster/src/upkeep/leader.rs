@@ -21,8 +21,6 @@ const HELD_BYTES: usize = 110;
 /// A group may use this part of a node's memory for ledgers, although the node may host more groups: it takes a flood
 /// of tiny spans to fill one.
 const SHARE_OF_LEDGERS: usize = 4;
-/// The bytes a second that one writer should take from one team: for each of its cores, and at most.
-const WRITER_RATE: (u64, u64) = (3 << 19, 4 << 20);
 
 pub async fn lead(core: Arc<Core>) {
     core.upkeep.formed.subscribe().wait_for(|&formed| formed).await.ok();
@@ -61,10 +59,7 @@ async fn tick(core: Arc<Core>, group: u32) {
             elapsed: began.elapsed().min(2 * TICK).as_millis() as u64,
             wall: (core.wall_clock)(),
             budget: (core.engine.shares().ledger / SHARE_OF_LEDGERS / HELD_BYTES) as u64,
-            writer_rate: core
-                .config
-                .writer_rate
-                .unwrap_or((WRITER_RATE.0 * core.config.cores as u64).min(WRITER_RATE.1)),
+            writer_rate: core.writer_rate(),
         };
         core.ledgers.propose(group, Command::Tick(tick)).await.ok();
     }

@@ -1,6 +1,12 @@
 //! Saves one request, on the node that received it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -9,7 +15,7 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 use super::{
@@ -19,7 +25,7 @@ use super::{
 use crate::{
     Caller, Error, Node, Result,
     fault::{Fault, Outcome},
-    ledger::{Advice, Done, Part, Refusal, TeamCommand, TeamId},
+    ledger::{Advice, Answer, Done, Part, Query, Refusal, TeamCommand, TeamId},
     members::Placement,
     node::Core,
 };
@@ -30,6 +36,7 @@ const PATIENCE: Duration = Duration::from_millis(4_400);
 const SLOWEST: (usize, usize) = (2 << 20, 10_000);
 /// Bytes of one team that a gateway has with writers at once, so that a flood can't fill the links between nodes.
 const IN_FLIGHT: usize = 24 << 20;
+const TURN_PATIENCE: Duration = Duration::from_secs(1);
 const PARTS_AT_ONCE: usize = 4;
 /// After the ledger refused a team for its backlog, the gateway refuses it for this long without asking.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
@@ -37,6 +44,8 @@ const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
 /// What a gateway keeps for one team.
 pub struct Gate {
     advice: Mutex<Advice>,
+    /// Whether the advice came with the last commit. When none get through, it has to be asked for.
+    advised: AtomicBool,
     closed_until: Mutex<Option<Instant>>,
     in_flight: Semaphore,
 }
@@ -76,6 +85,9 @@ impl Node {
         });
         let spans = spans.await;
         let saved = timeout_at(deadline, self.0.save(caller, work, &spans)).await;
+        if !matches!(saved, Ok(Ok(()))) {
+            self.0.gate(caller.team).advised.store(false, Ordering::Relaxed);
+        }
         saved.unwrap_or_else(|_| Err(Fault::unavailable("the spans were not saved in time")))?;
         self.0.metrics.saved_spans.inc_by(spans.len() as u64);
         Ok(())
@@ -89,8 +101,12 @@ async fn cpu_if<T: Send + 'static>(large: bool, work: &Work, step: impl FnOnce()
 
 impl Core {
     fn gate(&self, team: TeamId) -> Arc<Gate> {
-        let new =
-            || Gate { advice: Mutex::default(), closed_until: Mutex::default(), in_flight: Semaphore::new(IN_FLIGHT) };
+        let new = || Gate {
+            advice: Mutex::default(),
+            advised: AtomicBool::new(false),
+            closed_until: Mutex::default(),
+            in_flight: Semaphore::new(IN_FLIGHT),
+        };
         self.writing.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
     }
 
@@ -98,6 +114,11 @@ impl Core {
         let gate = self.gate(caller.team);
         if gate.closed_until.lock().is_some_and(|until| Instant::now() < until) {
             return Err(Refusal::Backlog.into());
+        }
+        if !gate.advised.swap(true, Ordering::Relaxed) || gate.advice.lock().width == 0 {
+            let advice = self.query(self.group_of(caller.team), Query::Advice { team: caller.team }).await?;
+            let Answer::Advice(advice) = advice else { return Err(Fault::garbled()) };
+            *gate.advice.lock() = advice;
         }
         let mut again = false;
         loop {
@@ -168,7 +189,10 @@ impl Attempt {
 
     /// Has a piece written, by its own writer or else the next. Returns its part, unless that was staged.
     async fn write(&self, piece: Piece, spans: &[Span], writers: &[Addr]) -> Outcome<Option<Arc<Part>>> {
-        let turn = self.gate.in_flight.acquire_many(piece.bytes.clamp(64 << 10, IN_FLIGHT) as u32).await;
+        let turn = self.gate.in_flight.acquire_many(piece.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
+        // A small request that waits longer would be written, and then run out of time before its commit.
+        let turn = if self.staged { Ok(turn.await) } else { timeout(TURN_PATIENCE, turn).await };
+        let turn = turn.map_err(|_| Error::Overloaded(Duration::from_secs(1)))?;
         let write = Write {
             team: self.caller.team,
             lane: piece.slot.lane,

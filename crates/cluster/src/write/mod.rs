@@ -5,6 +5,7 @@ mod balance;
 mod duplicates;
 mod extent;
 mod gateway;
+mod inflow;
 mod replica;
 mod split;
 mod writer;
@@ -29,6 +30,7 @@ pub struct Writing {
     lag: Mutex<BTreeMap<Addr, usize>>,
     inflating: writer::Inflating,
     checkers: duplicates::Checkers,
+    inflow: inflow::Inflow,
     pub balance: balance::Balance,
 }
 

@@ -64,6 +64,7 @@ impl Call for Write {
     type Reply = Part;
 
     async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Part, Vec<u8>)> {
+        let _place = core.let_in((self.team, self.lane), self.advice.width, self.bytes)?;
         let (work, inflated) = (core.engine.work(self.team, Class::Ingest), self.inflated);
         // Small parts are covered by the slack in the budgets, and must not queue behind a flood of large ones.
         let large = inflated.filter(|&bytes| bytes > 1 << 20).map_or(0, |bytes| bytes.min(INFLATING_BYTES));
@@ -94,6 +95,7 @@ impl Core {
         work: &Work,
     ) -> Outcome<Part> {
         if *node == self.me {
+            let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
             return self.write(write, spans, work).await;
         }
         // Loopback moves a byte for less CPU than compressing it takes; a real link does not.

@@ -1,0 +1,86 @@
+//! What each team is sending to this writer: refuses at once what would only time out in the queue, and tells the
+//! ledger when the team needs more writers.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    Error,
+    fault::Outcome,
+    ledger::{TeamCommand, TeamId},
+    node::Core,
+};
+
+/// The bytes a second that one writer should take from one team: for each of its cores, and at most.
+const WRITER_RATE: (u64, u64) = (3 << 19, 4 << 20);
+/// A team is offering far more than that when a window brings this many times as much, in this many parts at least.
+const SURGE: (u64, u32) = (3, 8);
+const WINDOW: Duration = Duration::from_millis(400);
+/// A lane takes no more parts while this many bytes wait in it, which is about half a second of work.
+const MAX_WAITING: usize = 32 << 20;
+
+#[derive(Default)]
+pub struct Inflow {
+    windows: Mutex<BTreeMap<TeamId, Window>>,
+    waiting: Mutex<BTreeMap<(TeamId, u32), usize>>,
+}
+
+struct Window {
+    began: Instant,
+    bytes: u64,
+    parts: u32,
+}
+
+/// A part's place in its lane.
+pub struct Waiting<'a> {
+    inflow: &'a Inflow,
+    lane: (TeamId, u32),
+    bytes: usize,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.inflow.waiting.lock().entry(self.lane).and_modify(|waiting| *waiting -= self.bytes);
+    }
+}
+
+impl Inflow {
+    /// Counts a part. At the end of a window with enough of them, returns the window's bytes a second.
+    fn count(&self, team: TeamId, bytes: usize) -> Option<u64> {
+        let new = || Window { began: Instant::now(), bytes: 0, parts: 0 };
+        let mut windows = self.windows.lock();
+        let window = windows.entry(team).or_insert_with(new);
+        // One large span is not a rate.
+        (window.bytes, window.parts) = (window.bytes + bytes.min(1 << 20) as u64, window.parts + 1);
+        let ended = (window.began.elapsed() >= WINDOW).then(|| std::mem::replace(window, new()))?;
+        (ended.parts >= SURGE.1).then(|| (ended.bytes as f64 / ended.began.elapsed().as_secs_f64()) as u64)
+    }
+}
+
+impl Core {
+    pub fn writer_rate(&self) -> u64 {
+        self.config.writer_rate.unwrap_or((WRITER_RATE.0 * self.config.cores as u64).min(WRITER_RATE.1))
+    }
+
+    /// Lets a part of a team that has `width` writers into a lane.
+    pub(super) fn let_in(self: &Arc<Self>, lane: (TeamId, u32), width: u32, bytes: usize) -> Outcome<Waiting<'_>> {
+        let (inflow, team, writer_rate) = (&self.writing.inflow, lane.0, self.writer_rate());
+        if let Some(rate) = inflow.count(team, bytes).filter(|&rate| rate > SURGE.0 * writer_rate) {
+            let writers = u64::from(width.max(1)).min(self.placement().roster.members.len() as u64);
+            let rate = rate * writers;
+            if rate > 2 * writer_rate * u64::from(width) {
+                let core = self.clone();
+                tokio::spawn(async move { core.propose(team, TeamCommand::Offered { rate, writer_rate }).await });
+            }
+        }
+        let mut waiting = inflow.waiting.lock();
+        let waiting = waiting.entry(lane).or_default();
+        if *waiting > MAX_WAITING {
+            return Err(Error::Overloaded(Duration::from_secs(1)).into());
+        }
+        *waiting += bytes;
+        Ok(Waiting { inflow, lane, bytes })
+    }
+}
