@@ -23,6 +23,8 @@ const STAGE_EXPIRY_MS: u64 = 20_000;
 const MEMORY_MS: u64 = 10_000;
 /// Changes kept for nodes that are catching up: the most ever, and the most after a tick.
 const CHANGES_KEPT: (usize, usize) = (8_192, 128);
+/// Deletions that may wait to leave storage. Every search is sent all of them.
+pub const MAX_PURGING: usize = 50_000;
 /// Further than any counter advances in the part of a log that can be lost.
 const LEAP: u64 = 1 << 40;
 
@@ -148,6 +150,9 @@ impl Account {
 
     pub fn delete(&mut self, key: &[u8; 32], trace: TraceId) -> Result<Done, Refusal> {
         self.check_key(key)?;
+        if self.view.purging.len() >= MAX_PURGING && !self.deleted.contains(&trace) {
+            return Err(Refusal::Backlog);
+        }
         if Arc::make_mut(&mut self.deleted).insert(trace) {
             self.change(Change::Delete(trace));
         }

@@ -204,7 +204,7 @@ pub enum Refusal {
     Gone,
     /// A part was checked through less than the floor.
     Stale,
-    /// Too much of the team's data waits to be sealed.
+    /// Too much of the team's data waits to be sealed, or to be purged.
     Backlog,
     /// The team waits for its marks to be repaired.
     Repairing,

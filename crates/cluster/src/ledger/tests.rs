@@ -274,3 +274,13 @@ fn a_team_over_its_allowance_waits_for_sealing() {
     let part = Part { checked_through: 1, ..team.part(extent, vec![(key(60), version(5, 1))]) };
     assert!(team.commit(part).is_ok());
 }
+
+#[test]
+fn deletions_wait_while_too_many_are_pending() {
+    let mut team = Team::new();
+    let delete = |number: usize| TeamCommand::Delete { key: KEY, trace: TraceId((number as u128).to_be_bytes()) };
+    (1..=account::MAX_PURGING).for_each(|number| assert!(team.run(delete(number)).is_ok()));
+    assert_eq!((team.run(delete(0)), team.run(delete(1))), (Err(Refusal::Backlog), Ok(Done::Plain)));
+    team.run(TeamCommand::Purged { through: 1 }).unwrap();
+    assert!(team.run(delete(0)).is_ok());
+}
