@@ -34,6 +34,9 @@ pub struct Options {
     /// First have every team merged as far as the caps allow.
     #[arg(long)]
     compact: bool,
+    /// The seconds that the cluster is left alone first. Nodes that have just started use them to prefetch.
+    #[arg(long, default_value_t = 0)]
+    rest: u64,
     /// How many bursts to pool.
     #[arg(long, default_value_t = 3)]
     bursts: usize,
@@ -88,6 +91,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     } else {
         bench.settle().await?
     };
+    sleep(Duration::from_secs(options.rest)).await;
     let sizes: Vec<usize> = match &options.sweep[..] {
         [] => vec![options.searches; options.bursts],
         rates => rates.iter().map(|rate| rate * options.window as usize).collect(),
