@@ -1,6 +1,6 @@
 //! Decides which segments a search reads, and in how many waves. Most must not be read at all.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use tidewrack_index::{Facets, Hit, Search, directory::can_prune};
@@ -24,6 +24,9 @@ const TAILS_FIRST: Duration = Duration::from_millis(8);
 const PROBE: (usize, u64) = (3, 2_000);
 /// A wave has at least this many segments, because another wave costs far more time than a few more reads.
 const WAVE: usize = 32;
+/// The same for phrases of these lengths, whose candidates often hold no match.
+const VAGUE_WAVE: usize = 160;
+const VAGUE_TOKENS: RangeInclusive<usize> = 4..=8;
 
 /// One search of one snapshot.
 pub struct Plan<'a> {
@@ -50,72 +53,83 @@ impl<'a> Plan<'a> {
             return Ok(Vec::new());
         }
         let wave = async |sources: Vec<u32>, until| {
-            self.snapshot
-                .scatter(Operation::Search(Search { until, ..search.clone() }), &sources)
-                .await
-                .map(|told| told.hits)
+            let told = self.snapshot.scatter(Operation::Search(Search { until, ..search.clone() }), &sources).await?;
+            Outcome::Ok((sources, told.hits))
         };
-        let may_enter = |best: &Best<u32>, source: u32| best.may_enter(self.snapshot.bounds(source).starts);
+        let may_enter = |best: &Best<u32>, source: u32| {
+            self.may_match(source) && best.may_enter(self.snapshot.bounds(source).starts)
+        };
+        let any_may_enter = |best: &Best<u32>, sources: &BTreeSet<u32>| sources.iter().any(|&at| may_enter(best, at));
+        // The sources of the waves that are running. A wave is not waited for once none of its own can matter.
+        let mut awaited: BTreeSet<u32> = self.extents.iter().copied().filter(|&at| may_enter(&best, at)).collect();
         let mut running = FuturesUnordered::new();
-        running.push(wave(self.extents.iter().copied().filter(|&extent| may_enter(&best, extent)).collect(), None));
-        if let Ok(hits) = timeout(TAILS_FIRST, running.try_next()).await {
-            best.add(hits?.into_iter().flatten());
+        running.push(wave(awaited.iter().copied().collect(), None));
+        if let Ok(done) = timeout(TAILS_FIRST, running.try_next()).await {
+            land(done?, &mut best, &mut awaited);
         }
 
         let mut unread = self.segments.clone();
-        let probe = self.take_probe(&mut unread, |segment| may_enter(&best, segment));
+        let (probe, probed_spans) = self.take_probe(&mut unread, |segment| may_enter(&best, segment));
+        awaited.extend(&probe);
         running.push(wave(probe, best.until()));
         let mut pruning = pin!(self.candidates());
-        while unread.iter().any(|&segment| may_enter(&best, segment)) || !running.is_empty() {
+        while unread.iter().any(|&segment| may_enter(&best, segment)) && self.candidates.get().is_none() {
             tokio::select! {
                 biased;
-                hits = running.try_next(), if !running.is_empty() => best.add(hits?.into_iter().flatten()),
-                candidates = &mut pruning, if unread.iter().any(|&segment| may_enter(&best, segment)) => {
-                    let candidates = candidates?;
-                    unread.retain(|&segment| candidates[segment as usize]);
-                    break;
-                }
+                done = running.try_next(), if !running.is_empty() => land(done?, &mut best, &mut awaited),
+                candidates = &mut pruning => drop(candidates?),
             }
         }
-        // With many candidates the probe is likely to fill the page. With few, waiting for it only adds a round.
-        let mut wait = unread.len() > 2 * WAVE;
+        unread.retain(|&segment| self.may_match(segment));
+        // If most segments pass, a probe of many spans is likely to fill the page. Otherwise waiting only adds rounds.
+        let dense = 2 * unread.len() > self.segments.len();
+        let mut wait = dense && unread.len() > 2 * WAVE && probed_spans >= PROBE.1;
         let (mut searched, missing_before) = (0, best.missing());
         let mut room = Room::new(&self.snapshot.core.engine, &self.snapshot.work, search.limit);
         loop {
-            while wait && let Some(hits) = running.try_next().await? {
-                best.add(hits);
+            while wait && any_may_enter(&best, &awaited) {
+                land(running.try_next().await?, &mut best, &mut awaited);
             }
             room.cover(hits_memory(best.kept()))?;
             let size = wave_size(searched, missing_before.saturating_sub(best.missing()), best.missing());
-            let mut next = Vec::new();
-            unread.retain(|&segment| {
-                !(next.len() < size && may_enter(&best, segment) && {
-                    next.push(segment);
-                    true
-                })
-            });
-            if next.is_empty() && running.is_empty() {
+            let size = if self.is_vague() { size.max(VAGUE_WAVE) } else { size };
+            // The others stay: by trace, a page can lose a hit again, and then reaches further.
+            let next: Vec<_> = unread.iter().copied().filter(|&segment| may_enter(&best, segment)).take(size).collect();
+            if next.is_empty() && !any_may_enter(&best, &awaited) {
                 return Ok(best.into_page());
             }
             searched += next.len();
+            awaited.extend(&next);
+            unread.retain(|segment| !awaited.contains(segment));
             running.push(wave(next, best.until()));
             wait = true;
         }
     }
 
-    fn take_probe(&self, unread: &mut Vec<u32>, may_enter: impl Fn(u32) -> bool) -> Vec<u32> {
+    /// False once the directories have ruled the source out.
+    fn may_match(&self, source: u32) -> bool {
+        self.candidates.get().and_then(|candidates| candidates.get(source as usize)) != Some(&false)
+    }
+
+    /// Whether many candidates may hold no match. Keys of a long phrase can lie apart, but a pasted passage has rare ones.
+    fn is_vague(&self) -> bool {
+        self.search.query.positive_phrases().iter().any(|phrase| VAGUE_TOKENS.contains(&phrase.tokens.len()))
+    }
+
+    /// The segments of the probe, and their number of spans.
+    fn take_probe(&self, unread: &mut Vec<u32>, may_enter: impl Fn(u32) -> bool) -> (Vec<u32>, u64) {
         let catalog = self.snapshot.current.catalog();
         // One trace is rarely in the first segments. But with only a few, reading them all saves a round.
         let most = if self.search.filter.trace.is_some() && unread.len() > PROBE.0 { 0 } else { PROBE.0 };
         let mut spans = 0;
         let probe = unread.iter().copied().filter(|&segment| may_enter(segment)).take(most).take_while(|&segment| {
-            let enough = spans >= PROBE.1;
-            spans += u64::from(catalog.segments[segment as usize].segment.spans);
-            !enough
+            let wanted = spans < PROBE.1;
+            spans += if wanted { u64::from(catalog.segments[segment as usize].segment.spans) } else { 0 };
+            wanted
         });
         let probe: Vec<_> = probe.collect();
         unread.retain(|segment| !probe.contains(segment));
-        probe
+        (probe, spans)
     }
 
     /// The number of matching spans or traces, and the facets. Every candidate is read.
@@ -175,6 +189,15 @@ impl<'a> Plan<'a> {
             outcome => outcome,
         }
     }
+}
+
+/// A finished wave's sources and hits.
+type Wave = (Vec<u32>, Vec<(u32, Hit)>);
+
+fn land(wave: Option<Wave>, best: &mut Best<u32>, awaited: &mut BTreeSet<u32>) {
+    let (sources, hits) = wave.unwrap_or_default();
+    sources.iter().for_each(|source| _ = awaited.remove(source));
+    best.add(hits);
 }
 
 /// How many candidates to search next, given that `searched` of them gave `found` hits and the page lacks `missing`.
