@@ -3,7 +3,7 @@
 //! A message is a payload of raw bytes, then a postcard header, then the header's length as four bytes. The payload
 //! comes first so that spans and log records are not copied to frame them or to take them out.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -18,6 +18,8 @@ use crate::{
 
 /// Larger messages take the bulk lane, so that they don't delay small ones.
 const SMALL_MESSAGE: usize = 256 << 10;
+/// How often a node that is slow to answer a call looks at whether it is cut off.
+const CUT_OFF_POLL: Duration = Duration::from_millis(100);
 
 /// How many ways there are to number the services.
 pub const NUMBERINGS: u64 = 2_047;
@@ -112,6 +114,22 @@ impl Core {
 
     pub fn group_of(&self, team: TeamId) -> u32 {
         team % self.charter.groups
+    }
+
+    /// Does work for another node, but sends it elsewhere once most voters of the team's group are out of reach. The
+    /// caller can't see that, since its calls are answered, and would wait until it had no time for another node.
+    pub async fn unless_cut_off<T>(&self, team: TeamId, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let is_cut_off =
+            |voters: &Vec<Addr>| 2 * voters.iter().filter(|voter| self.network.suspect(voter)).count() > voters.len();
+        let mut work = std::pin::pin!(work);
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(CUT_OFF_POLL, &mut work).await {
+                return outcome;
+            }
+            if self.placement().roster.voters.get(self.group_of(team) as usize).is_some_and(is_cut_off) {
+                return Err(Fault::elsewhere(format!("{} reaches no majority of the team's ledger group", self.me)));
+            }
+        }
     }
 
     pub async fn propose(&self, team: TeamId, command: TeamCommand) -> Outcome<Done> {

@@ -49,7 +49,7 @@ impl Call for Coordinate {
         let (engine, team) = (&core.engine, self.0.team);
         let work =
             if self.1.is_scan() { engine.admit_scan(team).await? } else { engine.admit(team, Class::Search).await? };
-        Ok((core.coordinate(&self, &work).await?, Vec::new()))
+        Ok((core.unless_cut_off(team, core.coordinate(&self, &work)).await?, Vec::new()))
     }
 }
 

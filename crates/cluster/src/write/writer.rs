@@ -76,7 +76,8 @@ impl Call for Write {
             };
             otlp::parse(protobuf).map(|request| Arc::new(request.spans)).map_err(Fault::elsewhere)
         });
-        Ok((core.write(self, &spans.await?, &work).await?, Vec::new()))
+        let spans = spans.await?;
+        Ok((core.unless_cut_off(self.team, core.write(self, &spans, &work)).await?, Vec::new()))
     }
 }
 

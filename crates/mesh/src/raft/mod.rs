@@ -41,7 +41,7 @@ use serde::de::DeserializeOwned;
 use crate::{Addr, Disk, Network};
 use node::Node;
 use running::Running;
-use wire::{Refusal, Request};
+use wire::{Errand, Refusal};
 
 /// What passes to and from a [`Machine`].
 pub trait Message: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + 'static {}
@@ -132,12 +132,12 @@ impl<M: Machine> Groups<M> {
 
     /// Commits a command through the leader, wherever that is, trying for up to 3 s.
     pub async fn propose(&self, group: u32, command: M::Command) -> Result<M::Outcome, Unavailable> {
-        self.ask(group, Request::Propose, &command).await.map_err(unavailable(group))
+        self.ask(group, Errand::Propose, &command).await.map_err(unavailable(group))
     }
 
     /// Answers a query from a state that holds every command committed before the call, trying for up to 3 s.
     pub async fn query(&self, group: u32, query: M::Query) -> Result<M::Answer, Unavailable> {
-        self.ask(group, Request::Query, &query).await.map_err(unavailable(group))
+        self.ask(group, Errand::Query, &query).await.map_err(unavailable(group))
     }
 
     /// A clone of the state, if this node believes that it leads. It may just have been deposed.
@@ -218,9 +218,9 @@ impl<M: Machine> Groups<M> {
         self.node().member(group).map_or_else(|| wire::refuse("this node doesn't host it"), |member| member.running())
     }
 
-    async fn ask<T: Message>(&self, group: u32, kind: fn(Bytes) -> Request, body: &impl Message) -> Result<T, Refusal> {
+    async fn ask<T: Message>(&self, group: u32, kind: fn(Bytes) -> Errand, body: &impl Message) -> Result<T, Refusal> {
         let body = wire::encode(body)?;
-        Ok(wire::decode(&self.node().route(group).ask(|| kind(body.clone())).await?)?)
+        Ok(wire::decode(&self.node().route(group).ask(kind(body)).await?)?)
     }
 }
 

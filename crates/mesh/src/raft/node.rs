@@ -23,7 +23,7 @@ pub struct Node<M: Machine> {
     pub room: SnapshotRoom,
     pub log_bytes: usize,
     pub opened: Instant,
-    net: Arc<dyn Network>,
+    pub net: Arc<dyn Network>,
     service: u16,
     next_number: AtomicU64,
     /// Changes when a member comes or goes, which is what shutting down waits on.

@@ -1,5 +1,7 @@
 //! How openraft reaches the other members.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -9,7 +11,9 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use super::log::weight;
 use super::state::{Snapshot, SnapshotFile};
@@ -24,19 +28,23 @@ const CONTROL_WEIGHT: usize = 32 << 10;
 const CALL_LIMIT: Duration = Duration::from_secs(10);
 const INSTALL_LIMIT: Duration = Duration::from_secs(300);
 
-pub struct Peers(pub Link, pub Store);
+/// The followers that answer this leader but say that they can't call it, and since when.
+pub type Complaints = Arc<Mutex<BTreeMap<Addr, Instant>>>;
+
+pub struct Peers(pub Link, pub Store, pub Complaints);
 
 impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, to: Addr, (): &()) -> Peer {
-        Peer { link: self.0.clone(), store: self.1.clone(), to, failed: false }
+        Peer { link: self.0.clone(), store: self.1.clone(), complaints: self.2.clone(), to, failed: false }
     }
 }
 
 pub struct Peer {
     link: Link,
     store: Store,
+    complaints: Complaints,
     to: Addr,
     /// The last call failed.
     failed: bool,
@@ -64,7 +72,13 @@ impl RaftNetworkV2<Types> for Peer {
     async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Rpc<AppendResult<Types>> {
         let light = request.entries.iter().map(weight).sum::<usize>() <= CONTROL_WEIGHT;
         let lane = if light { Lane::Control } else { Lane::Call };
-        Ok(self.call::<Appended>(lane, CALL_LIMIT, Request::Append(request)).await?.into())
+        let reply = self.call::<(Appended, bool)>(lane, CALL_LIMIT, Request::Append(request)).await;
+        if matches!(reply, Ok((_, true))) {
+            self.complaints.lock().entry(self.to.clone()).or_insert_with(Instant::now);
+        } else {
+            self.complaints.lock().remove(&self.to);
+        }
+        Ok(reply?.0.into())
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {

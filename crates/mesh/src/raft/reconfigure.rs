@@ -20,6 +20,8 @@ const CATCH_UP_LIMIT: Duration = Duration::from_secs(60);
 const SUSPECT_LIMIT: Duration = Duration::from_secs(2);
 const COMMIT_LIMIT: Duration = Duration::from_secs(5);
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
+/// A follower's complaint counts once it has lasted this long. One about a leader that only stalled ends sooner.
+const LASTING: Duration = Duration::from_millis(200);
 
 /// Whether `node` answers the leader, and has its log up to `index`.
 fn keeps_up(metrics: &Metrics, node: &Addr, index: Option<u64>) -> bool {
@@ -78,6 +80,21 @@ impl<M: Machine> Running<M> {
                 return refuse(format!("{} did not catch up", names(behind)));
             }
             sleep(POLL).await;
+        }
+    }
+
+    /// Hands over if a majority can't call this leader. Its own calls get through, so nobody else would depose it.
+    pub async fn yield_if_uncallable(&self) {
+        let mut complaints = self.complaints.lock().clone();
+        if complaints.is_empty() {
+            return;
+        }
+        let voters = self.voters();
+        complaints.retain(|node, since| voters.contains(node) && since.elapsed() >= LASTING);
+        let matched = |node: &&Addr| self.metrics(|m| m.replication.as_ref().and_then(|all| all.get(*node)?.index()));
+        if let Some(to) = complaints.keys().max_by_key(matched).filter(|_| complaints.len() * 2 > voters.len()) {
+            tracing::warn!(group = self.link.group, %to, "most voters can't call this node, so it hands over");
+            self.hand_over(to).await;
         }
     }
 

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::types::{LeaderId, Membership};
-use super::wire::{Link, Refusal, Request, Whereabouts};
+use super::wire::{Errand, Link, Refusal, Request, Whereabouts, refuse};
 use crate::{Addr, Lane};
 
 /// A call gives up after this long, which leaves its caller time to refuse within 3 s.
@@ -79,12 +79,40 @@ impl Route {
     }
 
     /// The answer to [`Request::Locate`].
-    pub async fn locate(&self, than: &Option<LeaderId>, members: impl Fn() -> Membership) -> Whereabouts {
+    pub async fn locate(self: &Arc<Self>, than: &Option<LeaderId>, members: impl Fn() -> Membership) -> Whereabouts {
+        // The caller doubts this leader. Only by calling it too can this node tell whether anyone gets through.
+        let doubted = self.leader.borrow().clone().filter(|leader| Some(leader) == than.as_ref());
+        if let Some(leader) = doubted.filter(|leader| leader.node_id != *self.link.me()) {
+            self.start_inquiry(leader.node_id);
+        }
         Whereabouts { leader: self.news(than, HOLD).await, members: members() }
     }
 
-    /// Sends a request to the leader, again and again if need be. It fails with the last cause.
-    pub async fn ask(self: &Arc<Self>, request: impl Fn() -> Request) -> Result<Bytes, Refusal> {
+    /// The answer to [`Request::Relay`]. It goes one hop and is tried once, since the caller does the retrying.
+    pub async fn relay(&self, errand: Errand) -> Result<Bytes, Refusal> {
+        let leader = self.leader.borrow().clone().map(|leader| leader.node_id);
+        match leader.filter(|leader| !self.link.net.suspect(leader)) {
+            Some(leader) => self.link.call(&leader, Lane::Call, PATIENCE, errand.into()).await,
+            None => refuse(format!("{} can't reach it either", self.link.me())),
+        }
+    }
+
+    /// Tries the leader once: through other nodes if it is suspect, since only this node's link to it may be broken,
+    /// and failing that directly.
+    async fn attempt(&self, leader: &Addr, errand: &Errand) -> Result<Bytes, Refusal> {
+        let net = &self.link.net;
+        let relays = if net.suspect(leader) { self.leads() } else { BTreeSet::new() };
+        for via in relays.iter().filter(|via| *via != leader && *via != self.link.me() && !net.suspect(via)) {
+            // On another lane than the appends that it will wait for, so that it can't take their room.
+            if let Ok(reply) = self.link.call(via, Lane::Bulk, PATIENCE, Request::Relay(errand.clone())).await {
+                return Ok(reply);
+            }
+        }
+        self.link.call(leader, Lane::Call, PATIENCE, errand.clone().into()).await
+    }
+
+    /// Sends an errand to the leader, again and again if need be. It fails with the last cause.
+    pub async fn ask(self: &Arc<Self>, errand: Errand) -> Result<Bytes, Refusal> {
         let mut cause = Refusal("no leader is known".to_owned());
         let attempts = async {
             let (mut tried, mut pause) = (None, FIRST_PAUSE);
@@ -97,7 +125,7 @@ impl Route {
                     let to = &leader.node_id;
                     tokio::select! {
                         biased;
-                        reply = self.link.call(to, Lane::Call, PATIENCE, request()) => match reply {
+                        reply = self.attempt(to, &errand) => match reply {
                             Ok(reply) => return reply,
                             Err(Refusal(refusal)) => cause = Refusal(format!("its last leader was {to}: {refusal}")),
                         },
@@ -121,12 +149,15 @@ impl Route {
         }
     }
 
-    /// Asks every lead for news. However many calls are waiting, each node has one question at a time.
+    /// Asks every lead for news.
     fn search(self: &Arc<Self>) {
-        for node in self.leads() {
-            if self.known.lock().asking.insert(node.clone()) {
-                tokio::spawn(self.clone().inquire(node));
-            }
+        self.leads().into_iter().for_each(|node| self.start_inquiry(node));
+    }
+
+    /// However many calls are waiting, each node has one question at a time.
+    fn start_inquiry(self: &Arc<Self>, node: Addr) {
+        if self.known.lock().asking.insert(node.clone()) {
+            tokio::spawn(self.clone().inquire(node));
         }
     }
 

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Machine;
 use super::log::weight;
 use super::node::Node;
-use super::peer::Peers;
+use super::peer::{Complaints, Peers};
 use super::route::Route;
 use super::state::State;
 use super::store::Store;
@@ -42,6 +42,7 @@ pub struct Running<M: Machine> {
     pub link: Link,
     /// Held while the voters are changed.
     pub reconfiguring: tokio::sync::Mutex<()>,
+    pub complaints: Complaints,
     store: Store,
     log_bytes: usize,
     /// The end of the log that recovery left.
@@ -79,10 +80,11 @@ fn config() -> io::Result<Arc<Config>> {
 impl<M: Machine> Running<M> {
     pub async fn start(node: &Node<M>, link: &Link, store: &Store) -> io::Result<Arc<Running<M>>> {
         let state = State::new(store.clone(), node.room.clone());
+        let complaints = Complaints::default();
+        let peers = Peers(link.clone(), store.clone(), complaints.clone());
         let raft = {
             let _room = node.room.lock().await;
-            Raft::new(link.me().clone(), config()?, Peers(link.clone(), store.clone()), store.clone(), state.clone())
-                .await
+            Raft::new(link.me().clone(), config()?, peers, store.clone(), state.clone()).await
         };
         let raft = raft.map_err(io::Error::other)?;
         let (barriers, waiting) = mpsc::channel(WAITING_QUERIES);
@@ -92,6 +94,7 @@ impl<M: Machine> Running<M> {
             state,
             link: link.clone(),
             reconfiguring: Default::default(),
+            complaints,
             store: store.clone(),
             log_bytes: node.log_bytes,
             recovered: store.read(|held| held.last().index()),
@@ -180,6 +183,9 @@ impl<M: Machine> Running<M> {
                 sleep_until(epoch + Duration::from_millis((beats + 1) * HEARTBEAT_MS)).await;
                 if self.raft.is_leader() {
                     self.raft.trigger().heartbeat().await?;
+                    self.yield_if_uncallable().await;
+                } else {
+                    self.complaints.lock().clear();
                 }
                 self.compact().await?;
             }

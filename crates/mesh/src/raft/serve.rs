@@ -53,7 +53,10 @@ impl<M: Machine> Call<M> {
             Request::Locate(than) => reply(Ok(self.node.route(self.group).locate(&than, || self.members()).await)),
             Request::Propose(command) => reply(async { self.member()?.running()?.propose(command).await }.await),
             Request::Query(query) => reply(async { self.member()?.running()?.query(&query).await }.await),
-            Request::Append(request) => reply(self.append(request).await),
+            Request::Relay(errand) => reply(self.node.route(self.group).relay(errand).await),
+            Request::Append(request) => {
+                reply(self.append(request).await.map(|appended| (appended, self.node.net.suspect(&self.from))))
+            }
             Request::PreVote(request) => reply(self.pre_vote(request).await),
             Request::Vote(request) => reply(self.vote(request).await),
             Request::HandOver(request) => {

@@ -32,6 +32,7 @@ pub enum Request {
     Propose(Bytes),
     /// An encoded query, for its encoded answer.
     Query(Bytes),
+    /// Its reply is [`Appended`], and whether the follower's own calls to the leader fail.
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
@@ -48,6 +49,24 @@ pub enum Request {
     Chunk(u64),
     /// Makes these the only voters, in this term, on top of the receiver's log.
     Force(BTreeSet<Addr>, u64),
+    /// Asks the receiver to pass this on to the leader that it knows, which the sender can't reach.
+    Relay(Errand),
+}
+
+/// What a client wants of a leader, encoded.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Errand {
+    Propose(Bytes),
+    Query(Bytes),
+}
+
+impl From<Errand> for Request {
+    fn from(errand: Errand) -> Request {
+        match errand {
+            Errand::Propose(command) => Request::Propose(command),
+            Errand::Query(query) => Request::Query(query),
+        }
+    }
 }
 
 /// openraft's [`AppendResult`], which it doesn't serialize.

@@ -207,9 +207,16 @@ impl Sim {
         }
     }
 
-    /// Ends every cut and partition.
+    /// Lets `from` make no calls to `to`, as a firewall would. Calls the other way work, replies included.
+    pub fn block_calls(&self, from: &Addr, to: &Addr) {
+        self.wires.lock().blocks.insert((from.clone(), to.clone()));
+    }
+
+    /// Ends every cut, block and partition.
     pub fn heal(&self) {
-        self.wires.lock().cuts.clear();
+        let mut wires = self.wires.lock();
+        wires.cuts.clear();
+        wires.blocks.clear();
     }
 
     /// Sets what happens at random to messages sent from now on.

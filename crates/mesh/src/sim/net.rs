@@ -128,6 +128,8 @@ pub(super) struct Wires {
     pub endpoints: BTreeMap<Addr, Endpoint>,
     /// The directions, (from, to), in which nothing gets through.
     pub cuts: BTreeSet<(Addr, Addr)>,
+    /// The pairs, (caller, callee), whose calls get nowhere.
+    pub blocks: BTreeSet<(Addr, Addr)>,
     pub interceptor: Option<Interceptor>,
     /// A digest of every message so far, with its time.
     pub history: crc32fast::Hasher,
@@ -144,6 +146,7 @@ impl Wires {
             faults: NetFaults::default(),
             endpoints: BTreeMap::new(),
             cuts: BTreeSet::new(),
+            blocks: BTreeSet::new(),
             interceptor: None,
             history: crc32fast::Hasher::new(),
             rng,
@@ -211,8 +214,15 @@ impl Wires {
         !self.cuts.is_empty() && self.cuts.contains(&(from.clone(), to.clone()))
     }
 
+    fn is_blocked(&self, caller: &Addr, callee: &Addr) -> bool {
+        !self.blocks.is_empty() && self.blocks.contains(&(caller.clone(), callee.clone()))
+    }
+
     fn is_silent(&self, from: &Addr, to: &Addr) -> bool {
-        self.is_cut(from, to) || self.is_cut(to, from) || self.endpoints.get(to).is_some_and(|peer| peer.silent)
+        self.is_blocked(from, to)
+            || self.is_cut(from, to)
+            || self.is_cut(to, from)
+            || self.endpoints.get(to).is_some_and(|peer| peer.silent)
     }
 
     fn is_alive(&self, addr: &Addr) -> bool {
@@ -250,7 +260,7 @@ impl Wires {
     fn judge(&mut self, id: u64, message: &Message) -> Verdict {
         let (from, to) = if message.is_reply { (&message.to, &message.from) } else { (&message.from, &message.to) };
         let unpowered = self.endpoints.get(to).is_some_and(|peer| peer.silent && !peer.life.is_alive());
-        if self.is_cut(from, to) || unpowered {
+        if self.is_cut(from, to) || self.is_blocked(&message.from, &message.to) || unpowered {
             // Some requests outlive their callers in a buffer, and arrive when the link is back.
             let kept = self.calls.contains_key(&id) || self.rng.chance(0.95);
             return if kept { Verdict::Hold } else { Verdict::Lose };

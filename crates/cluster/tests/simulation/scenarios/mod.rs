@@ -4,6 +4,7 @@
 
 mod log;
 mod operations;
+mod partial;
 mod resends;
 mod snapshots;
 mod storage;

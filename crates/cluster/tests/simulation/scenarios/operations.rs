@@ -6,7 +6,7 @@ use super::*;
 use crate::{bucket::Bucket, random::examine};
 
 /// How long until an attempt succeeds, for a client that starts one every 100 ms.
-async fn time_until(attempt: impl AsyncFn() -> bool) -> Duration {
+pub(super) async fn time_until(attempt: impl AsyncFn() -> bool) -> Duration {
     let (began, mut attempts) = (Instant::now(), futures::stream::FuturesUnordered::new());
     loop {
         attempts.push(attempt());

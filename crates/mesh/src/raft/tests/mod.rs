@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod guards;
+mod partial;
 mod random;
 mod recovery;
 mod service;
