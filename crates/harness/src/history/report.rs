@@ -92,10 +92,10 @@ impl Report {
         let mut previous_end = 0;
         for fault in &history.faults {
             let outage = Outage::during(history, fault, previous_end);
-            previous_end = fault.recovered;
             let single = fault.kind.is_within_minority() && fault.victims.len() == 1;
             let is_cut_off = |attempt: &&Attempt| {
-                fault.cut_off.contains(&attempt.node) && (fault.in_force..fault.lifted).contains(&attempt.start)
+                let overlaps = attempt.end > fault.in_force && (previous_end..fault.lifted).contains(&attempt.start);
+                fault.cut_off.contains(&attempt.node) && overlaps
             };
             // Those that the end of the fault overtook were not refused, but may still have waited too long.
             let waited = |attempt: &Attempt| seconds(attempt.end.min(fault.lifted) - attempt.start);
@@ -104,10 +104,11 @@ impl Report {
             let slow = outage.search > SEARCH_GOAL || outage.write > WRITE_GOAL || outage.dropped > 0;
             if (single && slow) || slowest > REFUSAL_GOAL {
                 let Fault { kind, victims, began, lifted, recovered, .. } = fault;
-                let (unix, nodes) = (seconds(history.began + began), by_node(history, *began, *recovered));
+                let (unix, nodes) = (seconds(history.began + began), by_node(history, previous_end, *recovered));
                 let period = format!("{:.1}-{:.1} s (Unix {unix:.1})", seconds(*began), seconds(*lifted));
                 println!("missed a goal: {kind:?} of {victims:?} at {period}: {nodes}");
             }
+            previous_end = fault.recovered;
             self.refusals.extend(refusals);
             self.outages
                 .entry((fault.kind, single))
@@ -169,10 +170,10 @@ fn print_row<'a>(name: &str, outages: impl Iterator<Item = &'a (Outage, f64)>) {
     );
 }
 
-/// For each node, the longest waits of a search and of a write in a period, the slowest 503, and the SDK's drops.
+/// For each node, the longest waits of a search and of a write that began in a period, the slowest 503, and the SDK's drops.
 fn by_node(history: &History, start: Time, end: Time) -> String {
     let describe = |node| {
-        let waits = history.waits.iter().filter(|wait| wait.node == node && wait.end > start && wait.start < end);
+        let waits = history.waits.iter().filter(|wait| wait.node == node && (start..end).contains(&wait.start));
         let Outage { search, write, dropped, .. } = Outage::of(waits);
         let refused =
             |attempt: &&Attempt| attempt.node == node && attempt.status == 503 && (start..end).contains(&attempt.start);
