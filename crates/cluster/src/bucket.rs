@@ -3,6 +3,7 @@
 //! | name | holds |
 //! |---|---|
 //! | `charter` | the [`Charter`] |
+//! | `place` | at each of the store's endpoints, its position in their list and the list's length |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
 //! | `{cluster}/voters` | the root group's voters, for nodes whose seeds are all gone; it may be out of date |
 //! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |
@@ -24,6 +25,7 @@ use crate::{Config, ledger::Checkpoint, peer::NUMBERINGS, random::Random};
 
 const FORMAT: u8 = 1;
 const CHARTER: &str = "charter";
+pub const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
 /// How long a node that knows its cluster waits for the store before it starts without.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -66,6 +68,22 @@ pub fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T, StoreE
 
 pub async fn get<T: DeserializeOwned>(store: &Store, name: &str) -> Result<Option<T>, StoreError> {
     store.get_named(name).await?.map(|bytes| decode(name, &bytes)).transpose()
+}
+
+/// Whether the store's endpoints are listed as they first were. An object's endpoint follows from that order.
+pub async fn endpoints_in_order(store: &Store) -> Result<bool, StoreError> {
+    let count = store.each_endpoint().len();
+    for (at, endpoint) in store.each_endpoint().enumerate() {
+        let place = encode(&(at, count));
+        let fits = match endpoint.get_named("place").await? {
+            Some(stored) => stored == place,
+            None => endpoint.create_named("place", place).await?,
+        };
+        if !fits {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 impl Charter {
@@ -114,6 +132,14 @@ impl Charter {
             StartError::Mismatch("the bucket or the data folder belongs to a cluster with another secret".into())
         })?;
         Ok(charter)
+    }
+
+    /// Refuses a wrong list of endpoints, if they answer in time. Jobs check again before they write.
+    pub async fn check_endpoints(store: &Store) -> Result<(), StartError> {
+        match tokio::time::timeout(STORE_PATIENCE, endpoints_in_order(store)).await {
+            Ok(Ok(false)) => Err(StartError::Mismatch(OUT_OF_ORDER.into())),
+            _ => Ok(()),
+        }
     }
 
     /// Ties the data folder to this cluster.

@@ -69,7 +69,8 @@ impl Node {
         let Host { disk, network, engine, seed, wall_clock } = host;
         let random = Random::new(&seed);
         members::check_seeds(&config, &network, None).await?;
-        let charter = Charter::establish(&config, engine.store(), &disk, &random).await?;
+        let establish = Charter::establish(&config, engine.store(), &disk, &random);
+        let (charter, ()) = futures::try_join!(establish, Charter::check_endpoints(engine.store()))?;
         members::check_seeds(&config, &network, Some(&charter)).await?;
         charter.keep(&disk).await?;
         let service = |service: Service| service.number(charter.id);

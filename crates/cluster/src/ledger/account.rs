@@ -32,6 +32,7 @@ const LEAP: u64 = 1 << 40;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Staged {
     pub floor: u64,
+    pub spans: u64,
     pub touched: u64,
     pub parts: BTreeMap<(u64, u32), Arc<Part>>,
 }
@@ -161,8 +162,8 @@ impl Account {
 
     /// How many identities and marks the team keeps in the group's memory.
     pub fn held(&self) -> u64 {
-        let staged = self.staged.values().flat_map(|staged| staged.parts.values()).map(|part| part.spans.len());
-        (self.recent.len() + self.view.marks.len() + staged.sum::<usize>()) as u64
+        (self.recent.len() + self.view.marks.len()) as u64
+            + self.staged.values().map(|staged| staged.spans).sum::<u64>()
     }
 
     pub fn leap(&mut self) {

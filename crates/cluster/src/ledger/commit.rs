@@ -54,7 +54,13 @@ impl Account {
         Advice { floor: self.floor, layout: self.view.layout, ..self.spread.advice() }
     }
 
-    pub fn stage(&mut self, request: u64, parts: Vec<Arc<Part>>, context: Context) -> Result<Done, Refusal> {
+    pub fn stage(
+        &mut self,
+        request: u64,
+        spans: u64,
+        parts: Vec<Arc<Part>>,
+        context: Context,
+    ) -> Result<Done, Refusal> {
         if !self.staged.contains_key(&request) {
             if !parts.is_empty() || self.was_applied(request) {
                 return Err(Refusal::Gone);
@@ -62,7 +68,7 @@ impl Account {
             self.has_room(context)?;
             self.change(Change::Staging(request, true));
         }
-        let new = Staged { floor: self.floor, touched: 0, parts: BTreeMap::new() };
+        let new = Staged { floor: self.floor, spans, touched: 0, parts: BTreeMap::new() };
         let staged = self.staged.entry(request).or_insert(new);
         staged.touched = context.clock;
         staged.parts.extend(parts.into_iter().map(|part| ((part.extent, part.batch), part)));

@@ -145,7 +145,7 @@ impl Ledger {
                 account.spread.offered(rate, writer_rate);
                 Ok(Done::Plain)
             }
-            TeamCommand::Stage { request, parts } => account.stage(request, parts, context),
+            TeamCommand::Stage { request, spans, parts } => account.stage(request, spans, parts, context),
             TeamCommand::Unstage { request } => {
                 account.unstage(request);
                 Ok(Done::Plain)

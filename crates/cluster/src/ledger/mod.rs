@@ -14,6 +14,8 @@ mod spread;
 mod view;
 
 #[cfg(test)]
+mod samples;
+#[cfg(test)]
 mod tests;
 
 pub use group::{Checkpoint, Ledger};

@@ -1,6 +1,7 @@
 //! What can be asked of a team group: commands, which Raft stores, and queries, which it does not.
 //!
-//! Commands are stored as postcard, so variants and fields may only be added at the end of an enum.
+//! Commands and states are stored as postcard, under the format version of the cluster's charter. A new variant may go at
+//! the end of its enum; any other change needs a new version and a migration, and `samples.rs` fails without one.
 
 use std::{sync::Arc, time::Duration};
 
@@ -64,6 +65,8 @@ pub enum TeamCommand {
     /// Holds parts of a large request for its commit. The first also keeps the floor from rising until then.
     Stage {
         request: u64,
+        /// The spans of the whole request, which count against the team's allowance from the start.
+        spans: u64,
         parts: Vec<Arc<Part>>,
     },
     Unstage {

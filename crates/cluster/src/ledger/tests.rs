@@ -161,12 +161,12 @@ fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
     team.save(slow, 1, version(6, 1)).unwrap();
     assert_eq!(team.marks(), [(1, 3)]);
 
-    team.run(TeamCommand::Stage { request: 99, parts: Vec::new() }).unwrap();
+    team.run(TeamCommand::Stage { request: 99, spans: 1, parts: Vec::new() }).unwrap();
     team.seal(slow);
     team.wait(10, 0, 1_000);
     let last = team.open();
     let parts = vec![Arc::new(team.part(last, vec![(key(2), version(7, 1))]))];
-    team.run(TeamCommand::Stage { request: 99, parts }).unwrap();
+    team.run(TeamCommand::Stage { request: 99, spans: 1, parts }).unwrap();
     assert_eq!(team.view().sequence, 3, "staging shows nothing");
     team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1 }).unwrap();
     assert_eq!(team.marks(), [(1, 3), (2, 4)]);
@@ -283,4 +283,28 @@ fn deletions_wait_while_too_many_are_pending() {
     assert_eq!((team.run(delete(0)), team.run(delete(1))), (Err(Refusal::Backlog), Ok(Done::Plain)));
     team.run(TeamCommand::Purged { through: 1 }).unwrap();
     assert!(team.run(delete(0)).is_ok());
+}
+
+#[test]
+fn large_requests_are_staged_one_at_a_time() {
+    let mut team = Team::new();
+    team.wait(1, 0, 1_000);
+    let stage = |request| TeamCommand::Stage { request, spans: 5_000, parts: Vec::new() };
+    assert!(team.run(stage(1)).is_ok());
+    assert_eq!(team.run(stage(2)), Err(Refusal::Backlog));
+    team.run(TeamCommand::Unstage { request: 1 }).unwrap();
+    assert!(team.run(stage(2)).is_ok());
+}
+
+#[test]
+fn a_team_is_widened_by_what_it_offers_and_narrows_when_that_stops() {
+    let mut team = Team::new();
+    let width = |team: &Team| match team.ledger.answer(&Query::Advice { team: team.id }) {
+        Ok(Answer::Advice(advice)) => advice.width,
+        other => panic!("{other:?}"),
+    };
+    team.run(TeamCommand::Offered { rate: 50 << 20, writer_rate: 1 << 20 }).unwrap();
+    assert_eq!(width(&team), 50);
+    team.wait(120, 0, 1_000);
+    assert_eq!(width(&team), 1);
 }

@@ -1,7 +1,7 @@
 //! Takes a node that is alive but far slower than its peers out of the way.
 //!
 //! Among a hundred machines some always are, and a large team's every search waits for the slowest. Each node times its
-//! small writes, and compares itself with the median that heartbeats bring back. One that lags says so in the roster.
+//! small writes, and compares itself with the median that heartbeats bring back. One that lags asks the root leader for a rest.
 //! It stays a member and a voter, but gets no new extents, segments, merges or groups to lead while others can take them.
 
 use std::{
@@ -33,6 +33,7 @@ pub struct Lag {
     /// The milliseconds that a quarter of the last round's writes took at least, or 0 if there were too few.
     pub own: AtomicU32,
     pub median: AtomicU32,
+    /// Whether it asks to rest.
     pub resting: AtomicBool,
 }
 
@@ -42,6 +43,11 @@ impl Lag {
         if bytes <= SMALL_WRITE && samples.len() < SAMPLES.1 {
             samples.push(took.as_millis() as u32 + 1);
         }
+    }
+
+    /// Whether writes here are slow enough that work which can wait should go elsewhere.
+    pub fn is_strained(&self) -> bool {
+        self.own.load(Ordering::Relaxed) > LAGGING.0.max(2 * self.median.load(Ordering::Relaxed))
     }
 
     /// Ends a round, and says whether the node lagged in it.
@@ -62,18 +68,17 @@ pub async fn watch(core: Arc<Core>) {
         sleep(ROUND).await;
         lagged = lagged << 1 | u8::from(lag.judge());
         // Two of the last three rounds.
-        if (lagged & 0b111).count_ones() < 2 || !core.placement().can_spare_one() {
+        let granted = core.placement().roster.members.get(&core.me).is_some_and(|member| member.profile.resting);
+        if !(lag.resting.swap((lagged & 0b111).count_ones() >= 2, Ordering::Relaxed) && granted) {
             continue;
         }
+        lag.resting.store(true, Ordering::Relaxed);
         if rested.elapsed() > REST.1 {
             rest = REST.0;
         }
-        tracing::warn!(?rest, "this node is much slower than the others, and asks for less work");
+        tracing::warn!(?rest, "this node is much slower than the others, and gets less work for a while");
         core.metrics.rests.inc();
-        lag.resting.store(true, Ordering::Relaxed);
         core.hand_over_all().await;
-        // By then the others have heard, and send no more writes.
-        sleep(2 * ROUND).await;
         core.retire_open();
         for _ in 0..rest.as_secs() / ROUND.as_secs() {
             sleep(ROUND).await;

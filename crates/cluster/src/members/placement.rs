@@ -39,11 +39,12 @@ impl Placement {
         Self { roster, replicas, serving }
     }
 
-    /// Whether one more node may rest. A quarter may, if that leaves more than a set of replicas.
-    pub fn can_spare_one(&self) -> bool {
+    /// How many more nodes may rest: a tenth in all, since the others must take over their work.
+    pub fn can_spare(&self) -> usize {
         let working =
             self.roster.members.values().filter(|member| member.takes_work() && !member.profile.resting).count();
-        working > self.replicas + 1 && 4 * working > 3 * self.serving.len()
+        let needed = (self.serving.len() - self.serving.len().div_ceil(10)).max(self.replicas + 1);
+        working.saturating_sub(needed)
     }
 
     pub fn hash(node: &Addr) -> u64 {

@@ -1,6 +1,7 @@
 //! The root leader's duty of keeping the roster true, and every leader's duty of following it.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -105,12 +106,22 @@ impl Core {
         let silent = roster.members.iter().filter(|(node, member)| member.up && self.silence(node, term) > SILENCE);
         let mut nodes: Vec<_> = silent.map(|(node, _)| (node.clone(), None)).collect();
         let heard = self.members.heard.lock();
-        let news = heard.iter().filter(|(node, heard)| {
-            let listed =
-                roster.members.get(node).is_some_and(|member| member.up && member.profile == heard.beat.profile);
-            !listed && heard.at.elapsed() < SILENCE / 2
-        });
-        nodes.extend(news.map(|(node, heard)| (node.clone(), Some(heard.beat.profile.clone()))));
+        let mut recent: Vec<_> = heard.iter().filter(|(_, heard)| heard.at.elapsed() < SILENCE / 2).collect();
+        // Of those that ask to rest, the slowest may.
+        recent.sort_by_key(|(_, heard)| Reverse(heard.beat.lag));
+        let mut spare = None;
+        for (node, heard) in recent {
+            let (listed, mut profile) = (roster.members.get(node), heard.beat.profile.clone());
+            if profile.resting && !listed.is_some_and(|member| member.profile.resting) {
+                let spare =
+                    spare.get_or_insert_with(|| Placement::new(roster.clone(), self.charter.replicas).can_spare());
+                profile.resting = *spare > 0;
+                *spare = spare.saturating_sub(1);
+            }
+            if !listed.is_some_and(|member| member.up && member.profile == profile) {
+                nodes.push((node.clone(), Some(profile)));
+            }
+        }
         (!nodes.is_empty()).then_some(RootCommand::Liveness { seen_at: roster.version, nodes })
     }
 

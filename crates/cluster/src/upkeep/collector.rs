@@ -136,6 +136,9 @@ impl Core {
             if !self.charter.owns(self.engine.store()).await? {
                 return Err(Fault::unavailable("the bucket belongs to another cluster"));
             }
+            if checked.is_none() && !bucket::endpoints_in_order(self.engine.store()).await? {
+                return Err(Fault::unavailable(bucket::OUT_OF_ORDER));
+            }
             *checked = Some(Instant::now());
         }
         Ok(())

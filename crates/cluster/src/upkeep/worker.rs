@@ -100,7 +100,7 @@ impl Core {
             Taken { core: self.clone(), team, inputs: inputs.clone(), work: self.engine.work(team, Class::Upkeep) };
         let slot = match inputs {
             Inputs::Extent(_) => None,
-            _ if self.config.roles.ingest && self.writing.balance.is_above_mean(10) => {
+            _ if heavy && (self.writing.balance.is_above_mean(10) || self.members.lag.is_strained()) => {
                 return Err(Fault::elsewhere("busy with writes"));
             }
             _ => Some(

@@ -169,7 +169,7 @@ impl Attempt {
         let request = self.request;
         if spans.len() > part_spans || bytes > 2 * PART_BYTES {
             self.staged = true;
-            self.propose(TeamCommand::Stage { request, parts: Vec::new() }).await?;
+            self.propose(TeamCommand::Stage { request, spans: spans.len() as u64, parts: Vec::new() }).await?;
         }
         let (count, at_once) = (pieces.len(), if self.staged { PARTS_AT_ONCE } else { pieces.len() });
         let written = stream::iter(pieces).map(|piece| self.write(piece, spans, &writers)).buffer_unordered(at_once);
@@ -218,7 +218,7 @@ impl Attempt {
         if !self.staged {
             return Ok(Some(part));
         }
-        self.propose(TeamCommand::Stage { request: self.request, parts: vec![part] }).await?;
+        self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![part] }).await?;
         Ok(None)
     }
 }

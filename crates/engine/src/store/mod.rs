@@ -124,6 +124,11 @@ impl Store {
         }
     }
 
+    /// Each endpoint as a store of its own, in order.
+    pub fn each_endpoint(&self) -> impl ExactSizeIterator<Item = Store> {
+        self.endpoints.iter().map(|endpoint| Store { endpoints: Arc::new([endpoint.clone()]) })
+    }
+
     /// An object's endpoint, and its name under that endpoint's prefix.
     fn name(&self, id: u128) -> (usize, String) {
         let hash = xxh3_64(&id.to_le_bytes());

@@ -31,6 +31,9 @@ const IN_TOUCH: Duration = Duration::from_secs(1);
 /// The commands that one leader may have uncommitted, in bytes, and the least that one of them is charged.
 const PROPOSAL_BYTES: usize = 16 << 20;
 const LEAST_PROPOSAL: usize = 2 << 10;
+/// While others are uncommitted, commands leave together at this interval. Each departure costs every voter an fsync
+/// and four messages, however many commands it carries.
+const DEPARTURE_MS: u64 = 4;
 /// The queries that may wait for one read barrier.
 const WAITING_QUERIES: usize = 8192;
 
@@ -47,6 +50,7 @@ pub struct Running<M: Machine> {
     log_bytes: usize,
     /// The end of the log that recovery left.
     recovered: Option<u64>,
+    started: Instant,
     proposals: Semaphore,
     /// Too much is uncommitted. The permits miss the commands whose callers have given up.
     backlog: AtomicBool,
@@ -98,6 +102,7 @@ impl<M: Machine> Running<M> {
             store: store.clone(),
             log_bytes: node.log_bytes,
             recovered: store.read(|held| held.last().index()),
+            started: Instant::now(),
             proposals: Semaphore::new(PROPOSAL_BYTES),
             backlog: AtomicBool::new(false),
             barriers,
@@ -144,9 +149,14 @@ impl<M: Machine> Running<M> {
     pub async fn propose(&self, command: Bytes) -> Result<Bytes, Refusal> {
         // A command that can't be decoded would stop every member that came to apply it.
         wire::decode::<M::Command>(&command)?;
+        let crowded = self.proposals.available_permits() < PROPOSAL_BYTES;
         let permit = self.proposals.try_acquire_many(command.len().clamp(LEAST_PROPOSAL, PROPOSAL_BYTES) as u32);
         if permit.is_err() || self.backlog.load(Ordering::Relaxed) {
             return refuse("too many commands are waiting to commit");
+        }
+        if crowded {
+            let departures = self.started.elapsed().as_millis() as u64 / DEPARTURE_MS;
+            sleep_until(self.started + Duration::from_millis((departures + 1) * DEPARTURE_MS)).await;
         }
         match self.raft.client_write(Command(command)).await {
             Ok(written) => Ok(written.data),
