@@ -59,12 +59,12 @@ impl Output for Drain {
     }
 }
 
-/// The most MB that some work adds to the heap. Reads from the shelf are not copies, so they don't count.
-fn peak_of<T>(work: impl FnOnce() -> T) -> f64 {
+/// The most that some work adds to the heap, and its longest step. Reads from the shelf are not copies, so they don't count.
+fn peak_of<T>(work: impl FnOnce() -> (T, Cost)) -> String {
     HEAP.reset_peak_usage();
     let before = HEAP.current_usage();
-    work();
-    (HEAP.peak_usage() - before) as f64 / MB
+    let step = work().1.longest_step;
+    format!("peaks at {:.0} MB, longest step {step:.1?}", (HEAP.peak_usage() - before) as f64 / MB)
 }
 
 fn next_request(input: &mut BufReader<impl Read>) -> Option<Vec<u8>> {
@@ -144,9 +144,9 @@ impl Run {
             if number == 0 {
                 let [least, most] =
                     [merge_memory(inputs), merge_memory_within(inputs, memory)].map(|bytes| bytes as f64 / MB);
-                let peak = peak_of(|| self.shelf.run(merge(&self.shelf, inputs, &keep, &mut Drain)));
+                let peak = peak_of(|| self.shelf.measure(merge(&self.shelf, inputs, &keep, &mut Drain)));
                 print!("merge of {}: {} requests, at most {} rounds; ", inputs.len(), cost.requests, cost.rounds);
-                println!("needs {least:.0} MB, reserves {most:.0}, peaks at {peak:.0}");
+                println!("needs {least:.0} MB, reserves {most:.0}, {peak}");
             }
             inputs.iter().for_each(|input| self.shelf.put(input.object.id, Default::default()));
             self.segments.push(segment);
@@ -297,9 +297,9 @@ fn main() {
     let saved = vec![1; tail.batches() as usize];
     let [text, memory, reserved] =
         [tail.text_bytes(), tail.memory(), seal_memory(&tail)].map(|bytes| bytes as f64 / MB);
-    let peak = peak_of(|| run.shelf.run(seal(&tail, &saved, &Keep::default(), &mut Drain)));
+    let peak = peak_of(|| run.shelf.measure(seal(&tail, &saved, &Keep::default(), &mut Drain)));
     print!("first tail: {} spans and {text:.0} MB of text in {memory:.0} MB; ", tail.spans());
-    println!("sealing reserves {reserved:.0}, peaks at {peak:.0}");
+    println!("sealing reserves {reserved:.0}, {peak}");
     run.print_sizes();
     for level in (1..).take_while(|_| fan_in > 1) {
         if run.segments.len() == 1 {
@@ -309,7 +309,9 @@ fn main() {
         run.print_sizes();
     }
     for (stage, (time, longest)) in &run.times {
-        println!("{stage:10} {:5.2} ns a byte, longest step {longest:.1?}", time.as_nanos() as f64 / run.input as f64);
+        // The steps of seals and merges include the shelf's growing, so theirs are printed above.
+        let step = if stage.as_str() < "3" { format!(", longest step {longest:.1?}") } else { String::new() };
+        println!("{stage:10} {:5.2} ns a byte{step}", time.as_nanos() as f64 / run.input as f64);
     }
     println!(
         "in all {:.0} MB a second",
