@@ -172,6 +172,12 @@ impl Ledger {
         outcome.unwrap_or(Err(Refusal::NoTeam))
     }
 
+    /// An extent that this log has not reached is not sealed: a checkpoint may list it once a loss is accepted.
+    fn is_sealed(&self, team: TeamId, extent: u64) -> bool {
+        let view = self.accounts.get(&team).map(|account| &account.view);
+        view.is_none_or(|view| extent < view.next_id && !view.extents.contains_key(&extent))
+    }
+
     fn extents(&self, holder: Option<&Addr>) -> Vec<Held> {
         let all = self.views().flat_map(|(view, _)| view.extents.iter().map(|(&id, extent)| (view.team, id, extent)));
         all.filter(|(_, _, extent)| holder.is_none_or(|holder| extent.replicas.contains(holder)))
@@ -215,6 +221,9 @@ impl Machine for Ledger {
             Query::Find { name } => Answer::Find(self.names.get(name).ok_or(Refusal::NoTeam)?.0),
             Query::Teams(caps) => Answer::Teams(self.views().map(|(view, _)| status(view, caps)).collect()),
             Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),
+            Query::Sealed(extents) => {
+                Answer::Sealed(extents.iter().copied().filter(|&(team, id)| self.is_sealed(team, id)).collect())
+            }
             Query::Durable => Answer::Durable(self.durable),
         })
     }

@@ -238,6 +238,8 @@ pub enum Query {
     },
     /// Counts the changes that a checkpoint must cover.
     Durable,
+    /// Which of these extents, by team and number, no holder needs any more.
+    Sealed(Vec<(TeamId, u64)>),
 }
 
 /// The answer to the query of the same name.
@@ -251,6 +253,7 @@ pub enum Answer {
     Teams(Vec<TeamStatus>),
     Extents(Vec<Held>),
     Durable(u64),
+    Sealed(Vec<(TeamId, u64)>),
 }
 
 /// An extent, in brief.

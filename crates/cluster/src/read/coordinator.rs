@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::{Filter, Hit, Order, Search, Snippet};
 use tidewrack_spans::query::Query;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -70,7 +70,12 @@ impl Node {
             let first = core.random.number() as usize % coordinators.len();
             coordinators.rotate_left(first);
             for node in coordinators.iter().filter(|node| core.fit(&placement, node)).take(3) {
-                match core.call(node, &call).await {
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = core.call(node, &call) => outcome,
+                    late = core.too_late(caller, work, began) => Err(late),
+                };
+                match outcome {
                     Err(Fault::Elsewhere(_)) => call.2 = began.elapsed(),
                     outcome => return Ok(outcome.inspect(|reply| work.charge_remote(reply.stats))?),
                 }
@@ -98,6 +103,15 @@ impl Node {
 }
 
 impl Core {
+    /// Returns at the deadline of a search that was passed on, in case its coordinator's refusal is slow to come.
+    async fn too_late(self: &Arc<Self>, caller: &Caller, work: &Work, began: Instant) -> Fault {
+        // The deadline depends on the team's size, which is worth asking for only when it is near.
+        sleep_until(began + DEADLINE - Duration::from_secs(1)).await;
+        let snapshot = in_time(began + DEADLINE, Snapshot::take(self, caller, work, None)).await;
+        sleep_until(snapshot.map_or(began + DEADLINE, |snapshot| snapshot.deadline(began))).await;
+        Fault::unavailable("the search's coordinator did not answer in time")
+    }
+
     async fn coordinate(self: &Arc<Self>, call: &Coordinate, work: &Work) -> Outcome<SearchReply> {
         tokio::select! {
             biased;

@@ -106,21 +106,16 @@ pub async fn drop_sealed(core: Arc<Core>) {
         sleep(DROP_EVERY).await;
         // A round later than it could be, for the searches that planned before the swap.
         sealed.drain(..).for_each(|stream| core.drop_extent(stream));
-        // An extent is in the ledger before any holder hears of it. So one that was here before the question was
-        // asked, and is not in the answer, has been sealed.
-        let mut groups = BTreeMap::<u32, BTreeSet<u128>>::new();
+        let mut groups = BTreeMap::<u32, BTreeSet<_>>::new();
         for stream in core.journal.streams().into_iter().chain(core.tails.streams()) {
-            groups.entry(core.group_of(team_of(stream))).or_default().insert(stream);
+            groups.entry(core.group_of(team_of(stream))).or_default().insert((team_of(stream), stream as u64));
         }
-        let sealed_in = async |(group, mut streams): (u32, BTreeSet<u128>)| {
-            let Ok(Answer::Extents(live)) = core.query(group, Query::Extents { holder: Some(core.me.clone()) }).await
-            else {
-                return BTreeSet::new();
-            };
-            for held in live {
-                streams.remove(&stream(held.team, held.extent));
-            }
-            streams
+        let sealed_in = async |(group, held): (u32, BTreeSet<_>)| match core
+            .query(group, Query::Sealed(Vec::from_iter(held)))
+            .await
+        {
+            Ok(Answer::Sealed(extents)) => extents.into_iter().map(|(team, extent)| stream(team, extent)).collect(),
+            _ => Vec::new(),
         };
         sealed.extend(futures::future::join_all(groups.into_iter().map(sealed_in)).await.into_iter().flatten());
         core.trim_tails();

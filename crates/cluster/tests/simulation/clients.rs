@@ -110,13 +110,7 @@ impl World {
         let outcome = via.ask(request).await?;
         let (took, error) = (began.elapsed(), outcome.as_ref().err());
         let paused = pauses % 2 == 1 || pauses != via.pauses.get();
-        // Beyond six nodes a search may be passed on whole, and the simulation can delay that unnoticed.
-        let passed_on = class == Class::Search && self.machines_ever() > 6;
-        assert!(
-            took <= ANSWER_WITHIN || paused || passed_on,
-            "{} took {took:?} over a request of {class:?}: {error:?}",
-            via.addr
-        );
+        assert!(took <= ANSWER_WITHIN || paused, "{} took {took:?} over a request of {class:?}: {error:?}", via.addr);
         match outcome {
             Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => {
                 tracing::info!(%error, "{} refused a request of {class:?} after {took:?}", via.addr);

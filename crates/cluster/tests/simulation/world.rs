@@ -156,10 +156,6 @@ impl World {
         self.machines.borrow().iter().filter(|machine| !machine.retired.get()).cloned().collect()
     }
 
-    pub fn machines_ever(&self) -> usize {
-        self.machines.borrow().len()
-    }
-
     pub fn any(&self) -> Rc<Machine> {
         self.random(|rng| rng.pick(&self.machines()).clone())
     }
