@@ -13,7 +13,7 @@ runs. "Real" is 139 MB of real traces and "typical" is 600 MB of generated ones,
 - A piece's identity includes the **three tokens before it**. Any phrase of up to four tokens is then whole in the
   position stream wherever it occurs, and belongs to the piece that holds its last token.
 - That context is **written only when the piece before it in the stream doesn't already end in it**. Otherwise
-  positions simply flow on. In a tail of typical traces, context and gaps were 0.3% of the positions.
+  positions simply flow on. In a tail of typical traces, context and gaps were 0.3% of the positions (before lifting, below).
 - A value is a list of **runs** of positions. A longer phrase inside one run and its context is certain.
 - For a longer phrase we look up its rarest window of four, and note how far the other tokens agree on each side. A
   disagreement counts only for runs that reach that far, since beyond a run's end the stream holds someone else's text.
@@ -77,4 +77,5 @@ traces, 690 take two rounds, 38 three, and 9 four or five. Those last are the we
 `crates/index/tests/index/exact.rs` builds values from a few fragments over as few as two words, so most near misses
 exist somewhere. Pieces have zero, one or two tokens; text is periodic, cut short, and nested past four levels of JSON.
 Each case goes through a tail, its replica, its segments and random merges, against a scan of whole values. It was run
-once with 2,520 seeds.
+once with 2,520 seeds. Of three bugs planted afterwards it caught two. The third, in a merge's handling of context, now
+has a case of its own.

@@ -41,7 +41,7 @@ With snippets, and without the directory's round. The 4 GB segment has 60 querie
 | count of a common word | 1 / 1 | 4 | 1 | 667 | 7.2 ms |
 
 So the usual search is postings, then text. Counting the commonest words costs about 1.8 CPU-seconds per TB of input.
-In segments of about 900 KB a count takes 7-30 µs, in one round warm and two cold, and a search with snippets three.
+In segments of about 600 KB a count takes 7-30 µs, in one round warm and two cold, and a search with snippets three.
 
 The goal of five rounds from cold is met only by small segments. A large one reads footer, postings, holders, rows,
 recipes and text in turn. Only the searcher's prefetch of the hot range shortens that. Reading 13 MB of tables beside

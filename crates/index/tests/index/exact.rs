@@ -333,6 +333,19 @@ fn pieces_that_are_not_neighbours_make_no_match() {
 }
 
 #[test]
+fn a_merge_keeps_the_context_of_a_piece_after_a_short_dropped_one() {
+    // The key between the strings is a piece of one token, and the merge already has it from the newer span.
+    let batch = |start, first: &str, second: &str| {
+        let value = format!(r#"{{"a":"{}","key":"{}"}}"#, message(first), message(second));
+        spans(vec![draft(start, start, vec![text("note", value)])])
+    };
+    let batches = [batch(1, "old x y z", "p q r"), batch(2, "new x y z", "u v w")];
+    let tokens = ["a", "old", "x", "y", "z", "key", "p", "q", "r"];
+    let phrases = (1..=tokens.len()).flat_map(|len| tokens.windows(len)).map(phrase);
+    assert!(check_everywhere(&batches, phrases).iter().all(|&matches| matches > 0));
+}
+
+#[test]
 fn periodic_text_matches_up_to_its_length() {
     let batch =
         |start, times: usize| spans(vec![draft(1, start, vec![text("note", "tick tock ".repeat(times) + "end")])]);
