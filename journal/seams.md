@@ -13,7 +13,8 @@ runs. "Real" is 139 MB of real traces and "typical" is 600 MB of generated ones,
 - A piece's identity includes the **three tokens before it**. Any phrase of up to four tokens is then whole in the
   position stream wherever it occurs, and belongs to the piece that holds its last token.
 - That context is **written only when the piece before it in the stream doesn't already end in it**. Otherwise
-  positions simply flow on. In a tail of typical traces, context and gaps were 0.3% of the positions (before lifting, below).
+  positions simply flow on. In a tail of typical traces, context and gaps were 0.3% of the positions (before
+  lifting, below).
 - A value is a list of **runs** of positions. A longer phrase inside one run and its context is certain.
 - For a longer phrase we look up its rarest window of four, and note how far the other tokens agree on each side. A
   disagreement counts only for runs that reach that far, since beyond a run's end the stream holds someone else's text.

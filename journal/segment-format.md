@@ -49,8 +49,8 @@ every search's postings would cost more when they are cached than it saves when 
 
 ## From positions to spans
 
-The plan was a table from each piece to the spans that hold it. A conversation of n turns would then take n² entries. The
-**holders** table lists runs instead, in order of position, each with its owners. It is built from the recipes alone, so
+The plan was a table from each piece to the spans that hold it. A conversation of n turns would then take n² entries.
+The **holders** table lists runs instead, in order of position, each with its owners. It is built from the recipes alone, so
 a seal and a merge share that code. A resource is an owner of its own, and its matches are handed down through a column
 of origins, so it is indexed once however many spans it has. Rows are in order of key, so a bitmap of rows is already
 in the order of results.
