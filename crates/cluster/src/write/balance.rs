@@ -26,6 +26,9 @@ const ROUND: Duration = Duration::from_secs(3);
 /// Below this load there is room to spare. Sealing, merging and the network add about three times as much again.
 const BUSY: u32 = 100;
 
+/// What leading a commit counts as. It is spent on messages, which the CPU pool doesn't see.
+const COMMIT_COST: Duration = Duration::from_micros(200);
+
 /// Loads are thousandths of a node's cores that taking writes uses.
 #[derive(Default)]
 pub struct Balance {
@@ -60,12 +63,22 @@ impl Balance {
     }
 }
 
+impl Core {
+    /// How many requests each group that this node leads has ever committed.
+    fn commits_led(&self) -> BTreeMap<u32, u64> {
+        let commits = |group| Some((group, self.ledgers.leading(group)?.views().map(|(view, _)| view.sequence).sum()));
+        (0..self.charter.groups).filter_map(commits).collect()
+    }
+}
+
 pub async fn balance(core: Arc<Core>) {
     let balance = &core.writing.balance;
     loop {
-        let (began, spent) = (Instant::now(), core.engine.cpu_spent(Class::Ingest));
+        let (began, spent, led) = (Instant::now(), core.engine.cpu_spent(Class::Ingest), core.commits_led());
         sleep(ROUND).await;
-        let share = (core.engine.cpu_spent(Class::Ingest) - spent).div_duration_f64(began.elapsed());
+        let commits: u64 = core.commits_led().iter().filter_map(|(group, now)| now.checked_sub(*led.get(group)?)).sum();
+        let leading = COMMIT_COST * commits.min(1 << 20) as u32;
+        let share = (core.engine.cpu_spent(Class::Ingest) - spent + leading).div_duration_f64(began.elapsed());
         let latest = (1_000.0 * share / core.config.cores as f64) as u32;
         balance.own.store((2 * balance.own.load(Ordering::Relaxed) + latest) / 3, Ordering::Relaxed);
         if let Some(team) = balance.is_above_mean(20).then(|| balance.shed()).flatten() {

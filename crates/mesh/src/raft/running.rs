@@ -34,6 +34,8 @@ const LEAST_PROPOSAL: usize = 2 << 10;
 /// While others are uncommitted, commands leave together at this interval. Each departure costs every voter an fsync
 /// and four messages, however many commands it carries.
 const DEPARTURE_MS: u64 = 4;
+/// With this many uncommitted, they leave half as often.
+const CROWD: usize = 4;
 /// The queries that may wait for one read barrier.
 const WAITING_QUERIES: usize = 8192;
 
@@ -149,14 +151,15 @@ impl<M: Machine> Running<M> {
     pub async fn propose(&self, command: Bytes) -> Result<Bytes, Refusal> {
         // A command that can't be decoded would stop every member that came to apply it.
         wire::decode::<M::Command>(&command)?;
-        let crowded = self.proposals.available_permits() < PROPOSAL_BYTES;
+        let others = (PROPOSAL_BYTES - self.proposals.available_permits()) / LEAST_PROPOSAL;
         let permit = self.proposals.try_acquire_many(command.len().clamp(LEAST_PROPOSAL, PROPOSAL_BYTES) as u32);
         if permit.is_err() || self.backlog.load(Ordering::Relaxed) {
             return refuse("too many commands are waiting to commit");
         }
-        if crowded {
-            let departures = self.started.elapsed().as_millis() as u64 / DEPARTURE_MS;
-            sleep_until(self.started + Duration::from_millis((departures + 1) * DEPARTURE_MS)).await;
+        if others > 0 {
+            let interval = if others < CROWD { DEPARTURE_MS } else { 2 * DEPARTURE_MS };
+            let departures = self.started.elapsed().as_millis() as u64 / interval;
+            sleep_until(self.started + Duration::from_millis((departures + 1) * interval)).await;
         }
         match self.raft.client_write(Command(command)).await {
             Ok(written) => Ok(written.data),
