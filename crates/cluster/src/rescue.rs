@@ -63,6 +63,8 @@ impl Core {
         for node in silent {
             self.root.propose(0, RootCommand::Standing(node.clone(), Standing::Left)).await?;
         }
+        // Until a heartbeat brought the news, new extents would still count the lost nodes toward their majority.
+        self.refresh_roster().await?;
         let mut lost = 0;
         for held in self.extents(None).await? {
             lost += self.give_up_missing(&held, silent).await?;

@@ -17,7 +17,7 @@ pub use placement::{Placement, mix};
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
-use crate::{Config, bucket::Charter, ledger::root::Roster, node::Core};
+use crate::{Config, bucket::Charter, fault::Outcome, ledger::root::Roster, node::Core};
 
 /// The node's picture of the cluster.
 pub struct Members {
@@ -86,6 +86,13 @@ impl Core {
         let Some((root, groups)) = placement.roster.voters.split_last() else { return };
         self.root.set_hints(0, root.clone());
         (0..).zip(groups).for_each(|(group, voters)| self.ledgers.set_hints(group, voters.clone()));
+    }
+
+    /// Fetches the roster's changes now, ahead of the next heartbeat.
+    pub async fn refresh_roster(&self) -> Outcome<()> {
+        let roster = self.root.query(0, ()).await?;
+        roster.since(self.placement().roster.version).into_iter().for_each(|news| self.absorb(news));
+        Ok(())
     }
 
     fn absorb(&self, news: Roster) {

@@ -32,6 +32,11 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+fn until_ready_at(url: &str) {
+    let ask = || http().get(format!("{url}/readyz")).send().ok();
+    eventually("a ready node", || ask().filter(|reply| reply.status() == 200));
+}
+
 pub fn signal(name: &str, pid: &Value) {
     assert!(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap().success());
 }
@@ -154,9 +159,23 @@ impl Cluster {
         Process::spawn(&argv, &self.node(node)["env"], None)
     }
 
+    /// Starts a new node on three ports from this offset in the block, and returns its URL once it is ready.
+    pub fn add_node(&self, offset: u16) -> (String, Process) {
+        let port = self.ports.base + offset;
+        let mut argv: Vec<String> = serde_json::from_value(self.node(0)["argv"].clone()).unwrap();
+        let ports = ["--port", "--grpc-port", "--peer-port"].into_iter().zip((port..).map(|port| port.to_string()));
+        let dir = self.dir.join(format!("added-{port}")).display().to_string();
+        for (option, value) in ports.chain([("--data-dir", dir)]) {
+            let at = argv.iter().position(|word| word == option).unwrap();
+            argv[at + 1] = value;
+        }
+        let (url, process) = (format!("http://127.0.0.1:{port}"), Process::spawn(&argv, &self.node(0)["env"], None));
+        until_ready_at(&url);
+        (url, process)
+    }
+
     pub fn until_ready(&self, node: usize) {
-        let url = format!("{}/readyz", self.node(node)["url"].as_str().unwrap());
-        eventually("a ready node", || http().get(&url).send().ok().filter(|reply| reply.status() == 200));
+        until_ready_at(self.node(node)["url"].as_str().unwrap());
     }
 
     /// The value of one of the first node's metrics.

@@ -167,6 +167,32 @@ fn a_drained_node_can_be_switched_off_with_one_more_failure_to_spare() {
 }
 
 #[test]
+fn the_last_of_three_nodes_accepts_the_loss_and_passes_everything_on_to_new_ones() {
+    let cluster = Cluster::start(&[]);
+    let (team, survivor) = (cluster.team(), cluster.node(2)["url"].as_str().unwrap());
+    team.save([span(1, 1, "saved")]);
+    cluster.flush();
+    cluster.kill(0);
+    cluster.kill(1);
+    let run = |words: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command.env("TIDEWRACK_ADMIN_TOKEN", cluster.file["admin_token"].as_str().unwrap());
+        command.args(words).args(["--url", survivor]).output().unwrap().status.success()
+    };
+    assert!(!run(&["accept-loss"]));
+    assert_eq!(Reply::of(team.on(2).request(Method::POST, "/v1/search")).status, 503);
+    assert!(run(&["accept-loss", "--yes"]));
+    team.on(2).save([span(2, 2, "saved")]);
+
+    let newcomers = [20, 23, 26].map(|offset| cluster.add_node(offset));
+    let team = Client::new(newcomers.iter().map(|(url, _)| url.clone()).collect(), &team.key);
+    assert!(run(&["drain", survivor]));
+    cluster.kill(2);
+    team.save([span(3, 3, "saved")]);
+    assert_eq!(team.count("saved"), 3);
+}
+
+#[test]
 fn without_a_majority_every_transport_refuses_with_a_retry_hint() {
     let cluster = Cluster::start(&[]);
     let team = cluster.team().on(0);

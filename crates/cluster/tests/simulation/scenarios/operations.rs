@@ -174,6 +174,7 @@ fn the_override_keeps_what_was_flushed_and_what_the_survivor_holds() {
         world.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
         // The promise is knowingly broken here.
         world.clients.history(TEAM).writes.last_mut().unwrap().acknowledged = crate::history::NEVER;
+        assert!(world.write(TEAM, &survivor, &[span(1)]).await, "the survivor takes writes at once");
         assert_eq!(world.spans().await, [1, 2, 3].map(span));
         (0..2).for_each(|_| drop(world.add_machine()));
         world.start_all().await;
