@@ -112,6 +112,40 @@ Two things were wrong at first.
 A leader that can send but not receive keeps its followers loyal for ever. openraft's `quorum_loss_probe_interval` (not tried) would
 silence a leader after any 300 ms stall. Instead, after a failed call a peer gets only pings until one is answered.
 
+## Partial partitions
+
+The history check found three faults after which healthy nodes kept answering 503. The simulation had missed two of them because
+it cut directions, which fails calls both ways, while a firewall stops *connections* one way (now `Sim::block_calls`). It did drop
+single links, but demanded service only after healing them.
+
+| fault | why service stopped | now |
+|---|---|---|
+| One link to the leader is cut | Clients only called the leader directly. | If it is suspect, they go one hop through another voter. |
+| The leader takes no calls | Its heartbeats and their replies flowed, so nobody campaigned. | Each reply to an append says whether the follower's own calls fail. After 200 ms of that from a majority, it hands over. |
+| A node makes no calls | It still answered, so gateways waited while it tried the ledger. | Once most voters are suspect to it, it sends its callers elsewhere. |
+
+None of this bears on safety: a relayed command is one more retry, a relayed query passes the same read barrier, and the handover
+is Raft's own. Followers could instead ignore a leader that they can't call (not built), but one bad link would then cost the group a copy.
+
+| seconds until service: median, worst | Raft alone | searches | writes |
+|---|---|---|---|
+| one link is cut | 0.44, 0.44 | 0.51, 0.57 | 0.46, 0.61 |
+| a node takes no calls | 1.04, 1.18 | 0.63, 0.97 | 0.60, 0.84 |
+| a node makes no calls | | 0.49, 0.73 | 0.51, 0.65 |
+
+"Raft alone" is simulated, with the fault on the leader of three voters, over 100 seeds (`raft::tests::partial`). The rest is three
+real processes of a debug build on the shared machine, with 5, 6 and 11 faults: `tidewrack-harness history --seconds 50 --seed 11`
+with `--faults drop-link,block-calls-in`, and with `--faults block-calls-out`.
+
+A follower learns that it can't call the leader only by trying. With one client and idle followers, the handover took 1.63 s, as
+each found out in turn. So a node that is asked for a newer leader now calls the present one itself.
+
+Removing any of these four, or the need for a majority of complaints, fails a test. The test for a node that makes no calls at first
+passed without its fix: the roster listed the node as down, and a client that kept trying got through after 2.07 s. It now also
+requires that the write which meets the fault succeeds.
+
+Heartbeats to the root leader are not relayed, so a node without a link to it is listed as down although it serves.
+
 ## Cost
 
 `cargo run --release -p tidewrack-mesh --example raft_bench`: three members and a client, two threads each, on loopback and one

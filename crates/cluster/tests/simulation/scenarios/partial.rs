@@ -2,12 +2,16 @@
 
 use super::{operations::time_until, *};
 
-/// Requires a node to serve again in time, and from then on without fail while the roster catches up.
+/// Requires a node to serve again in time, and to refuse no write, whether as the fault strikes or while the roster
+/// catches up with it.
 async fn resumes_via(world: &World, gateway: &Machine) {
-    let (searches, writes) = tokio::join!(
+    let first = [span(3)];
+    let (acknowledged, searches, writes) = tokio::join!(
+        world.write(TEAM, gateway, &first),
         time_until(async || world.spans_via(gateway).await.is_some()),
         time_until(async || world.write(TEAM, gateway, &[Version::new(2, 1, 1 << 40)]).await),
     );
+    assert!(acknowledged, "the write that met the fault failed via {}", gateway.addr);
     tracing::info!(?searches, ?writes, "service resumed");
     assert!(searches <= Duration::from_millis(1_500), "searches took {searches:?} via {}", gateway.addr);
     assert!(writes <= seconds(3), "writes took {writes:?} via {}", gateway.addr);
