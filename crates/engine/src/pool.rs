@@ -211,12 +211,26 @@ fn thread_cpu() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
-/// Only Linux gives each thread a priority of its own. Elsewhere, or if refused, quiet teams wait for a slice to end.
+/// Lowers this thread's priority, and asks for long time slices: since Linux 6.12 a thread with shorter ones interrupts
+/// it on waking. If that is refused, or on another system, quiet teams wait for a slice to end.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "a system call that no library wraps")]
 fn lower_priority() {
-    #[cfg(target_os = "linux")]
-    {
-        use rustix::{process, thread::gettid};
-        let now = process::getpriority_process(Some(gettid())).unwrap_or(0);
-        _ = process::setpriority_process(Some(gettid()), (now + 10).min(19));
-    }
+    let nice = (rustix::process::getpriority_process(Some(rustix::thread::gettid())).unwrap_or(0) + 10).min(19);
+    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), nice);
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: nice,
+        sched_priority: 0,
+        sched_runtime: 6_000_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads the structure, whose size it is told, and only during the call.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
+
+#[cfg(not(target_os = "linux"))]
+fn lower_priority() {}

@@ -23,3 +23,8 @@ async fn a_node_killed_under_load_loses_nothing() -> anyhow::Result<()> {
     )
     .await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_stay_exact_and_memory_bounded_under_floods() -> anyhow::Result<()> {
+    harness("overload --size 12MB --teams 3 --seconds 2 --trace-size 5MB --only counts,instant,deaf").await
+}

@@ -89,7 +89,9 @@ impl<'a> Stage<'a> {
     /// The most answers a second that the cluster gives, with `width` requests always in flight.
     pub async fn capacity(&self, load: &Arc<Load>, width: usize) -> anyhow::Result<f64> {
         let _pinned = self.bench.cluster.pin_load()?;
-        let tally = self.drive(load, Pace { rate: None, width }, self.period() / 2).await?;
+        // Writes come in waves, as sealing makes room.
+        let period = if matches!(**load, Load::Exports(_)) { self.period() } else { self.period() / 2 };
+        let tally = self.drive(load, Pace { rate: None, width }, period).await?;
         println!("  capacity, {width} at a time: {tally}");
         ensure!(tally.goodput() > 0.0, "nothing was answered");
         Ok(tally.goodput())

@@ -143,7 +143,9 @@ impl<F: FnMut(bool)> FrameReader<F> {
         if body.bytes.len() + header.chunk_len > body.len {
             return Err(bad_frame());
         }
-        self.fill(&mut (&mut body.bytes).limit(header.chunk_len)).await
+        self.fill(&mut (&mut body.bytes).limit(header.chunk_len)).await?;
+        give_way(header.chunk_len).await;
+        Ok(())
     }
 
     /// Throws the frame's chunk away.
@@ -159,6 +161,13 @@ impl<F: FnMut(bool)> FrameReader<F> {
             (self.heard)(out.has_remaining_mut());
         }
         Ok(())
+    }
+}
+
+/// The runtime would let a task move 128 chunks in one turn, which takes longer than a whole cached search.
+async fn give_way(moved: usize) {
+    if moved >= CHUNK {
+        tokio::task::yield_now().await;
     }
 }
 
@@ -249,7 +258,7 @@ impl Outbox {
                     written => IoSlice::advance_slices(&mut unwritten, written),
                 }
             }
-            batch.clear();
+            give_way(batch.drain(..).map(|(_, chunk)| chunk.len()).sum()).await;
         }
     }
 }

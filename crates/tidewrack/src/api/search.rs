@@ -24,8 +24,8 @@ pub const MAX_LIMIT: usize = 10_000;
 pub const DEFAULT_LIMIT: usize = 20;
 const MAX_BUCKETS: usize = 10_000;
 const MAX_COUNTED_VALUES: usize = 1000;
-/// A longer query is parsed on the CPU pool, after the door.
-const SHORT_QUERY: usize = 1024;
+/// A longer query is parsed on the CPU pool, after the door, so that refusing it costs little.
+const SHORT_QUERY: usize = 128;
 /// A hit's memory, or its JSON, apart from its names and snippets.
 const HIT_BYTES: usize = 384;
 

@@ -1,0 +1,76 @@
+# Admission: separate budgets, fairness and the door
+
+## The problem
+
+A search spends most of its life waiting for the store and little of it computing, and needs memory throughout. One limit
+can't fit all three. Set high enough to hide the store's latency, it lets hundreds of finished reads reach the CPU at
+once; set low enough for the CPU, it leaves the cores idle. And whoever sends most gets most.
+
+What others do: Quickwit grants a download slot and estimated memory together, in one queue that knows no tenants, and
+only warns on overshoot. Lance bounds fetched bytes and has had several deadlocks from waiting while holding some. Scylla
+admits a read only while few need the CPU. Kubernetes gathers all of a request's seats before it starts.
+
+## One shared pool, against separate budgets
+
+`experiments/engine`, binary `pools`, runs the same synthetic searches on three designs: 4 cores, a store that answers
+every read in exactly 60 ms, 128 KiB read and 512 KiB decoded for each segment, and 2 ms of CPU on it. One run each, on a
+shared machine.
+
+| | one pool | one pool, 100 segments at a time | separate budgets |
+|---|---|---|---|
+| **600 searches at one instant** (2.6 s of CPU): top 20, p50 | 2,110 ms | 2,347 ms | 837-887 ms |
+| p99, retries included | 2,816 ms | 3,850 ms | 2,682-3,040 ms |
+| peak memory | 670 MiB | 87 MiB | 217 MiB |
+| **one team floods at 10x for 4 s**: a quiet team's cached search (1.1 ms unloaded), p50 | 5,781 ms | 25,627 ms | 1.1 ms |
+| its search that reads (63 ms unloaded), p50 | 18,321 ms | 25,710 ms | 63 ms |
+| the flood's own answers a second, of 100 possible | 93 | 71 | 89 |
+| their p99 | 39 s | 52 s | 2.0 s |
+| peak memory | 5,859 MiB | 170 MiB | 143 MiB |
+
+The single limit cures memory, but costs a quarter of the throughput and does nothing for the quiet team. Separate budgets
+do not shorten the burst's p99, which is its CPU time, and they refused a quarter of it once.
+
+## The fair queue
+
+Every budget has the same queue: start-time fair queueing over classes, then teams, charged afterwards for what was used.
+Within a team the least served request goes first. Pure least-attained service would run fourteen counts side by side and
+finish them all at the end, or refuse them all at 2 s. So service is compared in five coarse levels, oldest first within
+each, and every fourth turn goes to the team's oldest request.
+
+Memory and slots can't be taken back, so order is not enough. Each budget has headroom that only teams holding little may
+use. The rest is granted strictly in order, so that a request of 256 MiB is not starved by small ones.
+
+A slice of CPU can't be taken back either, and is as long as a cached search. So the pool's threads run at a low priority,
+and a few express threads at the normal one serve only teams that are behind. The operating system does the interrupting.
+
+## The door
+
+A search's cost is unknown when it arrives, and may be spent on other nodes. So the door does not estimate cost. It sets
+its number of places from the time that admitted requests spent queued inside. Counts have a door of their own: with one
+door, a team's backlog of counts is indistinguishable from a backlog of top-20s, which would hardly wait.
+
+What went wrong on the way:
+
+- **Waiters timed out.** Fair order let newcomers pass those already waiting, so at 2x overload 8% of refusals came after
+  1.3 s. Now a waiter who has waited as long as was expected is passed no more.
+- **Hints of 10 s for a backlog of 2.6 s.** The drain rate was taken as places over stay, but stays had been measured when
+  there were more places. The burst's p99 was 10.9 s. Little's law needs the number that were inside at the time.
+- **Short searches outvoted long ones.** They go first, so they meet the target in any crowd, and kept the door wide while
+  long ones waited 2 s and were refused. With counts of mixed cost, 28% of refusals at 2x came late. Now a miss stops
+  growth for a while, and in a lasting overload the queue outside is short. That left 0.4% in the same test.
+
+## What the real cluster added
+
+The engine was fair before the product was. Each of these came from `tidewrack-harness overload`, on a shared machine.
+
+| flood | other teams' median | cause | fix |
+|---|---|---|---|
+| cheap searches | 22x | HTTP, planning and calls between nodes were most of the cost, and ran on the runtime in order of arrival | all but the sockets runs on the pool: 1.5x |
+| the same | goodput fell from 7,950 to 1,340 a second | 40,000 refusals a second took the cores | a team's refusals go out at 2,000 a second a core at most: 6,170 |
+| 10,000 hits | unharmed, but 10 answers a second | coordinators held the memory that their own segment searches waited for | steps have a share of their own: 190 |
+| tiny spans, 4 GiB | 4-16x | the ledger searched every recent part for every span, on Raft's thread: 84% of the nodes' CPU | a Bloom filter for each part |
+
+Slowing refusals is a real trade. A refusal should take under 10 ms, and goodput should hold at any overload, but a client
+that ignores hints can send more than a node can even refuse. Beyond that rate we keep the goodput. I had first planned
+to move a flooding team's connections to a second runtime of low priority. That would have punished every team behind the
+same proxy, and left sockets to the store registered with the slow runtime, so it was not built.
