@@ -52,10 +52,26 @@ Silence is remembered after the caller gives up, or Raft's short timeouts would 
 | until the call fails | 411 ms | 460 ms | 495 ms |
 | from SIGCONT until it is no longer suspect | 1 ms | 2 ms | 48 ms |
 
-The kernel repeats a lost SYN after a second, so a dial starts a new attempt every 100 ms. That path, and a really
-saturated link, were not timed here: loopback drops nothing.
+The kernel repeats a lost SYN after a second, so a dial starts a new attempt every 100 ms. With every packet dropped
+(`transport shaped`, 36 times), a call failed after 456 to 509 ms, and the peer recovered 4 to 101 ms after the link did.
 
 1,000 idle connections took 25 KB each for both ends, and 0.4 ms of CPU in 5 s.
+
+## On a full link
+
+`transport shaped` holds loopback to 95 MB/s with a 100 ms queue that both directions share, and sends to one node for
+10 s. One sender of 64 MB bodies, or eight of 20 MB, got 90 to 94 MB/s with no failure. Many senders showed a flaw:
+
+| 64 senders of 1 MB | useful MB/s | calls failed as silent |
+|---|---|---|
+| always send at once (one run) | 51 | 24 of 549 |
+| ask first for 2 s after being told to wait (two runs; kept) | 89 | 2 of 1,784 |
+| that, and more patience for a peer that was lately slow (two runs) | 89 | 1 of 1,792 |
+
+Bodies that arrive slowly fill the room, so most new ones were thrown away and crossed the link twice. I had assumed
+that running out of room would be rare. The few failures left are presumably a ping and its retransmission both
+dropped. More patience made no difference that these runs can show, and would slow real failovers, so it was left out.
+A live peer can therefore still be failed, rarely, on a link that is losing packets; callers retry elsewhere.
 
 ## TLS without certificates
 

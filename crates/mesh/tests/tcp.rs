@@ -305,6 +305,9 @@ async fn requests_wait_for_room_without_blocking_other_services() {
     for call in calls {
         assert_eq!(call.await.unwrap().unwrap(), body.slice(body.len() - 8..));
     }
+    // The peer was crowded just now, so these are offered first.
+    let replies = join_all((0..4).map(|_| a.call(b.local(), ECHO, Lane::Bulk, body.clone()))).await;
+    assert!(replies.into_iter().all(|reply| reply == Ok(body.clone())));
 }
 
 #[tokio::test]

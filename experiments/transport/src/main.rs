@@ -1,6 +1,7 @@
 //! `cargo run --release` prints the tables of `journal/calls-between-nodes.md` and `journal/span-journal.md`.
 
 mod over_h2;
+mod shaped;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -138,7 +139,10 @@ async fn journal(streams: u128, huge: bool) -> Result<()> {
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
-    if std::env::args().nth(1).is_some() {
+    if std::env::args().any(|arg| arg == "shaped") {
+        return shaped::measure().await;
+    }
+    if std::env::args().any(|arg| arg == "peer") {
         let net = node(false).await?;
         println!("{}", net.local());
         return std::future::pending().await;

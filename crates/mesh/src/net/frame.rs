@@ -50,11 +50,13 @@ pub(super) enum Kind {
     Ping,
     /// I am.
     Pong,
+    /// The length of a request, which will be sent once there is room.
+    Offer,
 }
 
-const KINDS: [Kind; 10] = {
+const KINDS: [Kind; 11] = {
     use Kind::*;
-    [Call, Reply, More, Refuse, Crashed, Cancel, Wait, Go, Ping, Pong]
+    [Call, Reply, More, Refuse, Crashed, Cancel, Wait, Go, Ping, Pong, Offer]
 };
 
 #[derive(Debug, Clone, Copy)]
@@ -198,6 +200,12 @@ impl Outbox {
         let mut queues = self.queues.lock();
         if body.len() <= CHUNK { &mut queues.short } else { &mut queues.long }.push_back((header, body));
         drop(queues);
+        self.filled.notify_one();
+    }
+
+    pub fn offer(&self, service: u16, call: u64, body_len: usize) {
+        let header = Header { kind: Kind::Offer, service, call, body_len, chunk_len: 0 };
+        self.queues.lock().short.push_back((header, Bytes::new()));
         self.filled.notify_one();
     }
 

@@ -4,16 +4,22 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use super::frame::{FrameReader, Header, Kind, Outbox, Partial, ReadHalf, bad_frame};
 use super::{Addr, NetError};
 
 /// Calls in progress on one connection. More are refused, which bounds both ends' queues.
 pub(super) const MAX_CALLS: usize = 16_384;
+
+/// For this long after the peer had no room, longer requests are offered before they are sent.
+const CROWDED_FOR: Duration = Duration::from_secs(2);
+const WORTH_OFFERING: usize = 32 << 10;
 
 type Answer = Result<Bytes, NetError>;
 
@@ -33,6 +39,7 @@ struct Calls {
     last_id: u64,
     waiting: HashMap<u64, Waiting>,
     closed: Option<NetError>,
+    crowded_at: Option<Instant>,
 }
 
 struct Waiting {
@@ -84,8 +91,13 @@ impl Link {
         let id = calls.last_id;
         let (caller, answer) = oneshot::channel();
         calls.waiting.insert(id, Waiting { caller, service, request: request.clone(), reply: None });
+        let crowded = calls.crowded_at.is_some_and(|at| at.elapsed() < CROWDED_FOR);
         drop(calls);
-        self.outbox.send(Kind::Call, service, id, request);
+        if crowded && request.len() >= WORTH_OFFERING {
+            self.outbox.offer(service, id, request.len());
+        } else {
+            self.outbox.send(Kind::Call, service, id, request);
+        }
         Ok(Ticket { link: self.clone(), id, answer })
     }
 
@@ -121,14 +133,17 @@ impl Link {
                 }
                 _ if header.chunk_len > 0 => return Err(bad_frame()),
                 Kind::Crashed => self.finish(header.call, Err(NetError::unreachable(&self.peer, "its handler failed"))),
-                Kind::Wait => self.outbox.withdraw(header.call),
+                Kind::Wait => {
+                    self.calls.lock().crowded_at = Some(Instant::now());
+                    self.outbox.withdraw(header.call);
+                }
                 Kind::Go => {
                     if let Some(call) = self.calls.lock().waiting.get(&header.call) {
                         self.outbox.send(Kind::Call, call.service, header.call, call.request.clone());
                     }
                 }
                 Kind::Pong => {}
-                Kind::Call | Kind::Cancel | Kind::Ping => return Err(bad_frame()),
+                Kind::Call | Kind::Offer | Kind::Cancel | Kind::Ping => return Err(bad_frame()),
             }
         }
     }

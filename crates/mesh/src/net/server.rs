@@ -1,7 +1,8 @@
 //! The answering end of connections, and the limit on the memory that requests take.
 //!
 //! A connection is always read, so that pings, cancellations and other services' calls get through. A request is sent
-//! without asking first. If there is no room for it, it is thrown away, and asked for again once there is.
+//! without asking first. If there is no room for it, it is thrown away, and asked for again once there is; for a
+//! while its sender then asks first.
 
 use std::collections::HashMap;
 use std::io;
@@ -161,6 +162,13 @@ impl Connection {
         let header = reader.header().await?;
         let request = match header.kind {
             Kind::Call => self.admit(&header),
+            Kind::Offer => {
+                if let Some(Request { room, .. }) = self.admit(&header) {
+                    self.calls.lock().insert(header.call, Stage::Invited(room));
+                    self.outbox.tell(Kind::Go, header.call);
+                }
+                None
+            }
             Kind::More => self.resume(header.call),
             Kind::Cancel => {
                 self.calls.lock().remove(&header.call).into_iter().for_each(Stage::cancel);
