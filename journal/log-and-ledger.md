@@ -27,7 +27,7 @@ committed. Instead the coordinator sends the sequence number of each batch with 
 can be sealed before the request commits. With a 1 GiB limit that can't stay in memory. Since any holder must be able to
 rebuild a tail from its journal anyway, the writer can too, and a retired tail may be dropped. The same rule covers a store
 outage. It also decided against standby tails on the other holders, which would have tripled the CPU of tokenizing: an
-extent is capped at 16 MB of distinct text instead, so that a rebuild is short.
+extent is capped instead, so that a rebuild is short. `scaling.md` says why that cap went from 16 MB of distinct text to 40.
 
 **An exact resend loses.** By the contract the copy saved last stands when end times are equal. Taken literally, importing
 a file twice puts a mark on every sealed copy, and each mark stays in the ledger until its segment is rewritten. Each
@@ -37,7 +37,7 @@ One mark a span was still too much: with a request of a million small spans sent
 took a node of 1 GiB to 2,521 MiB. So a batch in which nothing stands is now committed as void, with no marks. Leaving it
 uncommitted would have been simpler, but a proposal that arrives twice and late could then have made it stand.
 
-**The floor trails sealing by 3 s.** With the floor raised at the swap, every write that had checked a moment earlier would be
+**The floor trails sealing by 4 s.** With the floor raised at the swap, every write that had checked a moment earlier would be
 refused, and the next would wait for the new segment's fingerprints from the store. With the lag, a writer goes on checking
 against the older list of segments while it loads the new fingerprints in the background.
 
@@ -62,3 +62,12 @@ no more than twice that rate. A clock that jumps a year ahead expires spans a fe
 **A seal does not apply a replacement that is itself unsealed.** Otherwise a restore from the bucket could find the old copy
 marked as replaced and the new one gone, and a flushed span would vanish. Such marks stay in the ledger, and the repair after
 a restore drops those whose newer copy did not survive. The lost-majority override uses the same repair.
+
+## The baseline
+
+Commit `81b655d`, tagged `baseline`, is the first on which the burst ran end to end, and later work is measured against it.
+It already has pieces and directories: the format was laid out for them, and building it without would have meant building it
+twice. So it is a harder baseline than an index of whole values would be.
+
+Its first figures, on a machine with a load average near 100, with every answer exact: on real traces the top-20 p99 was
+207-250 ms; on 2-3 GB of generated ones with over 3,000 segments it was 594-676 ms, and 594-1,263 ms with a count.

@@ -1,0 +1,85 @@
+# Scaling to a hundred machines
+
+Each section is a bottleneck in the order that it was met. The machines are virtual, with two cores each and tunnelled
+links; their speed differs by up to 2x and changes from minute to minute, so a difference of a tenth means nothing. The
+load is `tidewrack-harness fleet`: 900 teams, 15 MB/s and 300 agents for each node. `docs/scale.md` has the final figures.
+
+## 0. On one machine
+
+A hundred processes formed a cluster in 2 s, moved 80 seats to their places, and idled at 0.4% of a core each (1.7% at
+most). One group with 400 TB of records (99,558 segments, each with a directory of its own, the worst case) checkpoints to
+17 MB in 57 ms. A tick takes 0.8 ms, and the largest team's catalog 3 ms and merge plan 9 ms. I had expected the ledger's
+size to need work. It needed none; all the trouble was in the write path.
+
+## 1. Extents closed before a trace came back
+
+The first run, 10 nodes at 150 MB/s, stored 26% of its input, though only a fifth of the text is distinct and that
+compresses threefold. Each node sent and received 28 MB/s for its 15 MB/s of input, and spent 23 ms of pool CPU on each MB
+of ingest and 20 on upkeep.
+
+The single-machine benchmarks have 32 agents a team, so a trace's next model call comes a moment later. With 3,000 agents
+it comes seconds later. A writer kept 64 MB of open text in all, to bound the rebuilding after its death, and so its extents
+lasted about 8 s: most calls met an extent that had never seen their history. Everything downstream paid for it twice.
+
+| | Before | After |
+|---|---|---|
+| text in one extent | 16 MB | 40 MB |
+| open text of a writer | 32 MB a core | 32 MB for each core of the other holders, who share the rebuilding |
+| memory for tails above the first GiB | 14% | 24% |
+| which extent goes when space is short | the largest | the largest by size times age |
+| ingest CPU on the pool | 23 ms a MB | 13 ms a MB |
+| bytes that a node receives | 28 MB/s | 17 MB/s |
+
+The "after" column is from 30 nodes at the same load for each, and includes section 2. Passed over: priming a new extent
+with the last one's text. It saves replication, but each segment must still index and store all the pieces that it uses.
+
+## 2. Hashing leaves one writer at twice the mean
+
+In that first run one node, which also lost 15% of its time to the hypervisor, fell behind. Its retired tails were dropped
+after 5 s to make room, then rebuilt for sealing: 320 rebuilds, against 2 to 22 on the others. That made it slower still,
+and acknowledgments reached 111 s.
+
+- Slots went from 6 to 3 MB/s, so that a node's load is a sum of more and smaller parts.
+- A writer more than 20% above the mean asks the ledger to steer one team away (`write/balance.rs`). I weighed weights in
+  the roster instead; each change of a weight would make every node rank again, and moves teams that are not the problem.
+- A tail is dropped only after 20 s, so back-pressure comes before thrashing.
+
+On 30 nodes, ingest CPU then ranged from 13.5 to 24.6 s a node, with at most one rebuild on any, at 450 MB/s.
+
+## 3. Searches waited for large spans, and for seals in step
+
+On 30 nodes the burst's p99 was 1,180 ms. All extents had opened together and were sealed together, so lifetimes now vary
+by 40%; that run gave 643 ms. The log of slow searchers then showed three more causes:
+
+- A tail's lock was held while a 20 MB span was tokenized. A large team has dozens of tails, so one was usually busy. The
+  work now happens outside the lock or in 1-2 ms slices.
+- A search that planned just before a swap found the writer's tail gone, and made the next holder rebuild all of it. A sealed
+  tail now stays for a few seconds.
+- Six large merges ran at once on a two-core node. There is now one for each core but the first.
+
+## 4. A team that starts fast never got wider
+
+The first run on 100 nodes failed outright. The largest team began at 200 MB/s with one writer. Requests timed out in its
+queue, so almost nothing was committed: 5,583 spans in all. The ledger set a team's width from committed bytes, and so saw a
+small team. On 30 nodes the same start had cost 6 s and hidden the flaw.
+
+A writer now reports what it is offered (`write/inflow.rs`), and refuses at once when half a second of work is waiting. A
+gateway whose last request failed asks the ledger for the width, where before it learned that only from a commit. The same
+start then cost 1.9 s at p99 in the first ten seconds, and the rate was held from the first second.
+
+## 5. Some machines are always sick
+
+Of 100 machines, about ten at any time lost a quarter of their CPU to the hypervisor or to kernel threads. Every search of a
+wide team waits for the slowest. A node whose small writes take five times the median now asks to rest
+(`members/lag.rs`).
+
+My first version let any node rest, up to a quarter by its own stale count. Under a flood many asked in the same second; the
+others took their work and asked in turn, and ingest fell from 1.5 to 0.66 GB/s. Now the root leader grants rests, to the
+slowest tenth at most.
+
+## 6. Messages cost more than bytes
+
+A write is about 30 messages and 10 fsyncs, half of them Raft's. In a profile of one node, sockets, tunnels and the kernel's
+disk threads took four times the CPU of the index. Group leaders had all that on top of a writer's load, and most slow
+searches on 100 nodes were slow read barriers at three of the sixteen. Commands now leave together every 4 ms while others are
+uncommitted, which leaves a lone command as quick as before.
