@@ -14,6 +14,10 @@ const TAIL: u64 = 8_192;
 
 fn files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
+    // A node that votes in no group may have no folder for one.
+    if !folder.exists() {
+        return Ok(found);
+    }
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
         if path.is_dir() { found.extend(files(&path)?) } else { found.push(path) }
@@ -39,7 +43,7 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Cuts the end off the file that each log wrote last, or flips a bit there. Each log is hit two times in three.
+/// Cuts the end off the file that each log wrote last, or flips a bit there. One log of the three is spared.
 pub fn damage_logs(data: &Path, tear: bool, rng: &mut Rng) -> io::Result<()> {
     let spared = rng.below(LOGS.len());
     for (_, log) in LOGS.iter().enumerate().filter(|&(index, _)| index != spared) {
