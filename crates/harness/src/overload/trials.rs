@@ -43,7 +43,7 @@ impl<'a> Stage<'a> {
     pub async fn new(bench: &'a Bench, options: &'a Options) -> anyhow::Result<Stage<'a>> {
         ensure!(bench.teams.len() >= 2, "a flood needs at least two teams");
         let spans: Vec<_> = bench.spans[1..].iter().take(5).collect();
-        let (activity, counts) = (vec![1.0 / spans.len() as f64; spans.len()], (QUIET_SEARCHES, usize::MAX));
+        let (activity, counts) = (vec![1.0 / spans.len() as f64; spans.len()], (QUIET_SEARCHES, 10));
         let mut asks = block_in_place(|| queries::mix(&spans, &activity, &Kind::ALL, counts, bench.run))?;
         asks.iter_mut().for_each(|ask| (ask.team, ask.search.count) = (ask.team + 1, false));
         let quiet = Arc::new(Searches::load(&bench.teams, asks));

@@ -2,7 +2,9 @@
 
 use std::{
     pin::Pin,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -15,6 +17,12 @@ use super::{
     QUANTUM, SMALL_BODY,
     lobby::{Busy, Debt},
 };
+
+/// Throwing refused bodies away as fast as they come would take the threads that serve everyone else. So after each so
+/// many bytes a body rests this long for each other one being drained, which comes to 250 MB/s in all.
+const DRAIN_STEP: (usize, Duration) = (512 << 10, Duration::from_millis(2));
+const LONGEST_REST: Duration = Duration::from_secs(1);
+static DRAINING: AtomicU32 = AtomicU32::new(0);
 
 /// A request's body.
 pub struct Upload {
@@ -43,8 +51,20 @@ impl Upload {
     }
 
     async fn drain(mut self) {
+        DRAINING.fetch_add(1, Relaxed);
+        let _draining = scopeguard::guard((), |()| _ = DRAINING.fetch_sub(1, Relaxed));
+        let mut rested_at = 0;
         // Well past the limit, so that a client whose request is too large gets to hear that.
-        while self.received < 4 * MAX_REQUEST_BYTES && self.frame().await.is_some() {}
+        while self.received < 4 * MAX_REQUEST_BYTES && self.frame().await.is_some() {
+            let others = DRAINING.load(Relaxed) - 1;
+            if let Some((_, busy)) =
+                self.open.as_ref().filter(|_| others > 0 && self.received > rested_at + DRAIN_STEP.0)
+            {
+                let _for_hypers_buffer = busy.0.debt();
+                tokio::time::sleep((DRAIN_STEP.1 * others).min(LONGEST_REST)).await;
+                rested_at = self.received;
+            }
+        }
     }
 }
 
