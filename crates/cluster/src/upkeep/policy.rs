@@ -13,8 +13,6 @@ const MAX_INPUTS: usize = 32;
 /// Tiers of distinct text: each one's upper end, and how many of its segments are merged at once. Small merges cost
 /// little and are done early. Sealing makes segments of up to about 40 MB, whose bytes are then merged twice.
 const TIERS: [(u64, usize); 5] = [(512 << 10, 4), (4 << 20, 6), (64 << 20, 12), (768 << 20, 8), (u64::MAX, 3)];
-/// The fewest segments of a quiet team, and the least distinct text, worth merging before their tiers are full.
-const LEFTOVERS: (usize, u64) = (3, 4 << 20);
 /// Marks that a team may leave in the ledger before the segments that they name are rewritten.
 const MAX_MARKS: usize = 1_000;
 /// How many directories a team keeps of segments that will not be merged again, and of others. A search reads each.
@@ -49,7 +47,7 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     let mut due = directory_merges(view, caps, &busy);
     let mut free: Vec<&Sealed> = view.segments.values().map(|sealed| &**sealed).collect();
     free.retain(|sealed| !sealed.damaged && !busy.contains(&sealed.id()));
-    for run in runs(&free, view, caps) {
+    for run in runs(&free, view.settings.compact_through, caps) {
         busy.extend(&run);
         due.push(Inputs::Segments(run));
     }
@@ -58,16 +56,13 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     due
 }
 
-/// Runs of segments of one tier that are neighbours in time. Those that an operator had compacted are a tier of their
-/// own, together with the leftovers of a team that has stopped writing, whose tiers would never fill.
-fn runs(free: &[&Sealed], view: &View, caps: &Caps) -> Vec<Vec<u128>> {
-    let open: Vec<_> = free.iter().map(|sealed| &sealed.segment).filter(|segment| !caps.is_final(segment)).collect();
-    let leftover = view.extents.is_empty().then(|| largest_leftover(&open)).flatten();
+/// Runs of segments of one tier that are neighbours in time. Those that an operator had compacted are a tier of their own.
+fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
     let mut tiers = BTreeMap::<Option<usize>, Vec<&Segment>>::new();
-    for segment in open {
+    for sealed in free.iter().filter(|sealed| !caps.is_final(&sealed.segment)) {
+        let segment = &sealed.segment;
         let by_size = TIERS.partition_point(|&(end, _)| end < segment.text_bytes);
-        let forced = segment.last_saved <= view.settings.compact_through || Some(segment.text_bytes) <= leftover;
-        tiers.entry((!forced).then_some(by_size)).or_default().push(segment);
+        tiers.entry((segment.last_saved > compact_through).then_some(by_size)).or_default().push(segment);
     }
     let ids = |run: &[Segment]| run.iter().map(|segment| segment.object.id).collect();
     let mut runs = Vec::new();
@@ -84,21 +79,6 @@ fn runs(free: &[&Sealed], view: &View, caps: &Caps) -> Vec<Vec<u128>> {
         runs.extend((run.len() >= tier.map_or(2, |tier| TIERS[tier].1)).then(|| ids(&run)));
     }
     runs
-}
-
-/// The distinct text of the largest segment that is worth merging with all the smaller ones. Its size must at least
-/// double, so that a team that writes a little now and then doesn't have the same bytes merged every time.
-fn largest_leftover(segments: &[&Segment]) -> Option<u64> {
-    let mut sizes: Vec<u64> = segments.iter().map(|segment| segment.text_bytes).collect();
-    sizes.sort_unstable();
-    let (mut smaller, mut largest) = (0, None);
-    for (count, size) in sizes.into_iter().enumerate() {
-        if count + 1 >= LEFTOVERS.0 && smaller + size >= LEFTOVERS.1 && size <= smaller {
-            largest = Some(size);
-        }
-        smaller += size;
-    }
-    largest
 }
 
 /// Segments that should be written again by themselves.
@@ -179,18 +159,4 @@ fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize
 /// A directory, and which of its columns still have a segment.
 pub fn live_columns(view: &View, listing: &Listing) -> (Directory, Vec<bool>) {
     (listing.directory.clone(), listing.segments.iter().map(|id| view.segments.contains_key(id)).collect())
-}
-
-#[test]
-fn leftovers_are_merged_only_if_the_largest_doubles() {
-    let largest = |sizes: &[u64]| {
-        let mut segments = vec![Segment::placeholder(tidewrack_index::Object { id: 1, len: 1 }); sizes.len()];
-        segments.iter_mut().zip(sizes).for_each(|(segment, &size)| segment.text_bytes = size << 20);
-        largest_leftover(&segments.iter().collect::<Vec<_>>()).map(|size| size >> 20)
-    };
-    assert_eq!(largest(&[10, 10]), None);
-    assert_eq!(largest(&[1, 1, 1]), None);
-    assert_eq!(largest(&[100, 10, 10]), None);
-    assert_eq!(largest(&[100, 10, 15, 10]), Some(15));
-    assert_eq!(largest(&[100, 60, 50, 1]), Some(100));
 }

@@ -13,9 +13,6 @@ use crate::{
 
 /// A part is no larger, unless one span is.
 pub const PART_BYTES: usize = 4 << 20;
-/// A lane takes one part at a time, and a span over this size would hold up the small requests behind it. Such spans
-/// have lanes of their own, numbered from this on.
-const LARGE_SPANS: (usize, u32) = (1 << 20, 1 << 16);
 
 /// One of a team's open extents: a node, and one of its lanes.
 #[derive(Debug, Clone, PartialEq)]
@@ -53,13 +50,13 @@ pub fn settle(spans: &mut Vec<Span>) {
 pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
     let slot_hashes: Vec<_> = slots.iter().map(|slot| mix(Placement::hash(&slot.node), slot.lane.into())).collect();
     let mut origins = HashMap::new();
-    let mut order: Vec<((usize, bool), u32, u32)> = (0..)
+    let mut order: Vec<(u32, u32, u32)> = (0..)
         .zip(spans)
         .map(|(at, span)| {
             let trace = xxh3_64(&span.key.trace.0);
             let slot = (0..slots.len()).max_by_key(|&slot| mix(slot_hashes[slot], trace)).unwrap_or(0);
             let next = origins.len() as u32;
-            ((slot, span.body.len() > LARGE_SPANS.0), *origins.entry(Arc::as_ptr(&span.origin)).or_insert(next), at)
+            (slot as u32, *origins.entry(Arc::as_ptr(&span.origin)).or_insert(next), at)
         })
         .collect();
     order.sort_unstable();
@@ -78,8 +75,7 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
                 piece.bytes += added;
             }
             None => {
-                let (Slot { node, lane }, large) = (slots[slot.0].clone(), slot.1);
-                let slot = Slot { node, lane: if large { LARGE_SPANS.1 + lane } else { lane } };
+                let slot = slots[slot as usize].clone();
                 pieces.push(Piece { slot, spans: vec![at], bytes: span.body.len() + origin_bytes });
             }
         }
