@@ -81,6 +81,10 @@ impl Core {
         for (group, voters) in (0..).zip(placement.roster.voters.iter()) {
             let caught_up =
                 if group == self.charter.groups { self.root.caught_up(0) } else { self.ledgers.caught_up(group) };
+            let serving = placement.roster.members.get(&self.me).is_some_and(|member| member.takes_work());
+            if serving && voters.len() < placement.replicas && !voters.contains(&self.me) {
+                return Err(format!("waiting for group {group} to get its voters"));
+            }
             if voters.contains(&self.me) && !caught_up {
                 return Err(format!("catching up with group {group}"));
             }
