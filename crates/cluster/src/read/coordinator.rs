@@ -133,10 +133,10 @@ impl Core {
             by_trace: request.by_trace,
             ..plain_search(request.query.clone(), request.filter.clone(), request.order, request.limit)
         };
-        let began = Instant::now();
+        let began = Instant::now().checked_sub(*spent).unwrap_or_else(Instant::now);
         let snapshot = Snapshot::take(self, caller, work, cursor.map(|cursor| cursor.snapshot));
-        let mut snapshot = in_time(began + DEADLINE.saturating_sub(*spent), snapshot).await?;
-        let deadline = snapshot.deadline(began) - *spent;
+        let mut snapshot = in_time(began + DEADLINE, snapshot).await?;
+        let deadline = snapshot.deadline(began);
         let plans = async {
             for replans in 0.. {
                 match snapshot.reply(&search, request.snippets).await {

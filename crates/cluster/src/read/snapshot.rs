@@ -30,6 +30,8 @@ use crate::{
 /// Planning again stops after this long, unless the team's layout keeps changing.
 const PATIENCE: Duration = Duration::from_millis(1_500);
 const REPLANS: usize = 8;
+/// Time enough for a group to replace its leader.
+const ELECTION: Duration = Duration::from_secs(1);
 /// A request meets several waits, each with a limit of its own. Together they must leave time to refuse within five seconds.
 pub const DEADLINE: Duration = Duration::from_millis(4_700);
 /// A request to a large team may have real work for longer: another second for each of these many bytes or segments.
@@ -94,7 +96,9 @@ impl Snapshot {
             return Err(fault);
         }
         self.core.metrics.replans.inc();
-        let newer = Self::take(&self.core, &self.caller, &self.work, Some(self.sequence)).await?;
+        // A large team's request has more time for its data, but not for finding a majority.
+        let limit = (began + DEADLINE).max(Instant::now() + ELECTION);
+        let newer = in_time(limit, Self::take(&self.core, &self.caller, &self.work, Some(self.sequence))).await?;
         if newer.current.view.layout == self.current.view.layout {
             if began.elapsed() > PATIENCE {
                 return Err(fault);

@@ -281,6 +281,10 @@ where
             )) => {
                 return Err(StoreError::failed(error));
             }
+            // A multipart upload that the store has lost won't come back. Its job had better start again.
+            Ok(Err(error @ object_store::Error::NotFound { .. })) if start.elapsed() > PATIENCE / 10 => {
+                return Err(StoreError::failed(error));
+            }
             Ok(Err(error)) => StoreError::failed(error),
             Err(_) => {
                 allowed *= 2;
