@@ -187,12 +187,7 @@ impl Core {
     ) -> Outcome<Told> {
         let tail = match &target.stored {
             Stored::Extent { id, saved } => Some(Arc::new(self.tail(question.team, *id, saved.len() as u32).await?)),
-            Stored::Segment(segment) => {
-                if matches!(&question.operation, Operation::Search(search) if search.limit > 0) {
-                    self.touch(segment);
-                }
-                None
-            }
+            Stored::Segment(_) => None,
         };
         let operation = |io: Arc<Reader>| {
             let (question, target, tail) = (question.clone(), target.clone(), tail.clone());

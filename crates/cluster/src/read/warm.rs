@@ -1,7 +1,7 @@
 //! Gets segments' footers and tables to their searchers before a search needs them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -25,13 +25,9 @@ use crate::{
 const QUEUE: usize = 50_000;
 /// A node prefetches this many segments a second, and this many bytes, at most.
 const PACE: (u64, u64) = (400, 40 << 20);
-/// Tables that a search finds cold are fetched in parts of this size, side by side. Far shorter ones are left to it.
-const PART: u64 = 512 << 10;
 
 #[derive(Default)]
 pub struct Queue {
-    /// The large segments that searches have come to.
-    touched: Mutex<BTreeSet<u128>>,
     waiting: Mutex<VecDeque<(Object, Range<u64>)>>,
     added: Notify,
 }
@@ -72,27 +68,6 @@ pub async fn prefetch(core: Arc<Core>) {
 }
 
 impl Core {
-    /// Called as a search of a segment begins. The first has its tables fetched while it reads the footer and the
-    /// postings, since each table would otherwise cost it a round of its own.
-    pub(super) fn touch(&self, segment: &Segment) {
-        let (Object { id, len }, hot) = (segment.object, segment.hot());
-        if hot.end - hot.start < PART / 4 {
-            return;
-        }
-        let mut touched = self.reading.warming.touched.lock();
-        if touched.len() == QUEUE {
-            touched.clear();
-        }
-        if touched.insert(id) {
-            drop(touched);
-            // The tables that are needed first lie last.
-            for part in (0..(hot.end - hot.start).div_ceil(PART)).rev() {
-                let start = hot.start + part * PART;
-                self.engine.prefetch(object_maker(id).0, id, len, start..hot.end.min(start + PART));
-            }
-        }
-    }
-
     /// Tells the searchers of these segments to prefetch them. It is only a hint, so failures are ignored.
     pub async fn warm(&self, view: &View, catalog: &Catalog, segments: impl Iterator<Item = &Segment>) {
         let placement = self.placement();
