@@ -77,7 +77,7 @@ pub fn run(seed: u64) -> Report {
             nemesis.run(&kinds, gap_ms / 4, seconds(2)).await;
         }
         // A founder that has not stored its first state yet looks like one that lost it.
-        let overrides = u64::from(revive(&world, nemesis.disks_lost.get() > 0).await);
+        let overrides = u64::from(revive(&world, world.destroyed() || nemesis.disks_lost.get() > 0).await);
         add_teams(&world, *rng.pick(&[1, 1, 2])).await;
         if rng.chance(0.01) {
             // Only with age are replaced copies dropped.
