@@ -57,18 +57,22 @@ What went wrong on the way:
   there were more places. The burst's p99 was 10.9 s. Little's law needs the number that were inside at the time.
 - **Short searches outvoted long ones.** They go first, so they meet the target in any crowd, and kept the door wide while
   long ones waited 2 s and were refused. With counts of mixed cost, 28% of refusals at 2x came late. Now a miss stops
-  growth for a while, and in a lasting overload the queue outside is short. That left 0.4% in the same test.
+  growth for a while, and in a lasting overload the queue outside is short. That left 0.4% in the next run, and 1-7% in later ones.
 
 ## What the real cluster added
 
-The engine was fair before the product was. Each of these came from `tidewrack-harness overload`, on a shared machine.
+The engine was fair before the product was. Each of these came from `tidewrack-harness overload`, mostly in single runs on a
+shared machine.
 
 | flood | other teams' median | cause | fix |
 |---|---|---|---|
 | cheap searches | 22x | HTTP, planning and calls between nodes were most of the cost, and ran on the runtime in order of arrival | all but the sockets runs on the pool: 1.5x |
 | the same | goodput fell from 7,950 to 1,340 a second | 40,000 refusals a second took the cores | a team's refusals go out at 2,000 a second a core at most: 6,170 |
-| 10,000 hits | unharmed, but 10 answers a second | coordinators held the memory that their own segment searches waited for | steps have a share of their own: 190 |
-| tiny spans, 4 GiB | 4-16x | the ledger searched every recent part for every span, on Raft's thread: 84% of the nodes' CPU | a Bloom filter for each part |
+| 10,000 hits | unharmed, but 10 answers a second | coordinators held the memory that their own segment searches waited for | steps have a share of their own, and a hit reserves less: 190 |
+| tiny spans, 4 GiB | 4-16x | the ledger searched every recent part for every span, on Raft's thread: 84% of the nodes' CPU | a Bloom filter for each part: 1.3x |
+| reads of a 1 GB trace, 4 GiB | 2.1-2.7x | a connection between nodes could move 32 MB in one turn on the runtime | it yields after each chunk, and the pool asks the kernel for long slices, which shorter ones interrupt: 1.2x (not measured apart) |
+| 1,000 refused uploads | 15x | their bodies were drained at full speed | draining is paced: 1.1-1.8x |
+| costly counts at 30x | goodput 53-68% | queries of up to 1 KiB were parsed before the door | 128 bytes: 95-103% |
 
 Slowing refusals is a real trade. A refusal should take under 10 ms, and goodput should hold at any overload, but a client
 that ignores hints can send more than a node can even refuse. Beyond that rate we keep the goodput. I had first planned

@@ -27,9 +27,9 @@ are still there. After another team cycles through 50,000 protected pages, so ar
 
 ### Borrowing
 
-At a limit of 1 GiB the fixed needs leave 16 MiB for the cache: one ingest request of 256 MiB must fit, and so must a
+At a limit of 1 GiB the fixed needs leave 8 MiB for the cache: one ingest request of 256 MiB must fit, and so must a
 span of 64 MiB, sealing and the tails. But those budgets are nearly always idle. So the cache borrows up to two thirds of
-them, 440 MiB in all, and a reservation evicts what it needs before it returns. Lending between searches, ingest and upkeep
+them, 456 MiB in all, and a reservation evicts what it needs before it returns. Lending between searches, ingest and upkeep
 was passed over: the cache can give memory back at once, and they can't.
 
 Every read copies its ranges out of the cache. Handing out slices would save about a microsecond a page, but an evicted

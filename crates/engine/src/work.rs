@@ -98,10 +98,11 @@ impl Work {
         self.engine.door(self.account.class).hint(&self.account, WAIT_LIMIT / 2)
     }
 
-    /// Starts the count toward being overdue again. A streamed reply calls it for each part, since refusing it midway
-    /// would waste all that it has sent.
+    /// Starts the count toward being overdue again, and puts the request ahead of its team's newer ones. A streamed
+    /// reply calls it for each part, since refusing it midway would waste all that it has sent.
     pub fn delivered(&self) {
         self.account.forgive_waits();
+        self.account.forget_service();
     }
 
     /// Reads ranges of the object `id`, which has `len` bytes, in one round trip. They come back verified, in the order
