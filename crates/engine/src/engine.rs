@@ -117,7 +117,7 @@ impl Engine {
 
     /// Adds metrics of each budget's use, queueing and refusals.
     pub fn register(&self, registry: &mut Registry) {
-        registry.register_collector(Box::new(Metrics(Arc::downgrade(&self.0))));
+        registry.sub_registry_with_prefix("tidewrack").register_collector(Box::new(Metrics(Arc::downgrade(&self.0))));
     }
 
     pub(crate) fn door(&self, class: Class) -> &Arc<Door> {

@@ -99,7 +99,7 @@ async fn a_request_waits_under_two_seconds_in_all_but_upkeep_waits_on() {
     let (mut registry, mut text) = (Registry::default(), String::new());
     engine.register(&mut registry);
     encode(&mut text, &registry).unwrap();
-    assert!(text.contains("overdue_refusals_total{class=\"ingest\"} 1"), "{text}");
+    assert!(text.contains("tidewrack_overdue_refusals_total{class=\"ingest\"} 1"), "{text}");
     assert!(text.contains("budget_waiting{budget=\"upkeep_bytes\"} 0"), "{text}");
 }
 

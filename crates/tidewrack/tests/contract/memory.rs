@@ -101,7 +101,7 @@ fn all_that_a_request_held_is_free_once_its_client_leaves() {
     let team = cluster.team();
     let spans = (1..=40).map(|number| protobuf_span(1, number, BytesValue(vec![number as u8; 1 << 20])));
     assert_eq!(team.export(PROTOBUF, "identity", protobuf_request(spans.collect()).encode_to_vec()).status, 200);
-    let used = |name: &str| cluster.metric(&format!(r#"budget_used{{budget="{name}"}}"#));
+    let used = |name: &str| cluster.metric(&format!(r#"tidewrack_budget_used{{budget="{name}"}}"#));
     let budgets = || ["scan_places", "search_bytes", "ingest_places", "ingest_bytes"].map(used);
     let stalled_before = cluster.metric("tidewrack_http_stalled_total");
 
