@@ -35,13 +35,14 @@ of all but one node and the override.
 
 ## What it found
 
-No run has lost, repeated or hidden an acknowledged span. It found these, all fixed:
+No run has lost, repeated or hidden an acknowledged span. It found these, all fixed. The runs of 600 had a
+brute-force stand-in for the index.
 
 | found | how often | cause |
 |---|---|---|
 | searches ended after up to 9.7 s | 18 of 600 seeds | each wait had a limit, and their sum had none |
 | the same, for a search passed to another node | 1 in about 4,000 | only the coordinator kept the deadline |
-| the status counted too few spans | 32 of 600 | marks of purged traces were never retired |
+| the status counted too few spans | 35 of 600 | marks of purged traces were never retired |
 | a node never joined | 2 of 600, and a scenario | all of its seeds had been replaced |
 | a node ran with the wrong number of groups, or divided by zero | 3 of 4,000 | its copy of the charter had no checksum |
 | a team stayed in repair after the override | 6 of 2,000 | the survivor dropped an extent that its old log had not reached, and then a checkpoint listed it |
@@ -56,7 +57,15 @@ Three kinds of stuck run were limits of the design, and the simulation now does 
 A wrong guess: from reading the code I expected a power cut to leave a growing group in joint consensus for good. A
 sweep of 104 instants never showed it, because openraft adds a single voter without a joint step. The fix was dropped.
 
-RESULTS
+## The long run
+
+22,000 seeds: 16,000 after the last fix above, and 6,000 on the code of twenty minutes later. Together they had 304
+simulated hours, 386,551 faults, 4.4 million acknowledged requests and 1.8 million judged reads. None broke a promise.
+Two of the 16,000 stuck on the first limit above, in the opening seconds, where the simulated operator did not yet act;
+both pass now that it does.
+
+A thousand seeds took 55 to 141 s on 8 threads of a busy shared machine, at `opt-level = 3` with debug assertions
+on, except for openraft's `validit` checks, which were about 40% of the profile. The default test run keeps them.
 
 ## Each guard, removed
 
