@@ -2,7 +2,7 @@
 
 Each section is a bottleneck in the order that it was met. The machines are virtual, with two cores each and tunnelled
 links; their speed differs by up to 2x and changes from minute to minute, so a difference of a tenth means nothing. The
-load is `tidewrack-harness fleet`: 900 teams, 15 MB/s and 300 agents for each node. `docs/scale.md` has the final figures.
+load is `tidewrack-harness fleet`: 900 teams, 15 MB/s and 300 agents for each node. `docs/scale.md` has the current figures.
 
 ## 0. On one machine
 
@@ -83,3 +83,28 @@ A write is about 30 messages and 10 fsyncs, half of them Raft's. In a profile of
 disk threads took four times the CPU of the index. Group leaders had all that on top of a writer's load, and most slow
 searches on 100 nodes were slow read barriers at three of the sixteen. Commands now leave together every 4 ms while others are
 uncommitted, which leaves a lone command as quick as before.
+A busy group's commands leave every 8 ms, and leading a group counts toward a node's load, so that a leader sheds teams. I did not
+measure these two apart from the rest, and the next run was on slower hosts, so their gain is unknown.
+
+## 7. Overload that feeds itself (not solved)
+
+The next run at 1.5 GB/s saturated from the start. Every node lost a fifth of its time to the hypervisor, and ingest cost 20 ms of
+pool CPU a MB where 30 nodes had needed 13. At 1 GB/s the same machines held for 330 s at 82% CPU. Then a 20 s flood of counts tipped
+them over, and they stayed over for 190 s after it had ended. What keeps them there:
+
+- **Refused uploads are not free.** Nodes received 20-45 MB/s while saturated, against 17 when healthy. Clients send a refused request
+  again after 1-2 s, and the kernel and the tunnel have carried it before the door sees it.
+- **Merges don't yield.** A node refuses a large merge when it lags its peers, but when all are slow none lags. Upkeep took more pool
+  CPU than ingest over that run: 13,262 s against 11,758.
+- **The ingest door sees only its own node.** It sizes itself by local queueing, while the wait is at the writers. So gateways admit
+  requests that are written and then run out of time, or that are sent to a second writer.
+
+To try next, in that order of cost: hold merges while writes are slow in absolute terms, with a floor so that they can't starve; charge
+a writer's queueing to the gateway's door, as searches already do; hold a refusal back for a second or two.
+
+## 8. Searches don't scale with nodes (not solved)
+
+Ten nodes answered 200 searches a second with a p99 under 1 s, and thirty did not manage 300. The largest team has a writer for each
+3 MB/s, and each of its searches asks every one, twice if it counts. Three times the cluster is three times the tails for each of three
+times the searches. Small slots fixed section 2 and made this worse. I have not profiled it; the candidates are one call for each node in
+place of one for each tail and pass, batching a coordinator's calls to one writer, and fewer, larger slots now that writers shed load.
