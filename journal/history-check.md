@@ -64,10 +64,11 @@ Ten runs on quiet machines (945 faults, 5.3 million spans, no violation) had 29 
 to 10.2 s, and 26 were of these kinds. After the product was changed to serve through partial partitions, 76 such faults gave no
 wait over 0.87 s.
 
-Two things remain. With 7 nodes, a search that begins just before its node is cut off can be refused after up to 6.0 s. The
+It found two more things. With 7 nodes, a search that began just before its node was cut off was refused after up to 6.0 s. The
 first version of the report hid that, as it timed only requests sent after the cut. And twice in some 1,800 faults a node took 26-29 s
 to become ready, while the others served. In the case whose logs were kept it waited for one seal, whose multipart upload
-ended in `NoSuchUpload` after that long.
+ended in `NoSuchUpload` after that long. A second read barrier now counts the time already spent, and a lost upload is given up
+after 3 s. The refusal was not late again in 693 requests, which supports that fix without proving it.
 
 On a machine shared with other work, at a load of about 100 on 32 cores, the median wait was 0.75 s rather than 0.5 s, and a
 plain kill once took 1.7 s. That is why the tests assert no times.
