@@ -10,12 +10,20 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 use crate::fair::{Class, Flow};
 
 /// The longest that a search or an ingest request waits for its turns, in all. The promise is 2 s; timers run late.
 pub(crate) const WAIT_LIMIT: Duration = Duration::from_millis(1900);
+
+/// By this age a request has given up on data that doesn't come, so that it can be refused within 5 s.
+const GIVING_UP: Duration = Duration::from_millis(4500);
+/// A wait that begins with less than this left belongs to a request with much real work, which is not hurried.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where each level of service ends. A cached top-20 stays in the first and a cold one in the first three.
 const LEVELS: [Duration; 5] = [
@@ -52,6 +60,13 @@ impl Stats {
     }
 }
 
+/// What a request has been through, for a node that is given a part of it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    age: Duration,
+    waited: Duration,
+}
+
 /// What one piece of a request is doing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -59,10 +74,12 @@ pub(crate) enum Phase {
     Served,
 }
 
-#[derive(Default)]
 struct Tally {
+    /// The costs are this node's. The time queued is that of the longest chain of waits through any nodes.
     local: Stats,
-    remote: Stats,
+    arrived: Instant,
+    /// Time queued before this node let the request in, here or elsewhere.
+    outside: Duration,
     /// How many pieces are in each phase.
     pieces: [u32; 2],
     stalled_since: Option<Instant>,
@@ -84,26 +101,34 @@ impl Tally {
     fn queued(&self) -> Duration {
         self.local.queued + self.stalled_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
+
+    fn waited(&self) -> Duration {
+        self.queued().saturating_sub(self.forgiven)
+    }
 }
 
 pub(crate) struct Account {
     pub class: Class,
     pub team: u32,
-    number: u64,
+    number: AtomicU64,
     /// Service had from all budgets, in nanoseconds of CPU or their like.
     attained: AtomicU64,
     tally: Mutex<Tally>,
+    /// Signals that waits on other nodes were added.
+    delayed: Notify,
 }
 
 impl Account {
     pub fn new(class: Class, team: u32, number: u64) -> Arc<Self> {
-        Arc::new(Self { class, team, number, attained: AtomicU64::new(0), tally: Mutex::default() })
+        let (local, outside, pieces, stalled_since, forgiven) = Default::default();
+        let tally = Mutex::new(Tally { local, arrived: Instant::now(), outside, pieces, stalled_since, forgiven });
+        Arc::new(Self { class, team, number: number.into(), attained: 0.into(), tally, delayed: Notify::new() })
     }
 
     pub fn flow(&self) -> Flow {
         let attained = Duration::from_nanos(self.attained.load(Relaxed));
         let level = LEVELS.iter().take_while(|end| attained >= **end).count() as u8;
-        Flow { class: self.class, team: self.team, work: self.number, level }
+        Flow { class: self.class, team: self.team, work: self.number.load(Relaxed), level }
     }
 
     /// Moves the request down its team's order.
@@ -124,9 +149,38 @@ impl Account {
         self.record(|stats| stats.cpu += cpu);
     }
 
+    /// The part's time queued includes the [`Past`] that it was given, and overlaps whatever was queued here meanwhile.
     pub fn charge_remote(&self, part: Stats) {
         self.attain(part.cpu);
-        self.tally.lock().remote.add(part);
+        let mut tally = self.tally.lock();
+        let more = part.queued.saturating_sub(tally.waited());
+        tally.local.queued += more;
+        drop(tally);
+        if !more.is_zero() {
+            self.delayed.notify_waiters();
+        }
+    }
+
+    pub fn arrived(&self) -> Instant {
+        self.tally.lock().arrived
+    }
+
+    pub fn past(&self) -> Past {
+        let tally = self.tally.lock();
+        Past { age: tally.arrived.elapsed(), waited: tally.waited() }
+    }
+
+    pub fn inherit(&self, past: Past) {
+        let mut tally = self.tally.lock();
+        tally.arrived = tally.arrived.checked_sub(past.age).unwrap_or(tally.arrived);
+        tally.local.queued += past.waited;
+        tally.outside += past.waited;
+    }
+
+    /// How long to wait for data that doesn't come: `usual`, unless the request's other waits have left less.
+    pub fn patience(&self, usual: Duration) -> Duration {
+        let left = GIVING_UP.saturating_sub(self.arrived().elapsed());
+        if left < LEAST_PATIENCE { usual } else { left.min(usual) }
     }
 
     /// Counts one piece of the request as being in `phase` until the guard drops.
@@ -141,20 +195,28 @@ impl Account {
         Stats { queued: tally.queued(), ..tally.local }
     }
 
-    /// Other nodes' part of the cost.
-    pub fn remote(&self) -> Stats {
-        self.tally.lock().remote
+    /// Notes that the request has passed the door.
+    pub fn admitted(&self) {
+        let mut tally = self.tally.lock();
+        tally.outside = tally.queued();
+    }
+
+    pub fn queued_inside(&self) -> Duration {
+        let tally = self.tally.lock();
+        tally.queued().saturating_sub(tally.outside)
     }
 
     /// The time queued that counts toward the limit.
     pub fn waited(&self) -> Duration {
-        let tally = self.tally.lock();
-        tally.queued().saturating_sub(tally.forgiven)
+        self.tally.lock().waited()
     }
 
-    pub fn forgive_waits(&self) {
+    /// Goes on as a request that has just arrived, and has this number.
+    pub fn renew(&self, number: u64) {
+        self.number.store(number, Relaxed);
+        self.forget_service();
         let mut tally = self.tally.lock();
-        tally.forgiven = tally.queued();
+        (tally.forgiven, tally.arrived) = (tally.queued(), Instant::now());
     }
 
     /// Ends once the request has waited as long as it may. Upkeep may wait for ever.
@@ -163,11 +225,12 @@ impl Account {
             return std::future::pending().await;
         }
         loop {
+            let delayed = self.delayed.notified();
             let left = WAIT_LIMIT.saturating_sub(self.waited());
             if left.is_zero() {
                 return;
             }
-            sleep(left.max(Duration::from_millis(10))).await;
+            _ = timeout(left.max(Duration::from_millis(10)), delayed).await;
         }
     }
 }

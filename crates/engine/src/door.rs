@@ -205,9 +205,9 @@ impl Door {
             }
             return Err(refusal);
         };
-        let (inside, queued_outside) = (self.places.usage().used, account.local().queued);
-        let (door, account) = (self.clone(), account.clone());
-        Ok(Place { door, account, inside, queued_outside, since: Instant::now(), _permit: permit })
+        account.admitted();
+        let (door, account, inside) = (self.clone(), account.clone(), self.places.usage().used);
+        Ok(Place { door, account, inside, since: Instant::now(), _permit: permit })
     }
 
     fn has_room_to_wait(&self, account: &Account) -> bool {
@@ -246,15 +246,13 @@ pub(crate) struct Place {
     door: Arc<Door>,
     account: Arc<Account>,
     inside: usize,
-    queued_outside: Duration,
     since: Instant,
     _permit: Permit,
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let here = self.account.local().queued.saturating_sub(self.queued_outside);
-        let queued = here.max(self.account.remote().queued);
+        let queued = self.account.queued_inside();
         let inside = self.inside.max(self.door.places.usage().used);
         self.door.adjust(|control, now| control.left(inside, now - self.since, queued, now));
     }

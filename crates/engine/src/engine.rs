@@ -124,8 +124,12 @@ impl Engine {
         if class == Class::Search { &self.0.searches } else { &self.0.ingest }
     }
 
+    pub(crate) fn next_number(&self) -> u64 {
+        self.0.works.fetch_add(1, Relaxed)
+    }
+
     fn account(&self, team: u32, class: Class) -> Arc<Account> {
-        Account::new(class, team, self.0.works.fetch_add(1, Relaxed))
+        Account::new(class, team, self.next_number())
     }
 
     async fn pass(&self, door: &Arc<Door>, team: u32, class: Class) -> Result<Work, Overloaded> {

@@ -20,7 +20,7 @@ mod shares;
 mod store;
 mod work;
 
-pub use account::Stats;
+pub use account::{Past, Stats};
 pub use budget::Permit;
 pub use door::Overloaded;
 pub use engine::{Engine, Limits};

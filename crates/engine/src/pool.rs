@@ -4,8 +4,11 @@
 //! team's latency. The operating system can interrupt, though. The threads that do the bulk of the work run at a low
 //! priority, below the runtime that carries Raft and the sockets. Express threads keep the normal priority, and serve
 //! only teams that are behind the others, which a busy team stops being within milliseconds.
+//!
+//! In a crowd of teams, one team's share is too thin for a costly request to finish before it is overdue, and all that
+//! it was given would be wasted. So then every other turn goes to the oldest request, once that is old.
 
-use std::{cell::Cell, io, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::{Condvar, Mutex};
@@ -15,7 +18,7 @@ use tokio::{runtime::Handle, time::Instant};
 use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
-    fair::{Class, FairQueue},
+    fair::{Class, FairQueue, Ticket},
 };
 
 /// A task that keeps waking itself is polled again for this long before it goes back to the queue.
@@ -24,6 +27,10 @@ const SLICE: Duration = Duration::from_micros(500);
 const HEAD_START: Duration = Duration::from_millis(10);
 /// A team with this many runnable tasks for each core has a long queue.
 const LONG_QUEUE: usize = 32;
+/// Teams that wait are a crowd when they outnumber the cores by more than this.
+const CROWD: usize = 2;
+/// Few requests of a normal burst last this long.
+const OLD: Duration = Duration::from_millis(400);
 
 thread_local! {
     /// Where a task that woke during its own poll is handed back to the thread that polled it.
@@ -40,14 +47,58 @@ struct Job {
     task: Runnable,
     waiting: InPhase,
     since: Instant,
+    /// When its request arrived.
+    arrived: Instant,
 }
 
 struct State {
     queue: FairQueue<Job>,
+    /// The queue's searches and ingest requests, oldest first.
+    by_age: BTreeSet<(Instant, Ticket)>,
+    /// Whether the last turn went to the oldest.
+    oldest_went: bool,
+    cores: usize,
     running: usize,
     waited: Duration,
     spent: [Duration; 3],
     closed: bool,
+}
+
+impl State {
+    fn push(&mut self, job: Job) {
+        let (flow, arrived) = (job.waiting.account.flow(), job.arrived);
+        let ticket = self.queue.push(flow, job);
+        if flow.class != Class::Upkeep {
+            self.by_age.insert((arrived, ticket));
+        }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.queue.teams_waiting(Class::Search) + self.queue.teams_waiting(Class::Ingest) > self.cores + CROWD
+    }
+
+    /// The next job for a kind of thread, and whether its turn is one of its team's.
+    fn pop(&mut self, kind: Kind) -> Option<(Job, bool)> {
+        let crowded = self.is_crowded();
+        // Most teams of a crowd are behind, and express threads would starve the others and delay the sockets.
+        if crowded && kind == Kind::Express {
+            return None;
+        }
+        let oldest = self.by_age.first().filter(|(arrived, _)| crowded && !self.oldest_went && arrived.elapsed() > OLD);
+        let (job, ticket, in_turn) = match oldest {
+            Some(&(_, ticket)) => (self.queue.withdraw(ticket)?, ticket, false),
+            None => {
+                let ticket = match kind {
+                    Kind::Bulk => self.queue.heads().next()?.0,
+                    Kind::Express => self.queue.head_behind()?,
+                };
+                (self.queue.take(ticket)?, ticket, true)
+            }
+        };
+        self.by_age.remove(&(job.arrived, ticket));
+        self.oldest_went = !in_turn;
+        Some((job, in_turn))
+    }
 }
 
 struct Shared {
@@ -65,7 +116,8 @@ pub(crate) struct Pool {
 impl Pool {
     pub fn new(cores: usize, runtime: &Handle) -> io::Result<Self> {
         let queue = FairQueue::new(HEAD_START.as_nanos());
-        let state = State { queue, running: 0, waited: Duration::ZERO, spent: Default::default(), closed: false };
+        let (by_age, waited, spent) = Default::default();
+        let state = State { queue, by_age, oldest_went: false, cores, running: 0, waited, spent, closed: false };
         let pool = Self { shared: Arc::new(Shared { state: Mutex::new(state), idle: Default::default() }), cores };
         for (kind, name, threads) in [(Kind::Bulk, "pool", cores), (Kind::Express, "express", cores.div_ceil(2))] {
             for _ in 0..threads {
@@ -125,7 +177,7 @@ impl Drop for Pool {
 
 impl Job {
     fn new(task: Runnable, account: &Arc<Account>) -> Self {
-        Self { task, waiting: account.enter(Phase::Waiting), since: Instant::now() }
+        Self { task, waiting: account.enter(Phase::Waiting), since: Instant::now(), arrived: account.arrived() }
     }
 }
 
@@ -138,8 +190,8 @@ impl Shared {
             drop(state);
             return;
         }
-        state.queue.push(account.flow(), job);
-        let behind = state.queue.is_behind(account.class, account.team);
+        state.push(job);
+        let behind = state.queue.is_behind(account.class, account.team) && !state.is_crowded();
         drop(state);
         if !(behind && self.idle[Kind::Express as usize].notify_one()) {
             self.idle[Kind::Bulk as usize].notify_one();
@@ -150,7 +202,7 @@ impl Shared {
         if kind == Kind::Bulk {
             lower_priority();
         }
-        while let Some(job) = self.next(kind) {
+        while let Some((job, in_turn)) = self.next(kind) {
             let account = job.waiting.account.clone();
             let served = account.enter(Phase::Served);
             drop(job.waiting);
@@ -163,29 +215,28 @@ impl Shared {
             let mut state = self.state.lock();
             state.running -= 1;
             state.spent[account.class as usize] += cpu;
-            state.queue.charge(account.flow(), cpu.as_nanos());
+            match in_turn {
+                true => state.queue.charge(account.flow(), cpu.as_nanos()),
+                false => state.queue.charge_class(account.class, cpu.as_nanos()),
+            }
             if let Some(job) = awake {
-                state.queue.push(account.flow(), job);
+                state.push(job);
             }
         }
     }
 
-    fn next(&self, kind: Kind) -> Option<Job> {
+    fn next(&self, kind: Kind) -> Option<(Job, bool)> {
         let mut state = self.state.lock();
         loop {
-            let ticket = match kind {
-                Kind::Bulk => state.queue.heads().next().map(|(ticket, _)| ticket),
-                Kind::Express => state.queue.head_behind(),
-            };
-            let job = ticket.and_then(|ticket| state.queue.take(ticket));
+            let job = state.pop(kind);
             // An express thread may leave behind the task that it was woken for, or that it has just put back.
             if kind == Kind::Express && state.queue.len() > 0 {
                 self.idle[Kind::Bulk as usize].notify_one();
             }
-            if let Some(job) = job {
+            if let Some((job, in_turn)) = job {
                 state.running += 1;
                 state.waited += job.since.elapsed();
-                return Some(job);
+                return Some((job, in_turn));
             }
             if state.closed {
                 return None;

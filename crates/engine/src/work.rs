@@ -8,9 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::{
-    Class, Engine, Overloaded, Permit, Reuse, Stats, StoreError, Upload,
+    Class, Engine, Overloaded, Past, Permit, Reuse, Stats, StoreError, Upload,
     account::{Account, WAIT_LIMIT},
     door::Place,
 };
@@ -59,7 +60,7 @@ impl Work {
     /// when the request is [overdue](Self::overdue). Two requests that each call this while holding a permit may block
     /// each other until then, so holders use [`Permit::try_grow`] or [`Self::grow`].
     pub async fn reserve(&self, bytes: usize) -> Result<Permit, Overloaded> {
-        self.in_time(self.engine.0.memory[self.account.class as usize].acquire(&self.account, bytes)).await
+        self.unless_overdue(self.engine.0.memory[self.account.class as usize].acquire(&self.account, bytes)).await
     }
 
     /// Reserves memory for one step, which must wait for no other memory and for no client while it holds this. It
@@ -68,11 +69,12 @@ impl Work {
     pub async fn reserve_step(&self, bytes: usize) -> Result<Permit, Overloaded> {
         match self.account.class {
             Class::Upkeep => self.reserve(bytes).await,
-            _ => self.in_time(self.engine.0.steps.acquire(&self.account, bytes)).await,
+            _ => self.unless_overdue(self.engine.0.steps.acquire(&self.account, bytes)).await,
         }
     }
 
-    async fn in_time<T>(&self, turn: impl Future<Output = T>) -> Result<T, Overloaded> {
+    /// Waits for something, but only until the request is [overdue](Self::overdue).
+    pub async fn unless_overdue<T>(&self, turn: impl Future<Output = T>) -> Result<T, Overloaded> {
         tokio::select! {
             biased;
             granted = turn => Ok(granted),
@@ -83,7 +85,7 @@ impl Work {
     /// Adds `more` to a permit, up to the whole share, going ahead of new reservations. Requests that grow at once may
     /// block each other until one is overdue, so callers let few do so.
     pub async fn grow(&self, permit: &mut Permit, more: usize) -> Result<(), Overloaded> {
-        self.in_time(permit.grow(more)).await
+        self.unless_overdue(permit.grow(more)).await
     }
 
     /// Ends once the request has spent nearly 2 s in all waiting for its turns, with none of it being served. Racing a
@@ -98,11 +100,26 @@ impl Work {
         self.engine.door(self.account.class).hint(&self.account, WAIT_LIMIT / 2)
     }
 
-    /// Starts the count toward being overdue again, and puts the request ahead of its team's newer ones. A streamed
-    /// reply calls it for each part, since refusing it midway would waste all that it has sent.
+    /// Makes the rest of the request count as a new one, in its waits and in its team's order. A streamed reply calls
+    /// it for each part: refusing it midway would waste all that it has sent, and streams take turns this way.
     pub fn delivered(&self) {
-        self.account.forgive_waits();
-        self.account.forget_service();
+        self.account.renew(self.engine.next_number());
+    }
+
+    /// When the request came to its first door, or was last [delivered](Self::delivered). Deadlines count from this.
+    pub fn arrived(&self) -> Instant {
+        self.account.arrived()
+    }
+
+    /// To be sent with any part of the request that goes to another node.
+    pub fn past(&self) -> Past {
+        self.account.past()
+    }
+
+    /// Takes on the past of the request that this is a part of, so that its waits on all nodes have one limit.
+    pub fn inherit(self, past: Past) -> Self {
+        self.account.inherit(past);
+        self
     }
 
     /// Reads ranges of the object `id`, which has `len` bytes, in one round trip. They come back verified, in the order
@@ -127,7 +144,7 @@ impl Work {
         self.account.local()
     }
 
-    /// Reports what a part of the request cost on another node, so that the door knows how busy the cluster is.
+    /// Reports what a part of the request cost on another node, so that its waits there count here too.
     pub fn charge_remote(&self, part: Stats) {
         self.account.charge_remote(part);
     }

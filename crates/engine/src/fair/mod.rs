@@ -145,6 +145,11 @@ impl<T> FairQueue<T> {
         self.lanes[class as usize].teams.get(&team).map_or(0, |team| team.items.len())
     }
 
+    /// How many teams of a class have items waiting.
+    pub fn teams_waiting(&self, class: Class) -> usize {
+        self.lanes[class as usize].waiting.len()
+    }
+
     /// How many items would be served up to and including one more of this team's, if all cost the same.
     pub fn turns_until(&self, class: Class, team: u32) -> usize {
         let lane = &self.lanes[class as usize];
@@ -233,10 +238,15 @@ impl<T> FairQueue<T> {
         Some(item)
     }
 
+    /// Records service given out of turn, for which no team pays.
+    pub fn charge_class(&mut self, class: Class, cost: u128) {
+        self.lanes[class as usize].served += cost * class.price();
+    }
+
     /// Records service given, and the request's new level.
     pub fn charge(&mut self, flow: Flow, cost: u128) {
+        self.charge_class(flow.class, cost);
         let lane = &mut self.lanes[flow.class as usize];
-        lane.served += cost * flow.class.price();
         let team = lane.team(flow.team, self.credit);
         let before = team.served;
         team.served += cost;

@@ -176,7 +176,8 @@ impl Read {
     ) -> Result<(), StoreError> {
         self.wait_for_cpu().await;
         let (start, round) = (Instant::now(), self.account.local().read_rounds + 1);
-        let patience = if self.account.class == Class::Upkeep { UPKEEP_PATIENCE } else { PATIENCE };
+        let patience =
+            if self.account.class == Class::Upkeep { UPKEEP_PATIENCE } else { self.account.patience(PATIENCE) };
         let from_store = coalesce(&absent, GAP, LONGEST_RUN).into_iter().map(|pages| (self.run(pages), None));
         let runs: Vec<_> = from_store.chain(on_disk.into_iter().map(|(run, slot)| (run, Some(slot)))).collect();
         let mut arrivals = stream::iter(runs).map(|(run, slot)| self.obtain(run, slot)).buffer_unordered(WIDEST_READ);

@@ -117,3 +117,42 @@ async fn a_waiter_that_leaves_takes_nothing_and_blocks_nobody() {
     drop((held, granted_but_gone));
     assert!(work.reserve(usize::MAX).now_or_never().is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn waits_on_all_nodes_have_one_limit() {
+    let (here, there, start) = (engine(limits()), engine(limits()), Instant::now());
+    let work = here.work(1, Class::Search);
+    // Parts that wait side by side count once, and those that follow them add to it.
+    let part = async |millis| {
+        let (holder, part) = (there.work(1, Class::Search), there.work(1, Class::Search).inherit(work.past()));
+        let held = holder.reserve(usize::MAX).now_or_never();
+        let release = sleep(Duration::from_millis(millis)).map(|()| drop(held));
+        let granted = tokio::join!(part.reserve(MIB).map(|permit| permit.is_ok()), release).0;
+        assert_eq!(part.arrived(), start);
+        work.charge_remote(part.stats());
+        granted
+    };
+    let parts = async {
+        assert_eq!(tokio::join!(part(700), part(700)), (true, true));
+        assert!(part(700).await);
+        assert_eq!(work.stats().queued, Duration::from_millis(1400));
+        assert!(!part(700).await);
+    };
+    tokio::join!(parts, work.overdue());
+    assert_eq!((work.stats().queued.as_millis(), start.elapsed().as_millis()), (1900, 2100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_teams_streams_take_turns() {
+    let engine = engine(limits());
+    let stream = async |_| {
+        let work = engine.work(1, Class::Search);
+        for _ in 0..100 {
+            let _part = work.reserve(8 * MIB).await?;
+            sleep(Duration::from_millis(200)).await;
+            work.delivered();
+        }
+        Ok::<_, tidewrack_engine::Overloaded>(())
+    };
+    futures::future::try_join_all((0..20).map(stream)).await.unwrap();
+}

@@ -111,3 +111,23 @@ async fn inline_cost_is_counted_in_polls() {
     work.run(compute(30, Arc::default())).await;
     assert_eq!(work.stats().cpu, Duration::from_millis(3));
 }
+
+#[tokio::test]
+async fn in_a_crowd_of_teams_an_old_request_gets_far_more_than_its_share() {
+    let (engine, crowd_steps) = (threaded(), Arc::new(AtomicU64::new(0)));
+    let old = engine.work(0, Class::Search);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let mut crowd = JoinSet::new();
+    for team in 1..=60 {
+        let (work, steps) = (engine.work(team, Class::Search), crowd_steps.clone());
+        crowd.spawn(async move { work.run(compute(u64::MAX, steps)).await });
+    }
+    tokio::task::yield_now().await;
+    let counted = async move {
+        let before = crowd_steps.load(Relaxed);
+        compute(10_000, Arc::default()).await;
+        crowd_steps.load(Relaxed) - before
+    };
+    // By teams alone the crowd would get 60 steps for each of ours.
+    assert!(old.run(counted).await < 10 * 10_000);
+}

@@ -192,3 +192,12 @@ async fn a_disk_cache_that_cannot_open_is_done_without() {
     let (_engine, _store, work) = start(Limits { disk_cache, inline: false, ..limits() }).await;
     assert!(read(&work, &[3], Reuse::Maybe).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn earlier_waits_leave_less_patience_for_the_store() {
+    let (_engine, store, work) = start(limits()).await;
+    *store.always.lock() = Some(Fate::Take(Duration::from_secs(3600)));
+    sleep(Duration::from_secs(3)).await;
+    assert!(matches!(read(&work, &[0], Reuse::Never).await, Err(StoreError::Unavailable(_))));
+    assert_eq!(work.arrived().elapsed(), Duration::from_millis(4500));
+}
