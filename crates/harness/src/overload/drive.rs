@@ -31,6 +31,9 @@ pub struct Tally {
     refused: Vec<f64>,
     /// Connections that broke. A node that refuses a large request may close its connection before it is all sent.
     broken: usize,
+    /// What the answers say that they took: of CPU in all, and the longest that one waited for its turns.
+    cpu_ms: f64,
+    longest_wait_ms: f64,
     /// Requests' worth that was served.
     served: f64,
     /// The first answer that was wrong, or a rejection that should not have been.
@@ -62,6 +65,10 @@ impl Tally {
 impl std::fmt::Display for Tally {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(out, "{:.1} answers/s", self.goodput())?;
+        if self.cpu_ms > 0.0 {
+            let cores = self.cpu_ms / 1e3 / self.seconds;
+            write!(out, ", worth {cores:.2} cores, which waited {:.0} ms at most", self.longest_wait_ms)?;
+        }
         for (what, times) in [("answered", &self.answered), ("refused", &self.refused)] {
             let [p50, p99] = [0.5, 0.99].map(|p| percentile(times.iter().copied(), p));
             if !times.is_empty() {
@@ -108,7 +115,11 @@ pub async fn drive(client: &Client, load: &Arc<Load>, pace: Pace, lead_in: Durat
             match outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic())) {
                 (Err(failure @ Failure::Rejected { .. }), _) => _ = tally.wrong.get_or_insert(failure),
                 _ if !counting => {}
-                (Ok(()), took) => tally.answered.push(took),
+                (Ok(stats), took) => {
+                    tally.answered.push(took);
+                    tally.cpu_ms += stats.cpu_ms;
+                    tally.longest_wait_ms = tally.longest_wait_ms.max(stats.queued_ms);
+                }
                 (Err(Failure::Refused { .. }), took) => tally.refused.push(took),
                 (Err(Failure::Broken(_)), _) => tally.broken += 1,
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 
 use crate::bench::Bench;
-use crate::client::{Call, Client, Export, Failure, Reply, Search, Team, Tried};
+use crate::client::{Call, Client, Export, Failure, Reply, Search, Stats, Team, Tried};
 use crate::oracle::key_of;
 use crate::otlp::{self, Record};
 use crate::queries::Ask;
@@ -35,18 +35,19 @@ pub enum Load {
 }
 
 impl Load {
-    /// Makes one attempt at the request with this number.
-    pub async fn attempt(&self, client: &Client, number: usize) -> Result<(), Failure> {
+    /// Makes one attempt at the request with this number. Only a search tells what it cost.
+    pub async fn attempt(&self, client: &Client, number: usize) -> Result<Stats, Failure> {
         let node = client.next_node();
-        match self {
-            Load::Searches(searches) => searches.attempt(client, node, number).await,
+        let outcome = match self {
+            Load::Searches(searches) => return searches.attempt(client, node, number).await,
             Load::Exports(exports) => exports.attempt(client, node, number).await,
             Load::Trace(reads) => reads.attempt(client, node).await,
             Load::Bad(call, expected) => match client.call_at(node, call).await {
                 Err(Failure::Rejected { status, .. }) if status == *expected => Ok(()),
                 result => result.and(Err(wrong("a bad request succeeded"))),
             },
-        }
+        };
+        outcome.map(|()| Stats::default())
     }
 
     /// How many requests' worth has been served so far, if parts of one count.
@@ -78,14 +79,14 @@ impl Searches {
         Load::Searches(Searches(asks.into_iter().map(prepare).collect()))
     }
 
-    async fn attempt(&self, client: &Client, node: usize, number: usize) -> Result<(), Failure> {
+    async fn attempt(&self, client: &Client, node: usize, number: usize) -> Result<Stats, Failure> {
         let (ask, call, first) = &self.0[number % self.0.len()];
         let reply: Reply = serde_json::from_slice(&client.call_at(node, call).await?).map_err(wrong)?;
         let first = first.get_or_init(|| reply.clone());
         if reply.total != first.total || !reply.hits.iter().map(key_of).eq(first.hits.iter().map(key_of)) {
             return Err(wrong(format!("two answers to {:?} differ", ask.search.q)));
         }
-        Ok(())
+        Ok(reply.stats)
     }
 
     fn verify(&self, bench: &Bench) -> anyhow::Result<()> {

@@ -47,6 +47,9 @@ pub enum Scenario {
     Huge,
     /// Spans of 64 MiB are saved, sent again, searched and read.
     Largest,
+    /// A trace of a million spans is saved and sealed. Then every node is sent all of it at once, twice: as it was, and
+    /// with later end times.
+    Resends,
     /// Small requests inflate to gigabytes, or to millions of spans.
     Bombs,
     /// The store is down while spans keep coming.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
 use prost::Message;
@@ -20,6 +20,7 @@ use super::Scenario;
 use super::drive::Pace;
 use super::loads::{Exports, Load, Searches, TraceReads};
 use super::trials::Stage;
+use super::watch::peak_during;
 use crate::client::{Call, Client, Export, PATIENCE, Search, Team};
 use crate::commands::{exact::require_same, ingest::lone_span};
 use crate::feed::{self, Feed, Shape, Source};
@@ -54,6 +55,7 @@ pub async fn run(stage: &Stage<'_>, scenario: Scenario) -> anyhow::Result<()> {
         Scenario::Deaf => deaf(stage).await,
         Scenario::Huge => at_once(stage, fresh_spans(stage, 1, (265, 1_000_000)).await?, 9).await,
         Scenario::Largest => largest(stage).await,
+        Scenario::Resends => resends(stage).await,
         Scenario::Bombs => bombs(stage).await,
         Scenario::Outage => outage(stage).await,
         Scenario::Teams => {
@@ -153,7 +155,11 @@ fn costly(stage: &Stage) -> anyhow::Result<Vec<Ask>> {
 
 async fn crowd(stage: &Stage<'_>, asks: Vec<Ask>) -> anyhow::Result<()> {
     let load = Arc::new(Searches::load(&stage.bench.teams, asks));
-    let capacity = stage.capacity(&load, 64).await?.max(stage.capacity(&load, 512).await?);
+    // The first fills the caches. Too few at a time leave cores idle, and too many spend them on refusals.
+    let mut capacity = 0.0;
+    for width in [32, 8, 32, 512] {
+        capacity = stage.capacity(&load, width).await?.max(capacity);
+    }
     let pinned = stage.bench.cluster.pin_load()?;
     for times in [2.0, 10.0, 50.0] {
         let tally =
@@ -257,6 +263,37 @@ async fn largest(stage: &Stage<'_>) -> anyhow::Result<()> {
         stage.bench.cluster.settle().await?;
     }
     Ok(())
+}
+
+async fn resends(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let (cluster, team, mut rng) = (&stage.bench.cluster, stage.new_team().await?, Rng::new(&[3]));
+    let first = lone_span(&mut rng, EPOCH, String::new());
+    let mut span = |index: u64| {
+        let span = lone_span(&mut rng, EPOCH + index * 1000, format!("step {index}")).span;
+        Record { origin: first.origin.clone(), span: otlp::Span { trace_id: first.span.trace_id.clone(), ..span } }
+    };
+    let mut spans: Vec<Record> = block_in_place(|| (0..1_000_000).map(&mut span).collect());
+    let start = Instant::now();
+    feed::send_all(&cluster.client, &team, &spans, Shape { in_flight: 8, ..Shape::BULK }).await?;
+    println!("  saved in {:.1?}, in requests of 1 MB", start.elapsed());
+    // Only the finished copies last as long as this.
+    let finished = Search { min_duration_ms: Some(2), ..Search::count("step") };
+    for (state, longer, expected) in [("as it was", 0, 0), ("with later end times", 1_000_000, spans.len() as u64)] {
+        cluster.settle().await?;
+        spans.iter_mut().for_each(|record| record.span.end_time_unix_nano += longer);
+        let (call, start) = (Call::export(&team, &block_in_place(|| Export::new(&spans, false))), Instant::now());
+        let resend =
+            async |node| cluster.client.staying_with(node).call(&call, 10 * PATIENCE, 10 * PATIENCE).await.result;
+        let (saved, peak) = peak_during(cluster, try_join_all((0..cluster.nodes().len()).map(resend))).await;
+        let took = start.elapsed();
+        saved?;
+        for (search, expected) in [(&Search::count(""), spans.len() as u64), (&finished, expected)] {
+            let total = cluster.client.search(&team, search).await.result?.total;
+            ensure!(total == Some(expected), "{total:?} spans were found, and not {expected}");
+        }
+        println!("  sent again {state}: saved in {took:.1?}, with a peak of {} MiB", peak >> 20);
+    }
+    cluster.settle().await.map(drop)
 }
 
 async fn bombs(stage: &Stage<'_>) -> anyhow::Result<()> {
