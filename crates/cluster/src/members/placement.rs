@@ -1,7 +1,5 @@
 //! Which nodes a team's work goes to. Every node works that out alone, by rendezvous hashing over the roster.
 
-use std::cmp::Reverse;
-
 use tidewrack_mesh::Addr;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -51,14 +49,20 @@ impl Placement {
         xxh3_64(node.as_str().as_bytes())
     }
 
-    /// The nodes with a role in their order for `key`, followed by others if that makes too few to survive failures.
+    fn is_up(&self, node: &Addr) -> bool {
+        self.roster.members.get(node).is_some_and(|member| member.up)
+    }
+
+    /// The nodes with a role in their order for `key`, followed by others if too few are up to survive failures.
     /// Nodes that are down keep their rank, so that their return changes little.
     fn ranked(&self, key: u64, role: fn(Roles) -> bool) -> Vec<Addr> {
         let mut nodes: Vec<_> =
             self.serving.iter().map(|(addr, hash, roles)| (!role(*roles), mix(*hash, key), addr)).collect();
         nodes.sort_unstable();
         let with_role = nodes.partition_point(|&(lacks_role, _, _)| !lacks_role);
-        nodes.into_iter().take(with_role.max(self.replicas)).map(|(_, _, addr)| addr.clone()).collect()
+        let mut up = nodes.iter().zip(1..).filter(|((_, _, addr), _)| self.is_up(addr));
+        let enough = up.nth(self.replicas - 1).map_or(nodes.len(), |(_, count)| count);
+        nodes.into_iter().take(with_role.max(enough)).map(|(_, _, addr)| addr.clone()).collect()
     }
 
     pub fn writers(&self, team: TeamId) -> Vec<Addr> {
@@ -75,7 +79,8 @@ impl Placement {
 
     /// The holders of a new extent: its writer, then healthy nodes in as many zones as there are.
     ///
-    /// Nodes that are down fill the list if need be. They won't hold the extent, but they count toward its majority.
+    /// Nodes that are down fill the list if need be, or if one zone would otherwise have a majority, and so could be
+    /// alone in holding an acknowledged span. They won't hold the extent, but they count toward its majority.
     pub fn holders(&self, writer: &Addr, team: TeamId, healthy: impl Fn(&Addr) -> bool) -> Vec<Addr> {
         let resting = |node: &Addr| self.roster.members.get(node).is_some_and(|member| member.profile.resting);
         // A writer has only a few sets of peers, so its connections don't grow with the cluster.
@@ -83,10 +88,13 @@ impl Placement {
         others.retain(|node| node != writer);
         let mut holders = vec![writer.clone()];
         while holders.len() < self.replicas && !others.is_empty() {
-            let cost = |&at: &usize| {
-                (Reverse(healthy(&others[at])), self.neighbours(&others[at], &holders), resting(&others[at]))
+            let down = holders[1..].iter().filter(|node| !self.is_up(node)).count();
+            let cost = |node: &Addr| {
+                let (neighbours, minority) = (self.neighbours(node, &holders), self.replicas / 2);
+                let leaves_no_majority = down >= minority && !self.is_up(node);
+                (leaves_no_majority, neighbours >= minority, !healthy(node), neighbours, resting(node))
             };
-            let best = (0..others.len()).min_by_key(cost).unwrap_or(0);
+            let best = (0..others.len()).min_by_key(|&at| cost(&others[at])).unwrap_or(0);
             holders.push(others.remove(best));
         }
         holders
@@ -127,6 +135,18 @@ pub(crate) mod tests {
             assert_eq!((holders.len(), &holders[0]), (5, writer));
             assert!(holders.iter().all(|holder| placement.neighbours(holder, &holders) < 2));
         }
+    }
+
+    #[test]
+    fn a_zone_gets_a_majority_only_when_all_others_are_listed_as_down() {
+        let (mut placement, writer) = (placement(9, 3, 1), Addr::from("n0000"));
+        let in_its_zone = |placement: &Placement| {
+            let holders = placement.holders(&writer, 7, |node| placement.roster.members[node].profile.zone == "0");
+            1 + placement.neighbours(&writer, &holders)
+        };
+        assert_eq!(in_its_zone(&placement), 2);
+        Arc::make_mut(&mut placement.roster.members).values_mut().for_each(|node| node.up = node.profile.zone == "0");
+        assert_eq!(in_its_zone(&placement), 3);
     }
 
     #[test]

@@ -161,11 +161,13 @@ impl<'a> Nemesis<'a> {
                 disk.set_free_bytes(*rng.pick(&[0, 3_000, 1 << 20]));
                 sleep(length).await;
                 disk.set_free_bytes(100 << 30);
+                machine.stumbled.set(true);
             }
             Fault::FailedSync => {
                 disk.fail_syncs(*rng.pick(&[1, 1, 3, u32::MAX]));
                 sleep(length).await;
                 disk.fail_syncs(0);
+                machine.stumbled.set(true);
             }
             Fault::SlowDisk => {
                 disk.set_sync_ms(1..*rng.pick(&[30, 300, 3_000]));
@@ -308,6 +310,8 @@ impl<'a> Nemesis<'a> {
         let newcomer = world.add_machine();
         world.boot(&newcomer);
         if fault == Fault::Destroy {
+            // All are ready, so their earlier failures no longer count.
+            world.machines().iter().for_each(|other| other.stumbled.set(false));
             machine.retired.set(true);
             machine.forgetful.set(true);
             world.sim.power_loss(&machine.addr);

@@ -77,7 +77,7 @@ pub fn run(seed: u64) -> Report {
             nemesis.run(&kinds, gap_ms / 4, seconds(2)).await;
         }
         // A founder that has not stored its first state yet looks like one that lost it.
-        let overrides = u64::from(revive(&world, world.destroyed() || nemesis.disks_lost.get() > 0).await);
+        let overrides = u64::from(revive(&world, world.destroyed_and_more() || nemesis.disks_lost.get() > 0).await);
         add_teams(&world, *rng.pick(&[1, 1, 2])).await;
         if rng.chance(0.01) {
             // Only with age are replaced copies dropped.
@@ -89,7 +89,7 @@ pub fn run(seed: u64) -> Report {
 
         tracing::info!("the faults have ended");
         world.bucket.set_weather(30..100, 0.0);
-        let overrides = overrides + u64::from(revive(&world, world.destroyed()).await);
+        let overrides = overrides + u64::from(revive(&world, world.destroyed_and_more()).await);
         // Together, since a dead member still counts toward the number of replicas that the others must make up.
         join_all(nemesis.leaving.take().iter().map(|machine| world.retire(machine))).await;
         let report = Report { faults: nemesis.struck.get(), overrides, ..examine(&world, rng.chance(0.25)).await };

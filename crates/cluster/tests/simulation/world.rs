@@ -12,7 +12,7 @@ use std::{
 };
 
 use prometheus_client::registry::Registry;
-use tidewrack_cluster::{Config, Host, Node, Result, StartError, TeamStatus};
+use tidewrack_cluster::{Config, Host, Node, Result, Roles, StartError, TeamStatus};
 use tidewrack_engine::{Engine, Limits};
 use tidewrack_mesh::{
     Addr,
@@ -46,11 +46,15 @@ pub struct Machine {
     pub addr: Addr,
     /// Its disk was wiped or rolled back, and it has not been ready since.
     pub forgetful: Cell<bool>,
+    /// It has started again, or its disk has refused writes, since a machine was last destroyed.
+    pub stumbled: Cell<bool>,
     /// It is switched off for good.
     pub retired: Cell<bool>,
     /// Counts pauses and resumptions, so it is odd during a pause.
     pub pauses: Cell<u32>,
     pub clock_error_ms: Arc<AtomicI64>,
+    pub zone: RefCell<String>,
+    pub roles: Cell<Roles>,
     run: RefCell<Option<Run>>,
 }
 
@@ -142,9 +146,12 @@ impl World {
         let machine = Rc::new(Machine {
             addr: format!("{}{}", self.prefix, machines.len()).into(),
             forgetful: Cell::new(false),
+            stumbled: Cell::new(false),
             retired: Cell::new(false),
             pauses: Cell::new(0),
             clock_error_ms: Arc::default(),
+            zone: RefCell::default(),
+            roles: Cell::new(self.config.roles),
             run: RefCell::default(),
         });
         machines.push(machine.clone());
@@ -167,9 +174,12 @@ impl World {
         machines.iter().filter(|machine| machine.forgetful.get()).count()
     }
 
-    /// Whether a machine has died for good without being drained.
-    pub fn destroyed(&self) -> bool {
-        self.machines.borrow().iter().any(|machine| machine.retired.get() && machine.forgetful.get())
+    /// Whether a machine has died for good without being drained, and more than a minority have failed with it.
+    pub fn destroyed_and_more(&self) -> bool {
+        let machines = self.machines.borrow();
+        let destroyed = |machine: &Machine| machine.retired.get() && machine.forgetful.get();
+        let failed = machines.iter().filter(|machine| destroyed(machine) || machine.stumbled.get());
+        machines.iter().any(|machine| destroyed(machine)) && failed.count() > self.config.seeds.len() / 2
     }
 
     pub fn isolate(&self, machine: &Machine) {
@@ -189,9 +199,10 @@ impl World {
         }
         tracing::info!("{} starts", machine.addr);
         let run = Run { process: self.sim.boot(&machine.addr), node: Arc::default() };
-        machine.run.replace(Some(run.clone()));
+        machine.stumbled.set(machine.run.replace(Some(run.clone())).is_some());
         machine.pauses.set(machine.pauses.get().next_multiple_of(2));
-        let config = Config { url: format!("http://{}", machine.addr), ..self.config.clone() };
+        let (zone, roles) = (machine.zone.borrow().clone(), machine.roles.get());
+        let config = Config { url: format!("http://{}", machine.addr), zone, roles, ..self.config.clone() };
         let (sim, error) = (self.sim.clone(), machine.clock_error_ms.clone());
         let wall_clock = Arc::new(move || {
             (EPOCH + sim.now().as_nanos() as u64).saturating_add_signed(error.load(Ordering::Relaxed) * 1_000_000)

@@ -5,6 +5,7 @@
 mod log;
 mod operations;
 mod partial;
+mod placement;
 mod resends;
 mod snapshots;
 mod storage;
