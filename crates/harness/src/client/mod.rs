@@ -132,7 +132,18 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
 impl Client {
     /// A client that takes turns among the nodes at these `http://` URLs.
     pub fn new(urls: impl IntoIterator<Item = String>) -> Client {
+        Client::with_keepalive(urls, None)
+    }
+
+    /// The same, with connections that send a TCP probe after each `idle` of silence. A machine that loses power closes
+    /// none of its connections, and resets one only when something arrives on it. So without probes, a request that it
+    /// had already received looks as if the node were hanging. A node that really hangs still answers probes.
+    pub fn with_keepalive(urls: impl IntoIterator<Item = String>, idle: Option<Duration>) -> Client {
         let mut connector = HttpConnector::new();
+        connector.set_keepalive(idle);
+        connector.set_keepalive_interval(idle);
+        // Enough that a partition ends no request before its caller's patience does.
+        connector.set_keepalive_retries(idle.map(|_| 120));
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(Duration::from_secs(3)));
         let http = legacy::Client::builder(hyper_util::rt::TokioExecutor::new()).build(connector);

@@ -54,12 +54,21 @@ async fn a_rejection_or_a_refusal_without_a_hint_is_final() {
 
 #[tokio::test]
 async fn a_write_leaves_only_a_frozen_node_early() {
-    for (frozen, answer) in [(0, Some("yes".into())), (1, None)] {
-        let urls = [node(vec![SILENCE]).await, node(vec![(200, "yes")]).await];
-        let patience = if answer.is_some() { PATIENCE / 2 } else { 2 * TOP_SEARCH_SILENCE };
-        let client = Client::new(urls);
-        client.expect_freeze(Some((frozen, Instant::now())));
-        let tried = client.call(&Call::get(INGEST_PATH, "key"), PATIENCE, patience).await;
-        assert_eq!(tried.result.ok(), answer);
-    }
+    let (now, later) = (Duration::ZERO, PATIENCE);
+    let cases = [
+        (0, now, INGEST_PATH, true),
+        (1, now, INGEST_PATH, false),
+        (0, later, INGEST_PATH, false),
+        (0, now, "/v1/search", false),
+    ];
+    let check = async |(frozen, after, path, leaves): (usize, Duration, &str, bool)| {
+        let client = Client::new([node(vec![SILENCE]).await, node(vec![(200, "yes")]).await]);
+        let began = Instant::now();
+        client.expect_freeze(Some((frozen, began + after)));
+        let patience = if leaves { PATIENCE / 2 } else { 2 * TOP_SEARCH_SILENCE };
+        let tried = client.call(&Call::get(path, "key"), PATIENCE, patience).await;
+        assert_eq!(tried.result.ok(), leaves.then(|| "yes".into()), "{path}, with node {frozen} frozen in {after:?}");
+        assert!(began.elapsed() >= TOP_SEARCH_SILENCE);
+    };
+    futures::future::join_all(cases.map(check)).await;
 }

@@ -29,7 +29,7 @@ pub fn routes() -> OpenApiRouter<Api> {
 
 /// Answers while the process runs.
 #[utoipa::path(get, path = "/healthz", responses((status = OK, body = String)))]
-async fn alive() -> &'static str {
+pub async fn alive() -> &'static str {
     "ok\n"
 }
 

@@ -15,6 +15,7 @@ mod openapi;
 mod reply;
 mod search;
 mod server;
+mod starting;
 mod traces;
 pub mod types;
 mod values;
@@ -30,6 +31,7 @@ use utoipa_axum::router::OpenApiRouter;
 use error::Error;
 use memory::Memory;
 pub use server::Tls;
+pub use starting::refuse_while_starting;
 
 /// How a node meets its clients.
 pub struct Config {

@@ -90,7 +90,8 @@ pub async fn run(args: Args) -> Result<()> {
     let ip = args.listen_ip().await?;
     let host = args.machine(ip, &secret).await?;
     let ports = [Some(args.port), args.grpc_port].into_iter().flatten();
-    let listeners = ports.map(|port| process::listen(SocketAddr::new(ip, port))).collect::<Result<_>>()?;
+    let listeners = ports.map(|port| process::listen(SocketAddr::new(ip, port))).collect::<Result<Vec<_>>>()?;
+    let starting = api::refuse_while_starting(&listeners, tls.clone())?;
     if tls.is_none() && !ip.is_loopback() {
         tracing::warn!("API keys and spans reach this node unencrypted; see --tls-cert");
     }
@@ -102,6 +103,7 @@ pub async fn run(args: Args) -> Result<()> {
         () = &mut stop => return Ok(()),
         never = args.explain_wait() => match never {},
     };
+    drop(starting);
     let mut registry = Registry::default();
     node.register(&mut registry);
     tracing::info!(url, "listening");

@@ -8,7 +8,8 @@ use reqwest::Method;
 
 use crate::{
     client::*,
-    cluster::{Cluster, signal},
+    cluster::{Cluster, eventually, signal},
+    grpc,
 };
 
 #[test]
@@ -37,4 +38,27 @@ fn without_the_store_a_stream_breaks_and_searches_get_503_or_429() {
         assert_eq!(reply.headers["retry-after"], seconds.to_string());
     }
     assert!([429, 503].iter().all(|&status| replies.iter().any(|reply| reply.status == status)));
+}
+
+/// With an empty data folder it can't start before it has read the bucket.
+#[test]
+fn a_node_that_is_still_starting_refuses_on_every_transport() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let team = cluster.team();
+    signal("KILL", &cluster.file["store"]["pid"]);
+    cluster.kill(0);
+    std::fs::remove_dir_all(cluster.node(0)["data_dir"].as_str().unwrap()).unwrap();
+    let _node = cluster.revive(0, &[]);
+    eventually("a live node", || {
+        team.request(Method::GET, "/healthz").send().ok().filter(|reply| reply.status() == 200)
+    });
+
+    for (method, path) in [(Method::GET, "/readyz"), (Method::POST, "/v1/search"), (Method::POST, "/mcp")] {
+        let reply = Reply::of(team.request(method, path));
+        assert_eq!((reply.refused(503, "starting"), &reply.headers["retry-after"]), ("unavailable".into(), &1.into()));
+    }
+    let export = Reply::of(team.request(Method::POST, "/v1/traces").header("content-type", JSON).body("{}"));
+    assert_eq!((export.status, export.json()["code"].as_u64()), (503, Some(14)));
+    let status = grpc::export_once(&cluster.node(0)["grpc_url"], &team.key, None, Vec::new()).unwrap_err();
+    assert_eq!(status.code(), tonic::Code::Unavailable);
 }

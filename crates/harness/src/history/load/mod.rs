@@ -29,6 +29,8 @@ pub struct Load {
     /// The record so far.
     pub history: Mutex<History>,
     client: Client,
+    /// Like an SDK, it doesn't probe its connections.
+    sdk_client: Client,
     admin_token: String,
     teams: Vec<Team>,
     /// By team and chapter, the spans that have been drawn.
@@ -48,7 +50,8 @@ impl Load {
         let history = History { began: since_epoch, nodes: cluster.nodes().len(), teams, ..History::default() };
         Ok(Arc::new(Load {
             history: Mutex::new(history),
-            client: cluster.client.clone(),
+            client: Client::with_keepalive(cluster.client.urls().to_vec(), Some(Duration::from_secs(1))),
+            sdk_client: cluster.client.clone(),
             admin_token: cluster.admin_token().to_owned(),
             teams: made,
             chapters: Mutex::new(vec![vec![Vec::new()]; teams]),
@@ -112,8 +115,12 @@ impl Load {
 
     /// Makes one request. The body is empty unless it succeeded.
     async fn attempt(&self, node: usize, call: &Call, patience: Duration) -> (Attempt, Bytes) {
+        self.attempt_by(&self.client, node, call, patience).await
+    }
+
+    async fn attempt_by(&self, client: &Client, node: usize, call: &Call, patience: Duration) -> (Attempt, Bytes) {
         let start = self.now();
-        let result = timeout(patience, self.client.call_at(node, call)).await;
+        let result = timeout(patience, client.call_at(node, call)).await;
         let attempt = Attempt { node, start, end: self.now(), ..Attempt::default() };
         let failed = match result {
             Ok(Ok(body)) => return (Attempt { status: 200, ..attempt }, body),

@@ -53,10 +53,11 @@ impl Load {
         let batch = self.enter(team, self.fresh(team, 10, rng));
         let (call, deadline) = (self.export(batch, &self.teams[team]), Instant::now() + SDK_TIMEOUT);
         let left = || deadline.saturating_duration_since(Instant::now());
+        let send = async || self.record_send(batch, self.attempt_by(&self.sdk_client, node, &call, left()).await);
         for retry in 0..SDK_ATTEMPTS {
-            let mut attempt = self.send(batch, node, &call, left()).await;
+            let mut attempt = send().await;
             if attempt.status == 0 && !left().is_zero() {
-                attempt = self.send(batch, node, &call, left()).await;
+                attempt = send().await;
             }
             let backoff = Duration::from_secs_f64(2f64.powi(retry) * (0.8 + 0.4 * rng.unit()));
             let backoff = attempt.retry_after_ms.map_or(backoff, Duration::from_millis);

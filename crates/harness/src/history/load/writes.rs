@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hyper::Method;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse;
 use prost::Message;
@@ -74,7 +75,10 @@ impl Load {
 
     /// Sends a batch once.
     pub(super) async fn send(&self, batch: usize, node: usize, call: &Call, patience: Duration) -> Attempt {
-        let (mut attempt, body) = self.attempt(node, call, patience).await;
+        self.record_send(batch, self.attempt(node, call, patience).await)
+    }
+
+    pub(super) fn record_send(&self, batch: usize, (mut attempt, body): (Attempt, Bytes)) -> Attempt {
         match ExportTraceServiceResponse::decode(body).map(|reply| reply.partial_success.unwrap_or_default()) {
             Ok(partial) if partial.rejected_spans == 0 => {}
             // No span is invalid, so this is recorded as a status that the checker won't accept.

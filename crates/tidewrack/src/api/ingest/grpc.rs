@@ -36,7 +36,11 @@ pub const PATH: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Exp
 const ESCAPED_IN_MESSAGE: &AsciiSet = &CONTROLS.add(b'%');
 
 pub async fn export(State(api): State<Api>, headers: HeaderMap, body: Body) -> Response {
-    let mut response = match accept(&api, &headers, body).await.map_err(for_senders) {
+    respond(accept(&api, &headers, body).await)
+}
+
+pub fn respond(outcome: Result<ExportResponse>) -> Response {
+    let mut response = match outcome.map_err(for_senders) {
         Ok(reply) => {
             let message = [&[0][..], &(reply.encoded_len() as u32).to_be_bytes(), &reply.encode_to_vec()].concat();
             let mut trailers = HeaderMap::new();

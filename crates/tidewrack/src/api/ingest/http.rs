@@ -41,14 +41,22 @@ use crate::api::{
     )
 )]
 pub async fn export(State(api): State<Api>, headers: HeaderMap, body: Body) -> Response {
+    respond(&headers, accept(&api, &headers, body).await)
+}
+
+/// `None` if the content type is neither JSON nor protobuf.
+fn is_json(headers: &HeaderMap) -> Option<bool> {
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    let json = match content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
+    match content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
         JSON => Some(true),
         PROTOBUF | "application/protobuf" => Some(false),
         _ => None,
-    };
+    }
+}
+
+pub fn respond(headers: &HeaderMap, outcome: Result<ExportResponse>) -> Response {
     let as_protobuf = |bytes| ([(header::CONTENT_TYPE, PROTOBUF)], bytes);
-    match (accept(&api, &headers, json, body).await.map_err(for_senders), json) {
+    match (outcome.map_err(for_senders), is_json(headers)) {
         (Ok(response), Some(false)) => as_protobuf(response.encode_to_vec()).into_response(),
         (Err(error), Some(false)) => error.with_body(as_protobuf(Status::of(&error).encode_to_vec())),
         (Ok(ExportResponse { partial_success: None }), _) => Json(json!({})).into_response(),
@@ -60,10 +68,10 @@ pub async fn export(State(api): State<Api>, headers: HeaderMap, body: Body) -> R
     }
 }
 
-async fn accept(api: &Api, headers: &HeaderMap, json: Option<bool>, body: Body) -> Result<ExportResponse> {
+async fn accept(api: &Api, headers: &HeaderMap, body: Body) -> Result<ExportResponse> {
     let team = Team::authenticate(api, headers, Scope::Write).await?;
     let unsupported = |message: String| Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message);
-    let json = json.ok_or_else(|| unsupported(format!("Content-Type must be {PROTOBUF} or {JSON}")))?;
+    let json = is_json(headers).ok_or_else(|| unsupported(format!("Content-Type must be {PROTOBUF} or {JSON}")))?;
     let compression = Compression::named(headers.get(header::CONTENT_ENCODING).map_or(&[], HeaderValue::as_bytes))
         .ok_or_else(|| unsupported(format!("Content-Encoding must be one of {}", Compression::NAMES)))?;
     let format = Format { json, compression };

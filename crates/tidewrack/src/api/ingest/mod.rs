@@ -9,7 +9,7 @@ mod http;
 mod messages;
 mod receive;
 
-use axum::routing::post;
+use axum::{Router, http::HeaderMap, routing::post};
 use bytes::Bytes;
 use tidewrack_cluster::Node;
 use tidewrack_engine::Work;
@@ -33,6 +33,14 @@ const USUAL_COMPRESSION: usize = 6;
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(http::export)).route(grpc::PATH, post(grpc::export))
+}
+
+/// The same routes, which give every request this error in the form of its transport.
+pub fn refusing(error: &Error) -> Router {
+    let (for_http, for_grpc) = (error.clone(), error.clone());
+    Router::new()
+        .route(HTTP_PATH, post(async move |headers: HeaderMap| http::respond(&headers, Err(for_http))))
+        .route(grpc::PATH, post(async move || grpc::respond(Err(for_grpc))))
 }
 
 /// How a body is written.
