@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod commands;
 mod connections;
+mod encryption;
 mod grpc;
 mod ingest;
 mod mcp;

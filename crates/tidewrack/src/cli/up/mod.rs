@@ -179,6 +179,10 @@ impl Plan {
             let value = if external { settings::variable(name)? } else { None };
             env.insert(name.to_owned(), value.unwrap_or_default());
         }
+        // These say whom to trust for an https:// store, which a node that is started from `cluster.json` needs too.
+        for name in ["SSL_CERT_FILE", "SSL_CERT_DIR"].into_iter().filter(|_| external) {
+            env.extend(std::env::var(name).map(|path| (name.to_owned(), path)));
+        }
         Ok(env)
     }
 
