@@ -125,6 +125,17 @@ fn a_mistake_is_a_tool_error_that_names_it() {
 }
 
 #[test]
+fn an_integer_may_be_written_with_a_zero_fraction() {
+    let team = SHARED.team();
+    team.save((1..=3).map(|number| span(1, number, "hit")));
+    let reply = call(&team, "search", json!({"limit": 2.0, "max_bytes": 8192.0}));
+    assert_eq!(numbers(&reply[DATA]["hits"]), [3, 2]);
+    for limit in [2.5, -2.0] {
+        assert!(call(&team, "search", json!({"limit": limit}))["error"]["message"].as_str().unwrap().contains("limit"));
+    }
+}
+
+#[test]
 fn a_call_from_a_web_page_is_forbidden() {
     let request = SHARED.team().request(Method::POST, "/mcp").header("accept", "application/json, text/event-stream");
     let ping =

@@ -38,6 +38,7 @@ pub async fn call(team: &Team, tool: &Tool, mut given: JsonObject) -> Result<Str
     if let Some(name) = given.keys().find(|name| !known(name)) {
         return Err(Error::invalid(format!("{} has no argument {name}", tool.name)));
     }
+    given.values_mut().for_each(make_whole);
     let budget = take::<Option<usize>>(&mut given, "max_bytes")?.unwrap_or(DEFAULT_BUDGET);
     if !(MIN_BUDGET..=MAX_BUDGET).contains(&budget) {
         return Err(Error::invalid(format!("max_bytes is from {MIN_BUDGET} to {MAX_BUDGET}")));
@@ -64,6 +65,13 @@ pub fn refusal(error: &Error) -> String {
     clip(&mut body.error.message, 1000);
     let next = body.error.retry_after_ms.map(|wait| format!("Wait {wait} ms, then repeat this call."));
     json!({"error": body.error, "next": next}).to_string()
+}
+
+/// In JSON Schema 20.0 is an integer, and clients that hold all numbers as doubles send it so.
+fn make_whole(argument: &mut Value) {
+    if let Some(whole) = argument.as_f64().filter(|&number| argument.is_f64() && number as u64 as f64 == number) {
+        *argument = json!(whole as u64);
+    }
 }
 
 fn take<T: DeserializeOwned>(given: &mut JsonObject, name: &str) -> Result<T> {
