@@ -183,6 +183,11 @@ impl Bench {
     pub fn add(&mut self, team: usize, trace: Vec<Record>) -> anyhow::Result<()> {
         self.size = [self.size, Size::of(&trace)].into_iter().sum();
         self.spans[team].fixed.push(trace);
+        self.spoil()
+    }
+
+    /// Keeps later runs from using the folder, whose spans are about to differ from its recipe's.
+    pub fn spoil(&mut self) -> anyhow::Result<()> {
         self.reusable = false;
         self.save(false)
     }

@@ -25,6 +25,11 @@ async fn a_node_killed_under_load_loses_nothing() -> anyhow::Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_interface_gives_the_same_exact_reads() -> anyhow::Result<()> {
+    harness("reads --size 8MB --teams 2 --each 2 --traces 3MB --tiny-spans 1500 --tail 0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn answers_stay_exact_and_memory_bounded_under_floods() -> anyhow::Result<()> {
     harness("overload --size 12MB --teams 3 --seconds 2 --trace-size 5MB --only counts,instant,deaf").await
 }

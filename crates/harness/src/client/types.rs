@@ -227,6 +227,7 @@ impl Status {
             spans: sum.spans + team.spans,
             segments: sum.segments + team.segments,
             stored_bytes: sum.stored_bytes + team.stored_bytes,
+            deletions_pending: sum.deletions_pending + team.deletions_pending,
         })
     }
 }
@@ -240,6 +241,8 @@ pub struct TeamStatus {
     pub segments: u64,
     /// Its bytes on object storage.
     pub stored_bytes: u64,
+    /// Deleted traces that are still in a segment.
+    pub deletions_pending: u64,
 }
 
 /// Why one attempt at a request gave no answer.

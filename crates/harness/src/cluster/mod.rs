@@ -95,9 +95,12 @@ impl Setup {
         Ok(Setup::new(binary, (0..20).map(block).find(is_free).context("no ports are free in 28400-28999")?))
     }
 
+    fn program(&self) -> std::io::Result<PathBuf> {
+        self.binary.clone().map_or_else(|| Ok(std::env::current_exe()?.with_file_name("tidewrack")), Ok)
+    }
+
     fn up(&self, dir: &Path) -> anyhow::Result<Command> {
-        let beside = std::env::current_exe()?.with_file_name("tidewrack");
-        let mut command = Command::new(self.binary.as_ref().unwrap_or(&beside));
+        let mut command = Command::new(self.program()?);
         command.arg("up").arg("--dir").arg(dir);
         let mebibytes = |bytes: u64| format!("{}MiB", bytes >> 20);
         let flags = [
@@ -255,6 +258,11 @@ impl Cluster {
     /// The folder of its data.
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    /// The `tidewrack` program.
+    pub fn binary(&self) -> std::io::Result<PathBuf> {
+        self.setup.program()
     }
 
     /// The token for `/v1/admin`.

@@ -22,7 +22,7 @@ pub enum Command {
     Burst(burst::Options),
     /// Measure what ingest costs and how soon it is acknowledged.
     Ingest(ingest::Options),
-    /// Time trace reads, paging, filters, counts and searches of unsealed spans.
+    /// Time trace reads, paging, filters, counts, deletion and searches of unsealed spans, through each interface.
     Reads(reads::Options),
     /// Flood and abuse the cluster, and measure what that does to other teams and to its memory.
     Overload(crate::overload::Options),

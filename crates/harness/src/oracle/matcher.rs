@@ -47,7 +47,7 @@ impl Matcher {
             spaced_into(&decoded(value), &mut tokens);
             for occurrence in self.automaton.find_overlapping_iter(&tokens) {
                 let index = occurrence.pattern().as_usize();
-                found[index] |= self.phrases[index].field.as_ref().is_none_or(|wanted| wanted == field);
+                found[index] |= self.phrases[index].looks_in(field);
             }
         });
         found
@@ -79,7 +79,7 @@ impl Matcher {
         }
         for Snippet { field, text: shown } in snippets {
             let tokens = spaced(shown);
-            let of_field = positive.iter().filter(|phrase| phrase.field.as_ref().is_none_or(|wanted| wanted == field));
+            let of_field = positive.iter().filter(|phrase| phrase.looks_in(field));
             let held: Vec<&str> =
                 of_field.map(|phrase| phrase.spaced.as_str()).filter(|phrase| tokens.contains(phrase)).collect();
             if held.is_empty() {

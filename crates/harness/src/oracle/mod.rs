@@ -4,6 +4,7 @@
 //! and the scan never competes with the cluster for CPU. Spans acknowledged before a search was sent must count in
 //! it, spans sent after its answer must not, and any request in between may count, but only as a whole.
 
+mod aliases;
 mod judge;
 mod matcher;
 mod query;

@@ -7,10 +7,17 @@ use super::text::{spaced, split_at_quote, unescaped};
 /// Tokens that must stand next to each other in one value.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Phrase {
-    /// The value's field, if it matters. Aliases are not expanded.
+    /// The value's field or an alias of it, if that matters.
     pub field: Option<String>,
     /// The tokens, each between spaces.
     pub spaced: String,
+}
+
+impl Phrase {
+    /// Whether it is looked for in values of this field.
+    pub fn looks_in(&self, field: &str) -> bool {
+        self.field.as_ref().is_none_or(|name| super::aliases::selects(name, field))
+    }
 }
 
 /// A parsed query. Its leaves are indexes into a list of phrases.

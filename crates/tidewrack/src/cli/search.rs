@@ -35,6 +35,9 @@ pub struct Args {
     /// Count matching spans by `service`, `name` or `status`
     #[arg(long, value_name = "WHAT", value_delimiter = ',', value_parser = super::word::<Dimension>)]
     count_by: Vec<Dimension>,
+    /// Count matching spans by start time, in intervals this long, such as 1h
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    histogram: Option<Duration>,
     /// Show one hit for each trace
     #[arg(long)]
     by_trace: bool,
@@ -80,6 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
         min_duration_ms: args.min_duration.map(|time| time.as_secs_f64() * 1e3),
         group_by: args.by_trace.then_some(GroupBy::Trace),
         count_by: Some(args.count_by),
+        histogram_interval_ms: args.histogram.map(|interval| interval.as_millis().try_into()).transpose()?,
         ..Search::default()
     };
     show(&args.team.connect(false).await?, search, args.limit, args.json).await
@@ -106,8 +110,7 @@ pub async fn show(client: &Client, mut search: Search, limit: usize, json: bool)
 }
 
 fn print_hit(hit: &Hit, query: &Query) -> Result<()> {
-    let start = DateTime::UNIX_EPOCH + Duration::from_nanos(nanos(&hit.start_time_unix_nano));
-    print(&format!("{}  {}", start.to_rfc3339_opts(SecondsFormat::Millis, true), headline(hit)))?;
+    print(&format!("{}  {}", instant(&hit.start_time_unix_nano), headline(hit)))?;
     print(&Style::Faint.paint(&format!("  trace {}  span {}", hit.trace_id, hit.span_id)))?;
     for snippet in hit.snippets.iter().flatten() {
         print(&format!("  {}: {}", Style::Faint.paint(&snippet.field), highlight(&snippet.text, query)))?;
@@ -126,6 +129,10 @@ fn nanos(decimal: &str) -> u64 {
     decimal.parse().unwrap_or(0)
 }
 
+fn instant(unix_nanos: &str) -> String {
+    (DateTime::UNIX_EPOCH + Duration::from_nanos(nanos(unix_nanos))).to_rfc3339_opts(SecondsFormat::Millis, true)
+}
+
 /// The snippet on one line, trimmed to the surroundings of its first match.
 fn highlight(text: &str, query: &Query) -> String {
     let text = Vec::from_iter(text.split_whitespace()).join(" ");
@@ -139,6 +146,11 @@ fn highlight(text: &str, query: &Query) -> String {
 }
 
 fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
+    if let Some(buckets) = &page.histogram {
+        let rows = buckets.iter().map(|bucket| [bucket.count.to_string(), instant(&bucket.start_time_unix_nano)]);
+        terminal::table(["SPANS", "FROM"], rows)?;
+        print("")?;
+    }
     for (dimension, counts) in &page.counts {
         let rows = counts.values.iter().map(|row| [row.count.to_string(), row.value.clone()]);
         let other = (counts.other > 0).then(|| [counts.other.to_string(), "(others)".to_owned()]);

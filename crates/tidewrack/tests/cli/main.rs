@@ -97,6 +97,8 @@ fn spans_are_shown_without_their_control_characters_and_exported_whole() {
         );
     }
     assert!(succeeds(cluster.run(&["trace", TRACE])).contains("\n0000000000000002    evil"));
+    let histogram = succeeds(cluster.run(&["search", "--limit", "0", "--histogram", "1h"]));
+    assert!(histogram.split_whitespace().take(4).eq(["SPANS", "FROM", "2", "2023-11-14T22:00:00.000Z"]), "{histogram}");
     assert_eq!(cluster.json(&["search", "@output:\"b c\""])["hits"][0]["name"], "root");
     assert!(fails(cluster.run(&["search", "time*"])).contains("wildcards"));
     assert!(succeeds(cluster.run(&["fields"])).contains("output.value\n"));
