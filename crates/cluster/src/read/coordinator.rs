@@ -3,55 +3,31 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
-use bytes::Bytes;
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Work};
+use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Hit, Order, Search, Snippet};
 use tidewrack_spans::query::Query;
-use tokio::time::{Instant, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     cursor::{Cursor, Signer},
     plan::Plan,
     searcher::Operation,
-    snapshot::{DEADLINE, Snapshot, in_time},
+    snapshot::Snapshot,
 };
 use crate::{
     Caller, Node, Result, SearchReply, SearchRequest,
     fault::{Fault, Outcome},
     node::Core,
-    peer::{Call, Service},
 };
 
-/// A team's searches are planned on this many nodes. In a large cluster that keeps its view and its directories'
-/// pages on few nodes, and lets few doors see all of its load.
-const COORDINATORS: usize = 6;
 /// What a hit and its snippets usually take, while it is merged and sent.
 const HIT_MEMORY: usize = 1536;
 const KNOWN_FIELDS: usize = 100_000;
 /// The most fields of one query that are looked for in the team's spans.
 const FIELDS_CHECKED: usize = 16;
-
-/// Passes a search to one of its team's coordinators, with the time that others have already taken over it.
-#[derive(Serialize, Deserialize)]
-pub struct Coordinate(Caller, SearchRequest, Duration);
-
-impl Call for Coordinate {
-    const SERVICE: Service = Service::Coordinate;
-    type Reply = SearchReply;
-
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(SearchReply, Vec<u8>)> {
-        let (engine, team) = (&core.engine, self.0.team);
-        let work =
-            if self.1.is_scan() { engine.admit_scan(team).await? } else { engine.admit(team, Class::Search).await? };
-        Ok((core.unless_cut_off(team, core.coordinate(&self, &work)).await?, Vec::new()))
-    }
-}
 
 /// A search for the first `limit` matches and nothing else.
 pub fn plain_search(query: Query, filter: Filter, order: Order, limit: usize) -> Search {
@@ -59,69 +35,23 @@ pub fn plain_search(query: Query, filter: Filter, order: Order, limit: usize) ->
 }
 
 impl Node {
-    /// Searches one snapshot, which holds every span acknowledged before this call.
-    pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply> {
-        let (core, placement) = (&self.0, self.0.placement());
-        let mut coordinators = placement.searchers(caller.team);
-        coordinators.truncate(COORDINATORS);
-        let (mut call, began) = (Coordinate(*caller, request, Duration::ZERO), Instant::now());
-        let here = coordinators.is_empty() || (coordinators.contains(&core.me) && core.fit(&placement, &core.me));
-        if !here {
-            let first = core.random.number() as usize % coordinators.len();
-            coordinators.rotate_left(first);
-            for node in coordinators.iter().filter(|node| core.fit(&placement, node)).take(3) {
-                let outcome = tokio::select! {
-                    biased;
-                    outcome = core.call(node, &call) => outcome,
-                    late = core.too_late(caller, work, began) => Err(late),
-                };
-                match outcome {
-                    Err(Fault::Elsewhere(_)) => call.2 = began.elapsed(),
-                    outcome => return Ok(outcome.inspect(|reply| work.charge_remote(reply.stats))?),
-                }
-            }
-        }
-        Ok(core.coordinate(&call, work).await?)
-    }
-
     /// The fields of the team's spans, in order.
     pub async fn fields(&self, caller: &Caller, work: &Work) -> Result<Vec<String>> {
-        let (began, mut snapshot) = (Instant::now(), Snapshot::take(&self.0, caller, work, None).await?);
-        let deadline = snapshot.deadline(began);
-        let plans = async {
-            for replans in 0.. {
-                let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()), Order::Newest);
-                match snapshot.scatter(Operation::Fields, &[extents, segments].concat()).await {
-                    Ok(told) => return Ok(told.fields.into_iter().collect()),
-                    Err(fault) => snapshot = snapshot.replan(fault, began, replans).await?,
-                }
-            }
-            unreachable!("replanning gives up")
+        let fields = async |snapshot: Arc<Snapshot>| {
+            let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()), Order::Newest);
+            Ok(snapshot.scatter(Operation::Fields, &[extents, segments].concat()).await?.fields.into_iter().collect())
         };
-        Ok(in_time(deadline, plans).await?)
+        Ok(Snapshot::read(&self.0, caller, work, None, fields).await?)
     }
 }
 
 impl Core {
-    /// Returns at the deadline of a search that was passed on, in case its coordinator's refusal is slow to come.
-    async fn too_late(self: &Arc<Self>, caller: &Caller, work: &Work, began: Instant) -> Fault {
-        // The deadline depends on the team's size, which is worth asking for only when it is near.
-        sleep_until(began + DEADLINE - Duration::from_secs(1)).await;
-        let snapshot = in_time(began + DEADLINE, Snapshot::take(self, caller, work, None)).await;
-        sleep_until(snapshot.map_or(began + DEADLINE, |snapshot| snapshot.deadline(began))).await;
-        Fault::unavailable("the search's coordinator did not answer in time")
-    }
-
-    async fn coordinate(self: &Arc<Self>, call: &Coordinate, work: &Work) -> Outcome<SearchReply> {
-        tokio::select! {
-            biased;
-            reply = self.search(call, work) => reply,
-            refusal = work.overdue() => Err(refusal.into()),
-        }
-    }
-
-    async fn search(self: &Arc<Self>, call: &Coordinate, work: &Work) -> Outcome<SearchReply> {
-        let Coordinate(caller, request, spent) = call;
+    pub(super) async fn coordinate(
+        self: &Arc<Self>,
+        caller: &Caller,
+        request: &SearchRequest,
+        work: &Work,
+    ) -> Outcome<SearchReply> {
         let signer = Signer::new(&self.config.secret, self.charter.id, caller.team, request);
         let cursor = request.cursor.as_deref().map(|text| signer.open(text)).transpose()?;
         // An ordinary page is covered by its place at the door.
@@ -133,25 +63,13 @@ impl Core {
             by_trace: request.by_trace,
             ..plain_search(request.query.clone(), request.filter.clone(), request.order, request.limit)
         };
-        let began = Instant::now().checked_sub(*spent).unwrap_or_else(Instant::now);
-        let snapshot = Snapshot::take(self, caller, work, cursor.map(|cursor| cursor.snapshot));
-        let mut snapshot = in_time(began + DEADLINE, snapshot).await?;
-        let deadline = snapshot.deadline(began);
-        let plans = async {
-            for replans in 0.. {
-                match snapshot.reply(&search, request.snippets).await {
-                    Ok(mut reply) => {
-                        let last = reply.hits.last().filter(|_| reply.hits.len() == request.limit);
-                        reply.next_cursor =
-                            last.map(|(hit, _)| signer.sign(Cursor { snapshot: snapshot.sequence, after: hit.key }));
-                        return Ok(reply);
-                    }
-                    Err(fault) => snapshot = snapshot.replan(fault, began, replans).await?,
-                }
-            }
-            unreachable!("replanning gives up")
+        let reply = async |snapshot: Arc<Snapshot>| {
+            let reply = snapshot.reply(&search, request.snippets).await?;
+            let last = reply.hits.last().filter(|_| reply.hits.len() == request.limit);
+            let next_cursor = last.map(|(hit, _)| signer.sign(Cursor { snapshot: snapshot.sequence, after: hit.key }));
+            Ok(SearchReply { next_cursor, ..reply })
         };
-        in_time(deadline, plans).await
+        Snapshot::read(self, caller, work, cursor.map(|cursor| cursor.snapshot), reply).await
     }
 }
 

@@ -7,6 +7,7 @@ mod coordinator;
 mod cursor;
 mod gathered;
 mod plan;
+mod route;
 mod scatter;
 mod searcher;
 mod snapshot;
@@ -30,17 +31,23 @@ pub struct Reading {
     hedges: Semaphore,
     /// Hashes of fields that a team is known to have sent.
     known_fields: Mutex<BTreeSet<(TeamId, u64)>>,
+    routes: route::Routes,
     warming: warm::Queue,
 }
 
 impl Default for Reading {
     fn default() -> Self {
-        Self { hedges: Semaphore::new(HEDGES), known_fields: Mutex::default(), warming: warm::Queue::default() }
+        Self {
+            hedges: Semaphore::new(HEDGES),
+            known_fields: Mutex::default(),
+            routes: route::Routes::default(),
+            warming: warm::Queue::default(),
+        }
     }
 }
 
 pub fn start(core: &Arc<Core>) {
-    core.serve::<coordinator::Coordinate>();
+    core.serve::<route::Coordinate>();
     core.serve::<searcher::Ask>();
     core.serve::<warm::Warm>();
     core.keep_running(warm::prefetch(core.clone()));

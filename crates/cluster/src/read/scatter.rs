@@ -77,11 +77,13 @@ impl Snapshot {
         .boxed()
     }
 
-    /// Groups segments by searcher. Each extent goes alone, since a holder may have one and lack another.
+    /// Groups segments by searcher, and extents by writer. They go apart, since only segments are worth hedging. Any
+    /// other holder gets each extent alone: it may have one and lack another.
     fn assign(&self, targets: Vec<Arc<Target>>, tried: &[Addr]) -> Outcome<Vec<(Addr, Vec<Arc<Target>>)>> {
         let healthy = |node: &Addr| self.core.healthy(&self.placement, node);
         let searchers = self.searchers.only(|node| !tried.contains(node) && self.core.fit(&self.placement, node));
-        let (mut extents, mut segments) = (Vec::new(), BTreeMap::<Addr, Vec<_>>::new());
+        let (mut alone, mut tails, mut segments) =
+            (Vec::new(), BTreeMap::<Addr, Vec<_>>::new(), BTreeMap::<Addr, Vec<_>>::new());
         for target in targets {
             match &target.stored {
                 Stored::Segment(segment) => {
@@ -95,13 +97,17 @@ impl Snapshot {
                     let holders = self.extent(target.tag).map_or(&[][..], |extent| &extent.replicas).iter().enumerate();
                     let rank = |&(at, node): &(usize, &Addr)| (!healthy(node), at > 0, mix(Placement::hash(node), *id));
                     let holder = holders.filter(|(_, node)| !tried.contains(node)).min_by_key(rank);
-                    let (_, holder) =
+                    let (at, holder) =
                         holder.ok_or_else(|| Fault::Moved(format!("no holder of extent {id} can answer")))?;
-                    extents.push((holder.clone(), vec![target]));
+                    if at == 0 {
+                        tails.entry(holder.clone()).or_default().push(target);
+                    } else {
+                        alone.push((holder.clone(), vec![target]));
+                    }
                 }
             }
         }
-        Ok(extents.into_iter().chain(segments).collect())
+        Ok(alone.into_iter().chain(tails).chain(segments).collect())
     }
 
     async fn ask_or_pass_on(&self, node: Addr, ask: Ask, tried: &[Addr]) -> Outcome<Told> {

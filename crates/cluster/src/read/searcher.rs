@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Stats, Work};
+use tidewrack_engine::{Class, Past, Stats, Work};
 use tidewrack_index::{self as index, Facets, Hit, Mark, Place, Search, Segment, Snippet, Source, Visible};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
@@ -65,6 +65,7 @@ pub struct Question {
     pub snapshot: u64,
     pub deleted: Vec<TraceId>,
     pub operation: Operation,
+    pub past: Past,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +75,16 @@ pub struct Ask {
 }
 
 impl Ask {
+    /// Whether its reply can be large.
+    fn is_bulky(&self) -> bool {
+        match &self.question.operation {
+            Operation::Search(search) => search.limit > 1_000,
+            Operation::Snippets(_) => places(&self.targets) > 300,
+            Operation::Spans => true,
+            Operation::Fields => false,
+        }
+    }
+
     /// For the log.
     pub fn kind(&self) -> &'static str {
         let tail = self.targets.iter().any(|target| matches!(target.stored, Stored::Extent { .. }));
@@ -122,14 +133,17 @@ impl Call for Ask {
     type Reply = Told;
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let work = core.engine.work(self.question.team, Class::Search);
+        let work = core.engine.work(self.question.team, Class::Search).inherit(self.question.past);
+        // With so little to gather, a turn on the pool would cost more than it shares out.
+        let is_small = self.targets.len() <= 2 && !self.is_bulky();
         let inner = work.clone();
         let answer = async move {
             let mut told = core.answer(&self, &inner).await?;
             let payload = encode_in_any_order(std::mem::take(&mut told.spans));
             Outcome::Ok((told, payload))
         };
-        let (told, payload) = work.run(answer).await?;
+        let (told, payload) =
+            work.unless_overdue(async { if is_small { answer.await } else { work.run(answer).await } }).await??;
         Ok((Told { remote: work.stats(), ..told }, payload))
     }
 }
@@ -149,14 +163,8 @@ impl Core {
         if *node == self.me {
             return self.answer(ask, work).await;
         }
-        let bulky = match &ask.question.operation {
-            Operation::Search(search) => search.limit > 1_000,
-            Operation::Snippets(_) => places(&ask.targets) > 300,
-            Operation::Spans => true,
-            Operation::Fields => false,
-        };
         let message = frame(ask, Vec::new());
-        let reply = if bulky {
+        let reply = if ask.is_bulky() {
             self.send_on::<Ask>(node, Lane::Bulk, message).await
         } else {
             self.send::<Ask>(node, message).await

@@ -90,12 +90,36 @@ impl Snapshot {
         })
     }
 
+    /// Takes a snapshot and reads it within its deadline, again whenever data has moved meanwhile.
+    pub async fn read<T, F: Future<Output = Outcome<T>>>(
+        core: &Arc<Core>,
+        caller: &Caller,
+        work: &Work,
+        sequence: Option<u64>,
+        read: impl Fn(Arc<Self>) -> F,
+    ) -> Outcome<T> {
+        let mut snapshot =
+            Arc::new(in_time(work.arrived() + DEADLINE, Self::take(core, caller, work, sequence)).await?);
+        let deadline = snapshot.deadline();
+        let plans = async {
+            for replans in 0.. {
+                match read(snapshot.clone()).await {
+                    Err(fault) => snapshot = Arc::new(snapshot.replan(fault, replans).await?),
+                    done => return done,
+                }
+            }
+            unreachable!("replanning gives up")
+        };
+        in_time(deadline, plans).await
+    }
+
     /// Called with the fault of a read. If the data may only have moved, it returns the same snapshot in a newer view.
-    pub async fn replan(&self, fault: Fault, began: Instant, replans: usize) -> Outcome<Self> {
+    pub async fn replan(&self, fault: Fault, replans: usize) -> Outcome<Self> {
         if !matches!(fault, Fault::Moved(_)) || replans >= REPLANS {
             return Err(fault);
         }
         self.core.metrics.replans.inc();
+        let began = self.work.arrived();
         // A large team's request has more time for its data, but not for finding a majority.
         let limit = (began + DEADLINE).max(Instant::now() + ELECTION);
         let newer = in_time(limit, Self::take(&self.core, &self.caller, &self.work, Some(self.sequence))).await?;
@@ -108,11 +132,11 @@ impl Snapshot {
         Ok(newer)
     }
 
-    /// When a request that began at this instant is refused.
-    pub fn deadline(&self, began: Instant) -> Instant {
+    /// When the request is refused.
+    pub fn deadline(&self) -> Instant {
         let unsealed: u64 = self.extents.iter().map(|(_, extent, _)| extent.content.bytes).sum();
         let bytes = self.current.catalog().stored + unsealed;
-        began + DEADLINE + Duration::from_secs(bytes / SLOWEST.0 + u64::from(self.segments()) / SLOWEST.1)
+        self.work.arrived() + DEADLINE + Duration::from_secs(bytes / SLOWEST.0 + u64::from(self.segments()) / SLOWEST.1)
     }
 
     pub fn segments(&self) -> u32 {
@@ -148,7 +172,13 @@ impl Snapshot {
 
     pub fn question(&self, operation: Operation) -> Arc<Question> {
         let view = &self.current.view;
-        Arc::new(Question { team: view.team, snapshot: self.sequence, deleted: view.deleted_since(0), operation })
+        Arc::new(Question {
+            team: view.team,
+            snapshot: self.sequence,
+            deleted: view.deleted_since(0),
+            operation,
+            past: self.work.past(),
+        })
     }
 
     pub fn target(&self, source: u32, places: Vec<Place>) -> Arc<Target> {

@@ -6,7 +6,6 @@ use futures::FutureExt;
 use tidewrack_engine::{Permit, Work};
 use tidewrack_index::{Filter, Hit, Order, Search};
 use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
-use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -38,8 +37,6 @@ pub struct TraceReader {
     more: Option<Option<SpanKey>>,
     fetching: VecDeque<AbortOnDropHandle<Outcome<TraceChunk>>>,
     delivered: Option<SpanKey>,
-    /// Until the first chunk, when the request began.
-    began: Option<Instant>,
 }
 
 impl Node {
@@ -53,7 +50,6 @@ impl Node {
     ) -> Result<TraceReader> {
         let filter = Filter { trace: Some(trace), span, ..Filter::default() };
         Ok(TraceReader {
-            began: Some(Instant::now()),
             snapshot: Arc::new(Snapshot::take(&self.0, caller, work, None).await?),
             search: plain_search(Query::And(Vec::new()), filter, Order::Oldest, PAGE),
             located: VecDeque::new(),
@@ -67,11 +63,14 @@ impl Node {
 impl TraceReader {
     /// The next spans, or `None` at the end of the trace.
     pub async fn next(&mut self) -> Result<Option<TraceChunk>> {
-        let began = self.began.take().unwrap_or_else(Instant::now);
-        Ok(in_time(self.snapshot.deadline(began), self.find_next(began)).await?)
+        if self.delivered.is_some() {
+            // The time that the client took over the last chunk is not the cluster's.
+            self.snapshot.work.delivered();
+        }
+        Ok(in_time(self.snapshot.deadline(), self.find_next()).await?)
     }
 
-    async fn find_next(&mut self, began: Instant) -> Outcome<Option<TraceChunk>> {
+    async fn find_next(&mut self) -> Outcome<Option<TraceChunk>> {
         for replans in 0.. {
             match self.fetch_next().await {
                 Ok(chunk) => {
@@ -82,7 +81,7 @@ impl TraceReader {
                 }
                 Err(fault) => {
                     (self.located, self.fetching, self.more) = (VecDeque::new(), VecDeque::new(), Some(self.delivered));
-                    let newer = self.snapshot.replan(fault, began, replans).await?;
+                    let newer = self.snapshot.replan(fault, replans).await?;
                     // Spans that left in between would make a cut trace look whole.
                     let (old, new) = (&self.snapshot.current.view, &newer.current.view);
                     let expired = self.delivered.is_some_and(|key| key.start < new.settings.retain_from);

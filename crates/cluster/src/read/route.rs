@@ -1,0 +1,161 @@
+//! Takes a search to one of its team's coordinators.
+//!
+//! A team has few coordinators, which keeps its view and its directories' pages on few nodes, and lets few doors see all
+//! of its load. But planning is a good part of a short search, so a team that keeps its coordinators busy gets more.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::{Class, Past, Work};
+use tokio::time::{Instant, sleep_until};
+
+use super::snapshot::{DEADLINE, Snapshot, in_time};
+use crate::{
+    Caller, Node, Result, SearchReply, SearchRequest,
+    fault::{Fault, Outcome},
+    ledger::TeamId,
+    node::Core,
+    peer::{Call, Service},
+};
+
+/// The coordinators of a team that is not busy, and of any team's scans, whose cost is with the searchers.
+const FEWEST: usize = 6;
+/// How many searches of one team a coordinator should have under way. An incident's burst gives it about half as many.
+const CROWD: usize = 6;
+/// How long a team keeps its further coordinators after they were last needed.
+const KEPT: Duration = Duration::from_secs(10);
+
+/// What this node knows of how busy teams are.
+#[derive(Default)]
+pub struct Routes {
+    /// Each search that is coordinated here holds a clone of its team's.
+    under_way: Mutex<BTreeMap<TeamId, Arc<()>>>,
+    /// How many coordinators each busy team needs, and when that was last so.
+    widened: Mutex<BTreeMap<TeamId, (usize, Instant)>>,
+}
+
+impl Routes {
+    fn coordinators(&self, team: TeamId) -> usize {
+        self.widened.lock().get(&team).filter(|(_, at)| at.elapsed() < KEPT).map_or(FEWEST, |&(count, _)| count)
+    }
+
+    /// Learns that one of the team's first `among` coordinators had a `crowd` of its searches.
+    fn learn(&self, team: TeamId, among: usize, crowd: usize) {
+        let (needed, present) = ((among * crowd / CROWD).min(4 * among), self.coordinators(team));
+        if needed > FEWEST.max(present / 2) {
+            self.widened.lock().insert(team, (needed.max(present), Instant::now()));
+        }
+    }
+
+    fn enter(&self, team: TeamId) -> (Arc<()>, usize) {
+        let place = self.under_way.lock().entry(team).or_default().clone();
+        let crowd = Arc::strong_count(&place) - 1;
+        (place, crowd)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Coordinate {
+    caller: Caller,
+    request: Arc<SearchRequest>,
+    past: Past,
+}
+
+impl Call for Coordinate {
+    const SERVICE: Service = Service::Coordinate;
+    /// With how many of the team's searches the coordinator had.
+    type Reply = (Outcome<SearchReply>, usize);
+
+    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let (team, (_place, crowd)) = (self.caller.team, core.reading.routes.enter(self.caller.team));
+        let answer = async {
+            let engine = &core.engine;
+            let work = if self.request.is_scan() {
+                engine.admit_scan(team).await
+            } else {
+                engine.admit(team, Class::Search).await
+            };
+            let (work, inner) = (work?.inherit(self.past), core.clone());
+            let search = work.run({
+                let work = work.clone();
+                async move { inner.coordinate(&self.caller, &self.request, &work).await }
+            });
+            core.unless_cut_off(team, async { work.unless_overdue(search).await? }).await
+        };
+        Ok(((answer.await, crowd), Vec::new()))
+    }
+}
+
+impl Node {
+    /// Searches one snapshot, which holds every span acknowledged before this call.
+    pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply> {
+        let (core, placement, request) = (&self.0, self.0.placement(), Arc::new(request));
+        let (routes, team) = (&core.reading.routes, caller.team);
+        let mut coordinators = placement.searchers(team);
+        coordinators.truncate(if request.is_scan() { FEWEST } else { routes.coordinators(team) });
+        let among = coordinators.len();
+        let learn = |crowd| routes.learn(team, among, if request.is_scan() { 0 } else { crowd });
+        if among > 0 && !(coordinators.contains(&core.me) && core.fit(&placement, &core.me)) {
+            coordinators.rotate_left(core.random.number() as usize % among);
+            for node in coordinators.iter().filter(|node| core.fit(&placement, node)).take(3) {
+                let call = Coordinate { caller: *caller, request: request.clone(), past: work.past() };
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = core.call(node, &call) => outcome,
+                    late = core.too_late(caller, work) => Err(late),
+                };
+                match outcome.inspect(|&(_, crowd)| learn(crowd)).and_then(|(reply, _)| reply) {
+                    Err(Fault::Elsewhere(_)) => {}
+                    outcome => return Ok(outcome.inspect(|reply| work.charge_remote(reply.stats))?),
+                }
+            }
+        }
+        let (_place, crowd) = routes.enter(team);
+        learn(crowd);
+        Ok(work.unless_overdue(core.coordinate(caller, &request, work)).await??)
+    }
+}
+
+impl Core {
+    /// Returns at the deadline of a search that was passed on, in case its coordinator's refusal is slow to come.
+    async fn too_late(self: &Arc<Self>, caller: &Caller, work: &Work) -> Fault {
+        // The deadline depends on the team's size, which is worth asking for only when it is near.
+        let least = work.arrived() + DEADLINE;
+        sleep_until(least - Duration::from_secs(1)).await;
+        let snapshot = in_time(least, Snapshot::take(self, caller, work, None)).await;
+        sleep_until(snapshot.map_or(least, |snapshot| snapshot.deadline())).await;
+        Fault::unavailable("the search's coordinator did not answer in time")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_team_has_more_coordinators_only_while_it_crowds_them() {
+        let routes = Routes::default();
+        routes.learn(1, FEWEST, CROWD);
+        assert_eq!(routes.coordinators(1), FEWEST);
+        routes.learn(1, FEWEST, 3 * CROWD);
+        assert_eq!([1, 2].map(|team| routes.coordinators(team)), [3 * FEWEST, FEWEST]);
+        for (crowd, coordinators) in [(CROWD, 3 * FEWEST), (1, FEWEST)] {
+            for _ in 0..2 {
+                tokio::time::advance(KEPT * 2 / 3).await;
+                routes.learn(1, routes.coordinators(1), crowd);
+            }
+            assert_eq!(routes.coordinators(1), coordinators);
+        }
+    }
+
+    #[test]
+    fn a_crowd_counts_the_teams_searches_that_have_not_ended() {
+        let routes = Routes::default();
+        let (first, other) = (routes.enter(1), routes.enter(2));
+        assert_eq!((first.1, other.1, routes.enter(1).1), (1, 1, 2));
+        drop(first);
+        assert_eq!(routes.enter(1).1, 1);
+    }
+}
