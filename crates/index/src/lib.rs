@@ -9,6 +9,8 @@ mod keep;
 mod merge;
 mod model;
 mod names;
+mod prefetch;
+mod radix;
 mod recipe;
 mod row;
 mod seal;

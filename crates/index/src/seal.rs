@@ -11,6 +11,7 @@ use crate::budget::{self, Pace};
 use crate::directory::{Directory, Keys};
 use crate::keep::{Keeper, Renumbering};
 use crate::names::NameList;
+use crate::prefetch::prefetch;
 use crate::recipe::{Owner, Run, SKELETON};
 use crate::row::Row;
 use crate::segment::{
@@ -28,12 +29,13 @@ const STEP: usize = 1 << 14;
 pub fn seal_memory(tail: &Tail) -> usize {
     let stream = &tail.stream;
     let positions = stream.terms.len() + (CONTEXT + 1) * stream.pieces.len();
-    keys_memory(keys_at_most(tail, tail.spans()))
+    let tokens = keys_at_most(tail, tail.spans());
+    // The lists of positions are gone before the filter's runs are collected, but not before its terms are.
+    keys_memory(tokens).max(4 * positions + 8 * stream.dictionary.len() + Keys::least_memory(0))
         + Tables::memory(2 * tail.text_bytes() as u64)
         + HolderWriter::MEMORY
         + 3 * tail.largest_text()
-        + 4 * positions
-        + 32 * stream.dictionary.len()
+        + 36 * stream.dictionary.len()
         + 32 * stream.pieces.len()
         + 8 * stream.runs()
         + (64 + RowWriter::ROW_MEMORY) * tail.spans()
@@ -42,7 +44,7 @@ pub fn seal_memory(tail: &Tail) -> usize {
 
 /// Sealing has little memory, and its filter lasts only until the next merge.
 fn keys_memory(tokens: u64) -> usize {
-    Keys::memory(tokens).min(Keys::least_memory(tokens) + 4 * tokens as usize)
+    Keys::memory(tokens).min(Keys::least_memory(tokens) + 8 * tokens as usize)
 }
 
 fn keys_at_most(tail: &Tail, spans: usize) -> u64 {
@@ -69,6 +71,7 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
         saved,
         keeper,
         starts: vec![UNPLACED; tail.stream.pieces.len()],
+        digests: digests(tail).await,
         counts: vec![0; tail.stream.dictionary.len()],
         origins: Renumbering::new(tail.origins()),
         fields: Renumbering::new(tail.fields.len() as usize),
@@ -82,6 +85,35 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
     Ok(written)
 }
 
+/// Puts consecutive positions, from `first` on, at their terms' `next` places in `lists`. Returns the position after.
+fn scatter(terms: &[u32], mut first: u32, next: &mut [u32], lists: &mut [u32]) -> u32 {
+    // The places of many are found and fetched before any is written, since a store that misses holds up all others.
+    let mut places = [0; 128];
+    for terms in terms.chunks(places.len()) {
+        for (place, &term) in places.iter_mut().zip(terms) {
+            *place = next[term as usize];
+            next[term as usize] += 1;
+            prefetch(lists, *place as usize);
+        }
+        for &place in &places[..terms.len()] {
+            lists[place as usize] = first;
+            first += 1;
+        }
+    }
+    first
+}
+
+async fn digests(tail: &Tail) -> Vec<u32> {
+    let (dictionary, mut pace) = (&tail.stream.dictionary, Pace::default());
+    let mut digests = Vec::with_capacity(dictionary.len());
+    for first in (0..dictionary.len()).step_by(STEP) {
+        let terms = first as u32..dictionary.len().min(first + STEP) as u32;
+        digests.extend(terms.map(|term| Keys::digest(dictionary.term(term))));
+        pace.spent(10 * STEP).await;
+    }
+    digests
+}
+
 /// Its tables are as large as the tail's, and each segment clears just what it used of them.
 struct Sealer<'a> {
     tail: &'a Tail,
@@ -91,6 +123,8 @@ struct Sealer<'a> {
     starts: Vec<u32>,
     /// How often each term occurs in the segment.
     counts: Vec<u32>,
+    /// What the filter needs of each term.
+    digests: Vec<u32>,
     origins: Renumbering,
     fields: Renumbering,
     /// The segment's pieces in order, each with whether it has a lead.
@@ -105,7 +139,6 @@ struct Layout {
     text: TextWriter,
     /// The context that the last piece gives, unless it is blank.
     after: Option<TermIds>,
-    digests: Vec<u64>,
 }
 
 impl<'a> Sealer<'a> {
@@ -127,6 +160,7 @@ impl<'a> Sealer<'a> {
         }
         layout.text.flush(&mut writer.tables);
         self.write_terms(layout.text.position(), &mut writer).await?;
+        self.add_runs(&mut writer).await?;
         let fingerprints = spans.iter().map(|&span| Fingerprint::of(&self.tail.row(span, self.saved).key)).collect();
         Fingerprint::write_all(fingerprints, &mut writer).await?;
 
@@ -200,22 +234,41 @@ impl<'a> Sealer<'a> {
         let (context, own) = self.terms_of(piece);
         let mut lead = Lead { gap: has_lead, ..Lead::default() };
         let led = if has_lead { context } else { &[] };
-        led.iter().for_each(|&term| lead.words.push(stream.dictionary.word(term)));
+        led.iter().for_each(|&term| lead.words.push(Term::stored(stream.dictionary.term(term).bytes)));
         for &term in led.iter().chain(own) {
             if self.counts[term as usize] == 0 {
                 self.terms.push(term);
             }
             self.counts[term as usize] += 1;
         }
-        layout.digests.clear();
-        layout.digests.extend(context.iter().chain(own).map(|&term| stream.dictionary.digest(term)));
-        writer.keys.add_run(&layout.digests);
 
         self.starts[number as usize] = layout.text.position() + lead.positions();
         self.placed.push((number, has_lead));
         let (text, form) = self.tail.text(piece.text);
         layout.text.push(&mut writer.tables, &lead, form.unwrap_or_default(), piece.len, text);
-        100 + 25 * own.len()
+        100 + 5 * own.len()
+    }
+
+    /// Gives the filter the runs of tokens.
+    async fn add_runs(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        let mut digests = Vec::new();
+        for &(number, has_lead) in &self.placed {
+            let (context, own) = self.terms_of(&self.tail.stream.pieces[number as usize]);
+            if has_lead {
+                writer.keys.add_run(&digests);
+                digests.clear();
+            }
+            for terms in std::iter::once(if has_lead { context } else { &[] }).chain(own.chunks(STEP)) {
+                digests.extend(terms.iter().map(|&term| self.digests[term as usize]));
+                if digests.len() >= STEP / 4 {
+                    writer.keys.add_run(&digests);
+                    digests.drain(..digests.len() - CONTEXT);
+                }
+                writer.spent(10 + 10 * terms.len()).await?;
+            }
+        }
+        writer.keys.add_run(&digests);
+        Ok(())
     }
 
     async fn write_terms(&mut self, positions: u32, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
@@ -232,22 +285,21 @@ impl<'a> Sealer<'a> {
             let led = if has_lead { context } else { &[] };
             let mut position = self.starts[number as usize] - led.len() as u32;
             for terms in std::iter::once(led).chain(own.chunks(STEP)) {
-                for &term in terms {
-                    let next = &mut self.counts[term as usize];
-                    lists[*next as usize] = position;
-                    *next += 1;
-                    position += 1;
-                }
+                position = scatter(terms, position, &mut self.counts, &mut lists);
                 writer.spent(10 + 5 * terms.len()).await?;
             }
         }
 
         let (mut terms, mut start) = (TermWriter::new(positions), 0);
-        for (_, term) in sorted {
+        for (at, &(_, term)) in sorted.iter().enumerate() {
+            if let Some(ahead) = sorted.get(at + 8..=at + 16) {
+                stream.dictionary.expect(ahead[0].1, ahead[8].1);
+                prefetch(&self.counts, ahead[8].1 as usize);
+            }
             let end = self.counts[term as usize] as usize;
-            let term = Term::stored(stream.dictionary.term(term));
+            let term = Term::stored(stream.dictionary.term(term).bytes);
             for positions in lists[std::mem::replace(&mut start, end)..end].chunks(16 * STEP) {
-                terms.push(&mut writer.tables, &term, positions);
+                terms.push(writer, &term, positions);
                 writer.spent(60 + positions.len()).await?;
             }
         }
@@ -260,12 +312,12 @@ impl<'a> Sealer<'a> {
         let dictionary = &self.tail.stream.dictionary;
         let (mut sorted, mut pace) = (Vec::with_capacity(self.terms.len()), Pace::default());
         for terms in self.terms.chunks(STEP) {
-            sorted.extend(terms.iter().map(|&term| (Term::stored(dictionary.term(term)).prefix(), term)));
+            sorted.extend(terms.iter().map(|&term| ((dictionary.term(term).head as u64).swap_bytes(), term)));
             pace.spent(20 * terms.len()).await;
         }
         budget::sort(&mut sorted).await;
         for alike in sorted.chunk_by_mut(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1) {
-            alike.sort_unstable_by_key(|&(_, term)| dictionary.term(term));
+            alike.sort_unstable_by_key(|&(_, term)| dictionary.term(term).bytes);
             pace.spent(100 * alike.len()).await;
         }
         sorted

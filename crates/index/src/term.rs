@@ -12,8 +12,10 @@
 
 use std::ops::Range;
 
+use tidewrack_spans::text::Token;
+
 use crate::Result;
-use crate::codec::{Cursor, corrupt};
+use crate::codec::{Cursor, corrupt, put_bytes};
 use crate::directory::Keys;
 
 /// How many tokens before a piece belong to its identity. Phrases one longer than this are exact from postings.
@@ -85,16 +87,9 @@ impl Term {
         (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
     }
 
-    fn is_shortened(&self) -> bool {
-        self.bytes[KEPT_PREFIX] == SHORTENED
+    pub fn digest(&self) -> u32 {
+        Keys::digest(Token::starting(&self.bytes, self.len.into()))
     }
-}
-
-/// A token of a piece's context, with what a filter needs of it.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Word {
-    pub term: Term,
-    pub digest: u64,
 }
 
 /// What stands in the stream between a piece and the one before it.
@@ -110,15 +105,11 @@ impl Lead {
         u32::from(self.gap) + self.words.as_slice().len() as u32
     }
 
-    /// Writes a byte of flags, then each term after its length. A shortened one is followed by its digest.
+    /// Writes a byte of flags, then each term after its length.
     pub fn write(&self, out: &mut Vec<u8>) {
         out.push((self.words.len as u8) << 1 | u8::from(self.gap));
         for word in self.words.as_slice() {
-            out.push(word.term.len);
-            out.extend_from_slice(word.term.as_bytes());
-            if word.term.is_shortened() {
-                out.extend_from_slice(&word.digest.to_le_bytes());
-            }
+            put_bytes(out, word.as_bytes());
         }
     }
 
@@ -128,9 +119,7 @@ impl Lead {
         let all = bytes.0;
         let flags = bytes.byte()?;
         for _ in 0..flags >> 1 {
-            if bytes.bytes()?.get(KEPT_PREFIX) == Some(&SHORTENED) {
-                bytes.take(8)?;
-            }
+            bytes.bytes()?;
         }
         Ok((&all[..all.len() - bytes.0.len()], u32::from(flags >> 1) + u32::from(flags & 1)))
     }
@@ -142,10 +131,7 @@ impl Lead {
         }
         let mut words = Context::default();
         for _ in 0..flags >> 1 {
-            let term = Term::stored(bytes.bytes()?);
-            let digest =
-                if term.is_shortened() { u64::from_le_bytes(bytes.array()?) } else { Keys::digest(term.as_bytes()) };
-            words.push(Word { term, digest });
+            words.push(Term::stored(bytes.bytes()?));
         }
         Ok(Lead { gap: flags & 1 == 1, words })
     }
@@ -154,16 +140,16 @@ impl Lead {
 /// The last words before some point of a value.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Context {
-    words: [Word; CONTEXT],
+    words: [Term; CONTEXT],
     len: usize,
 }
 
 impl Context {
-    pub fn as_slice(&self) -> &[Word] {
+    pub fn as_slice(&self) -> &[Term] {
         &self.words[..self.len]
     }
 
-    pub fn push(&mut self, word: Word) {
+    pub fn push(&mut self, word: Term) {
         if self.len == CONTEXT {
             self.words.copy_within(1.., 0);
             self.len -= 1;

@@ -29,7 +29,9 @@ pub struct Classes(Vec<(u8, bool)>);
 
 impl Classes {
     pub fn new(corpus: &Corpus) -> Classes {
-        let is_id = |token: &String| tidewrack_index::directory::Keys::digest(token.as_bytes()) & 1 == 1;
+        let is_id = |token: &String| {
+            tidewrack_index::directory::Keys::digest(tidewrack_spans::text::Token::new(token.as_bytes())) & 1 == 1
+        };
         Classes(corpus.vocabulary.iter().map(|token| (token.len().min(255) as u8, is_id(token))).collect())
     }
 

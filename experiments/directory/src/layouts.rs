@@ -12,6 +12,7 @@ use tidewrack_index::{
     Io, Object, Output, Result, Reuse,
     directory::{Directory, Keys},
 };
+use tidewrack_spans::text::Token;
 
 use crate::corpus::{Corpus, Phrase, count};
 
@@ -65,7 +66,7 @@ impl Output for Draft {
 }
 
 pub fn product(corpus: &Corpus) -> anyhow::Result<()> {
-    let digests: Vec<u64> = corpus.vocabulary.iter().map(|token| Keys::digest(token.as_bytes())).collect();
+    let digests: Vec<u32> = corpus.vocabulary.iter().map(|token| Keys::digest(Token::new(token.as_bytes()))).collect();
     let (mut objects, mut level, mut seconds) = (Vec::<Bytes>::new(), Vec::new(), 0.0);
     let per_token = |seconds: f64| seconds * 1e9 / corpus.tokens() as f64;
     let size = |level: &[Directory]| level.iter().map(|directory| directory.object.len as f64).sum::<f64>();
@@ -75,6 +76,8 @@ pub fn product(corpus: &Corpus) -> anyhow::Result<()> {
         let (start, mut draft) = (cpu(), Draft(objects.len(), Vec::new()));
         let mut keys = Keys::new(segment.len() as u64);
         runs.iter().for_each(|run| keys.add_run(run));
+        let terms: std::collections::HashSet<_> = segment.iter().filter(|&&term| term != 0).collect();
+        terms.into_iter().for_each(|&term| keys.add_term(corpus.vocabulary[term as usize].as_bytes()));
         level.push(block_on(keys.write(&mut draft))?);
         seconds += cpu() - start;
         objects.push(draft.1.into());

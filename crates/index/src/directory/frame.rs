@@ -74,7 +74,7 @@ impl Encoder {
             let Some(&end) = positions.last() else { return 0 };
             let count = positions.len() as u64;
             let skipped = end - self.last - count;
-            // With this k the unary parts total under three bits a gap, so they fit one `u128`.
+            // With this k the unary parts total under three bits a gap, so a reader holds them in one `u128`.
             let k = (skipped / count).max(1).ilog2();
             let at_most = K_BITS as u64 + count * u64::from(k + 1) + (skipped >> k);
             if self.used + at_most as usize <= 8 * FRAME {
@@ -84,16 +84,36 @@ impl Encoder {
         };
         let mut bits = BitWriter::resume(&mut self.frame, self.used);
         bits.put(k.into(), K_BITS as u32);
-        let (mut unary, mut unary_bits) = (0u128, 0);
-        for &position in positions {
-            let gap = position - self.last - 1;
-            self.last = position;
-            bits.put(gap & ((1 << k) - 1), k);
-            unary_bits += (gap >> k) as u32 + 1;
-            unary |= 1 << (unary_bits - 1);
+        let mut gaps = [0; CHUNK];
+        gaps[0] = positions[0] - self.last - 1;
+        gaps[1..].iter_mut().zip(positions.windows(2)).for_each(|(gap, pair)| *gap = pair[1] - pair[0] - 1);
+        let (gaps, mask) = (&gaps[..positions.len()], (1 << k) - 1);
+        match gaps.as_chunks() {
+            (fours, []) if 4 * k <= 56 => {
+                for [a, b, c, d] in fours.iter().map(|four| four.map(|gap| gap & mask)) {
+                    bits.put((a | b << k) | (c | d << k) << (2 * k), 4 * k);
+                }
+            }
+            _ => gaps.iter().for_each(|gap| bits.put(gap & mask, k)),
         }
-        bits.put(unary as u64 & ((1 << 48) - 1), unary_bits.min(48));
-        bits.put((unary >> 48) as u64, unary_bits.saturating_sub(48));
+        // Nearly always the unary parts of half a chunk fit one word.
+        for gaps in gaps.chunks(CHUNK / 2) {
+            let (mut unary, mut len) = (0u64, 0);
+            for gap in gaps {
+                len += (gap >> k) as u32;
+                unary |= 1u64.wrapping_shl(len);
+                len += 1;
+            }
+            if len <= 56 {
+                bits.put(unary, len);
+            } else {
+                for zeros in gaps.iter().map(|gap| (gap >> k) as u32) {
+                    bits.put(0, zeros / 2);
+                    bits.put(1 << zeros.div_ceil(2), zeros.div_ceil(2) + 1);
+                }
+            }
+        }
+        self.last = positions[positions.len() - 1];
         self.used = 8 * bits.at + bits.held as usize;
         self.count += positions.len() as u16;
         positions.len()
@@ -113,6 +133,7 @@ impl BitWriter<'_> {
     }
 
     /// Appends up to 56 bits.
+    #[inline(always)]
     fn put(&mut self, value: u64, bits: u32) {
         self.word |= value << self.held;
         self.held += bits;

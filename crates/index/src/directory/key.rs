@@ -1,8 +1,15 @@
 //! What a directory knows about a segment, and how each fact is hashed. All of this is part of the stored format.
 
-use tidewrack_spans::{TraceId, text::token_hash};
+use tidewrack_spans::{
+    TraceId,
+    text::{Token, token_hash},
+};
 
 use super::ROW_BITS;
+use crate::term::{MAX_TERM, Term};
+
+/// An ASCII token of this length is like an id, whatever it holds.
+const LONG: usize = 20;
 
 /// One fact about a segment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,9 +19,18 @@ pub struct Key {
 }
 
 impl Key {
-    /// Neighbouring tokens, given by their digests.
-    pub fn run(digests: &[u64]) -> Key {
-        Key { section: digests.len().saturating_sub(1), hash: digests.iter().copied().reduce(chain).unwrap_or(0) }
+    /// One token, or its term.
+    #[inline]
+    pub fn word(token: &[u8]) -> Key {
+        let hash =
+            if token.len() > MAX_TERM { token_hash(Term::of_token(token).as_bytes()) } else { token_hash(token) };
+        Key { section: 0, hash }
+    }
+
+    /// Two or more neighbouring tokens, given by their digests.
+    pub fn run(digests: &[u32]) -> Key {
+        let hash = digests.iter().map(|&digest| digest.into()).reduce(chain).unwrap_or(0);
+        Key { section: digests.len().saturating_sub(1), hash }
     }
 
     pub fn trace(trace: TraceId) -> Key {
@@ -36,26 +52,48 @@ impl Key {
 }
 
 /// Hashes a sequence. The inputs are hashes already and only the top bits are used, so one multiplication is enough.
+#[inline]
 pub fn chain(before: u64, next: u64) -> u64 {
-    (before.rotate_left(29) ^ next).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    (before.rotate_left(32) ^ next).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
-/// A token's hash, with the lowest bit saying whether it is like an id.
-pub fn digest(token: &[u8]) -> u64 {
-    token_hash(token) & !1 | u64::from(looks_like_id(token))
+/// What runs are made of: a hash of a token's length and first 15 bytes, with the lowest bit saying whether it is like
+/// an id. A long token and its shortened term have the same. No branch depends on the token.
+#[inline(always)]
+pub fn digest(token: Token) -> u32 {
+    let (low, high, len) = (token.head as u64, (token.head >> 64) as u64 & u64::MAX >> 8, token.bytes.len().min(LONG));
+    let product =
+        u128::from(low ^ 0x243f_6a88_85a3_08d3) * u128::from((high | (len as u64) << 56) ^ 0x9319_8a2e_0370_7344);
+    let hash = chain(0, product as u64 ^ (product >> 64) as u64);
+
+    // The only ASCII in a token is small letters, which have bit 6, and digits, which lack it and have bit 5.
+    let any = |test: fn(u64) -> u64| (test(low) | test(high)) & 0x8080_8080_8080_8080 != 0;
+    let (digit, letter) = (any(|bytes| !bytes & !(bytes << 1) & bytes << 2), any(|bytes| !bytes & bytes << 1));
+    let is_long = len == LONG;
+    let is_id = (is_long & !any(|bytes| bytes)) | (!is_long & digit & ((len >= 6) | (letter & (len >= 4))));
+    (hash >> 32) as u32 & !1 | u32::from(is_id)
 }
 
 /// Whether the token is left out of longer runs. Such a token is rare, so it prunes as well without them, and
 /// each one would add nine keys that occur nowhere else.
-pub fn is_id(digest: u64) -> bool {
+#[inline]
+pub fn is_id(digest: u32) -> bool {
     digest & 1 == 1
 }
 
-fn looks_like_id(token: &[u8]) -> bool {
-    match token.len() {
-        0..4 => false,
-        4..6 => token.iter().any(u8::is_ascii_digit) && token.iter().any(u8::is_ascii_alphabetic),
-        6..20 => token.iter().any(u8::is_ascii_digit),
-        _ => token.is_ascii(),
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ids_are_told_from_words_and_a_term_has_the_digest_of_its_token() {
+        let (ascii, cyrillic) = ("x".repeat(70), "ж".repeat(70));
+        let ids = ["a1b2", "123456", "abcdefghijklmn5", "abcdefghijklmnopqrst", "é12345", &ascii];
+        let words = ["a1b", "2026", "12345", "internationalization".split_at(19).0, "größer", "é123", &cyrillic];
+        for token in ids.iter().chain(&words) {
+            let of_token = digest(Token::new(token.as_bytes()));
+            assert_eq!(is_id(of_token), ids.contains(token), "{token}");
+            assert_eq!(digest(Token::new(Term::of_token(token.as_bytes()).as_bytes())), of_token);
+        }
     }
 }

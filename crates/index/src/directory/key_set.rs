@@ -1,224 +1,217 @@
 //! A set of hashes that stays within a memory budget, however many it is given.
 //!
-//! Hashes are dealt into buckets by their top byte, so each bucket is sorted within the CPU's cache and no step is
-//! long. A full bucket becomes a Rice-coded run. When a bucket's runs outgrow its share of the budget they are joined,
-//! and if that is not enough its hashes lose their lowest bits: the filter gets more false positives, never a miss.
+//! Hashes are dealt into buckets by their top bits, so each bucket is sorted within the CPU's cache and no step is
+//! long. Each bucket has an equal share of the budget. When that is full its hashes become a Rice-coded run, and when
+//! the runs leave too little room they are joined. If that is not enough its hashes lose their lowest bits: the filter
+//! gets more false positives, never a miss.
 
 use super::{
     ROW_BITS,
     frame::{self, Encoder, FRAME},
     section::{Section, Writer},
 };
-use crate::{Output, Result, pause};
+use crate::{
+    Output, Result,
+    budget::Pace,
+    prefetch::prefetch,
+    radix::{Sorter, dedup},
+};
 
-const BUCKET_BITS: u32 = 8;
-const BUCKETS: usize = 1 << BUCKET_BITS;
-/// The most bits of a hash that are kept.
-const PRECISION: u32 = BUCKET_BITS + u32::BITS;
+/// A set has a bucket for about this many insertions, up to two to the power of `MAX_BUCKET_BITS`.
+const BUCKET_INSERTIONS: u64 = 16 << 10;
+const MAX_BUCKET_BITS: u32 = 8;
 /// The least and the most entries of the table of recent hashes. Larger ones cost more in cache misses
 /// than they save in sorting.
-const RECENT: (u64, u64) = (1 << (PRECISION - 31), 1 << 14);
-/// About a millisecond of sorting or coding.
-const HASHES_PER_STEP: usize = 64 << 10;
+const RECENT: (u64, u64) = (1 << (MAX_BUCKET_BITS + 1), 1 << 14);
 
 pub struct KeySet {
     /// Tags of the latest hashes, indexed by their top bits.
     recent: Vec<u32>,
-    buckets: Box<[Bucket; BUCKETS]>,
+    /// Of each bucket, the next 32 bits of the hashes that are not in a run.
+    pending: Vec<Vec<u32>>,
+    spilled: Vec<Spilled>,
     rarity: u32,
-    /// The bytes that each bucket's runs may take.
+    /// The bytes that each bucket may take.
     share: usize,
+    /// How many hashes a bucket is likely to get at most.
+    likely: usize,
+    sorter: Sorter,
 }
 
-struct Bucket {
-    pending: Vec<u32>,
-    /// It differs from bucket to bucket, or all would fill at once and hold up one unlucky caller.
-    pending_limit: usize,
+#[derive(Clone)]
+struct Spilled {
     runs: Vec<Vec<u8>>,
-    /// How many low bits its runs have lost.
+    /// How many low bits the runs have lost.
     dropped: u32,
 }
 
 impl KeySet {
     /// A set for about this many insertions, in whose filter about one absent key in `2^rarity` will seem present. Its
-    /// coded runs take at most `budget` bytes.
+    /// hashes take at most `budget` bytes.
     pub fn new(insertions: u64, rarity: u32, budget: usize) -> KeySet {
-        let dropped = PRECISION - precision_for(insertions, rarity);
-        let bucket = |index| Bucket {
-            pending: Vec::new(),
-            pending_limit: pending_limit(budget) * (2 * BUCKETS - index) / (2 * BUCKETS),
-            runs: Vec::new(),
-            dropped,
-        };
+        let buckets = buckets(insertions);
+        let dropped = (buckets.ilog2() + u32::BITS).saturating_sub(precision_for(insertions, rarity));
         KeySet {
             recent: vec![0; insertions.clamp(RECENT.0, RECENT.1).next_power_of_two() as usize],
-            buckets: Box::new(std::array::from_fn(bucket)),
+            pending: vec![Vec::new(); buckets],
+            spilled: vec![Spilled { runs: Vec::new(), dropped }; buckets],
             rarity,
-            share: budget / BUCKETS,
+            share: budget / buckets,
+            likely: likely(insertions),
+            sorter: Sorter::default(),
         }
     }
 
     /// The most memory that a set with this budget takes for this many insertions.
     pub fn memory(budget: usize, insertions: u64) -> usize {
-        let insertions = usize::try_from(insertions).unwrap_or(usize::MAX);
-        let most_pending = pending_limit(budget) * BUCKETS;
-        let pending = 4 * insertions.saturating_mul(2).min(most_pending * 3 / 4);
-        let runs = if insertions < most_pending / 4 { 0 } else { insertions.saturating_mul(3).min(budget) };
-        // One bucket at a time is decoded, sorted and coded again, with some 24 bytes a hash.
-        pending + runs + insertions.min(2 * budget) / BUCKETS * 24 + 4 * RECENT.1 as usize + (64 << 10)
+        let (buckets, likely) = (buckets(insertions), likely(insertions));
+        // One bucket at a time is decoded, sorted and coded again, with some 16 bytes a hash.
+        let scratch = 16 * likely.min(2 * budget / buckets);
+        budget.min(likely.saturating_mul(4 * buckets)) + scratch + 4 * RECENT.1 as usize + (64 << 10)
+    }
+
+    fn bucket_bits(&self) -> u32 {
+        self.pending.len().trailing_zeros()
     }
 
     /// Adds hashes, using their slice as scratch space.
     pub fn insert(&mut self, hashes: &mut [u64]) {
-        // Most are repeats, and which ones can't be predicted, so they are weeded out without a branch.
+        // Many are repeats, and which ones can't be predicted, so they are weeded out without a branch.
         let recent = &mut self.recent[..];
         let (index_bits, mut fresh) = (recent.len().trailing_zeros(), 0);
         for at in 0..hashes.len() {
-            let hash = hashes[at];
             // The index and the tag together cover every bit that is kept, and no tag is zero like an unused entry.
-            let tag = (hash << index_bits >> u32::BITS) as u32 | 1;
-            let seen = std::mem::replace(&mut recent[(hash >> (64 - index_bits)) as usize], tag) == tag;
+            let (hash, (index, tag)) = (hashes[at], split(hashes[at], index_bits));
+            let seen = std::mem::replace(&mut recent[index], tag | 1) == tag | 1;
             hashes[fresh] = hash;
             fresh += usize::from(!seen);
         }
-        for hash in &hashes[..fresh] {
-            let bucket = &mut self.buckets[(hash >> (64 - BUCKET_BITS)) as usize];
-            if bucket.pending.len() == bucket.pending.capacity() {
-                bucket.make_room(self.share);
+        self.insert_distinct(&hashes[..fresh]);
+    }
+
+    /// Adds hashes that are unlikely to be in the set.
+    #[inline]
+    pub fn insert_distinct(&mut self, hashes: &[u64]) {
+        let bucket_bits = self.bucket_bits();
+        let mut pending = &mut self.pending[..];
+        for &hash in hashes {
+            let (bucket, rest) = split(hash, bucket_bits);
+            if pending[bucket].len() == pending[bucket].capacity() {
+                self.make_room(bucket);
+                pending = &mut self.pending;
             }
-            bucket.pending.push((hash >> (64 - PRECISION)) as u32);
+            let hashes = &mut pending[bucket];
+            prefetch(hashes, hashes.len() + 16);
+            hashes.push(rest);
         }
     }
 
-    /// Writes the set as a section of one column.
-    pub async fn write(self, offset: u64, out: &mut impl Output) -> Result<Section> {
-        // Hashes are uniform, so a sixteenth of the buckets tells the number of distinct ones well enough.
-        let mut distinct = 0;
-        for bucket in self.buckets.iter().step_by(16) {
-            let hashes = bucket.sorted()?.len();
-            distinct += 16 * hashes as u64;
-            if hashes > HASHES_PER_STEP / 16 {
-                pause().await;
-            }
+    #[cold]
+    fn make_room(&mut self, bucket: usize) {
+        if !self.pending[bucket].is_empty() {
+            self.spill(bucket);
         }
-        let kept = PRECISION - self.buckets.iter().map(|bucket| bucket.dropped).max().unwrap_or(0);
-        let precision = precision_for(distinct, self.rarity).min(kept);
+        let mut room = (self.share.saturating_sub(self.spilled[bucket].bytes()) / 4).min(self.likely);
+        if room < self.likely {
+            // Otherwise all buckets would fill at once, and hold up one unlucky caller.
+            room -= room * bucket / self.pending.len() / 4;
+        }
+        self.pending[bucket] = Vec::with_capacity(room.max(64));
+    }
 
-        let mut writer = Writer::new(offset, distinct);
-        let mut since_pause = 0;
-        for (index, bucket) in (0u64..).zip((self.buckets as Box<[Bucket]>).into_vec()) {
-            let shift = PRECISION - precision;
-            let mut hashes = bucket.sorted()?;
-            hashes.iter_mut().for_each(|hash| *hash >>= shift);
-            dedup(&mut hashes);
-            writer.queue.extend(hashes.iter().map(|&hash| index << u32::BITS >> shift | u64::from(hash)));
-            writer.drain(out).await?;
-            since_pause += hashes.len();
-            if since_pause >= HASHES_PER_STEP {
-                since_pause = 0;
-                pause().await;
+    fn spill(&mut self, bucket: usize) {
+        let (share, coarsest) = (self.share, self.bucket_bits() + u32::BITS - ROW_BITS);
+        let (mut hashes, spilled) = (std::mem::take(&mut self.pending[bucket]), &mut self.spilled[bucket]);
+        hashes.iter_mut().for_each(|hash| *hash >>= spilled.dropped);
+        self.sorter.sort_distinct(&mut hashes, u32::BITS - spilled.dropped);
+        spilled.runs.push(encode(&hashes));
+        if spilled.bytes() <= share - share / 8 {
+            return;
+        }
+        // The runs are this process's own, so decoding can't fail; if it did, `write` would report it.
+        let Ok(mut hashes) = self.sorted(bucket, self.spilled[bucket].dropped) else { return };
+        // Hashes of b bits are coded in about b - log2(their number) + 1.5 bits each. This counts quarters of bits.
+        let quarters_each = (4 * 8 * (share - share / 4) / hashes.len()) as u32;
+        let affordable = (quarters_each + (hashes.len() as u128).pow(4).ilog2()).saturating_sub(5) / 4;
+        let before = self.spilled[bucket].dropped;
+        let dropped = u32::BITS.saturating_sub(affordable).clamp(before, coarsest);
+        hashes.iter_mut().for_each(|hash| *hash >>= dropped - before);
+        dedup(&mut hashes);
+        self.spilled[bucket] = Spilled { runs: vec![encode(&hashes)], dropped };
+    }
+
+    /// A bucket's distinct hashes in order, without so many low bits, which are no fewer than its runs have lost.
+    fn sorted(&mut self, bucket: usize, dropped: u32) -> Result<Vec<u32>> {
+        let mut hashes: Vec<u32> = self.pending[bucket].iter().map(|hash| hash >> dropped).collect();
+        let (spilled, mut positions) = (&self.spilled[bucket], Vec::new());
+        for frame in spilled.runs.iter().flat_map(|run| run.chunks(FRAME)) {
+            positions.clear();
+            frame::decode(frame, &mut positions)?;
+            hashes.extend(positions.iter().map(|&position| (position >> (dropped - spilled.dropped)) as u32));
+        }
+        self.sorter.sort_distinct(&mut hashes, u32::BITS - dropped);
+        Ok(hashes)
+    }
+
+    /// Writes the set as a section of one column.
+    pub async fn write(mut self, offset: u64, out: &mut impl Output) -> Result<Section> {
+        let (buckets, all_bits, mut pace) = (self.pending.len(), self.bucket_bits() + u32::BITS, Pace::default());
+        let lost = self.spilled.iter().map(|spilled| spilled.dropped).max().unwrap_or(0);
+        // Hashes are uniform, so a few buckets tell the number of distinct ones well enough.
+        let (sampled, mut distinct) = (buckets.div_ceil(64), 0);
+        for bucket in 0..sampled {
+            let hashes = self.sorted(bucket, lost)?.len();
+            distinct += (hashes * buckets / sampled) as u64;
+            pace.spent(10 * hashes).await;
+        }
+        let precision = precision_for(distinct, self.rarity).min(all_bits - lost);
+
+        let (mut writer, dropped) = (Writer::new(offset, distinct), all_bits - precision);
+        for bucket in 0..buckets {
+            let hashes = self.sorted(bucket, dropped)?;
+            (self.pending[bucket], self.spilled[bucket].runs) = Default::default();
+            let first = (bucket as u64) << (u32::BITS - dropped);
+            for hashes in hashes.chunks(2048) {
+                writer.queue.extend(hashes.iter().map(|&hash| first | u64::from(hash)));
+                writer.drain(out).await?;
             }
+            pace.spent(15 * hashes.len()).await;
         }
         writer.finish(vec![(precision - ROW_BITS) as u8], out).await
     }
 }
 
-impl Bucket {
-    #[cold]
-    fn make_room(&mut self, share: usize) {
-        match self.pending_limit.saturating_sub(self.pending.len()) {
-            0 => self.spill(share),
-            left => self.pending.reserve_exact(self.pending.len().max(8).min(left)),
-        }
-    }
-
-    fn spill(&mut self, share: usize) {
-        let mut hashes = std::mem::take(&mut self.pending);
-        sort(&mut hashes);
-        self.runs.push(encode(&hashes, self.dropped));
-        hashes.clear();
-        self.pending = hashes;
-        if self.runs.iter().map(Vec::len).sum::<usize>() <= share {
-            return;
-        }
-        // The runs are this process's own, so decoding can't fail; if it did, `write` would report it.
-        let Ok(hashes) = self.sorted() else { return };
-        // Hashes of b bits are coded in about b - log2(their number) + 1.5 bits each. This counts quarters of bits.
-        let quarters_each = (4 * 8 * (share - share / 4) / hashes.len()) as u32;
-        let affordable = (quarters_each + (hashes.len() as u128).pow(4).ilog2()).saturating_sub(5) / 4;
-        self.dropped = u32::BITS.saturating_sub(affordable).clamp(self.dropped, PRECISION - ROW_BITS);
-        self.runs = vec![encode(&hashes, self.dropped)];
-    }
-
-    /// All its distinct hashes, in order.
-    fn sorted(&self) -> Result<Vec<u32>> {
-        let mut later: Vec<u32> = self.pending.iter().map(|hash| hash >> self.dropped << self.dropped).collect();
-        let mut first = Vec::new();
-        for (index, run) in self.runs.iter().enumerate() {
-            decode(run, self.dropped, if index == 0 { &mut first } else { &mut later })?;
-        }
-        // Once runs have been joined the first is far the longest, and it is in order already.
-        sort(&mut later);
-        Ok(if first.is_empty() { later } else { union(&first, &later) })
+impl Spilled {
+    fn bytes(&self) -> usize {
+        self.runs.iter().map(Vec::len).sum()
     }
 }
 
-/// The most hashes that a bucket holds uncoded. Together they take three eighths as much as the runs may.
-fn pending_limit(budget: usize) -> usize {
-    budget / BUCKETS / 8
+fn buckets(insertions: u64) -> usize {
+    (insertions / BUCKET_INSERTIONS).min(1 << MAX_BUCKET_BITS).next_power_of_two() as usize
+}
+
+fn likely(insertions: u64) -> usize {
+    (insertions / buckets(insertions) as u64) as usize + 64
+}
+
+/// A hash's top bits, and the 32 after them.
+#[inline(always)]
+fn split(hash: u64, bits: u32) -> (usize, u32) {
+    let top = hash >> (u32::BITS - bits);
+    ((top >> u32::BITS) as usize, top as u32)
 }
 
 /// How many bits of each hash a filter of this many keys needs.
 fn precision_for(keys: u64, rarity: u32) -> u32 {
     // The factor is the root of two, which rounds to the nearest power.
-    ((keys.saturating_mul(181) / 128).max(1).ilog2() + rarity).clamp(ROW_BITS, PRECISION)
+    ((keys.saturating_mul(181) / 128).max(1).ilog2() + rarity).max(ROW_BITS)
 }
 
-fn sort(hashes: &mut Vec<u32>) {
-    radsort::sort(hashes);
-    dedup(hashes);
-}
-
-/// [`Vec::dedup`] without its branch, which repeats at random would keep mispredicting.
-fn dedup<T: Copy + Eq>(sorted: &mut Vec<T>) {
-    let Some(mut before) = sorted.first().copied() else { return };
-    let mut last = 0;
-    for at in 1..sorted.len() {
-        let next = sorted[at];
-        last += usize::from(next != before);
-        (sorted[last], before) = (next, next);
-    }
-    sorted.truncate(last + 1);
-}
-
-/// Joins two sorted lists without a branch on their contents, which are random.
-fn union(left: &[u32], right: &[u32]) -> Vec<u32> {
-    let mut joined = Vec::with_capacity(left.len() + right.len());
-    let (mut at_left, mut at_right) = (0, 0);
-    while let (Some(&one), Some(&other)) = (left.get(at_left), right.get(at_right)) {
-        joined.push(one.min(other));
-        at_left += usize::from(one <= other);
-        at_right += usize::from(other <= one);
-    }
-    joined.extend(left[at_left..].iter().chain(&right[at_right..]));
-    joined
-}
-
-fn encode(sorted: &[u32], dropped: u32) -> Vec<u8> {
-    let mut positions: Vec<u64> = sorted.iter().map(|&hash| u64::from(hash >> dropped)).collect();
-    dedup(&mut positions);
+fn encode(sorted: &[u32]) -> Vec<u8> {
+    let positions: Vec<u64> = sorted.iter().map(|&hash| hash.into()).collect();
     let mut run = Vec::new();
     Encoder::new().encode(&positions, true, &mut run);
     run.shrink_to_fit();
     run
-}
-
-fn decode(run: &[u8], dropped: u32, hashes: &mut Vec<u32>) -> Result<()> {
-    let mut positions = Vec::new();
-    for frame in run.chunks(FRAME) {
-        positions.clear();
-        frame::decode(frame, &mut positions)?;
-        hashes.extend(positions.iter().map(|&position| (position << dropped) as u32));
-    }
-    Ok(())
 }

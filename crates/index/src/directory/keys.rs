@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use tidewrack_spans::TraceId;
+use tidewrack_spans::{TraceId, text::Token};
 
 use super::{
     Directory, HEADER, SECTIONS, VERSION,
@@ -16,19 +16,19 @@ use crate::{Output, Result};
 /// sift the segments that hold its triples, so a few bits are enough.
 const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
 /// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
-const BUDGET: [usize; SECTIONS] = [384 << 10, 384 << 10, 768 << 10, 640 << 10];
+const BUDGET: [usize; SECTIONS] = [384 << 10, 640 << 10, 1024 << 10, 1024 << 10];
 /// The least scale leaves room for a section in which every bit is set.
-const SCALES: RangeInclusive<usize> = 4..=64;
+const SCALES: RangeInclusive<usize> = 4..=72;
 
 /// Hashes go to the sets about this many at a time, so that their cache misses overlap.
-const BATCH: usize = 512;
+const BATCH: usize = 1024;
 
 /// The keys of a segment that is being written.
 pub struct Keys {
     sets: [KeySet; SECTIONS],
-    /// Hashes on their way to each set, and how many there are.
-    batches: Box<[[u64; 2 * BATCH]; SECTIONS]>,
-    lens: [usize; SECTIONS],
+    /// The hashes of runs on their way to each set after the first, and how many there are.
+    batches: Box<[[u64; 2 * BATCH]; SECTIONS - 1]>,
+    lens: [usize; SECTIONS - 1],
 }
 
 impl Keys {
@@ -63,28 +63,37 @@ impl Keys {
         for_quality.clamp(memory_at(*SCALES.start(), tokens_at_most), Keys::memory(tokens_at_most))
     }
 
-    /// What [`Keys::add_run`] needs to know of a token.
-    pub fn digest(token: &[u8]) -> u64 {
+    /// What [`Keys::add_run`] needs to know of a token, or of its term.
+    #[inline(always)]
+    pub fn digest(token: Token) -> u32 {
         key::digest(token)
     }
 
-    /// Adds consecutive tokens of one value. When a value takes several calls, each must start with the last
-    /// [`Keys::CONTEXT`] tokens before it, or phrases that cross from one call into the next are pruned.
-    pub fn add_run(&mut self, digests: &[u64]) {
+    /// Notes that the segment holds this token or term. Once is enough.
+    #[inline]
+    pub fn add_term(&mut self, term: &[u8]) {
+        self.sets[0].insert_distinct(&[Key::word(term).hash]);
+    }
+
+    /// Adds the runs among consecutive tokens of one value, whose terms are added apart. When a value takes several
+    /// calls, each must start with the last [`Keys::CONTEXT`] tokens before it, or phrases that cross from one call into
+    /// the next are pruned.
+    pub fn add_run(&mut self, digests: &[u32]) {
         // The hashes of the runs that end at the current token, and how many of them have no id-like token.
         let (mut hashes, mut plain) = ([0; SECTIONS], 0);
         for block in digests.chunks(BATCH) {
             let mut lens = self.lens;
             for &digest in block {
-                hashes = std::array::from_fn(|at| if at == 0 { digest } else { key::chain(hashes[at - 1], digest) });
-                plain = (plain + 1) * usize::from(!key::is_id(digest));
-                for section in 0..SECTIONS {
-                    self.batches[section][lens[section] % (2 * BATCH)] = hashes[section];
-                    lens[section] += usize::from(section == 0 || section < plain);
+                let next = u64::from(digest);
+                hashes = std::array::from_fn(|at| if at == 0 { next } else { key::chain(hashes[at - 1], next) });
+                plain = (plain + 1) & (usize::from(key::is_id(digest)).wrapping_sub(1));
+                for (batch, len) in lens.iter_mut().enumerate() {
+                    self.batches[batch][*len % (2 * BATCH)] = hashes[batch + 1];
+                    *len += usize::from(batch + 1 < plain);
                 }
             }
             self.lens = lens;
-            // No section has more hashes waiting than the first.
+            // There are no more of the longer runs than of pairs.
             if lens[0] >= BATCH {
                 self.flush();
             }
@@ -92,7 +101,8 @@ impl Keys {
     }
 
     fn flush(&mut self) {
-        for ((set, batch), len) in self.sets.iter_mut().zip(&mut *self.batches).zip(std::mem::take(&mut self.lens)) {
+        for ((set, batch), len) in self.sets[1..].iter_mut().zip(&mut *self.batches).zip(std::mem::take(&mut self.lens))
+        {
             set.insert(&mut batch[..len]);
         }
     }

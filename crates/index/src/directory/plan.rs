@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use tidewrack_spans::{TraceId, query::Query};
+use tidewrack_spans::{TraceId, query::Query, text::Token};
 
 use super::{
     KEYS_PER_ROUND, SECTIONS,
@@ -86,7 +86,7 @@ impl Plan {
 
 /// Up to `most` keys that a segment with this phrase must hold, chosen to rule out as many other segments as can be.
 fn telling_keys(tokens: &[String], most: usize) -> Vec<Key> {
-    let digests: Vec<u64> = tokens.iter().map(|token| key::digest(token.as_bytes())).collect();
+    let digests: Vec<u32> = tokens.iter().map(|token| key::digest(Token::new(token.as_bytes()))).collect();
     let (mut chosen, mut covered) = (Vec::new(), vec![0u32; tokens.len()]);
     let mut runs = useful_runs(&digests);
     while chosen.len() < most {
@@ -99,13 +99,16 @@ fn telling_keys(tokens: &[String], most: usize) -> Vec<Key> {
         let Some(best) = runs.iter().min_by_key(|run| Reverse(worth(run))).cloned() else { break };
         runs.retain(|run| digests[run.clone()] != digests[best.clone()]);
         covered[best.clone()].iter_mut().for_each(|uses| *uses += 1);
-        chosen.push(Key::run(&digests[best]));
+        chosen.push(match &tokens[best.clone()] {
+            [token] => Key::word(token.as_bytes()),
+            _ => Key::run(&digests[best]),
+        });
     }
     chosen
 }
 
 /// The stored runs of a phrase that are worth a read: id-like tokens, and the longest runs between them.
-fn useful_runs(digests: &[u64]) -> Vec<Range<usize>> {
+fn useful_runs(digests: &[u32]) -> Vec<Range<usize>> {
     let (mut runs, mut start) = (Vec::new(), 0);
     for stretch in digests.chunk_by(|&left, &right| !key::is_id(left) && !key::is_id(right)) {
         let lengths = match stretch.len() {
@@ -120,7 +123,7 @@ fn useful_runs(digests: &[u64]) -> Vec<Range<usize>> {
 }
 
 /// A guess at how rare a token is. Long words tend to be rare, and numbers are what varies in boilerplate.
-fn surprise(token: &str, digest: u64) -> usize {
+fn surprise(token: &str, digest: u32) -> usize {
     match token.len() {
         len if key::is_id(digest) => 8 * len.min(12),
         len if token.starts_with(|first: char| first.is_ascii_digit()) => 5 * len.min(5),

@@ -12,6 +12,7 @@ use proptest::{collection::vec, prelude::*};
 use tidewrack_spans::{
     TraceId,
     query::{Phrase, Query},
+    text::Token,
 };
 
 use super::{
@@ -74,7 +75,8 @@ impl Shelf {
         let tokens = segment.values.iter().map(|value| value.len() as u64).sum();
         let mut keys = Keys::within(tokens, Keys::least_memory(tokens));
         for value in &segment.values {
-            let digests: Vec<_> = value.iter().map(|token| Keys::digest(token.as_bytes())).collect();
+            let digests: Vec<_> = value.iter().map(|token| Keys::digest(Token::new(token.as_bytes()))).collect();
+            value.iter().for_each(|token| keys.add_term(token.as_bytes()));
             for start in (0..digests.len()).step_by(17) {
                 keys.add_run(&digests[start.saturating_sub(Keys::CONTEXT)..digests.len().min(start + 17)]);
             }

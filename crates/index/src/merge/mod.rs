@@ -81,7 +81,7 @@ impl Shares {
         let spare = allowance.saturating_sub(opened + shares.claimed());
         shares.read_ahead = (read_ahead + spare / 8).min(READ_AHEAD.1).min(streamed);
         let spare = allowance.saturating_sub(opened + shares.claimed());
-        let enough = Keys::memory(tokens).min(Keys::least_memory(tokens) + 6 * tokens as usize);
+        let enough = Keys::memory(tokens).min(Keys::least_memory(tokens) + 8 * tokens as usize);
         shares.keys = keys.saturating_add(spare).min(enough).max(keys);
         shares
     }

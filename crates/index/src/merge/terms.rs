@@ -70,7 +70,7 @@ pub(super) async fn merge<I: Io>(
         if !source.positions.is_sorted_by(|a, b| a < b) {
             return Err(corrupt("positions are out of order"));
         }
-        terms.push(&mut writer.tables, &source.term, &source.positions);
+        terms.push(writer, &source.term, &source.positions);
         let nanos = 60 + 4 * source.positions.len();
         if source.advance_in_block()? || source.advance().await? {
             least.0.0 = source.term.sort_key();

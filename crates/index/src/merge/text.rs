@@ -13,7 +13,7 @@ use super::remap::{Fate, Remap};
 use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
 use crate::segment::{SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
-use crate::term::{CONTEXT, Context, Lead, MAX_POSITIONS, Term, Word};
+use crate::term::{CONTEXT, Context, Lead, MAX_POSITIONS, Term};
 use crate::{Io, Output, Result};
 
 /// How many pieces one generation of [`Seen`] holds: just short of what makes its table double.
@@ -46,7 +46,7 @@ impl Seen {
         // A skeleton may have the very bytes of a text that has tokens.
         self.key.extend_from_slice(&piece.tokens.to_le_bytes());
         for word in context.as_slice() {
-            self.key.extend_from_slice(word.term.as_bytes());
+            self.key.extend_from_slice(word.as_bytes());
             self.key.push(0);
         }
         let hash = xxh3_128_with_seed(&self.key, self.seed);
@@ -109,7 +109,7 @@ struct Copier {
     text: TextWriter,
     seen: Seen,
     tokenizer: Tokenizer,
-    digests: Vec<u64>,
+    digests: Vec<u32>,
 }
 
 /// Writes the output's text. Returns where each input's positions went, and how many positions there are.
@@ -210,22 +210,24 @@ impl Copier {
         }
         let digests = &mut self.digests;
         digests.clear();
-        digests.extend(context.as_slice().iter().map(|word| word.digest));
+        digests.extend(context.as_slice().iter().map(Term::digest));
         let mut left = piece.tokens as usize;
-        self.tokenizer.tokens(utf8(piece.text)?, piece.form.mode(), |token| {
-            left = left.wrapping_sub(1);
-            if keys.is_some() || left < CONTEXT {
-                let digest = Keys::digest(token);
-                digests.push(digest);
+        self.tokenizer.tokens_with_heads(
+            utf8(piece.text)?,
+            piece.form.mode(),
+            #[inline(always)]
+            |token| {
+                left = left.wrapping_sub(1);
+                digests.push(Keys::digest(token));
                 if left < CONTEXT {
-                    context.push(Word { term: Term::of_token(token), digest });
+                    context.push(Term::of_token(token.bytes));
                 }
-                if let Some(keys) = keys.as_mut().filter(|_| digests.len() == BATCH) {
-                    keys.add_run(digests);
+                if digests.len() == BATCH {
+                    keys.iter_mut().for_each(|keys| keys.add_run(digests));
                     digests.drain(..BATCH - CONTEXT);
                 }
-            }
-        });
+            },
+        );
         keys.into_iter().for_each(|keys| keys.add_run(digests));
         if left == 0 { Ok(()) } else { Err(corrupt("a piece has other tokens than were indexed")) }
     }

@@ -131,7 +131,7 @@ impl Spelling {
         if lead.gap {
             push(&|| None);
         }
-        lead.words.as_slice().iter().for_each(|word| push(&|| Some(word.term)));
+        lead.words.as_slice().iter().for_each(|word| push(&|| Some(*word)));
         if piece.tokens > 0 {
             self.tokenizer.tokens(utf8(piece.text)?, piece.form.mode(), |token| push(&|| Some(Term::of_token(token))));
         }

@@ -16,11 +16,11 @@ use std::ops::Range;
 use super::footer::Footer;
 use super::frame::{self, FRAME};
 use super::grid::partition_point;
-use super::{Table, Tables};
-use crate::Result;
+use super::{SegmentWriter, Table, Tables};
 use crate::codec::{Cursor, put_varint};
 use crate::search::List;
 use crate::term::Term;
+use crate::{Output, Result};
 
 const MAX_SHARED: usize = 7;
 
@@ -68,10 +68,12 @@ impl TermWriter {
 
     /// Adds positions of a term. Terms come in order, and so do one term's positions.
     #[inline]
-    pub fn push(&mut self, tables: &mut Tables, term: &Term, mut positions: &[u32]) {
+    pub fn push(&mut self, writer: &mut SegmentWriter<impl Output>, term: &Term, mut positions: &[u32]) {
+        let tables = &mut writer.tables;
         if *term != self.term {
             self.end_chunk(tables);
             (self.term, self.goes_on) = (*term, false);
+            writer.keys.add_term(term.as_bytes());
         }
         while let Some((&position, rest)) = positions.split_first() {
             if self.first.is_none() {

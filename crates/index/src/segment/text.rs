@@ -3,7 +3,7 @@
 //! ```text
 //! block  = zstd(headers:bytes  the pieces' text, end to end)
 //! header = lead  form:varint  tokens:varint  length:varint
-//! lead   = (2 * terms + 1 if it starts with a gap):u8  (term:bytes  digest:8 if the term is shortened)*
+//! lead   = (2 * terms + 1 if it starts with a gap):u8  term:bytes*
 //! ```
 //!
 //! Nothing in a block says where it stands in the stream, so a merge can copy it as it is.

@@ -1,33 +1,55 @@
 //! Numbers for a tail's terms.
 //!
-//! Most tokens fit in eight bytes and are their own key, so looking one up touches a single cache line. Tokens are
-//! looked up a piece at a time, in a loop with no other work, so that the misses of one-off ids overlap.
+//! Nearly all tokens fit in twelve bytes and are their own key. Four keys share a cache line and are compared at once,
+//! so a lookup touches one line and takes no branch that depends on the token. Tokens are looked up a piece at a time,
+//! and their lines are fetched while the piece is tokenized.
 
-use std::hash::{BuildHasher, Hasher};
+use std::hash::BuildHasher;
+use std::slice::Iter;
 
 use foldhash::fast::RandomState;
+use tidewrack_spans::text::Token;
+use wide::u32x4;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::budget::heap;
-use crate::directory::Keys;
-use crate::term::{MAX_TERM, Term, Word};
+use crate::prefetch::prefetch;
+use crate::term::Term;
 
 /// The number of an empty position.
 pub(crate) const GAP: u32 = 0;
 
-/// The low byte of the key of a term that is longer than its key. No token starts with it.
-const HASHED: u64 = 0xff;
+/// A term padded with zeros, or else [`HASHED`] and a hash of it.
+type Key = [u32; 3];
+/// No UTF-8 starts with these bytes.
+const HASHED: u32 = u32::MAX;
+const LANES: usize = 4;
 
+/// Its lanes are taken in order, and a free one is all zeros.
 #[derive(Debug, Clone, Copy, Default)]
-struct Slot {
-    key: u64,
-    /// [`GAP`] while the slot is free.
-    id: u32,
-    count: u32,
+#[repr(align(64))]
+struct Line {
+    keys: [[u32; LANES]; 3],
+    ids: [u32; LANES],
+}
+
+impl Line {
+    /// A bit for each lane that has the key.
+    #[inline(always)]
+    fn lanes_with(&self, key: &[u32]) -> u32 {
+        let equal = |part: usize| u32x4::from_array(self.keys[part]).simd_eq(u32x4::splat(key[part]));
+        (equal(0) & equal(1) & equal(2)).to_bitmask()
+    }
+
+    #[inline]
+    fn free_lane(&self) -> Option<usize> {
+        let free = u32x4::from_array(self.ids).simd_eq(u32x4::splat(GAP)).to_bitmask();
+        (free != 0).then(|| free.trailing_zeros() as usize % LANES)
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default)]
 struct Entry {
-    digest: u64,
     /// Where its bytes end.
     end: u32,
     first_position: u32,
@@ -43,45 +65,28 @@ pub(super) struct Known {
 
 #[derive(Debug)]
 pub(crate) struct Dictionary {
-    /// Open addressing, a power of two long.
-    slots: Vec<Slot>,
+    /// A power of two long. A key whose line is full goes to the next.
+    lines: Vec<Line>,
     entries: Vec<Entry>,
+    counts: Vec<u32>,
     bytes: Vec<u8>,
     hasher: RandomState,
-    /// The keys of the tokens that wait to be looked up, and for those longer than a key, their terms.
-    keys: Vec<u64>,
-    long: Vec<Long>,
-}
-
-#[derive(Debug)]
-struct Long {
-    term: Term,
-    /// Known only if the term is shortened; the others' can be made from the term.
-    digest: Option<u64>,
+    /// The keys of the tokens that wait to be looked up, each with its hash, and for those longer than a key, their terms.
+    queue: Vec<[u32; 4]>,
+    long: Vec<Term>,
 }
 
 impl Default for Dictionary {
     fn default() -> Dictionary {
         Dictionary {
-            slots: vec![Slot::default(); 256],
+            lines: vec![Line::default(); 64],
             entries: vec![Entry::default()],
+            counts: vec![0],
             bytes: Vec::new(),
             hasher: RandomState::default(),
-            keys: Vec::new(),
+            queue: Vec::new(),
             long: Vec::new(),
         }
-    }
-}
-
-/// A token of one to eight bytes, as a little-endian number. Tokens hold no zero byte, so it is unique.
-#[inline]
-fn packed(token: &[u8]) -> u64 {
-    let len = token.len();
-    if let (Some(low), Some(high)) = (token.first_chunk(), token.last_chunk()) {
-        u64::from(u32::from_le_bytes(*low)) | u64::from(u32::from_le_bytes(*high)) << (8 * (len - 4))
-    } else {
-        let byte = |at: usize| token.get(at).map_or(0, |&byte| u64::from(byte) << (8 * at));
-        byte(0) | byte(len / 2) | byte(len.saturating_sub(1))
     }
 }
 
@@ -92,121 +97,169 @@ impl Dictionary {
     }
 
     pub fn memory(&self) -> usize {
-        heap(&self.slots) + heap(&self.entries) + heap(&self.bytes) + heap(&self.keys) + heap(&self.long)
+        let queued = heap(&self.queue) + heap(&self.long);
+        heap(&self.lines) + heap(&self.entries) + heap(&self.counts) + heap(&self.bytes) + queued
     }
 
     #[inline]
-    pub fn term(&self, id: u32) -> &[u8] {
+    pub fn term(&self, id: u32) -> Token<'_> {
         let start = id.checked_sub(1).map_or(0, |before| self.entries[before as usize].end);
-        &self.bytes[start as usize..self.entries[id as usize].end as usize]
+        Token::starting(&self.bytes[start as usize..], (self.entries[id as usize].end - start) as usize)
     }
 
+    /// Hints that these terms' bytes will be wanted soon, and `later` after that.
     #[inline]
-    pub fn digest(&self, id: u32) -> u64 {
-        self.entries[id as usize].digest
-    }
-
-    pub fn word(&self, id: u32) -> Word {
-        Word { term: Term::stored(self.term(id)), digest: self.digest(id) }
+    pub fn expect(&self, soon: u32, later: u32) {
+        prefetch(&self.entries, later as usize);
+        prefetch(&self.bytes, self.entries[soon as usize].end.saturating_sub(4) as usize);
     }
 
     pub(super) fn find(&self, term: &Term) -> Option<Known> {
-        let bytes = term.as_bytes();
-        let key = if bytes.len() <= 8 { packed(bytes) } else { self.long_key(bytes) };
-        let Slot { id, count, .. } = self.slots[self.slot_of(key, |id| self.term(id) == bytes)];
-        (id != GAP).then(|| Known { id, count, first_position: self.entries[id as usize].first_position })
+        let key = short_key(Token::new(term.as_bytes())).unwrap_or_else(|| self.long_key(term));
+        let id = self.look_up(key, self.hash(key), Some(term))?;
+        Some(Known { id, count: self.counts[id as usize], first_position: self.entries[id as usize].first_position })
     }
 
     /// Queues a token for [`Dictionary::flush`].
-    #[inline]
-    pub(super) fn queue(&mut self, token: &[u8]) {
-        if token.len() <= 8 {
-            self.keys.push(packed(token));
-        } else {
-            let term = Term::of_token(token);
-            self.keys.push(self.long_key(term.as_bytes()));
-            self.long.push(Long { term, digest: (token.len() > MAX_TERM).then(|| Keys::digest(token)) });
-        }
+    #[inline(always)]
+    pub(super) fn queue(&mut self, token: Token) {
+        let key = short_key(token).unwrap_or_else(|| self.queue_long(token.bytes));
+        let hash = self.hash(key);
+        prefetch(&self.lines, home(hash, &self.lines));
+        self.queue.push([key[0], key[1], key[2], hash]);
+    }
+
+    #[inline(never)]
+    fn queue_long(&mut self, token: &[u8]) -> Key {
+        let term = Term::of_token(token);
+        self.long.push(term);
+        self.long_key(&term)
     }
 
     pub(super) fn queued(&self) -> usize {
-        self.keys.len()
+        self.queue.len()
     }
 
     /// Appends the numbers of the queued tokens to the stream.
     pub(super) fn flush(&mut self, stream: &mut Vec<u32>) {
-        while (self.entries.len() + self.keys.len()) * 4 > self.slots.len() * 3 {
+        while (self.entries.len() + self.queue.len()) * 4 > self.lines.len() * LANES * 3 {
             self.grow();
         }
-        let (mut keys, mut long) = (std::mem::take(&mut self.keys), std::mem::take(&mut self.long));
-        let touched = keys.iter().fold(0, |sum, &key| sum ^ self.slots[self.home(key)].id);
-        std::hint::black_box(touched);
-
-        stream.reserve(keys.len());
-        let mut next_long = 0;
-        for &key in &keys {
-            let long = long.get(next_long).filter(|_| key & HASHED == HASHED);
-            next_long += usize::from(long.is_some());
-            let at = self.slot_of(key, |id| long.is_some_and(|long| long.term.as_bytes() == self.term(id)));
-            if self.slots[at].id == GAP {
-                self.slots[at] = Slot { key, id: self.add(key, long, stream.len() as u32), count: 0 };
-            }
-            self.slots[at].count += 1;
-            stream.push(self.slots[at].id);
+        let (mut queue, mut long) = (std::mem::take(&mut self.queue), std::mem::take(&mut self.long));
+        let (first, mut terms) = (stream.len(), long.iter());
+        stream.resize(first + queue.len(), GAP);
+        // The lines are fetched again only after a change, so that the usual case keeps them in registers.
+        let mut lines = &self.lines[..];
+        for ((queued, id), position) in queue.iter().zip(&mut stream[first..]).zip(first as u32..) {
+            let line = &lines[home(queued[3], lines)];
+            *id = match line.lanes_with(queued) {
+                lanes @ 1.. if queued[0] != HASHED => line.ids[lanes.trailing_zeros() as usize % LANES],
+                _ => {
+                    let id = self.find_or_add(queued, &mut terms, position);
+                    lines = &self.lines;
+                    id
+                }
+            };
         }
-        keys.clear();
+        self.count(&stream[first..]);
+        queue.clear();
         long.clear();
-        (self.keys, self.long) = (keys, long);
+        (self.queue, self.long) = (queue, long);
     }
 
-    /// Notes that a known term stands in the stream once more.
-    pub(super) fn count_again(&mut self, id: u32) {
-        let bytes = self.term(id);
-        let key = if bytes.len() <= 8 { packed(bytes) } else { self.long_key(bytes) };
-        let at = self.slot_of(key, |other| other == id);
-        self.slots[at].count += 1;
+    /// Notes that known terms stand in the stream once more.
+    pub(super) fn count(&mut self, ids: &[u32]) {
+        ids.iter().for_each(|&id| self.counts[id as usize] += 1);
     }
 
-    fn add(&mut self, key: u64, long: Option<&Long>, first_position: u32) -> u32 {
-        let short = key.to_le_bytes();
-        let term = long.map_or(&short[..8 - key.leading_zeros() as usize / 8], |long| long.term.as_bytes());
-        let digest = long.and_then(|long| long.digest).unwrap_or_else(|| Keys::digest(term));
-        self.bytes.extend_from_slice(term);
-        self.entries.push(Entry { digest, end: self.bytes.len() as u32, first_position });
-        self.entries.len() as u32 - 1
-    }
-
-    #[inline]
-    fn long_key(&self, term: &[u8]) -> u64 {
-        let mut hasher = self.hasher.build_hasher();
-        hasher.write(term);
-        hasher.finish() | HASHED
-    }
-
-    /// Where the search for a key starts. It takes the hash's top bits, so growing keeps the slots in order.
-    #[inline]
-    fn home(&self, key: u64) -> usize {
-        (self.hasher.hash_one(key) >> (64 - self.slots.len().trailing_zeros())) as usize
-    }
-
-    /// The slot that holds a key, or the free one where it belongs. `is_it` tells apart long terms with one key.
-    #[inline]
-    fn slot_of(&self, key: u64, is_it: impl Fn(u32) -> bool) -> usize {
-        let mut at = self.home(key);
-        loop {
-            let slot = &self.slots[at];
-            if (slot.key == key && (key & HASHED != HASHED || is_it(slot.id))) || slot.id == GAP {
-                return at;
+    #[inline(never)]
+    fn find_or_add(&mut self, queued: &[u32; 4], long: &mut Iter<Term>, first_position: u32) -> u32 {
+        let [key @ .., hash] = *queued;
+        let long = if key[0] == HASHED { long.next() } else { None };
+        self.look_up(key, hash, long).unwrap_or_else(|| {
+            let (id, start) = (self.entries.len() as u32, self.bytes.len());
+            match long {
+                Some(term) => self.bytes.extend_from_slice(term.as_bytes()),
+                None => {
+                    let head = joined(key);
+                    self.bytes.extend_from_slice(&head.to_le_bytes());
+                    self.bytes.truncate(start + (u128::BITS - head.leading_zeros()).div_ceil(8) as usize);
+                }
             }
-            at = (at + 1) & (self.slots.len() - 1);
+            self.entries.push(Entry { end: self.bytes.len() as u32, first_position });
+            self.counts.push(0);
+            self.put(key, hash, id);
+            id
+        })
+    }
+
+    /// `term` tells apart long terms with one key.
+    #[inline]
+    fn look_up(&self, key: Key, hash: u32, term: Option<&Term>) -> Option<u32> {
+        let mut at = home(hash, &self.lines);
+        loop {
+            let line = &self.lines[at];
+            let mut lanes = line.lanes_with(&key);
+            while lanes != 0 {
+                let id = line.ids[lanes.trailing_zeros() as usize % LANES];
+                if key[0] != HASHED || term.is_some_and(|term| term.as_bytes() == self.term(id).bytes) {
+                    return Some(id).filter(|&id| id != GAP);
+                }
+                lanes &= lanes - 1;
+            }
+            if line.ids[LANES - 1] == GAP {
+                return None;
+            }
+            at = (at + 1) & (self.lines.len() - 1);
         }
+    }
+
+    #[inline]
+    fn put(&mut self, key: Key, hash: u32, id: u32) {
+        let mut at = home(hash, &self.lines);
+        loop {
+            let line = &mut self.lines[at];
+            if let Some(lane) = line.free_lane() {
+                (0..key.len()).for_each(|part| line.keys[part][lane] = key[part]);
+                return line.ids[lane] = id;
+            }
+            at = (at + 1) & (self.lines.len() - 1);
+        }
+    }
+
+    fn long_key(&self, term: &Term) -> Key {
+        let hash = xxh3_64_with_seed(term.as_bytes(), self.hasher.hash_one(0));
+        [HASHED, hash as u32, (hash >> 32) as u32]
+    }
+
+    #[inline(always)]
+    fn hash(&self, key: Key) -> u32 {
+        (self.hasher.hash_one(joined(key)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
     }
 
     fn grow(&mut self) {
-        let doubled = vec![Slot::default(); 2 * self.slots.len()];
-        for slot in std::mem::replace(&mut self.slots, doubled).into_iter().filter(|slot| slot.id != GAP) {
-            let at = self.slot_of(slot.key, |_| false);
-            self.slots[at] = slot;
+        let doubled = vec![Line::default(); 2 * self.lines.len()];
+        for line in &std::mem::replace(&mut self.lines, doubled) {
+            for lane in 0..line.free_lane().unwrap_or(LANES) {
+                let key = line.keys.map(|part| part[lane]);
+                self.put(key, self.hash(key), line.ids[lane]);
+            }
         }
     }
+}
+
+/// Where the search for a key starts. It takes the hash's top bits, so growing keeps the lines in order.
+#[inline(always)]
+fn home(hash: u32, lines: &[Line]) -> usize {
+    ((u64::from(hash) * lines.len() as u64) >> 32) as usize
+}
+
+#[inline(always)]
+fn short_key(token: Token) -> Option<Key> {
+    (token.bytes.len() <= size_of::<Key>()).then(|| [0, 32, 64].map(|shift| (token.head >> shift) as u32))
+}
+
+#[inline(always)]
+fn joined(key: Key) -> u128 {
+    u128::from(key[0]) | u128::from(key[1]) << 32 | u128::from(key[2]) << 64
 }

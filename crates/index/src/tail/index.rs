@@ -139,12 +139,17 @@ impl Stream {
         }
         let start = terms.len();
         if let Some((text, mode)) = words {
-            tokenizer.tokens(text, mode, |token| {
-                dictionary.queue(token);
-                if dictionary.queued() == QUEUE {
-                    dictionary.flush(terms);
-                }
-            });
+            tokenizer.tokens_with_heads(
+                text,
+                mode,
+                #[inline(always)]
+                |token| {
+                    dictionary.queue(token);
+                    if dictionary.queued() == QUEUE {
+                        dictionary.flush(terms);
+                    }
+                },
+            );
             dictionary.flush(terms);
         }
 
@@ -154,7 +159,7 @@ impl Stream {
             terms.push(GAP);
             piece.start = lead_at as u32;
         } else {
-            terms[lead_at..start].iter().skip(1).for_each(|&id| dictionary.count_again(id));
+            dictionary.count(terms[lead_at..start].get(1..).unwrap_or_default());
             for &id in &terms[start.max(terms.len().saturating_sub(CONTEXT))..] {
                 piece.after.rotate_left(1);
                 piece.after[CONTEXT - 1] = id;

@@ -17,6 +17,7 @@ mod mode;
 mod seam;
 mod snippet;
 mod split;
+mod token;
 mod unicode;
 
 use std::ops::ControlFlow;
@@ -25,6 +26,7 @@ pub use cut::cut;
 pub(crate) use escape::unescape;
 pub use mode::Mode;
 pub use snippet::{first_match, snippet};
+pub use token::Token;
 
 /// Turns pieces into tokens or display text. It holds only buffers, so keep one and use it again.
 #[derive(Debug, Default)]
@@ -42,6 +44,12 @@ impl Tokenizer {
 
     /// Calls `each` with every token of the piece, in order, as case-folded UTF-8.
     pub fn tokens(&mut self, piece: &str, mode: Mode, mut each: impl FnMut(&[u8])) {
+        self.tokens_with_heads(piece, mode, |token| each(token.bytes));
+    }
+
+    /// Like [`Tokenizer::tokens`], for callers that hash or compare every token.
+    #[inline]
+    pub fn tokens_with_heads(&mut self, piece: &str, mode: Mode, mut each: impl FnMut(Token)) {
         let text = if decode::is_verbatim(piece, mode) {
             piece
         } else {
@@ -49,10 +57,14 @@ impl Tokenizer {
             self.decoder.decode(piece, mode, &mut self.decoded);
             &self.decoded
         };
-        let _ = self.splitter.split(text, |token, _| {
-            each(token);
-            ControlFlow::Continue(())
-        });
+        let _ = self.splitter.split(
+            text,
+            #[inline(always)]
+            |token, _| {
+                each(token);
+                ControlFlow::Continue(())
+            },
+        );
     }
 
     /// Appends the piece as a person reads it: escapes decoded and colour codes dropped.

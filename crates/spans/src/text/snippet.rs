@@ -58,7 +58,7 @@ pub fn first_match(text: &str, phrase: &[String]) -> Option<Range<usize>> {
         starts[slot] = place.start;
         slot = if slot + 1 == starts.len() { 0 } else { slot + 1 };
         end = place.end;
-        matched = advance(&fallback, matched, token);
+        matched = advance(&fallback, matched, token.bytes);
         if matched == phrase.len() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     outcome.is_break().then(|| starts[slot]..end)

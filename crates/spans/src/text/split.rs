@@ -6,6 +6,7 @@
 use std::ops::{ControlFlow, Range};
 
 use super::block::{Block, Carry, WIDTH};
+use super::token::{HEAD, Token};
 use super::unicode::{CASE, Class, NFC, class};
 
 /// Buffers for splitting.
@@ -22,11 +23,13 @@ impl Splitter {
     pub fn split(
         &mut self,
         text: &str,
-        mut each: impl FnMut(&[u8], Range<usize>) -> ControlFlow<()>,
+        mut each: impl FnMut(Token, Range<usize>) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         let bytes = text.as_bytes();
         self.lower.clear();
         self.lower.extend(bytes.iter().map(u8::to_ascii_lowercase));
+        self.lower.extend_from_slice(&[0; HEAD]);
+        let lower = &self.lower[..];
         let mut ascii_until = next_non_ascii(bytes, 0);
         let mut carry = Carry::default();
         let mut start = 0;
@@ -44,10 +47,12 @@ impl Splitter {
                 let end = base + ends.trailing_zeros() as usize;
                 ends &= ends - 1;
                 if end <= ascii_until {
-                    each(&self.lower[start..end], start..end)?;
+                    each(Token::starting(&lower[start..], end - start), start..end)?;
                 } else {
                     // The separator before the run goes along: `<`, `=` and `>` compose with a mark.
-                    mixed_run(text, start.saturating_sub(1)..end, &mut self.normal, &mut each)?;
+                    mixed_run(text, start.saturating_sub(1)..end, &mut self.normal, &mut |token, place| {
+                        each(Token::new(token), place)
+                    })?;
                     ascii_until = next_non_ascii(bytes, end);
                 }
             }

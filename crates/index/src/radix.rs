@@ -1,0 +1,82 @@
+//! Sorts uniform hashes of a known width.
+//!
+//! General radix sorts take a pass for each byte. Digits of up to twelve bits halve that, and still fit the CPU's cache.
+
+const MAX_DIGIT_BITS: u32 = 12;
+const DIGITS: usize = 1 << MAX_DIGIT_BITS;
+
+/// Buffers for sorting.
+#[derive(Default)]
+pub(crate) struct Sorter {
+    spare: Vec<u32>,
+    counts: Vec<[u32; DIGITS]>,
+}
+
+impl Sorter {
+    /// Sorts numbers of at most `bits` bits, and drops the repeats.
+    pub fn sort_distinct(&mut self, numbers: &mut Vec<u32>, bits: u32) {
+        match numbers.len() {
+            0..256 => numbers.sort_unstable(),
+            _ if bits <= 2 * MAX_DIGIT_BITS => self.sort::<2>(numbers, bits),
+            _ => self.sort::<3>(numbers, bits),
+        }
+        dedup(numbers);
+    }
+
+    fn sort<const PASSES: usize>(&mut self, numbers: &mut Vec<u32>, bits: u32) {
+        let width = bits.div_ceil(PASSES as u32);
+        let mask = ((1 << width) - 1) % DIGITS;
+        let digit = |number: u32, pass: usize| (number >> (pass as u32 * width)) as usize & mask;
+        self.counts.resize(self.counts.len().max(PASSES), [0; DIGITS]);
+        let counts = &mut self.counts[..PASSES];
+        counts.iter_mut().for_each(|counts| counts[..=mask].fill(0));
+        for &number in &*numbers {
+            (0..PASSES).for_each(|pass| counts[pass][digit(number, pass)] += 1);
+        }
+        self.spare.resize(numbers.len(), 0);
+        for (pass, next) in counts.iter_mut().enumerate() {
+            next[..=mask].iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+            let sorted = &mut self.spare[..];
+            for &number in &*numbers {
+                let next = &mut next[digit(number, pass)];
+                sorted[*next as usize] = number;
+                *next += 1;
+            }
+            std::mem::swap(numbers, &mut self.spare);
+        }
+    }
+}
+
+/// [`Vec::dedup`] without its branch, which repeats at random would keep mispredicting.
+pub(crate) fn dedup(sorted: &mut Vec<u32>) {
+    let Some(mut before) = sorted.first().copied() else { return };
+    let (numbers, mut last) = (&mut sorted[..], 0);
+    for at in 1..numbers.len() {
+        let next = numbers[at];
+        last += usize::from(next != before);
+        (numbers[last], before) = (next, next);
+    }
+    sorted.truncate(last + 1);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn numbers_of_any_width_come_out_sorted_and_distinct(lists in vec((1..=32u32, vec(any::<u32>(), 0..900)), 3)) {
+            let mut sorter = Sorter::default();
+            for (bits, mut numbers) in lists {
+                numbers.iter_mut().for_each(|number| *number >>= 32 - bits);
+                let expected = Vec::from_iter(BTreeSet::from_iter(numbers.iter().copied()));
+                sorter.sort_distinct(&mut numbers, bits);
+                prop_assert_eq!(numbers, expected);
+            }
+        }
+    }
+}
