@@ -1,8 +1,9 @@
 //! Pages in memory.
 //!
 //! A page read once waits in a probation queue, and moves to the protected queue only if it is read again, so a scan
-//! displaces little but itself. Pages that every search needs start out protected. The cache grows into memory that
-//! the budgets are not using, and gives it back before a reservation returns.
+//! displaces little but itself. Footers and tables have a queue of their own, which gives way only when it has three
+//! quarters of the cache: each one that is missing costs a search a round. The cache grows into memory that the budgets
+//! are not using, and gives it back before a reservation returns.
 
 use std::{
     collections::VecDeque,
@@ -21,6 +22,7 @@ const SHARDS: usize = 16;
 const PAGE_COST: usize = PAGE + 192;
 const PROBATION: usize = 0;
 const PROTECTED: usize = 1;
+const TABLES: usize = 2;
 
 type Key = (u128, u64);
 
@@ -64,7 +66,7 @@ impl Queue {
 #[derive(Default)]
 struct Shard {
     entries: Map<Key, Entry>,
-    queues: [Queue; 2],
+    queues: [Queue; 3],
 }
 
 impl Shard {
@@ -72,15 +74,19 @@ impl Shard {
     /// while a hog has others in the same queue, so it ends.
     fn evict(&mut self, team: Option<u32>, now: Instant) {
         while !self.entries.is_empty() {
-            let from = if self.queues[PROBATION].len * 4 >= self.entries.len() { PROBATION } else { PROTECTED };
+            let from = match self.queues.each_ref().map(|queue| queue.len) {
+                [probation, protected, tables] if tables > 3 * (probation + protected) => TABLES,
+                [probation, protected, _] if 3 * probation >= protected => PROBATION,
+                _ => PROTECTED,
+            };
             let queue = &mut self.queues[from];
             let Some(key) = queue.keys.pop_front() else { return };
             let Some(entry) = self.entries.get_mut(&key).filter(|entry| entry.queue == from) else { continue };
             if entry.chances > 0 {
                 entry.chances -= 1;
-                entry.queue = PROTECTED;
+                entry.queue = from.max(PROTECTED);
                 queue.subtract(entry.team);
-                self.queues[PROTECTED].add(key, entry.team);
+                self.queues[entry.queue].add(key, entry.team);
             } else if team.is_some_and(|team| queue.is_hog(team))
                 && !queue.is_hog(entry.team)
                 && now.saturating_duration_since(entry.used) < STALE_AFTER
@@ -167,7 +173,7 @@ impl MemoryCache {
     pub fn insert(&self, key: Key, payload: &[u8], team: u32, reuse: Reuse, now: Instant) {
         let room = self.shard_pages();
         let (queue, chances) = match reuse {
-            Reuse::Always if room > 0 => (PROTECTED, 2),
+            Reuse::Always if room > 0 => (TABLES, 2),
             Reuse::Maybe if room > 0 => (PROBATION, 0),
             _ => return,
         };

@@ -32,6 +32,17 @@ fn a_scan_flushes_neither_pages_read_twice_nor_those_always_needed() {
 }
 
 #[test]
+fn tables_outlast_pages_that_are_read_more_often_but_leave_them_a_quarter() {
+    let (cache, now) = (cache(), Instant::now());
+    let read_twice = |first: u64| (0..2).map(|_| read(&cache, 1, first..first + 400, Reuse::Maybe, now)).last();
+    read(&cache, 1, 0..2400, Reuse::Always, now);
+    (10..200).for_each(|list| _ = read_twice(400 * list));
+    assert_eq!(read(&cache, 1, 0..2400, Reuse::Never, now), 2400);
+    read(&cache, 1, 100_000..150_000, Reuse::Always, now);
+    assert!(read(&cache, 1, 0..100_000, Reuse::Never, now) > 900);
+}
+
+#[test]
 fn a_team_that_churns_displaces_only_what_a_quiet_team_has_long_left_unused() {
     let (cache, now) = (cache(), Instant::now());
     read(&cache, 1, 0..300, Reuse::Always, now);
