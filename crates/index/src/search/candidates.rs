@@ -6,17 +6,16 @@
 use std::ops::Range;
 
 use super::plan::{PhrasePlan, Probe};
-use super::{Blocks, Effort, Evidence, List, Reader};
+use super::schedule::{FEW_CANDIDATES, Schedule, candidate_bytes};
+use super::{Blocks, Evidence, Reader};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::Run;
 use crate::term::{CONTEXT, coalesce, groups};
 use crate::{Result, pause};
 
-/// A list with no more positions than this is read at once: a round costs more than reading it.
-const SHORT_LIST: u64 = 384 << 10;
-/// With no more candidates than this, their text is read in place of the long lists. Snippets need it anyway.
-const FEW_CANDIDATES: usize = 24;
+/// Once candidates take this much memory, their holders are looked up before more are found.
+const KEPT_BYTES: usize = 8 << 20;
 /// Candidates handled in one step.
 const STEP: usize = 1 << 16;
 
@@ -180,42 +179,50 @@ struct Sieve<'a> {
     proof: Proof,
 }
 
-/// The candidates of each phrase that are anchored in `ranges`. It takes one round, or two if long lists are best
-/// read only near the candidates that the short ones leave.
+/// Reads what the phrases' early lists have in `ranges`, in one round.
+pub(super) async fn load_early<'a, R: Reader>(
+    reader: &'a R,
+    phrases: &[&PhrasePlan],
+    schedule: &Schedule,
+    ranges: &[Range<u32>],
+) -> Result<Blocks<'a, R::Io>> {
+    let probes = phrases.iter().zip(&schedule.early).flat_map(|(phrase, early)| phrase.probes.iter().zip(early));
+    let early = probes.filter(|(_, early)| **early);
+    let wanted: Vec<_> = early.map(|(probe, _)| (&probe.list, shifted(ranges, probe.shift))).collect();
+    let mut blocks = Blocks::new(reader.io());
+    reader.load(&wanted, &mut blocks).await?;
+    Ok(blocks)
+}
+
+/// The candidates of each phrase that are anchored in the next parts of a window, whose early lists are in `blocks`.
+/// It takes parts until the candidates are many, and a round if they need the other lists.
 pub(super) async fn find<R: Reader>(
     reader: &R,
     phrases: &[&PhrasePlan],
-    ranges: &[Range<u32>],
-    effort: Effort,
+    schedule: &Schedule,
+    (parts, blocks): (&mut (impl Iterator<Item = Vec<Range<u32>>> + Send), &Blocks<'_, R::Io>),
     claim: &mut Claim<'_, R::Io>,
 ) -> Result<Vec<Candidates>> {
-    let covered: u64 = ranges.iter().map(|range| range.len() as u64).sum();
-    let share = |list: &List| u64::from(list.count) * covered / u64::from(reader.positions().max(1));
-    let mut blocks = Blocks { by_number: Default::default(), claim: Claim::empty(reader.io()) };
-    let mut pace = Pace::default();
-
-    let is_early = |phrase: &PhrasePlan, index: usize| {
-        let (lead, own) = (share(&phrase.probes[0].list), share(&phrase.probes[index].list));
-        // Near that many candidates lies nearly every block of the second list.
-        effort == Effort::Quick || index == 0 || own <= SHORT_LIST.max(4 * lead) || (index == 1 && lead >= own / 1024)
-    };
-    let probes = phrases.iter().flat_map(|phrase| phrase.probes.iter().enumerate().map(move |probe| (phrase, probe)));
-    let early = probes.filter(|(phrase, (index, _))| is_early(phrase, *index));
-    let wanted: Vec<_> = early.map(|(_, (_, probe))| (&probe.list, shifted(ranges, probe.shift))).collect();
-    reader.load(&wanted, &mut blocks).await?;
-
-    let mut sieves = Vec::with_capacity(phrases.len());
-    for &phrase in phrases {
-        let mut sieve = Sieve::start(reader, &blocks, phrase, ranges, claim, &mut pace).await?;
-        for (index, probe) in phrase.probes.iter().enumerate().skip(1) {
-            if is_early(phrase, index) {
-                sieve.probe(reader, &blocks, probe, &mut pace).await?;
-            } else {
-                sieve.unread.push(probe);
-                sieve.proof = Proof::Whole;
+    let mut sieves: Vec<_> =
+        phrases.iter().zip(&schedule.early).map(|(phrase, early)| Sieve::new(phrase, early)).collect();
+    let (mut pace, mut kept) = (Pace::default(), 0);
+    while kept < KEPT_BYTES
+        && let Some(part) = parts.next()
+    {
+        for (sieve, early) in sieves.iter_mut().zip(&schedule.early) {
+            let (mut more, mut sifting) = (Sieve::new(sieve.phrase, &[]), Claim::empty(reader.io()));
+            more.start(reader, blocks, &part, &mut sifting, &mut pace).await?;
+            for (probe, _) in sieve.phrase.probes.iter().zip(early).skip(1).filter(|(_, is_early)| **is_early) {
+                more.probe(reader, blocks, probe, &mut pace).await?;
             }
+            kept += candidate_bytes(sieve.phrase) * more.anchors.len();
+            claim.cover(kept)?;
+            sieve.anchors.append(&mut more.anchors);
+            sieve.agreeing.append(&mut more.agreeing);
         }
-        sieves.push(sieve);
+    }
+    if sieves.iter().any(|sieve| !sieve.anchors.is_sorted()) {
+        return Err(corrupt("positions are out of order"));
     }
 
     let mut late: Vec<_> = sieves.iter_mut().filter(|sieve| !sieve.unread.is_empty() && !sieve.is_few()).collect();
@@ -225,6 +232,7 @@ pub(super) async fn find<R: Reader>(
             let near = sieve.neighbourhoods();
             wanted.extend(sieve.unread.iter().map(|probe| (&probe.list, shifted(&near, probe.shift))));
         }
+        let mut blocks = blocks.share(reader.io());
         reader.load(&wanted, &mut blocks).await?;
         for sieve in &mut late {
             for probe in std::mem::take(&mut sieve.unread) {
@@ -243,31 +251,35 @@ fn shifted(ranges: &[Range<u32>], shift: i32) -> Vec<Range<u32>> {
 }
 
 impl<'a> Sieve<'a> {
+    fn new(phrase: &'a PhrasePlan, early: &[bool]) -> Sieve<'a> {
+        let late = phrase.probes.iter().zip(early).filter(|(_, is_early)| !**is_early);
+        let unread: Vec<_> = late.map(|(probe, _)| probe).collect();
+        let proof = if unread.is_empty() { Proof::Postings } else { Proof::Whole };
+        Sieve { phrase, anchors: Vec::new(), agreeing: Vec::new(), unread, proof }
+    }
+
+    /// Takes the positions of the rarest list as the first candidates.
     async fn start<R: Reader>(
+        &mut self,
         reader: &R,
         blocks: &Blocks<'_, R::Io>,
-        phrase: &'a PhrasePlan,
         ranges: &[Range<u32>],
         claim: &mut Claim<'_, R::Io>,
         pace: &mut Pace,
-    ) -> Result<Sieve<'a>> {
+    ) -> Result<()> {
+        let Sieve { phrase, anchors, .. } = self;
         let lead = &phrase.probes[0];
-        let each = if phrase.terms.len() > CONTEXT + 1 { 16 } else { 6 };
-        let mut anchors = Vec::new();
         // Each step decodes about `STEP` positions.
         let stride =
             (STEP as u64 * u64::from(reader.positions()) / u64::from(lead.list.count)).clamp(STEP as u64, 1 << 31);
         for ranges in groups(shifted(ranges, lead.shift), stride as u32) {
             let known = anchors.len();
-            reader.decode(blocks, &lead.list, &ranges, &mut anchors)?;
-            claim.grow(each * (anchors.len() - known))?;
+            reader.decode(blocks, &lead.list, &ranges, anchors)?;
+            claim.grow(candidate_bytes(phrase) * (anchors.len() - known))?;
             pace.spent(2000 * ranges.len() + 4 * (anchors.len() - known)).await;
         }
         anchors.iter_mut().for_each(|position| *position = position.wrapping_add_signed(-lead.shift));
-        if !anchors.is_sorted() {
-            return Err(corrupt("positions are out of order"));
-        }
-        Ok(Sieve { phrase, anchors, agreeing: Vec::new(), unread: Vec::new(), proof: Proof::Postings })
+        if anchors.is_sorted() { Ok(()) } else { Err(corrupt("positions are out of order")) }
     }
 
     async fn probe<R: Reader>(
@@ -313,7 +325,7 @@ impl<'a> Sieve<'a> {
         let odds = |&(before, after): &(u16, u16)| RUN.min(usize::from(before.min(after)) + 1);
         let odds: usize =
             if self.agreeing.is_empty() { RUN * self.anchors.len() } else { self.agreeing.iter().map(odds).sum() };
-        odds <= RUN * FEW_CANDIDATES
+        odds <= RUN * FEW_CANDIDATES as usize
     }
 
     fn neighbourhoods(&self) -> Vec<Range<u32>> {

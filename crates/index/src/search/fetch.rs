@@ -20,7 +20,7 @@ use crate::term::{CONTEXT, coalesce};
 use crate::{Io, Place, Result, Snippet};
 
 /// The tokens that a snippet is given on each side of its match. They fill its 400 characters.
-const MARGIN: u32 = 40;
+pub(crate) const MARGIN: u32 = 40;
 /// The most runs that a margin reaches into.
 const MARGIN_RUNS: usize = 4;
 

@@ -6,15 +6,13 @@ use super::bits::Bits;
 use super::candidates::{self, Candidates, Partial, Proof};
 use super::plan::{Leaf, PhrasePlan, Plan, Truth};
 use super::reach::reach;
-use super::{Check, Effort, Gate, Reader, verify};
+use super::schedule::Schedule;
+use super::{Blocks, Check, Effort, Gate, Reader, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
-use crate::term::groups;
 use crate::{Io, Result};
 
-/// About how much memory the lists take that are read and held at a time.
-const WINDOW_BYTES: u64 = 24 << 20;
 /// A hit shows at most this many phrases.
 const MAX_WITNESSES: usize = 3;
 
@@ -56,6 +54,8 @@ pub(crate) struct Findings<'a, I: Io> {
     /// One more than the index of each slot's last link, or 0.
     heads: Vec<u32>,
     links: Vec<Link>,
+    /// The lists that were read last, if they can settle a maybe. A small cache would have lost them by then.
+    pub(super) postings: Blocks<'a, I>,
     claim: Claim<'a, I>,
 }
 
@@ -157,6 +157,7 @@ impl<'a, I: Io> Findings<'a, I> {
             leaves: Vec::new(),
             heads: Vec::new(),
             links: Vec::new(),
+            postings: Blocks::new(reader.io()),
             claim,
         };
         for (index, leaf) in plan.leaves.iter().enumerate() {
@@ -171,12 +172,22 @@ impl<'a, I: Io> Findings<'a, I> {
         }
         let (leaves, phrases): (Vec<usize>, Vec<&PhrasePlan>) = plan.phrases().unzip();
         if !phrases.is_empty() {
-            for window in
-                windows(reach(reader, gate, scope, plan.positions()).await?, plan.memory(), reader.positions())
-            {
-                let mut claim = Claim::empty(reader.io());
-                let found = candidates::find(reader, &phrases, &window, effort, &mut claim).await?;
-                findings.add(reader, leaves.iter().copied().zip(phrases.iter().copied()).zip(found).collect()).await?;
+            let ranges = reach(reader, gate, scope, plan.positions()).await?;
+            let schedule = Schedule::new(&phrases, &ranges, reader.positions(), effort);
+            for window in schedule.windows(ranges) {
+                findings.postings = Blocks::new(reader.io());
+                let postings = candidates::load_early(reader, &phrases, &schedule, &window).await?;
+                let mut parts = schedule.parts(window).into_iter();
+                while parts.len() > 0 {
+                    let mut claim = Claim::empty(reader.io());
+                    let found =
+                        candidates::find(reader, &phrases, &schedule, (&mut parts, &postings), &mut claim).await?;
+                    let found = leaves.iter().copied().zip(phrases.iter().copied()).zip(found);
+                    findings.add(reader, found.collect()).await?;
+                }
+                if findings.leaves.iter().any(|owners| owners.candidates.proof == Proof::Postings) {
+                    findings.postings = postings;
+                }
             }
         }
         for (leaf, phrase) in plan.phrases() {
@@ -325,10 +336,4 @@ impl Owners {
     fn unsure(&self) -> usize {
         self.maybe.0.iter().zip(&self.sure.0).map(|(maybe, sure)| (maybe & !sure).count_ones() as usize).sum()
     }
-}
-
-/// Splits ranges of a stream of `length` into groups, each with a bounded share of the lists' `bytes`.
-fn windows(ranges: Vec<Range<u32>>, bytes: u64, length: u32) -> Vec<Vec<Range<u32>>> {
-    let size = (WINDOW_BYTES * u64::from(length) / bytes.max(1)).clamp(1 << 16, u32::MAX.into()) as u32;
-    groups(ranges, size)
 }

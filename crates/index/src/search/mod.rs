@@ -17,47 +17,69 @@ mod gate;
 mod plan;
 mod reach;
 mod reader;
+mod schedule;
 mod verify;
 mod walk;
 
 use std::ops::Range;
 
 pub(crate) use self::candidates::Judge;
-pub(crate) use self::fetch::{fields, snippets, spans};
+pub(crate) use self::fetch::{MARGIN, fields, snippets, spans};
 pub(crate) use self::findings::{Evidence, Findings};
 pub(crate) use self::gate::Gate;
-use self::plan::Plan;
+use self::plan::{Guards, Plan};
 pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader};
 use self::walk::Walk;
 use crate::{Found, Order, Result, Search};
 
+/// With more unsure rows than this for each hit that is wanted, a passage's window must lie in boilerplate.
+const MOST_UNSURE: usize = 64;
+
 pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>) -> Result<Found> {
-    let plan = Plan::new(reader, search).await?;
-    if plan.expected_positions() == 0 {
-        return Ok(Found::default());
+    let mut guards = Guards::Cheap;
+    loop {
+        match follow(reader, search, gate, &Plan::new(reader, search, guards).await?).await? {
+            Some(found) => return Ok(found),
+            None => guards = Guards::Strong,
+        }
+    }
+}
+
+/// `None` if the plan needs stronger guards.
+async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &Plan) -> Result<Option<Found>> {
+    if plan.plenty() == 0 {
+        return Ok(Some(Found::default()));
     }
     let mut scope = reader.scope(gate).await?;
-    let mut walk = Walk::new(reader, search, gate, &plan);
+    let mut walk = Walk::new(reader, search, gate, plan);
     let every_row = walk.needs_every_row();
-    let mut size = if every_row { u64::MAX } else { first_wave(reader, search, &plan, &scope) };
-    if let Some(rare) = plan.rare_part(12 * R::WAVE).filter(|_| !scope.is_empty()) {
+    let mut size = if every_row { u64::MAX } else { first_wave(reader, search, plan, &scope) };
+    // A wave costs its rounds again, which pays only if it spares most of the work.
+    let (rows, mut most) = (u64::from(reader.rows()), u64::from(reader.rows() / 4));
+    let listed = if size > most { plan.positions() } else { (plan.positions() / rows.max(1)).saturating_mul(size) };
+    if let Some(rare) = plan.rare_part().filter(|_| listed > 16 * R::WAVE && !scope.is_empty()) {
         // The long lists are then read only where the rows are that the rare part leaves.
         let findings = Findings::gather(reader, &rare, gate, &scope, Effort::Lazy).await?;
-        (scope, size) = (findings.possible(&rare).await.ranges(), u64::MAX);
+        let possible = findings.possible(&rare).await;
+        size = if every_row { u64::MAX } else { (search.limit as u64).saturating_mul(12) };
+        (scope, most) = (possible.ranges(), possible.count() as u64 / 2);
     }
 
     let mut is_first = true;
     while !scope.is_empty() && walk.wants_more() {
-        // A wave costs its rounds again, which pays only if it spares most of the work.
-        let (rows, rest) =
-            split(&scope, if size > u64::from(reader.rows() / 4) { u64::MAX } else { size }, search.order);
+        let (rows, rest) = split(&scope, if size > most { u64::MAX } else { size }, search.order);
         let effort = match (every_row, rest.is_empty()) {
             (true, _) => Effort::Exhaustive,
             (false, true) => Effort::Lazy,
             (false, false) => Effort::Quick,
         };
-        let findings = Findings::gather(reader, &plan, gate, &rows, effort).await?;
-        let possible = findings.possible(&plan).await;
+        let findings = Findings::gather(reader, plan, gate, &rows, effort).await?;
+        let possible = findings.possible(plan).await;
+        if plan.is_weakly_guarded
+            && possible.count() - possible.sure.count() > MOST_UNSURE * search.limit.clamp(20, 1 << 16)
+        {
+            return Ok(None);
+        }
         let (count, missing) = (possible.count() as u64, walk.missing() as u64);
         // A wave that cannot be the last is not worth the rounds of settling it. The next one covers its rows again.
         if count >= missing || rest.is_empty() {
@@ -67,7 +89,7 @@ pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'
         let guess = size.saturating_mul(8).saturating_mul(missing.div_ceil(count.max(1)));
         size = if count > 0 && std::mem::take(&mut is_first) { guess } else { u64::MAX };
     }
-    Ok(walk.finish())
+    Ok(Some(walk.finish()))
 }
 
 /// What a wave is for, which decides what is worth reading.
@@ -86,7 +108,8 @@ fn first_wave<R: Reader>(reader: &R, search: &Search, plan: &Plan, scope: &[Rang
     if plan.positions() < 8 * R::WAVE {
         return u64::MAX;
     }
-    let mut size = u64::from(reader.rows()) * R::WAVE / plan.plenty().max(1);
+    let pages = (search.limit as u64 / 20).clamp(1, 1 << 10).isqrt();
+    let mut size = u64::from(reader.rows()) * R::WAVE * pages / plan.plenty().max(1);
     let is_newest = search.order == Order::Newest && scope.last().is_some_and(|rows| rows.end == reader.rows());
     if !is_newest && size <= u64::from(reader.rows() / 4) {
         // The stream is laid out for the newest rows. The text of others must be found through their recipes.

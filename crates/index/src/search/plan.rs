@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewrack_spans::query::{Phrase, Query};
 
-use super::{List, Reader};
+use super::{List, Reader, schedule};
 use crate::names::NameList;
 use crate::term::{CONTEXT, Term};
 use crate::{Result, Search};
@@ -12,15 +12,24 @@ use crate::{Result, Search};
 /// Phrases up to this long are looked up whole. Longer ones are mostly pasted passages, whose text is cheaper to
 /// read than their lists.
 const SHORT_PHRASE: usize = 12;
-/// How many words from each end of a longer phrase are looked up as a phrase of their own.
-const GUARD: usize = 2;
-/// They are not, if one has more positions than this.
-const GUARD_LIST: u32 = 32 << 10;
+/// The most positions that a word of a cheap guard has.
+const CHEAP_GUARD: u32 = 32 << 10;
+
+/// Which words from each end of a longer phrase are looked up as a phrase of their own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Guards {
+    /// Two, if their lists are short.
+    Cheap,
+    /// A whole window.
+    Strong,
+}
 
 #[derive(Debug)]
 pub(super) struct Plan {
     root: Node,
     pub leaves: Vec<Leaf>,
+    /// Whether strong guards would add to it.
+    pub is_weakly_guarded: bool,
 }
 
 #[derive(Debug)]
@@ -64,7 +73,7 @@ pub(super) struct Probe {
 
 impl PhrasePlan {
     /// The plan of the phrase whose tokens have these lists, in any field. `None` if there are none.
-    fn new(lists: &[List]) -> Option<PhrasePlan> {
+    pub fn new(lists: &[List]) -> Option<PhrasePlan> {
         let window = rarest_window(lists, CONTEXT + 1)?;
         let anchor = window.end - 1;
         let mut chosen: Vec<(&List, i32)> = lists.iter().zip(-(anchor as i32)..).collect();
@@ -83,8 +92,10 @@ impl PhrasePlan {
         Some(PhrasePlan { terms, before, after, probes, fields: None, shown: None })
     }
 
+    /// About how many positions are read to find it in the whole stream.
     fn positions(&self) -> u64 {
-        self.probes.iter().map(|probe| u64::from(probe.list.count)).sum()
+        let read = self.probes.iter().zip(schedule::early(self, u64::from)).filter(|(_, is_early)| *is_early);
+        read.map(|(probe, _)| u64::from(probe.list.count)).sum()
     }
 }
 
@@ -107,14 +118,18 @@ struct Planner<'a, R> {
     fields: &'a NameList,
     shown: Vec<&'a Phrase>,
     leaves: Vec<Leaf>,
+    guards: Guards,
+    is_weakly_guarded: bool,
 }
 
 impl Plan {
-    pub async fn new(reader: &impl Reader, search: &Search) -> Result<Plan> {
+    pub async fn new(reader: &impl Reader, search: &Search, guards: Guards) -> Result<Plan> {
         let fields = if names_fields(&search.query) { reader.fields().await? } else { Default::default() };
         let shown = if search.limit > 0 { search.query.positive_phrases() } else { Vec::new() };
-        let mut planner = Planner { reader, fields: &fields, shown, leaves: Vec::new() };
-        Ok(Plan { root: planner.node(&search.query), leaves: planner.leaves })
+        let mut planner =
+            Planner { reader, fields: &fields, shown, leaves: Vec::new(), guards, is_weakly_guarded: false };
+        let root = planner.node(&search.query);
+        Ok(Plan { root, leaves: planner.leaves, is_weakly_guarded: planner.is_weakly_guarded })
     }
 
     pub fn phrases(&self) -> impl Iterator<Item = (usize, &PhrasePlan)> {
@@ -124,52 +139,63 @@ impl Plan {
         })
     }
 
-    /// About how many positions its lists have in all.
+    /// About how many positions are read to answer it for all rows.
     pub fn positions(&self) -> u64 {
         self.phrases().map(|(_, phrase)| phrase.positions()).sum()
     }
 
-    /// About how much memory its lists take, with the rarest of each phrase decoded.
-    pub fn memory(&self) -> u64 {
-        3 * self.positions() / 2
-            + self.phrases().map(|(_, phrase)| 6 * u64::from(phrase.probes[0].list.count)).sum::<u64>()
+    /// A query of its cheap phrases alone that every match satisfies, if there is one.
+    pub fn rare_part(&self) -> Option<Plan> {
+        let mut leaves = Vec::new();
+        let root = self.cheap_part(&self.root, self.positions() / 256, &mut leaves)?;
+        Some(Plan { root, leaves, is_weakly_guarded: false })
     }
 
-    /// The plan of the cheap phrases that every match must hold, if the rest has more than `many` positions.
-    pub fn rare_part(&self, many: u64) -> Option<Plan> {
-        let (Node::And(parts), all) = (&self.root, self.positions()) else { return None };
-        let is_rare = |leaf: &&Leaf| matches!(leaf, Leaf::Phrase(phrase) if phrase.positions() * 256 <= all);
-        let required =
-            parts.iter().filter_map(|part| if let Node::Leaf(leaf) = part { Some(&self.leaves[*leaf]) } else { None });
-        let leaves: Vec<Leaf> = required.filter(|_| all > many).filter(is_rare).cloned().collect();
-        (!leaves.is_empty()).then(|| Plan { root: Node::And((0..leaves.len()).map(Node::Leaf).collect()), leaves })
+    /// What a node implies about phrases with at most `most` positions. It adds those to `leaves`.
+    fn cheap_part(&self, node: &Node, most: u64, leaves: &mut Vec<Leaf>) -> Option<Node> {
+        match node {
+            Node::Never => Some(Node::Never),
+            Node::Not(_) => None,
+            Node::Leaf(leaf) => {
+                let leaf = &self.leaves[*leaf];
+                matches!(leaf, Leaf::Phrase(phrase) if phrase.positions() <= most).then(|| {
+                    leaves.push(leaf.clone());
+                    Node::Leaf(leaves.len() - 1)
+                })
+            }
+            Node::And(parts) => {
+                let cheap: Vec<_> = parts.iter().filter_map(|part| self.cheap_part(part, most, leaves)).collect();
+                (!cheap.is_empty()).then_some(Node::And(cheap))
+            }
+            Node::Or(parts) => {
+                let known = leaves.len();
+                let cheap: Option<Vec<_>> = parts.iter().map(|part| self.cheap_part(part, most, leaves)).collect();
+                leaves.truncate(if cheap.is_some() { usize::MAX } else { known });
+                cheap.map(Node::Or)
+            }
+        }
     }
 
-    /// About how many matches there are at most, as positions. It is 0 only if nothing can match.
-    pub fn expected_positions(&self) -> u64 {
-        self.expected(&self.root)
-    }
-
-    /// Like [`Plan::expected_positions`], but more for a query that most of those positions will match.
+    /// A measure of how many matches to expect: the positions of the rarest word, and more if most of those will
+    /// match. It is 0 only if nothing can match.
     pub fn plenty(&self) -> u64 {
-        let times = match (&self.root, &self.leaves[..]) {
-            (Node::Leaf(_), [Leaf::Phrase(phrase)]) if phrase.fields.is_none() => [16, 2].get(phrase.terms.len() - 1),
-            _ => None,
-        };
-        self.expected_positions() * times.unwrap_or(&1)
+        self.plenty_of(&self.root)
     }
 
-    fn expected(&self, node: &Node) -> u64 {
+    fn plenty_of(&self, node: &Node) -> u64 {
         const ANY: u64 = u32::MAX as u64;
         match node {
             Node::Never => 0,
             Node::Not(_) => ANY,
             Node::Leaf(leaf) => match &self.leaves[*leaf] {
-                Leaf::Phrase(phrase) => phrase.probes[0].list.count.into(),
+                Leaf::Phrase(phrase) => {
+                    let times = [32, 2].get(phrase.terms.len() - 1).filter(|_| phrase.fields.is_none());
+                    u64::from(phrase.probes[0].list.count) * times.unwrap_or(&1)
+                }
                 Leaf::Field(_) => ANY,
             },
-            Node::And(parts) => parts.iter().map(|part| self.expected(part)).min().unwrap_or(ANY),
-            Node::Or(parts) => parts.iter().map(|part| self.expected(part)).sum(),
+            Node::And(parts) => parts.iter().map(|part| self.plenty_of(part)).min().unwrap_or(ANY),
+            Node::Or(parts) => parts.iter().map(|part| self.plenty_of(part)).sum(),
         }
     }
 
@@ -249,8 +275,10 @@ impl<R: Reader> Planner<'_, R> {
         // few words from near each end changes no answer, and spares checking those spans one by one.
         let (mut parts, third) = (vec![whole], lists.len() / 3);
         for end in [0..third, lists.len() - third..lists.len()].into_iter().filter(|end| !end.contains(&anchor)) {
-            let guard = &lists[end.clone()][rarest_window(&lists[end], GUARD)?];
-            if guard.iter().all(|list| list.count <= GUARD_LIST) {
+            let width = if self.guards == Guards::Strong { CONTEXT + 1 } else { 2 };
+            let guard = &lists[end.clone()][rarest_window(&lists[end], width)?];
+            self.is_weakly_guarded = self.guards == Guards::Cheap;
+            if self.guards == Guards::Strong || guard.iter().all(|list| list.count <= CHEAP_GUARD) {
                 parts.push(self.leaf(Leaf::Phrase(PhrasePlan::new(guard)?)));
             }
         }

@@ -32,7 +32,16 @@ pub(crate) struct Blocks<'a, I: Io> {
     pub claim: Claim<'a, I>,
 }
 
-impl<I: Io> Blocks<'_, I> {
+impl<'a, I: Io> Blocks<'a, I> {
+    pub fn new(io: &'a I) -> Self {
+        Blocks { by_number: HashMap::default(), claim: Claim::empty(io) }
+    }
+
+    /// The same blocks, to which more can be added for a while. They stay claimed by `self`.
+    pub fn share(&'a self, io: &'a I) -> Self {
+        Blocks { by_number: self.by_number.clone(), claim: Claim::empty(io) }
+    }
+
     pub fn get(&self, number: u32) -> Result<&Bytes> {
         self.by_number.get(&number).ok_or_else(|| corrupt("the index of terms is out of order"))
     }

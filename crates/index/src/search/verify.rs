@@ -116,8 +116,9 @@ pub(super) async fn settle<R: Reader>(
         recipes.await?;
 
         let answers = plan.leaves.iter().zip(leaves).zip(&rounds);
-        let answers =
-            answers.map(|((leaf, owners), round)| answer(reader, leaf, owners.candidates.proof, &round.checks));
+        let answers = answers.map(|((leaf, owners), round)| {
+            answer(reader, &findings.postings, leaf, owners.candidates.proof, &round.checks)
+        });
         let answers = futures::future::try_join_all(answers.collect::<Vec<_>>()).await?;
         for (leaf, (round, spelled)) in rounds.iter().zip(answers).enumerate() {
             for attempt in round.attempts.iter().filter(|attempt| attempt.checks.iter().all(|&check| spelled[check])) {
@@ -129,16 +130,29 @@ pub(super) async fn settle<R: Reader>(
     }
 }
 
-async fn answer(reader: &impl Reader, leaf: &Leaf, proof: Proof, checks: &[Check]) -> Result<Vec<bool>> {
+async fn answer<R: Reader>(
+    reader: &R,
+    postings: &Blocks<'_, R::Io>,
+    leaf: &Leaf,
+    proof: Proof,
+    checks: &[Check],
+) -> Result<Vec<bool>> {
     match leaf {
-        Leaf::Phrase(phrase) if !checks.is_empty() && proof == Proof::Postings => probe(reader, phrase, checks).await,
+        Leaf::Phrase(phrase) if !checks.is_empty() && proof == Proof::Postings => {
+            probe(reader, postings, phrase, checks).await
+        }
         Leaf::Phrase(phrase) if !checks.is_empty() => reader.spells(&phrase.terms, checks).await,
         _ => Ok(Vec::new()),
     }
 }
 
 /// Answers checks from the phrase's lists. The search has just read them, so that costs no round, and text would.
-async fn probe(reader: &impl Reader, phrase: &PhrasePlan, checks: &[Check]) -> Result<Vec<bool>> {
+async fn probe<R: Reader>(
+    reader: &R,
+    postings: &Blocks<'_, R::Io>,
+    phrase: &PhrasePlan,
+    checks: &[Check],
+) -> Result<Vec<bool>> {
     let (mut wanted, mut asked) = (Vec::new(), Vec::new());
     for probe in &phrase.probes {
         let offset = phrase.before.wrapping_add_signed(probe.shift);
@@ -151,7 +165,7 @@ async fn probe(reader: &impl Reader, phrase: &PhrasePlan, checks: &[Check]) -> R
         wanted.push((&probe.list, ranges));
         asked.push(places);
     }
-    let mut blocks = Blocks { by_number: Default::default(), claim: Claim::empty(reader.io()) };
+    let mut blocks = postings.share(reader.io());
     reader.load(&wanted, &mut blocks).await?;
     let (mut spelled, mut pace) = (vec![true; checks.len()], Pace::default());
     for (probe, places) in phrase.probes.iter().zip(asked) {

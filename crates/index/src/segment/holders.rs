@@ -27,7 +27,9 @@ const UNSORTED: usize = 1 << 18;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Entry<'a> {
-    pub run: Run,
+    pub start: u32,
+    len: u32,
+    field: u32,
     owners: &'a [u8],
 }
 
@@ -39,13 +41,21 @@ impl<'a> Entry<'a> {
         if start.saturating_add(len) >= MAX_POSITIONS {
             return Err(corrupt("a run is too long"));
         }
-        Ok(Entry { run: Run { start, len, field, opens: true }, owners: bytes.bytes()? })
+        Ok(Entry { start, len, field, owners: bytes.bytes()? })
+    }
+
+    #[inline]
+    pub fn end(&self) -> u32 {
+        self.start + self.len
+    }
+
+    #[inline]
+    pub fn run(&self) -> Run {
+        Run { start: self.start, len: self.len, field: self.field, opens: true }
     }
 
     fn write(&self, previous: u32, out: &mut Vec<u8>) {
-        [self.run.start - previous, self.run.len, self.run.field]
-            .into_iter()
-            .for_each(|number| put_varint(out, number));
+        [self.start - previous, self.len, self.field].into_iter().for_each(|number| put_varint(out, number));
         put_bytes(out, self.owners);
     }
 
@@ -106,7 +116,7 @@ impl HolderWriter {
                 put_varint(&mut owners, owner as u32 - before);
                 owner as u32
             });
-            Entry { run: Run { start, len, field, opens: true }, owners: &owners }.write(previous, &mut entries);
+            Entry { start, len, field, owners: &owners }.write(previous, &mut entries);
             previous = start;
         }
         entries.shrink_to_fit();
@@ -162,7 +172,7 @@ impl<'a> OpenBlock<'a> {
         let is_full = grown >= BLOCK || start - self.start >= BLOCK_POSITIONS;
         if self.fresh > 0 && is_full && grown >= self.next_try {
             // Runs that go on are written again, so a block closes only when they are the smaller part.
-            let goes_on = |entry: &Entry| entry.run.end() > start;
+            let goes_on = |entry: &Entry| entry.end() > start;
             if 2 * self.entries.iter().filter(|entry| goes_on(entry)).map(Entry::size).sum::<usize>() <= grown {
                 self.write(tables);
                 self.entries.retain(goes_on);
@@ -185,7 +195,7 @@ impl<'a> OpenBlock<'a> {
             tables.add(Table::Holders, self.start, [first.into(), last.into()], |out| {
                 self.entries.iter().fold(0, |previous, entry| {
                     entry.write(previous, out);
-                    entry.run.start
+                    entry.start
                 });
             });
         }

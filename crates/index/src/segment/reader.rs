@@ -16,7 +16,7 @@ use crate::codec::{Cursor, corrupt, decompress, utf8};
 use crate::names::NameList;
 use crate::recipe::{Owner, Run, read_recipe};
 use crate::row::Row;
-use crate::search::{Blocks, Check, Findings, Gate, Judge, List, PieceText, Pieces, Reader};
+use crate::search::{Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader};
 use crate::term::{Term, coalesce};
 use crate::{Io, Result};
 
@@ -93,13 +93,13 @@ fn note_holders<I: Io>(block: &[u8], mut judge: Judge, rows: u32, findings: &mut
     let mut anchor = judge.skip_to(0).unwrap_or(u32::MAX);
     while !entries.is_empty() {
         let entry = Entry::read(&mut entries, start)?;
-        start = entry.run.start;
+        start = entry.start;
         if anchor < start {
             let Some(next) = judge.skip_to(start) else { break };
             anchor = next;
         }
-        if anchor < entry.run.end()
-            && let Some(evidence) = judge.evidence(&entry.run)
+        if anchor < entry.end()
+            && let Some(evidence) = judge.evidence(&entry.run())
         {
             findings.note(judge.leaf, entry.owners().map(slot), evidence);
         }
@@ -355,8 +355,15 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     async fn spells(&self, phrase: &[Term], checks: &[Check]) -> Result<Vec<bool>> {
         let mut order: Vec<usize> = (0..checks.len()).collect();
         order.sort_unstable_by_key(|&at| checks[at].positions.start);
-        let extent =
-            |Check { positions, .. }: &Check| positions.start..positions.end.max(positions.start.saturating_add(1));
+        // The margins are read along, so that a match's snippet needs no further round.
+        let extent = |Check { positions, .. }: &Check| {
+            let wide = positions.start.saturating_sub(MARGIN)..positions.end.saturating_add(MARGIN);
+            if self.is_bulky(&wide) {
+                positions.start..positions.end.max(positions.start.saturating_add(1))
+            } else {
+                wide
+            }
+        };
         let mut ranges = checks.iter().map(extent).collect();
         coalesce(&mut ranges, 0);
         let mut agreeing = vec![0; checks.len()];

@@ -96,6 +96,8 @@ fn each_kind_of_query_keeps_to_its_rounds() {
         (newest("@input:w17"), 2, 5),
         (newest("w1 OR w2 OR w3 NOT w4"), 2, 5),
         (newest("\"seldom the of and\""), 3, 6),
+        (newest("\"the of and to of the to and the to of and\""), 2, 10),
+        (count("\"the of and to of the to and the to of and\""), 1, 9),
         (newest("id000000004321 the"), 3, 8),
         (Search::new(large.passage(4000, 100..300), 20), 2, 6),
         (Search::new(large.passage(4001, 700..800), 20), 2, 6),
@@ -132,6 +134,8 @@ fn long_lists_are_read_only_in_part_unless_counted() {
         newest("\"of the\""),
         Search { filter: trace, count: true, ..newest("\"of the\"") },
         newest("id000000004321 \"of the\""),
+        newest("(id000000004321 OR id000000001234 OR absent) \"of the\""),
+        Search { count: true, ..newest("(id000000004321 OR id000000001234) NOT \"of the\"") },
     ];
     for search in searches {
         let part = postings(&search);
@@ -152,8 +156,15 @@ fn searches_in_waves_match_the_oracle() {
         ["the the the the the the the the", "seldom the of and to the of", "of of of to to to and", "mostly the"];
     let mut queries: Vec<Query> = common.iter().map(|words| phrase(words.split(' '))).collect();
     queries.extend(
-        ["NOT \"the of\"", "the NOT w5", "seldom \"of the to and of the\"", "w9 \"the the the the the the\""]
-            .map(|query| Query::parse(query).unwrap()),
+        [
+            "NOT \"the of\"",
+            "the NOT w5",
+            "seldom \"of the to and of the\"",
+            "w9 \"the the the the the the\"",
+            "(id000000004321 OR \"of the to and of\") to",
+            "(w7 OR w8) NOT \"the the the the the\"",
+        ]
+        .map(|query| Query::parse(query).unwrap()),
     );
     for len in [2, 4, 5, 8, 12, 13, 60] {
         // Across the seam between two messages.
@@ -173,6 +184,26 @@ fn searches_in_waves_match_the_oracle() {
             sources.iter().for_each(|&source| _ = check(&large.shelf, source, &large.copies, &search, &everything()));
         }
     }
+}
+
+#[test]
+fn a_passage_that_starts_in_boilerplate_is_not_checked_span_by_span() {
+    let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(5));
+    let prompt: Vec<String> = (0..200).map(|word| format!("rule{word}")).collect();
+    let mut question = || {
+        let words: String = (0..400).map(|_| format!("w{} ", rng.u32(..12))).collect();
+        words + &(0..2000).map(|_| rng.alphabetic()).collect::<String>()
+    };
+    let span = |start| draft(start, start, vec![text("input.value", json_array(&[prompt.join(" "), question()]))]);
+    let spans = spans((0..4000).map(span).collect());
+    let copies: Vec<Copy> = spans.iter().map(|span| Copy::new(span, 1)).collect();
+    let segment = sealed(&shelf, spans, 1);
+    let value = copies[100].values.iter().find(|value| value.field == "input.value").unwrap();
+    let tokens = value.spaced.split_whitespace().skip_while(|&token| token != "rule190").take(40);
+    let search = Search::new(phrase(tokens), 20);
+    assert_eq!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()), 1);
+    let [cost, _] = costs(&shelf, &segment, &search);
+    assert!(cost.rounds <= 4 && cost.bytes < segment.object.len / 2, "{cost:?}");
 }
 
 #[test]

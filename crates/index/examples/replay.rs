@@ -1,0 +1,117 @@
+//! Replays searches against one large segment, on one thread and with the store in memory, and counts their rounds.
+//!
+//! ```text
+//! tidewrack-harness generate --size 11GB --out /dev/stdout | replay build FILE
+//! replay search FILE < SAMPLES
+//! ```
+//!
+//! `build` merges OTLP requests, each after its 4-byte big-endian length, into one segment. `search` takes the output of
+//! `tidewrack-harness burst --samples`, and repeats the searches of the largest team with their snippets.
+
+#![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
+
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/index/shelf.rs"]
+mod shelf;
+
+use std::collections::BTreeMap;
+use std::io::{BufReader, Read};
+
+use shelf::{Cost, Shelf, cpu_time};
+use tidewrack_index::{Keep, Order, Search, Segment, Source, Tail, Visible, merge, seal};
+use tidewrack_spans::{otlp, query::Query};
+
+const TAIL_TEXT: usize = 40 << 20;
+
+fn build(file: &str) {
+    let (shelf, keep, mut input) = (Shelf::default(), Keep::default(), BufReader::new(std::io::stdin().lock()));
+    let (mut tail, mut sealed, mut len) = (Tail::new(), Vec::new(), [0; 4]);
+    let mut more = true;
+    while more {
+        more = input.read_exact(&mut len).is_ok();
+        if more {
+            let mut request = vec![0; u32::from_be_bytes(len) as usize];
+            input.read_exact(&mut request).unwrap();
+            shelf.run(tail.append(&otlp::parse(request.into()).unwrap().spans));
+            shelf.run(tail.index());
+        }
+        if !more || tail.text_bytes() >= TAIL_TEXT {
+            let tail = std::mem::take(&mut tail);
+            let written = shelf.run(seal(&tail, &vec![1; tail.batches() as usize], &keep, &mut shelf.output()));
+            sealed.extend(written.unwrap().segments.into_iter().map(|(segment, _)| segment));
+        }
+    }
+    let before = cpu_time();
+    let (segment, filter) = shelf.run(merge(&shelf, &sealed, &keep, &mut shelf.output())).unwrap().segments.remove(0);
+    println!("{before:.1?} to index and seal, {:.1?} to merge {} segments", cpu_time() - before, sealed.len());
+    let share = |len: u64| 100.0 * len as f64 / segment.input_bytes as f64;
+    println!(
+        "stored: {:.2}% of the input, {:.2}% with the filter",
+        share(segment.object.len),
+        share(segment.object.len + filter.object.len)
+    );
+    std::fs::write(file, shelf.bytes(segment.object)).unwrap();
+    std::fs::write(format!("{file}.json"), serde_json::to_vec(&segment).unwrap()).unwrap();
+}
+
+/// The cost of a search and its snippets, and their CPU time in microseconds.
+fn cost(shelf: &Shelf, segment: &Segment, search: &Search, is_hot: bool) -> (Cost, u64) {
+    shelf.cache_only(is_hot.then(|| (segment.object, segment.hot())));
+    let (source, start) = (Source::Segment(segment), cpu_time());
+    let ((), cost) = shelf.measure(async {
+        let found = source.search(shelf, search, &Visible { snapshot: 1, ..Visible::default() }).await.unwrap();
+        let places: Vec<_> = found.hits.into_iter().map(|hit| hit.place).collect();
+        source.snippets(shelf, &search.query, &places).await.unwrap();
+    });
+    (cost, (cpu_time() - start).as_micros() as u64)
+}
+
+fn search(file: &str) {
+    let (shelf, record) = (Shelf::default(), std::fs::read(format!("{file}.json")).unwrap());
+    let segment: Segment = serde_json::from_slice(&record).unwrap();
+    shelf.put(segment.object.id, std::fs::read(file).unwrap().into());
+    let mut kinds = BTreeMap::<String, Vec<Query>>::new();
+    for line in std::io::stdin().lines() {
+        let shot: serde_json::Value = serde_json::from_str(&line.unwrap()).unwrap();
+        if shot["sample"]["team"] == 0 {
+            let query = Query::parse(shot["search"]["q"].as_str().unwrap()).unwrap();
+            kinds.entry(shot["sample"]["label"].as_str().unwrap().into()).or_default().push(query);
+        }
+    }
+    println!("searches by rounds (0, 1, 2, ...), then mean / p99 of requests, KB read, KB claimed and µs");
+    for (name, limit, order, is_hot) in [
+        ("newest", 20, Order::Newest, true),
+        ("cold", 20, Order::Newest, false),
+        ("oldest", 20, Order::Oldest, true),
+        ("1000", 1000, Order::Newest, true),
+        ("count", 0, Order::Newest, true),
+    ] {
+        for (kind, queries) in &kinds {
+            let search = |query: &Query| Search { count: limit == 0, order, ..Search::new(query.clone(), limit) };
+            let costs: Vec<_> = queries.iter().map(|query| cost(&shelf, &segment, &search(query), is_hot)).collect();
+            let mut rounds = vec![0; costs.iter().map(|(cost, _)| cost.rounds + 1).max().unwrap()];
+            costs.iter().for_each(|(cost, _)| rounds[cost.rounds] += 1);
+            let spread = |of: fn(&(Cost, u64)) -> u64| {
+                let mut all: Vec<u64> = costs.iter().map(of).collect();
+                all.sort_unstable();
+                format!("{:>6} / {:<6}", all.iter().sum::<u64>() / all.len() as u64, all[all.len() * 99 / 100])
+            };
+            println!(
+                "{name:6} {kind:13} {:40} {} {} {} {}",
+                format!("{rounds:?}"),
+                spread(|(cost, _)| cost.requests as u64),
+                spread(|(cost, _)| cost.bytes / 1000),
+                spread(|(cost, _)| cost.memory as u64 / 1000),
+                spread(|&(_, micros)| micros),
+            );
+        }
+    }
+}
+
+fn main() {
+    match &std::env::args().collect::<Vec<_>>()[1..] {
+        [command, file] if command == "build" => build(file),
+        [command, file] if command == "search" => search(file),
+        _ => eprintln!("usage: replay build FILE < REQUESTS, or replay search FILE < SAMPLES"),
+    }
+}
