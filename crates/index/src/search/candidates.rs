@@ -272,7 +272,8 @@ impl<'a> Sieve<'a> {
         // Each step decodes about `STEP` positions.
         let stride =
             (STEP as u64 * u64::from(reader.positions()) / u64::from(lead.list.count)).clamp(STEP as u64, 1 << 31);
-        for ranges in groups(shifted(ranges, lead.shift), stride as u32) {
+        let window = phrase.probes.iter().filter(|probe| probe.in_window()).map(|probe| (probe.shift, &probe.list));
+        for ranges in groups(shifted(&reader.narrow(window, ranges), lead.shift), stride as u32) {
             let known = anchors.len();
             reader.decode(blocks, &lead.list, &ranges, anchors)?;
             claim.grow(candidate_bytes(phrase) * (anchors.len() - known))?;

@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use tidewrack_spans::text::{Mode, Tokenizer};
 
 use super::dictionary::{Dictionary, GAP};
+use super::sketch::Sketch;
 use super::{SpanEntry, Tail, Texts, Values};
 use crate::budget::heap;
 use crate::codec::utf8;
@@ -63,6 +64,7 @@ pub(crate) struct Stream {
     pub dictionary: Dictionary,
     /// The term at each position.
     pub terms: Vec<u32>,
+    pub(super) sketch: Sketch,
     /// In order of position.
     pub pieces: Vec<Piece>,
     /// Each text's first piece. Most texts have no other.
@@ -78,6 +80,7 @@ impl Stream {
     pub(super) fn memory(&self) -> usize {
         self.dictionary.memory()
             + heap(&self.terms)
+            + self.sketch.memory()
             + heap(&self.pieces)
             + heap(&self.first_pieces)
             + self.other_pieces.capacity() * (size_of::<((u32, TermIds), u32)>() + 1)
@@ -248,6 +251,7 @@ impl Tail {
                 (batch.entry, batch.text) = (batch.entry + 1, 0);
             }
         }
+        while stream.sketch.extend(&stream.terms) {}
         unindexed.is_empty()
     }
 }

@@ -16,6 +16,7 @@ mod prepare;
 mod reader;
 mod record;
 mod scan;
+mod sketch;
 
 use std::collections::VecDeque;
 

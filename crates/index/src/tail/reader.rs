@@ -129,6 +129,12 @@ impl<I: Io> Reader for TailReader<'_, I> {
         Some(List { term, count: known.count, at: (known.id, known.first_position) })
     }
 
+    fn narrow<'l>(&self, window: impl Iterator<Item = (i32, &'l List)>, anchors: &[Range<u32>]) -> Vec<Range<u32>> {
+        let mut window: Vec<_> = window.map(|(shift, list)| (shift, list.at.0)).collect();
+        window.sort_unstable();
+        self.tail.stream.sketch.narrow(&window.into_iter().map(|(_, id)| id).collect::<Vec<_>>(), anchors)
+    }
+
     async fn load(&self, _: &[(&List, Vec<Range<u32>>)], _: &mut Blocks<'_, I>) -> Result<()> {
         Ok(())
     }

@@ -120,3 +120,18 @@ fn a_deleted_trace_leaves_no_text_and_no_term() {
         assert!(!shelf.bytes(segment.object).windows(5).any(|bytes| bytes == b"ecret"));
     }
 }
+
+#[test]
+fn a_tail_of_a_million_tokens_finds_phrases_wherever_they_stand() {
+    let texts: Vec<String> = (0..100).map(|seed| prose(seed, 64 << 10)).collect();
+    let batch =
+        spans((0..).zip(&texts).map(|(at, prose)| draft(1, at + 1, vec![text("text", prose.clone())])).collect());
+    let (shelf, copies) = (Shelf::default(), batch.iter().map(|span| Copy::new(span, 1)).collect::<Vec<_>>());
+    let (tail, _) = tail_of(&shelf, &[batch]);
+    let mut rng = fastrand::Rng::with_seed(1);
+    for (text, len) in texts.iter().zip([1, 2, 3, 4, 5, 20].into_iter().cycle()) {
+        let words = text.split(|letter: char| !letter.is_alphanumeric()).filter(|word| !word.is_empty());
+        let search = Search::new(phrase(words.skip(rng.usize(..9_000)).take(len).collect::<Vec<_>>()), 100);
+        assert!(check(&shelf, Source::Tail { tail: &tail, saved: &[1] }, &copies, &search, &everything()) > 0);
+    }
+}
