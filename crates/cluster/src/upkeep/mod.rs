@@ -4,6 +4,7 @@
 //! is deposed or a worker that is presumed dead can waste effort and nothing more.
 
 mod collector;
+mod deferral;
 mod leader;
 mod planner;
 pub mod policy;
@@ -42,7 +43,10 @@ pub struct Upkeep {
     merging_bytes: usize,
     /// For light merges and for heavy ones. A node with none free refuses, and the merge goes to another.
     merge_slots: [Arc<Semaphore>; 2],
-    seal_slots: Semaphore,
+    /// Whether merges stand aside for writes.
+    deferring: watch::Sender<bool>,
+    /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
+    seal_slots: [Semaphore; 2],
     /// For each group, the last checkpoint that this node stored.
     checkpoints: Vec<tokio::sync::Mutex<Option<u64>>>,
     /// When the bucket was last seen to be this cluster's.
@@ -63,7 +67,8 @@ impl Upkeep {
             merging: Semaphore::new(merging >> 10),
             merging_bytes: merging,
             merge_slots: [2 * config.cores + 2, (config.cores - 1).max(1)].map(|slots| Arc::new(Semaphore::new(slots))),
-            seal_slots: Semaphore::new(32),
+            deferring: watch::Sender::new(false),
+            seal_slots: [32, config.cores + 1].map(Semaphore::new),
             checkpoints: (0..groups).map(|_| tokio::sync::Mutex::default()).collect(),
             bucket_checked: tokio::sync::Mutex::default(),
         }
@@ -72,11 +77,16 @@ impl Upkeep {
     pub fn is_sealing(&self) -> bool {
         self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Extent(_)))
     }
+
+    fn is_merging(&self) -> bool {
+        self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Segments(_)))
+    }
 }
 
 pub fn start(core: &Arc<Core>) {
     core.serve::<worker::Assign>();
     core.serve::<worker::Running>();
     core.serve::<Checkpointed>();
+    core.keep_running(deferral::defer_merges(core.clone()));
     core.keep_running(leader::lead(core.clone()));
 }

@@ -8,7 +8,7 @@ use tidewrack_engine::{Class, Reuse, Work};
 use tidewrack_index::{self as index, Keep, Object, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
-use super::policy::live_columns;
+use super::{deferral::Deferring, policy::live_columns};
 use crate::{
     Error,
     fault::{Fault, Outcome},
@@ -140,6 +140,11 @@ impl Taken {
         }
         if let Inputs::Extent(extent) = self.inputs {
             core.metrics.seals.inc();
+            for (team, inputs) in core.upkeep.running.lock().keys() {
+                if let Inputs::Extent(waiting) = inputs {
+                    core.keep_for_seal(*team, *waiting);
+                }
+            }
             // Searches that planned before the swap are still to come. Without the tail, another holder would rebuild it.
             core.tails.spare(stream(self.team, extent), Duration::ZERO);
         } else {
@@ -219,7 +224,7 @@ impl Taken {
         if extent.sequences().next().is_none() {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
         }
-        let _slot = self.core.upkeep.seal_slots.acquire().await;
+        let _slot = self.core.upkeep.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
         let tail = async || self.core.tail(self.team, id, extent.saved.len() as u32).await;
         // The tail is let go in between, so that it can be dropped while this waits for memory.
         let memory = index::seal_memory(&*tail().await?);
@@ -241,10 +246,11 @@ impl Taken {
         let shared = Arc::new((inputs.iter().map(|sealed| sealed.segment.clone()).collect::<Vec<_>>(), keep));
         let stored = shared.0.iter().map(|segment| segment.object.len).sum();
         let merge = |io: Arc<_>| {
-            let (shared, mut uploader) = (shared.clone(), self.uploader(job));
+            let (shared, mut out) =
+                (shared.clone(), Deferring(self.uploader(job), self.core.upkeep.deferring.subscribe()));
             async move {
-                let written = index::merge(&*io, &shared.0, &shared.1, &mut uploader).await?;
-                uploader.stored().await.map(|()| written)
+                let written = index::merge(&*io, &shared.0, &shared.1, &mut out).await?;
+                out.0.stored().await.map(|()| written)
             }
         };
         Ok(outputs(

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -14,6 +14,7 @@ use tidewrack_index::Tail;
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
+use super::courier::Courier;
 use crate::{
     fault::Outcome,
     ledger::{TeamCommand, TeamId},
@@ -34,19 +35,29 @@ const MAX_SPANS: usize = 32_768;
 const MAX_SEGMENTS: usize = 256;
 /// How long a retired extent waits for its last batches to be committed: ordinarily, and for staged requests.
 const COMMIT_PATIENCE: (Duration, Duration) = (Duration::from_millis(1_200), Duration::from_secs(300));
-/// A retired tail that is not sealed after this long is stuck, and may be dropped from memory.
+/// When no seal has ended for this long, sealing is stuck, and retired tails may be dropped from memory.
 const SEAL_PATIENCE: Duration = Duration::from_secs(20);
 
 /// An extent that this node writes.
 pub struct Own {
     pub team: TeamId,
     pub id: u64,
-    /// Each holder, and whether it has missed a record and so can take no more.
-    pub replicas: Vec<(Addr, AtomicBool)>,
+    /// The writer is the first.
+    pub holders: Vec<Holder>,
     held: Weak<Held>,
     opened: Instant,
     life: Duration,
     state: Mutex<State>,
+}
+
+/// A node that keeps a copy of an extent, as the extent's writer sees it.
+pub struct Holder {
+    pub node: Addr,
+    pub courier: Arc<Courier>,
+    /// Whether it has missed a record, and so can take no more.
+    pub lost: AtomicBool,
+    /// How many large records are on their way to it.
+    pub large_records: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -108,7 +119,7 @@ impl Core {
         let own = Arc::new(Own {
             team,
             id,
-            replicas: replicas.into_iter().map(|node| (node, AtomicBool::new(false))).collect(),
+            holders: replicas.into_iter().map(|node| self.holder(node)).collect(),
             held: Arc::downgrade(&self.tails.entry(stream(team, id), true)),
             opened: Instant::now(),
             life,
@@ -116,6 +127,12 @@ impl Core {
         });
         self.writing.own.lock().insert(stream(team, id), own.clone());
         Ok(own)
+    }
+
+    fn holder(&self, node: Addr) -> Holder {
+        let new = || Arc::new(Courier::new(node.clone()));
+        let courier = self.writing.couriers.lock().entry(node.clone()).or_insert_with(new).clone();
+        Holder { node, courier, lost: AtomicBool::new(false), large_records: AtomicUsize::new(0) }
     }
 
     pub(super) fn is_full(&self, own: &Own, tail: &Tail) -> bool {
@@ -142,6 +159,11 @@ impl Core {
             core.begin_job(Assign::seal(own.team, own.id)).await.ok();
             core.writing.own.lock().remove(&stream);
         });
+    }
+
+    /// Keeps a retired extent's tail for its seal. Dropping it from a queue that moves would only add a rebuild.
+    pub fn keep_for_seal(&self, team: TeamId, extent: u64) {
+        self.tails.spare(stream(team, extent), SEAL_PATIENCE);
     }
 
     async fn wait_for_commits(&self, own: &Own) {
@@ -218,8 +240,8 @@ pub async fn retire_when_due(core: Arc<Core>) {
         let (mut text, mut memory) = (0, 0);
         for (own, size) in open {
             let crowded = text + size.0 > most_text || memory + size.1 > core.tails.budget / 3 * 2;
-            let alive = own.replicas.iter().filter(|(_, lost)| !lost.load(Ordering::Relaxed)).count();
-            if crowded || own.opened.elapsed() >= own.life || alive <= own.replicas.len() / 2 {
+            let alive = own.holders.iter().filter(|holder| !holder.lost.load(Ordering::Relaxed)).count();
+            if crowded || own.opened.elapsed() >= own.life || alive <= own.holders.len() / 2 {
                 core.retire(own);
             } else {
                 (text, memory) = (text + size.0, memory + size.1);

@@ -10,7 +10,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewrack_engine::Work;
+use tidewrack_engine::{Stats, Work};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
@@ -40,6 +40,11 @@ const TURN_PATIENCE: Duration = Duration::from_secs(1);
 const PARTS_AT_ONCE: usize = 4;
 /// After the ledger refused a team for its backlog, the gateway refuses it for this long without asking.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
+
+/// While the usual part waits this long at its writer, the cluster is full, and a second writer is no help.
+const CROWDED: Duration = Duration::from_millis(100);
+/// Steps that take longer are logged.
+const SLOW: Duration = Duration::from_millis(40);
 
 /// What a gateway keeps for one team.
 pub struct Gate {
@@ -174,7 +179,11 @@ impl Attempt {
         let (count, at_once) = (pieces.len(), if self.staged { PARTS_AT_ONCE } else { pieces.len() });
         let written = stream::iter(pieces).map(|piece| self.write(piece, spans, &writers)).buffer_unordered(at_once);
         let parts: Vec<_> = written.boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        let began = Instant::now();
         self.propose(TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts }).await?;
+        if began.elapsed() > SLOW {
+            tracing::debug!(group = self.core.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
+        }
         self.staged = false;
         Ok(())
     }
@@ -206,9 +215,11 @@ impl Attempt {
         let first = writers.iter().position(|node| *node == piece.slot.node).unwrap_or(0);
         let mut outcome = Err(Fault::unavailable("no node takes writes"));
         for (tries, node) in writers.iter().cycle().skip(first).take(writers.len().min(4)).enumerate() {
-            outcome = self.core.write_at(node, write.clone(), &spans, &self.work).await;
-            // One writer may be overloaded alone. If the next is too, more tries would only add to it.
-            let spill = tries == 0 && matches!(outcome, Err(Fault::Final(Error::Overloaded(_))));
+            outcome = self.write_at(node, write.clone(), &spans).await;
+            // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
+            // next writer has none of the traces' earlier text.
+            let refused = matches!(outcome, Err(Fault::Final(Error::Overloaded(_))));
+            let spill = refused && tries == 0 && self.core.writing.at_all_writers.usual() < CROWDED;
             if !spill && !matches!(outcome, Err(Fault::Elsewhere(_))) {
                 break;
             }
@@ -220,6 +231,26 @@ impl Attempt {
         }
         self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![part] }).await?;
         Ok(None)
+    }
+
+    /// Tells the door how long the part waited at its writer, as far as that is usual. A door that narrowed for one
+    /// slow writer would turn away the requests of all the others.
+    async fn write_at(&self, node: &Addr, write: Write, spans: &Arc<Vec<Span>>) -> Outcome<Part> {
+        let (began, bytes) = (Instant::now(), write.bytes);
+        let outcome = self.core.write_at(node, write, spans, &self.work).await;
+        let waited = match &outcome {
+            Ok((_, stages)) => stages.waited(),
+            Err(Fault::Final(Error::Overloaded(wait))) => began.elapsed().max(*wait),
+            Err(_) => return outcome.map(|(part, _)| part),
+        };
+        let pressure = &self.core.writing.at_all_writers;
+        pressure.note(waited);
+        self.work.charge_remote(Stats { queued: waited.min(2 * pressure.usual()), ..Stats::default() });
+        let (part, stages) = outcome?;
+        if began.elapsed() > SLOW {
+            tracing::debug!(%node, team = self.caller.team, bytes, took = ?began.elapsed(), ?stages, "a part was slow");
+        }
+        Ok(part)
     }
 }
 

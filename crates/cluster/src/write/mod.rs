@@ -2,12 +2,15 @@
 //! majority of replicas, and one ledger record commits them all.
 
 mod balance;
+mod courier;
 mod duplicates;
 mod extent;
 mod gateway;
 mod inflow;
+mod pressure;
 mod replica;
 mod split;
+mod uploads;
 mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -26,11 +29,15 @@ pub struct Writing {
     lanes: Mutex<BTreeMap<(TeamId, u32), writer::Lane>>,
     /// The extents that this node writes, until their seal has begun.
     own: Mutex<BTreeMap<u128, Arc<extent::Own>>>,
-    /// Bytes of records that each replica has not confirmed.
-    lag: Mutex<BTreeMap<Addr, usize>>,
+    /// For the holders of those.
+    couriers: Mutex<BTreeMap<Addr, Arc<courier::Courier>>>,
+    uploads: uploads::Kept,
     inflating: writer::Inflating,
     checkers: duplicates::Checkers,
     inflow: inflow::Inflow,
+    /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
+    pub at_this_writer: pressure::Pressure,
+    at_all_writers: pressure::Pressure,
     pub balance: balance::Balance,
 }
 

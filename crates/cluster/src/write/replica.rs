@@ -7,40 +7,51 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout_at},
+};
 
-use super::extent::Own;
+use super::{
+    courier::{self, Parcel},
+    extent::Own,
+};
 use crate::{
     fault::{Fault, Outcome},
     ledger::{Answer, Query},
+    members::{Placement, mix},
     node::Core,
-    peer::{Call, Service, frame},
+    peer::{Call, Service},
     tails::{stream, team_of},
 };
 
-/// A replica is left behind when it takes longer than this, and a second more for each `SLOWEST` bytes before it.
-const PATIENCE: Duration = Duration::from_millis(1_500);
-const SLOWEST: usize = 8 << 20;
-/// It is also left behind when this much is waiting for it, so that a slow one can't fill the writer's memory.
-const MAX_LAG: usize = 48 << 20;
+/// How many other holders get a record at once. With the writer they are a majority of five.
+const PROMPT: usize = 2;
+/// The rest are hurried too when those have taken this many times as long as expected, and at least this long.
+const HEDGE: (u32, Duration) = (3, Duration::from_millis(8));
+/// A holder counts as slow if it takes twice as long as is needed, and this much more.
+const SLOW_MARGIN: Duration = Duration::from_millis(2);
+/// A larger record goes in a call of its own, since it would hold up the others in one.
+const LARGE_RECORD: usize = 256 << 10;
 const DROP_EVERY: Duration = Duration::from_secs(3);
 
-/// Asks a holder to put the payload on disk as one batch of an extent.
+/// Asks a holder to put records on disk. Each has its extent, batch and length here, and its bytes in the payload.
 #[derive(Serialize, Deserialize)]
-pub struct Append {
-    stream: u128,
-    batch: u32,
-}
+pub struct Append(pub Vec<(u128, u32, usize)>);
 
 impl Call for Append {
     const SERVICE: Service = Service::Append;
-    type Reply = ();
+    type Reply = Vec<Outcome<()>>;
 
-    async fn serve(self, core: Arc<Core>, record: Bytes) -> Outcome<((), Vec<u8>)> {
-        core.journal.append(self.stream, self.batch, record).await?;
-        Ok(((), Vec::new()))
+    async fn serve(self, core: Arc<Core>, mut payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let mut appends = Vec::new();
+        for (stream, batch, len) in self.0 {
+            let record = (len <= payload.len()).then(|| payload.split_to(len)).ok_or_else(Fault::garbled)?;
+            appends.push(core.journal.append(stream, batch, record));
+        }
+        Ok((join_all(appends).await.into_iter().map(|saved| Ok(saved?)).collect(), Vec::new()))
     }
 }
 
@@ -57,40 +68,67 @@ impl Call for Holds {
     }
 }
 
+/// Hurries the holders that a record's majority should come from, and says how long they should take.
+///
+/// Unless they are slow, they are those that searches turn to first if the writer fails.
+fn hurry_the_quickest(own: &Own) -> Duration {
+    let others = own.holders[1..].iter().filter(|holder| !holder.lost.load(Ordering::Relaxed));
+    let mut others: Vec<_> = others.map(|holder| (holder.courier.delay(), holder)).collect();
+    others.sort_by_key(|&(delay, _)| delay);
+    let needed = others.iter().take(PROMPT).next_back().map_or(Duration::ZERO, |&(delay, _)| delay);
+    others
+        .sort_by_key(|(delay, holder)| (*delay > 2 * needed + SLOW_MARGIN, mix(Placement::hash(&holder.node), own.id)));
+    others.iter().take(PROMPT).for_each(|(_, holder)| holder.courier.hurry());
+    needed
+}
+
 impl Core {
     /// Returns once a majority of the extent's holders has the record, and all before it, on disk.
     pub(super) async fn replicate(self: &Arc<Self>, own: &Arc<Own>, batch: u32, record: Bytes) -> Outcome<()> {
-        let message = frame(&Append { stream: stream(own.team, own.id), batch }, record.into());
-        // Tasks of their own, so that the slower holders get the record too.
-        let copy = |holder| tokio::spawn(self.clone().copy(own.clone(), holder, message.clone()));
-        let mut copies: FuturesUnordered<_> = (0..own.replicas.len()).map(copy).collect();
-        let (mut needed, mut cause) = (own.replicas.len() / 2 + 1, String::new());
-        while needed > 0 && needed <= copies.len() {
-            match copies.next().await {
-                Some(Ok(Ok(()))) => needed -= 1,
-                Some(Ok(Err(fault))) => cause = fault.to_string(),
-                _ => {}
+        let mut receipts = self.dispatch(own, batch, record);
+        let mut hedge = Some(Instant::now() + HEDGE.1.max(HEDGE.0 * hurry_the_quickest(own)));
+        let (mut needed, mut open, mut cause) = (own.holders.len() / 2 + 1, own.holders.len(), String::new());
+        while needed > 0 && needed <= open {
+            let receipt = match hedge {
+                Some(hedge) => timeout_at(hedge, receipts.recv()).await,
+                None => Ok(receipts.recv().await),
+            };
+            open -= usize::from(receipt.is_ok());
+            match receipt {
+                Ok(Some(Ok(()))) => needed -= 1,
+                Ok(Some(Err(fault))) => {
+                    cause = fault.to_string();
+                    hurry_the_quickest(own);
+                }
+                Ok(None) => {}
+                Err(_) => {
+                    hedge = None;
+                    own.holders.iter().for_each(|holder| holder.courier.hurry());
+                }
             }
         }
         if needed == 0 { Ok(()) } else { Err(Fault::Moved(format!("no majority of log replicas: {cause}"))) }
     }
 
-    async fn copy(self: Arc<Self>, own: Arc<Own>, holder: usize, message: Bytes) -> Outcome<()> {
-        let ((node, lost), bytes) = (&own.replicas[holder], message.len());
-        if lost.load(Ordering::Relaxed) {
-            return Err(Fault::elsewhere(format!("{node} missed an earlier record")));
+    /// Puts a record on its way to every holder, each of which gives a receipt.
+    fn dispatch(self: &Arc<Self>, own: &Arc<Own>, batch: u32, record: Bytes) -> mpsc::Receiver<Outcome<()>> {
+        let (receipt, receipts) = mpsc::channel(own.holders.len());
+        let parcel =
+            |holder| Parcel { own: own.clone(), holder, batch, record: record.clone(), receipt: receipt.clone() };
+        let (message, large) = (courier::message(&[parcel(0)]), usize::from(record.len() > LARGE_RECORD));
+        for (at, holder) in own.holders.iter().enumerate() {
+            // A record that follows a large one would wait for it in the holder's journal, and its company with it.
+            if holder.large_records.fetch_add(large, Ordering::Relaxed) + large == 0 && holder.node != self.me {
+                holder.courier.add(self, parcel(at));
+                continue;
+            }
+            let (core, own, parcel, message) = (self.clone(), own.clone(), parcel(at), message.clone());
+            tokio::spawn(async move {
+                own.holders[at].courier.send_alone(&core, parcel, message).await;
+                own.holders[at].large_records.fetch_sub(large, Ordering::Relaxed);
+            });
         }
-        let lag = *self.writing.lag.lock().entry(node.clone()).and_modify(|lag| *lag += bytes).or_insert(bytes);
-        let slow = || Err(Fault::elsewhere(format!("{node} is too slow")));
-        let outcome = if lag - bytes > MAX_LAG {
-            slow()
-        } else {
-            let patience = PATIENCE + Duration::from_secs((lag / SLOWEST) as u64);
-            timeout(patience, self.send::<Append>(node, message)).await.unwrap_or_else(|_| slow())
-        };
-        self.writing.lag.lock().entry(node.clone()).and_modify(|lag| *lag -= bytes);
-        lost.fetch_or(outcome.is_err(), Ordering::Relaxed);
-        outcome.map(drop)
+        receipts
     }
 
     fn drop_extent(self: &Arc<Self>, stream: u128) {
@@ -117,7 +155,8 @@ pub async fn drop_sealed(core: Arc<Core>) {
             Ok(Answer::Sealed(extents)) => extents.into_iter().map(|(team, extent)| stream(team, extent)).collect(),
             _ => Vec::new(),
         };
-        sealed.extend(futures::future::join_all(groups.into_iter().map(sealed_in)).await.into_iter().flatten());
+        sealed.extend(join_all(groups.into_iter().map(sealed_in)).await.into_iter().flatten());
+        core.writing.couriers.lock().retain(|_, courier| Arc::strong_count(courier) > 1);
         core.trim_tails();
         core.views.forget_idle();
         core.metrics.journal_bytes.set(core.journal.bytes() as i64);

@@ -14,6 +14,10 @@ use crate::{
 /// A part is no larger, unless one span is.
 pub const PART_BYTES: usize = 4 << 20;
 
+/// A larger span holds its lane for tens or hundreds of milliseconds. So such spans have lanes of their own, whose
+/// numbers have this bit set.
+const LARGE_SPAN: (usize, u32) = (1 << 20, 1 << 31);
+
 /// One of a team's open extents: a node, and one of its lanes.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Slot {
@@ -50,13 +54,17 @@ pub fn settle(spans: &mut Vec<Span>) {
 pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
     let slot_hashes: Vec<_> = slots.iter().map(|slot| mix(Placement::hash(&slot.node), slot.lane.into())).collect();
     let mut origins = HashMap::new();
-    let mut order: Vec<(u32, u32, u32)> = (0..)
+    let mut order: Vec<((u32, bool), u32, u32)> = (0..)
         .zip(spans)
         .map(|(at, span)| {
             let trace = xxh3_64(&span.key.trace.0);
             let slot = (0..slots.len()).max_by_key(|&slot| mix(slot_hashes[slot], trace)).unwrap_or(0);
             let next = origins.len() as u32;
-            (slot as u32, *origins.entry(Arc::as_ptr(&span.origin)).or_insert(next), at)
+            (
+                (slot as u32, span.body.len() > LARGE_SPAN.0),
+                *origins.entry(Arc::as_ptr(&span.origin)).or_insert(next),
+                at,
+            )
         })
         .collect();
     order.sort_unstable();
@@ -75,7 +83,8 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
                 piece.bytes += added;
             }
             None => {
-                let slot = slots[slot as usize].clone();
+                let (Slot { node, lane }, large) = (slots[slot.0 as usize].clone(), slot.1);
+                let slot = Slot { node, lane: if large { lane | LARGE_SPAN.1 } else { lane } };
                 pieces.push(Piece { slot, spans: vec![at], bytes: span.body.len() + origin_bytes });
             }
         }

@@ -59,11 +59,40 @@ pub struct Write {
     pub inflated: Option<usize>,
 }
 
+/// Where a part's time at its writer went, in order.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Stages {
+    /// Waiting for its lane, and for room among the tails.
+    lane: Duration,
+    opening: Duration,
+    cutting: Duration,
+    /// These two run side by side, and the check for sealed copies beside all the others.
+    indexing: Duration,
+    replicating: Duration,
+    checking: Duration,
+    /// How much of all that was spent waiting for the CPU.
+    queued: Duration,
+}
+
+impl Stages {
+    /// The time that more capacity would have saved.
+    pub fn waited(&self) -> Duration {
+        self.lane + self.queued
+    }
+}
+
+/// A batch that a majority of its extent's holders has on disk.
+struct Appended {
+    extent: u64,
+    batch: u32,
+    stages: Stages,
+}
+
 impl Call for Write {
     const SERVICE: Service = Service::Write;
-    type Reply = Part;
+    type Reply = (Part, Stages);
 
-    async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Part, Vec<u8>)> {
+    async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let _place = core.let_in((self.team, self.lane), self.advice.width, self.bytes)?;
         let (work, inflated) = (core.engine.work(self.team, Class::Ingest), self.inflated);
         // Small parts are covered by the slack in the budgets, and must not queue behind a flood of large ones.
@@ -94,10 +123,11 @@ impl Core {
         mut write: Write,
         spans: &Arc<Vec<Span>>,
         work: &Work,
-    ) -> Outcome<Part> {
+    ) -> Outcome<(Part, Stages)> {
         if *node == self.me {
             let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-            return self.write(write, spans, work).await;
+            let work = self.engine.work(write.team, Class::Ingest);
+            return self.write(write, spans, &work).await;
         }
         // Loopback moves a byte for less CPU than compressing it takes; a real link does not.
         let remote = !node.as_str().parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
@@ -110,11 +140,11 @@ impl Core {
             }
             Outcome::Ok(frame(&write, payload))
         });
-        let (part, _) = self.send::<Write>(node, message.await?).await?;
-        if part.spans.len() == spans.len() { Ok(part) } else { Err(Fault::garbled()) }
+        let ((part, stages), _) = self.send::<Write>(node, message.await?).await?;
+        if part.spans.len() == spans.len() { Ok((part, stages)) } else { Err(Fault::garbled()) }
     }
 
-    async fn write(self: &Arc<Self>, write: Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Part> {
+    async fn write(self: &Arc<Self>, write: Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<(Part, Stages)> {
         if self.stopping.load(Ordering::Relaxed) || self.placement().roster.version == 0 {
             return Err(Fault::elsewhere(format!("{} is starting or stopping", self.me)));
         }
@@ -122,7 +152,7 @@ impl Core {
             self.notice_changes(write.team).await?;
         }
         self.writing.balance.wrote(write.team, write.bytes);
-        let shared = spans.clone();
+        let (shared, began) = (spans.clone(), Instant::now());
         let check = async {
             let identities = work.run(async move {
                 let version = |span: &Span| Version { end: span.end, digest: span.digest().to_le_bytes() };
@@ -132,11 +162,10 @@ impl Core {
             });
             let identities = identities.await;
             let checked = self.find_sealed(write.team, &write.advice, &identities).await?;
-            Outcome::Ok((identities, checked))
+            Outcome::Ok((identities, checked, began.elapsed()))
         };
         let append = async {
             // An extent that fails takes no more parts, so the second try is on a new one.
-            let began = Instant::now();
             let outcome = match self.append(&write, spans, work).await {
                 Err(Fault::Moved(_)) => self.append(&write, spans, work).await,
                 outcome => outcome,
@@ -144,32 +173,37 @@ impl Core {
             self.members.lag.note(write.bytes, began.elapsed());
             outcome
         };
-        let ((extent, batch), (spans, (checked_through, sealed))) =
+        let (Appended { extent, batch, stages }, (spans, (checked_through, sealed), checking)) =
             futures::try_join!(append, check).map_err(|fault| match fault {
                 Fault::Moved(cause) => Fault::Elsewhere(cause),
                 other => other,
             })?;
-        Ok(Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, sealed })
+        let stages = Stages { checking, queued: work.stats().queued, ..stages };
+        self.writing.at_this_writer.note(stages.waited());
+        Ok((Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, sealed }, stages))
     }
 
-    /// Returns the extent and the batch once a majority of its replicas has the spans on disk.
-    async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<(u64, u32)> {
+    async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Appended> {
+        let began = Instant::now();
         let lane = self.writing.lanes.lock().entry((write.team, write.lane)).or_default().clone();
         let busy = |_| Error::Overloaded(Duration::from_secs(1));
         let patience = TURN_PATIENCE.0 + Duration::from_secs((write.bytes / TURN_PATIENCE.1) as u64);
         let mut lane = timeout(patience, lane.lock_owned()).await.map_err(busy)?;
         self.room_in_tails(write.team).await?;
+        let waited = began.elapsed();
         let claim = loop {
             match lane.as_ref().and_then(|own| own.claim(write.staged)) {
                 Some(claim) => break claim,
                 None => *lane = Some(self.open_extent(write.team).await?),
             }
         };
+        let opening = began.elapsed() - waited;
         // A task of its own, because a batch that was begun must reach the tail and the replicas even if its caller
         // leaves: the batches after it refer to its text.
         let (done, outcome) = oneshot::channel();
         tokio::spawn(self.clone().append_claimed(lane, claim, spans.clone(), work.clone(), done));
-        outcome.await.map_err(Fault::elsewhere)?
+        let appended = outcome.await.map_err(Fault::elsewhere)??;
+        Ok(Appended { stages: Stages { lane: waited, opening, ..appended.stages }, ..appended })
     }
 
     async fn append_claimed(
@@ -178,9 +212,9 @@ impl Core {
         claim: Claim,
         spans: Arc<Vec<Span>>,
         work: Work,
-        done: oneshot::Sender<Outcome<(u64, u32)>>,
+        done: oneshot::Sender<Outcome<Appended>>,
     ) {
-        let (own, held) = (claim.own.clone(), claim.held.clone());
+        let (own, held, began) = (claim.own.clone(), claim.held.clone(), Instant::now());
         // The tail is locked for writing only in short steps, so that its searches never wait for a large span.
         let tail = held.tail.clone();
         let added = work.run(async move {
@@ -190,6 +224,7 @@ impl Core {
             (tail.batches() - 1, record)
         });
         let (batch, record) = added.await;
+        let cut = Instant::now();
         let indexed = async {
             let tail = held.tail.clone();
             work.run(async move {
@@ -205,13 +240,16 @@ impl Core {
                 *lane = None;
             }
             drop((tail, lane));
+            cut.elapsed()
         };
+        let replicated = async { (self.replicate(&own, batch, record).await, cut.elapsed()) };
         // The reply waits for both, so a committed batch is always searchable on its writer.
-        let (outcome, ()) = futures::join!(self.replicate(&own, batch, record), indexed);
+        let ((outcome, replicating), indexing) = futures::join!(replicated, indexed);
         claim.finish(outcome.is_ok().then_some(batch));
         if outcome.is_err() {
             self.retire(&own);
         }
-        done.send(outcome.map(|()| (own.id, batch))).ok();
+        let stages = Stages { cutting: cut - began, indexing, replicating, ..Stages::default() };
+        done.send(outcome.map(|()| Appended { extent: own.id, batch, stages })).ok();
     }
 }

@@ -63,6 +63,21 @@ impl LocalDisk {
         }
     }
 
+    fn extend(&self, path: &Path, parts: &[Bytes]) -> io::Result<File> {
+        let mut file = self.create(path, File::options().append(true))?;
+        let mut slices: Vec<_> = parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+        let mut unwritten = &mut slices[..];
+        while !unwritten.is_empty() {
+            match file.write_vectored(unwritten) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => IoSlice::advance_slices(&mut unwritten, written),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(file)
+    }
+
     /// Syncs this folder, and those that lead to it in case they are new.
     fn sync_folders(&self) -> io::Result<()> {
         let mut folders = self.folder.ancestors().take_while(|folder| folder.starts_with(&self.root.path));
@@ -138,21 +153,11 @@ impl Disk for LocalDisk {
     }
 
     fn append(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()> {
-        self.blocking(name, move |disk, path| {
-            let mut file = disk.create(path, File::options().append(true))?;
-            let mut slices: Vec<_> =
-                parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
-            let mut unwritten = &mut slices[..];
-            while !unwritten.is_empty() {
-                match file.write_vectored(unwritten) {
-                    Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                    Ok(written) => IoSlice::advance_slices(&mut unwritten, written),
-                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                    Err(error) => return Err(error),
-                }
-            }
-            Ok(())
-        })
+        self.blocking(name, move |disk, path| disk.extend(path, &parts).map(drop))
+    }
+
+    fn append_synced(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()> {
+        self.blocking(name, move |disk, path| disk.sync_file(path, &disk.extend(path, &parts)?))
     }
 
     fn sync(&self, name: &str) -> DiskFuture<()> {

@@ -43,6 +43,9 @@ pub trait Disk: Send + Sync {
     /// later call succeeds: that is how Linux behaves. Cut them off, or carry on in another file.
     fn sync(&self, name: &str) -> DiskFuture<()>;
 
+    /// [`Disk::append`] and then [`Disk::sync`].
+    fn append_synced(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()>;
+
     /// Shortens a file, durably.
     fn truncate(&self, name: &str, len: u64) -> DiskFuture<()>;
 

@@ -73,11 +73,7 @@ impl Writer {
         self.shared.state.lock().files.entry(file.number).or_default().len = file.len;
 
         let disk = &self.shared.disk;
-        let saved = async {
-            disk.append(&name, parts).await?;
-            disk.sync(&name).await
-        };
-        if let Err(error) = saved.await {
+        if let Err(error) = disk.append_synced(&name, parts).await {
             // A later sync of this file could succeed without these bytes, so it takes no more.
             tracing::error!(%error, "a write to the journal failed; carrying on in a new file");
             let _ = disk.truncate(&name, synced_len).await;

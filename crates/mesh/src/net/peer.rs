@@ -24,7 +24,10 @@ use super::link::{Link, Ticket};
 use super::{Addr, Lane, NetError};
 
 const TICK: Duration = Duration::from_millis(50);
+/// A peer is pinged only once it has been silent for so long. Pings to all who are slow would slow them further.
 const TICKS_PER_PING: u32 = 2;
+/// A connection with calls in progress is pinged this often, to tell the peer that their callers are still there.
+const TICKS_PER_REMINDER: u32 = 20;
 /// With the tick in which it was last heard, 450 to 500 ms.
 const SILENT_TICKS: u32 = 9;
 /// For one connection that is dead while the peer answers on others, as when a firewall has forgotten it.
@@ -184,7 +187,8 @@ impl Peer {
             state.silence = 0;
         }
         let slow = state.ticks_since_call > EAGER_PROBE_TICKS;
-        if !state.suspect || state.ticks.is_multiple_of(if slow { SLOW_PROBE_TICKS } else { TICKS_PER_PING }) {
+        let ticks = if state.suspect { state.ticks } else { state.silence };
+        if ticks.is_multiple_of(if slow && state.suspect { SLOW_PROBE_TICKS } else { TICKS_PER_PING }) {
             // The control lane is never full, so its answer is the quickest. Opening it is also the probe.
             self.link(state, Lane::Control).outbox.signal(Kind::Ping);
         }
@@ -200,8 +204,7 @@ impl Peer {
             *silence = if heard || !busy { 0 } else { *silence + 1 };
             if *silence >= DEAD_LINK_TICKS {
                 link.close(NetError::unreachable(&self.addr, "the connection has gone silent"));
-            } else if busy && state.ticks.is_multiple_of(TICKS_PER_PING) {
-                // This also tells the peer that its callers are still there.
+            } else if busy && state.ticks.is_multiple_of(TICKS_PER_REMINDER) {
                 link.outbox.signal(Kind::Ping);
             }
             state.suspect &= !heard || link.is_closed();

@@ -32,7 +32,7 @@ const LARGE_ROOM: usize = 48 << 20;
 const CALL_OVERHEAD: usize = 1 << 10;
 /// Should handlers that wait for each other ever fill the room, this breaks the cycle.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// A waiting caller pings ten times a second. One that stops must not keep its room for long.
+/// A waiting caller pings once a second. One that stops must not keep its room for long.
 const SILENT_CALLER: Duration = Duration::from_secs(5);
 /// While a long request arrives, its sender is told so, since its pings may be stuck behind it.
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, ready};
+use futures::stream::{BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
     VoteResponse,
@@ -65,6 +67,7 @@ impl Peer {
 
 type Reply<T> = Result<T, Unreachable<Types>>;
 type Rpc<T> = Result<T, RPCError<Types>>;
+type Replies<'s> = BoxStream<'s, Rpc<AppendResult<Types>>>;
 
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = SnapshotFile;
@@ -79,6 +82,17 @@ impl RaftNetworkV2<Types> for Peer {
             self.complaints.lock().remove(&self.to);
         }
         Ok(reply?.0.into())
+    }
+
+    /// Leaves out the calls that would only say what is committed, which are half of all. No command or query waits for
+    /// a follower to know that, and the next entry or heartbeat tells it. A stream's first call is a heartbeat or a probe.
+    fn stream_append<'s, S>(&'s mut self, requests: S, option: RPCOption) -> BoxFuture<'s, Rpc<Replies<'s>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let mut first = true;
+        let needed = requests.filter(move |request| ready(std::mem::take(&mut first) || !request.entries.is_empty()));
+        stream_append_sequential(self, needed, option)
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {

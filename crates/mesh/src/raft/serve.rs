@@ -12,11 +12,11 @@ use super::node::Node;
 use super::running::Running;
 use super::state::Snapshot;
 use super::store::BATCH_WEIGHT;
-use super::survey::Report;
+use super::survey::{REPORT_LIMIT, Report};
 use super::types::{Entry, LogId, Membership, Meta, Types, Vote, vote_for_nobody};
 use super::wire::{self, Appended, Envelope, Refusal, Request, refuse};
 use super::{Machine, format, recovery};
-use crate::{Addr, Handler};
+use crate::{Addr, Handler, Lane};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -67,6 +67,9 @@ impl<M: Machine> Call<M> {
             Request::OwnTerm => reply(Ok(self.own_term())),
             Request::Entries(after) => reply(self.entries(&after)),
             Request::Chunk(offset) => reply(self.chunk(offset).await),
+            Request::Snapshot => {
+                reply(self.member().and_then(|member| Ok(member.store()?.read(|held| held.snapshot.clone()))))
+            }
             Request::Force(voters, term) => reply(async { self.member()?.force(voters, term).await }.await),
         }
     }
@@ -134,6 +137,10 @@ impl<M: Machine> Call<M> {
         // Raft ignores the content of a snapshot that it has passed, as it has when this request is a repeat.
         let mut file = Bytes::new();
         if running.state.applied().last_log_id < wanted.last_log_id {
+            // A request that waited out a pause names an old snapshot, and fetching the new one for it would be in vain.
+            if member.link.call::<Meta>(&self.from, Lane::Control, REPORT_LIMIT, Request::Snapshot).await? != wanted {
+                return refuse("the snapshot has been replaced");
+            }
             let meta;
             (meta, file) = recovery::fetch_snapshot(&member.link, &self.from).await?;
             if meta != wanted {

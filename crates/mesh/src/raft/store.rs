@@ -255,9 +255,7 @@ impl Store {
         if records.is_empty() {
             return Ok(());
         }
-        let name = format::log_name(self.0.group);
-        self.0.disk.append(&name, vec![format::encode_records(records)?]).await?;
-        self.0.disk.sync(&name).await
+        self.0.disk.append_synced(&format::log_name(self.0.group), vec![format::encode_records(records)?]).await
     }
 }
 

@@ -51,6 +51,8 @@ pub enum Request {
     Force(BTreeSet<Addr>, u64),
     /// Asks the receiver to pass this on to the leader that it knows, which the sender can't reach.
     Relay(Errand),
+    /// Asks which snapshot the receiver has.
+    Snapshot,
 }
 
 /// What a client wants of a leader, encoded.

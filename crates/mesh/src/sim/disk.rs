@@ -180,6 +180,7 @@ impl Device {
     }
 }
 
+#[derive(Clone)]
 struct Folder {
     device: Arc<Mutex<Device>>,
     prefix: String,
@@ -269,6 +270,14 @@ impl Disk for Folder {
                 Err(_) => file.dropped.push(safe..end),
             }
             result
+        })
+    }
+
+    fn append_synced(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()> {
+        let (appended, folder, name) = (self.append(name, parts), self.clone(), name.to_owned());
+        Box::pin(async move {
+            appended.await?;
+            folder.sync(&name).await
         })
     }
 

@@ -4,7 +4,7 @@ use axum::{
     Json,
     body::Body,
     extract::State,
-    http::{HeaderMap, HeaderValue, StatusCode, header},
+    http::{HeaderMap, HeaderValue, StatusCode, Version, header},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -40,8 +40,8 @@ use crate::api::{
         (status = "default", description = "A google.rpc.Status. After a 503, wait `Retry-After` and send it again.")
     )
 )]
-pub async fn export(State(api): State<Api>, headers: HeaderMap, body: Body) -> Response {
-    respond(&headers, accept(&api, &headers, body).await)
+pub async fn export(State(api): State<Api>, version: Version, headers: HeaderMap, body: Body) -> Response {
+    respond(&headers, accept(&api, version, &headers, body).await)
 }
 
 /// `None` if the content type is neither JSON nor protobuf.
@@ -68,7 +68,7 @@ pub fn respond(headers: &HeaderMap, outcome: Result<ExportResponse>) -> Response
     }
 }
 
-async fn accept(api: &Api, headers: &HeaderMap, body: Body) -> Result<ExportResponse> {
+async fn accept(api: &Api, version: Version, headers: &HeaderMap, body: Body) -> Result<ExportResponse> {
     let team = Team::authenticate(api, headers, Scope::Write).await?;
     let unsupported = |message: String| Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message);
     let json = is_json(headers).ok_or_else(|| unsupported(format!("Content-Type must be {PROTOBUF} or {JSON}")))?;
@@ -77,7 +77,11 @@ async fn accept(api: &Api, headers: &HeaderMap, body: Body) -> Result<ExportResp
     let format = Format { json, compression };
     let declared = body.size_hint().exact().map(|len| check_len(len, format)).transpose()?;
 
-    let work = team.admit(Class::Ingest).await?;
+    // HTTP/2 can stop a refused upload, and one that waited would take its connection's window from the others.
+    let work = match version {
+        Version::HTTP_2 => team.admit(Class::Ingest).await?,
+        _ => team.node().admit_upload(&team.caller).await?,
+    };
     let mut parts = body.into_data_stream();
     let (body, hold) = receive(Bytes::new(), &mut parts, declared, format, (&api.memory, &work)).await?;
     // No bytes at all are an empty request in any format.

@@ -1,0 +1,71 @@
+//! Makes merges stand aside while writes wait for the CPU, but never for long enough to starve them.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tidewrack_index::{self as index, Object, Output};
+use tokio::{sync::watch, time::sleep};
+
+use crate::node::Core;
+
+const ROUND: Duration = Duration::from_millis(250);
+/// Merges stand aside while the usual write waits this long.
+const STRAINED: Duration = Duration::from_millis(15);
+/// They do so for this long at most, which bounds the debt that an overload leaves.
+const CREDIT: Duration = Duration::from_secs(120);
+/// They earn a round of that for each so many in which they may run. In a lasting overload, that is when they do.
+const EARNING: u32 = 3;
+
+/// How much longer merges may be kept waiting.
+struct Credit(Duration);
+
+impl Credit {
+    /// Whether merges stand aside for the next round.
+    fn defers(&mut self, strained: bool) -> bool {
+        let defers = strained && self.0 >= ROUND;
+        self.0 = if defers { self.0 - ROUND } else { CREDIT.min(self.0 + ROUND / EARNING) };
+        defers
+    }
+}
+
+pub async fn defer_merges(core: Arc<Core>) {
+    let mut credit = Credit(CREDIT);
+    loop {
+        sleep(ROUND).await;
+        let defers = credit.defers(core.writing.at_this_writer.usual() > STRAINED && core.upkeep.is_merging());
+        if defers {
+            core.metrics.merge_deferral.inc_by(ROUND.as_millis() as u64);
+        }
+        core.upkeep.deferring.send_if_modified(|was| std::mem::replace(was, defers) != defers);
+    }
+}
+
+/// An output that holds up the merge which writes to it.
+pub struct Deferring<O>(pub O, pub watch::Receiver<bool>);
+
+impl<O: Output> Output for Deferring<O> {
+    async fn write(&mut self, bytes: Bytes) -> index::Result<()> {
+        self.1.wait_for(|deferring| !deferring).await.ok();
+        self.0.write(bytes).await
+    }
+
+    async fn finish(&mut self) -> index::Result<Object> {
+        self.0.finish().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merges_stand_aside_for_a_short_overload_and_get_most_of_a_long_one() {
+        let mut credit = Credit(CREDIT);
+        let mut deferred = |strained, rounds| (0..rounds).filter(|_| credit.defers(strained)).count();
+        assert_eq!(deferred(false, 100), 0);
+        assert_eq!(deferred(true, 480), 480);
+        assert!((200..=250).contains(&deferred(true, 1_000)));
+        deferred(false, 1_500);
+        assert_eq!(deferred(true, 480), 480);
+    }
+}

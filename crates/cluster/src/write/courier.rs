@@ -1,0 +1,198 @@
+//! Carries log records to one holder, many in a call.
+//!
+//! A call costs both nodes far more than a record's bytes do, and the holder an fsync. So one is under way at a time,
+//! which makes calls fuller as nodes get slower, and a record that no acknowledgment waits for rides with a later one.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewrack_mesh::Addr;
+use tokio::{
+    sync::{Notify, mpsc},
+    time::{Instant, timeout, timeout_at},
+};
+
+use super::{
+    extent::{Holder, Own},
+    replica::Append,
+};
+use crate::{
+    fault::{Fault, Outcome},
+    node::Core,
+    peer::frame,
+    tails::stream,
+};
+
+/// The longest that a record waits for company.
+const LEISURE: Duration = Duration::from_millis(100);
+/// A call takes no more records once it has this many bytes.
+const CALL_BYTES: usize = 512 << 10;
+/// A holder is left behind when it takes longer than this, and a second more for each `SLOWEST` bytes that it owes.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+const SLOWEST: usize = 8 << 20;
+/// It is also left behind when it owes this much, so that a slow one can't fill the writer's memory.
+const MAX_OWED: usize = 48 << 20;
+
+/// One record for one holder.
+pub struct Parcel {
+    pub own: Arc<Own>,
+    pub holder: usize,
+    pub batch: u32,
+    pub record: Bytes,
+    pub receipt: mpsc::Sender<Outcome<()>>,
+}
+
+pub struct Courier {
+    node: Addr,
+    state: Mutex<State>,
+    hurried: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<Parcel>,
+    /// When the queue should leave.
+    due: Option<Instant>,
+    /// Whether a task is working through it.
+    running: bool,
+    /// Bytes of records that the holder has not confirmed.
+    owed: usize,
+    /// When the call that is under way began, and how long calls have lately taken.
+    calling_since: Option<Instant>,
+    usual: Duration,
+}
+
+impl Parcel {
+    fn holder(&self) -> &Holder {
+        &self.own.holders[self.holder]
+    }
+
+    fn is_lost(&self) -> bool {
+        self.holder().lost.load(Ordering::Relaxed)
+    }
+
+    fn settle(self, outcome: Outcome<()>) {
+        self.holder().lost.fetch_or(outcome.is_err(), Ordering::Relaxed);
+        self.receipt.try_send(outcome).ok();
+    }
+}
+
+impl Courier {
+    pub fn new(node: Addr) -> Self {
+        Self { node, state: Mutex::default(), hurried: Notify::new() }
+    }
+
+    /// How long a call is likely to take.
+    pub fn delay(&self) -> Duration {
+        let state = self.state.lock();
+        state.usual.max(state.calling_since.map_or(Duration::ZERO, |since| since.elapsed()))
+    }
+
+    /// Sends what is waiting as soon as the call before it has returned.
+    pub fn hurry(&self) {
+        if let Some(due) = &mut self.state.lock().due {
+            *due = Instant::now();
+            self.hurried.notify_one();
+        }
+    }
+
+    /// Queues a record, to leave with the next that is hurried.
+    pub fn add(self: &Arc<Self>, core: &Arc<Core>, parcel: Parcel) {
+        let Some(parcel) = self.accept(parcel) else { return };
+        let mut state = self.state.lock();
+        state.queue.push_back(parcel);
+        state.due.get_or_insert_with(|| Instant::now() + LEISURE);
+        if !std::mem::replace(&mut state.running, true) {
+            tokio::spawn(self.clone().run(core.clone()));
+        }
+    }
+
+    /// Sends a record in a call of its own, which is `message`, beside whatever else is under way.
+    pub async fn send_alone(&self, core: &Core, parcel: Parcel, message: Bytes) {
+        let Some(parcel) = self.accept(parcel) else { return };
+        // It may follow a record that is still here.
+        self.hurry();
+        self.deliver(core, vec![parcel], message).await;
+    }
+
+    fn accept(&self, parcel: Parcel) -> Option<Parcel> {
+        let mut state = self.state.lock();
+        if parcel.is_lost() || state.owed > MAX_OWED {
+            parcel.settle(Err(self.left_behind()));
+            return None;
+        }
+        state.owed += parcel.record.len();
+        Some(parcel)
+    }
+
+    fn left_behind(&self) -> Fault {
+        Fault::elsewhere(format!("{} is too slow, or missed an earlier record", self.node))
+    }
+
+    async fn run(self: Arc<Self>, core: Arc<Core>) {
+        while let Some(due) = self.next_departure() {
+            if due > Instant::now() && timeout_at(due, self.hurried.notified()).await.is_ok() {
+                continue;
+            }
+            let parcels = self.load();
+            if parcels.is_empty() {
+                continue;
+            }
+            let (began, message) = (Instant::now(), message(&parcels));
+            self.state.lock().calling_since = Some(began);
+            self.deliver(&core, parcels, message).await;
+            let mut state = self.state.lock();
+            (state.calling_since, state.usual) = (None, (state.usual * 7 + began.elapsed()) / 8);
+        }
+    }
+
+    fn next_departure(&self) -> Option<Instant> {
+        let mut state = self.state.lock();
+        state.running = state.due.is_some();
+        state.due
+    }
+
+    /// Takes the records for one call.
+    fn load(&self) -> Vec<Parcel> {
+        let mut state = self.state.lock();
+        let (mut parcels, mut bytes) = (Vec::new(), 0);
+        while let Some(parcel) = state.queue.pop_front_if(|_| bytes < CALL_BYTES) {
+            if parcel.is_lost() {
+                state.owed -= parcel.record.len();
+                parcel.settle(Err(self.left_behind()));
+            } else {
+                bytes += parcel.record.len();
+                parcels.push(parcel);
+            }
+        }
+        state.due = state.due.filter(|_| !state.queue.is_empty());
+        parcels
+    }
+
+    async fn deliver(&self, core: &Core, parcels: Vec<Parcel>, message: Bytes) {
+        let patience = PATIENCE + Duration::from_secs((self.state.lock().owed / SLOWEST) as u64);
+        let reply = timeout(patience, core.send::<Append>(&self.node, message)).await;
+        let reply = reply.unwrap_or_else(|_| Err(self.left_behind()));
+        self.state.lock().owed -= parcels.iter().map(|parcel| parcel.record.len()).sum::<usize>();
+        for (at, parcel) in parcels.into_iter().enumerate() {
+            parcel.settle(match &reply {
+                Ok((outcomes, _)) => outcomes.get(at).cloned().unwrap_or_else(|| Err(Fault::garbled())),
+                Err(fault) => Err(fault.clone()),
+            });
+        }
+    }
+}
+
+/// The call that carries these records.
+pub fn message(parcels: &[Parcel]) -> Bytes {
+    let entry = |parcel: &Parcel| (stream(parcel.own.team, parcel.own.id), parcel.batch, parcel.record.len());
+    // With room for the header, so that framing copies nothing.
+    let mut payload = Vec::with_capacity(parcels.iter().map(|parcel| parcel.record.len() + 48).sum());
+    parcels.iter().for_each(|parcel| payload.extend_from_slice(&parcel.record));
+    frame(&Append(parcels.iter().map(entry).collect()), payload)
+}
