@@ -15,11 +15,12 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use super::{
     split::{self, PART_BYTES, Piece},
+    uploads,
     writer::Write,
 };
 use crate::{
@@ -34,6 +35,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(4_400);
 /// A large request gets another second for each of these many bytes or spans.
 const SLOWEST: (usize, usize) = (2 << 20, 10_000);
+/// Meanwhile it gives the ledger this long to show that it has a majority, which is longer than an election takes.
+const PROBE: Duration = Duration::from_millis(2_800);
 /// Bytes of one team that a gateway has with writers at once, so that a flood can't fill the links between nodes.
 const IN_FLIGHT: usize = 24 << 20;
 const TURN_PATIENCE: Duration = Duration::from_secs(1);
@@ -82,14 +85,23 @@ impl Node {
             return self.0.view_for(caller).await.map(drop).map_err(Error::from);
         }
         let bytes: usize = spans.iter().map(|span| span.body.len()).sum();
-        let deadline =
-            Instant::now() + PATIENCE + Duration::from_secs((bytes / SLOWEST.0 + spans.len() / SLOWEST.1) as u64);
+        // Its waits so far count toward the five seconds. The time that a slow client took to send it does not.
+        let spent = work.arrived().elapsed().min(uploads::PATIENCE + work.stats().queued);
+        let usual = Instant::now() + PATIENCE.saturating_sub(spent);
+        let deadline = usual + Duration::from_secs((bytes / SLOWEST.0 + spans.len() / SLOWEST.1) as u64);
         let spans = cpu_if(spans.len() > 256, work, move || {
             split::settle(&mut spans);
             Arc::new(spans)
         });
         let spans = spans.await;
-        let saved = timeout_at(deadline, self.0.save(caller, work, &spans)).await;
+        let saved = timeout_at(deadline, async {
+            tokio::select! {
+                biased;
+                saved = self.0.save(caller, work, &spans) => saved,
+                fault = self.0.majority_lost(caller.team, usual), if deadline > usual => Err(fault),
+            }
+        });
+        let saved = saved.await;
         if !matches!(saved, Ok(Ok(()))) {
             self.0.gate(caller.team).advised.store(false, Ordering::Relaxed);
         }
@@ -113,6 +125,19 @@ impl Core {
             in_flight: Semaphore::new(IN_FLIGHT),
         };
         self.writing.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
+    }
+
+    /// Ends if the team's ledger group does not answer by `by`, or stops answering later. So a request with more time
+    /// than is usual is refused as soon as any other.
+    async fn majority_lost(&self, team: TeamId, mut by: Instant) -> Fault {
+        loop {
+            sleep_until(by.checked_sub(PROBE).unwrap_or(by)).await;
+            match timeout_at(by, self.query(self.group_of(team), Query::Advice { team })).await {
+                Ok(Ok(_)) => by += PROBE,
+                Ok(Err(fault)) => return fault,
+                Err(_) => return Fault::unavailable("no majority of the team's ledger group answers"),
+            }
+        }
     }
 
     async fn save(self: &Arc<Self>, caller: &Caller, work: &Work, spans: &Arc<Vec<Span>>) -> Outcome<()> {
@@ -236,7 +261,7 @@ impl Attempt {
     /// Tells the door how long the part waited at its writer, as far as that is usual. A door that narrowed for one
     /// slow writer would turn away the requests of all the others.
     async fn write_at(&self, node: &Addr, write: Write, spans: &Arc<Vec<Span>>) -> Outcome<Part> {
-        let (began, bytes) = (Instant::now(), write.bytes);
+        let (began, bytes, before) = (Instant::now(), write.bytes, self.work.stats().queued);
         let outcome = self.core.write_at(node, write, spans, &self.work).await;
         let waited = match &outcome {
             Ok((_, stages)) => stages.waited(),
@@ -245,7 +270,7 @@ impl Attempt {
         };
         let pressure = &self.core.writing.at_all_writers;
         pressure.note(waited);
-        self.work.charge_remote(Stats { queued: waited.min(2 * pressure.usual()), ..Stats::default() });
+        self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..Stats::default() });
         let (part, stages) = outcome?;
         if began.elapsed() > SLOW {
             tracing::debug!(%node, team = self.caller.team, bytes, took = ?began.elapsed(), ?stages, "a part was slow");

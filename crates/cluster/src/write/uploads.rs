@@ -9,12 +9,12 @@ use std::{
 };
 
 use tidewrack_engine::{Class, Overloaded, Work};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Caller, Node};
 
-/// An upload is not offered to the door again after this long. SDKs allow a request 10 s.
-const PATIENCE: Duration = Duration::from_millis(2_500);
+/// An upload that has not passed the door by then is refused, which leaves it time to be saved within five seconds.
+pub const PATIENCE: Duration = Duration::from_millis(2_500);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// One upload may be kept for each so many bytes of ingest memory. It has a connection, and that has its buffer.
 const MEMORY_EACH: usize = 1 << 20;
@@ -42,13 +42,16 @@ impl Node {
     /// Passes the ingest door with a request whose body is on its way, trying for a few seconds.
     pub async fn admit_upload(&self, caller: &Caller) -> Result<Work, Overloaded> {
         let (engine, deadline) = (&self.0.engine, Instant::now() + PATIENCE);
+        let arrival = engine.work(caller.team, Class::Ingest);
+        let mut refusal = Overloaded { retry_after: LONGEST_PAUSE };
         loop {
-            let refusal = match engine.admit(caller.team, Class::Ingest).await {
-                Err(refusal) if Instant::now() < deadline => refusal,
-                outcome => return outcome,
+            let past = arrival.past();
+            refusal = match timeout_at(deadline, engine.admit(caller.team, Class::Ingest)).await.or(Err(refusal))? {
+                Ok(work) => return Ok(work.inherit(past)),
+                Err(refusal) => refusal,
             };
             let _keeping = self.0.writing.uploads.keep(engine.shares().ingest / MEMORY_EACH).ok_or(refusal)?;
-            sleep(refusal.retry_after.min(LONGEST_PAUSE)).await;
+            timeout_at(deadline, sleep(refusal.retry_after.min(LONGEST_PAUSE))).await.or(Err(refusal))?;
         }
     }
 }
