@@ -200,6 +200,11 @@ impl Budget {
         self.change(|state| state.size = size);
     }
 
+    /// Whether `amount` could be had with no waiting.
+    pub fn has_room(&self, account: &Account, amount: usize) -> bool {
+        self.state.lock().at_once(account, amount).is_some()
+    }
+
     /// Grants `amount`, clamped to the main part, if that takes no waiting.
     pub fn try_acquire(self: &Arc<Self>, account: &Arc<Account>, amount: usize) -> Option<Permit> {
         let mut state = self.state.lock();

@@ -28,8 +28,8 @@ use crate::{
 /// A request is refused if its wait for a place is expected to be longer than this. One that was let wait, and
 /// has waited longer all the same, is passed by no more newcomers.
 const EXPECTED_WAIT_LIMIT: Duration = Duration::from_millis(600);
-/// Once refusals are booked [`FLOODING`] ahead, this is no burst that a queue could absorb. A short one keeps the
-/// places full, and leaves those admitted nearly all their allowance for the queues inside.
+/// Once refusals have lasted for [`FLOODING`], or are booked that far ahead, this is no burst that a queue could absorb.
+/// A short one keeps the places full, and leaves those admitted nearly all their allowance for the queues inside.
 const OVERLOADED_WAIT_LIMIT: Duration = Duration::from_millis(150);
 /// It is refused after all if it has waited this long, which leaves time for the queues inside.
 const WAIT_LIMIT: Duration = Duration::from_millis(1400);
@@ -42,12 +42,15 @@ const SHORTEST_HINT: Duration = Duration::from_millis(50);
 const LONGEST_HINT: Duration = Duration::from_secs(4);
 
 /// Refusing costs CPU too, and clients that ignore hints could make it take all there is. So once a team's refusals
-/// are booked this far ahead, they go out no faster than one in this long for each core. That holds back each of its
-/// connections, but for no longer than this, and no more than so many.
+/// are booked this far ahead, they get only one part in so many of the cores. That holds back each of its connections,
+/// but for no longer than this, and no more than so many.
 const FLOODING: Duration = Duration::from_secs(1);
-const REFUSAL_GAP: Duration = Duration::from_micros(500);
+const REFUSING_SHARE: u32 = 10;
 const LONGEST_LINGER: Duration = Duration::from_secs(1);
 const MOST_LINGERING: usize = 2048;
+/// What a refusal costs a node, sockets included: by the usual way, and by the shortest.
+const USUAL_REFUSAL: Duration = Duration::from_micros(50);
+pub(crate) const CHEAP_REFUSAL: Duration = Duration::from_micros(18);
 /// So long a stretch of refusals may come together without being held back.
 const REFUSAL_BURST: Duration = Duration::from_millis(250);
 
@@ -93,6 +96,8 @@ struct Control {
     last_crowded: Instant,
     /// When a request last missed the target.
     last_miss: Instant,
+    /// The first and the last of the present run of refusals.
+    refusing: Option<(Instant, Instant)>,
     /// When the last of those refused is due back: of all, and of each team.
     all_due_back: Instant,
     due_back: Map<u32, Instant>,
@@ -130,6 +135,8 @@ impl Control {
         if self.due_back.len() >= 4096 {
             self.due_back.retain(|_, due| *due > now);
         }
+        let run = self.refusing.filter(|(_, last)| now - *last < FORGET_AFTER);
+        self.refusing = Some((run.map_or(now, |(first, _)| first), now));
         self.all_due_back = (self.all_due_back + self.gap()).clamp(now, now + LONGEST_HINT);
         let due = self.due_back.entry(team).or_insert(now);
         *due = (*due + spacing).clamp(now + wait.clamp(SHORTEST_HINT, LONGEST_HINT), now + LONGEST_HINT);
@@ -140,11 +147,11 @@ impl Control {
     }
 
     /// How long to hold back a refusal of this team's.
-    fn linger(&mut self, team: u32, now: Instant) -> Duration {
+    fn linger(&mut self, team: u32, cost: Duration, now: Instant) -> Duration {
         if self.due_back.get(&team).is_none_or(|due| *due < now + FLOODING) {
             return Duration::ZERO;
         }
-        let next = self.next_refusal.max(now) + REFUSAL_GAP / self.shape.cores as u32;
+        let next = self.next_refusal.max(now) + cost * REFUSING_SHARE / self.shape.cores as u32;
         self.next_refusal = next.min(now + REFUSAL_BURST + LONGEST_LINGER);
         (self.next_refusal - now).saturating_sub(REFUSAL_BURST)
     }
@@ -169,6 +176,7 @@ impl Door {
             queued: Duration::ZERO,
             last_crowded: now,
             last_miss: now,
+            refusing: None,
             all_due_back: now,
             due_back,
             next_refusal: now,
@@ -194,20 +202,30 @@ impl Door {
             None if self.has_room_to_wait(account) => timeout(WAIT_LIMIT, self.places.acquire(account, 1)).await.ok(),
             None => None,
         };
-        let Some(permit) = permit else {
-            self.refused.fetch_add(1, Relaxed);
-            let refusal = self.hint(account, Duration::ZERO);
-            let linger = self.control.lock().linger(account.team, Instant::now());
-            if !linger.is_zero()
-                && let Ok(_room) = self.lingering.try_acquire()
-            {
-                sleep(linger).await;
-            }
-            return Err(refusal);
-        };
+        let Some(permit) = permit else { return Err(self.refuse(account, USUAL_REFUSAL).await) };
         account.admitted();
         let (door, account, inside) = (self.clone(), account.clone(), self.places.usage().used);
         Ok(Place { door, account, inside, since: Instant::now(), _permit: permit })
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.control.lock().refusing.is_some_and(|(_, last)| last.elapsed() < FORGET_AFTER)
+    }
+
+    pub fn is_closed_to(&self, account: &Account) -> bool {
+        !self.places.has_room(account, 1) && !self.has_room_to_wait(account)
+    }
+
+    pub async fn refuse(&self, account: &Account, cost: Duration) -> Overloaded {
+        self.refused.fetch_add(1, Relaxed);
+        let refusal = self.hint(account, Duration::ZERO);
+        let linger = self.control.lock().linger(account.team, cost, Instant::now());
+        if !linger.is_zero()
+            && let Ok(_room) = self.lingering.try_acquire()
+        {
+            sleep(linger).await;
+        }
+        refusal
     }
 
     fn has_room_to_wait(&self, account: &Account) -> bool {
@@ -218,7 +236,10 @@ impl Door {
         // Headroom can let in more than the target allows, and what is lost inside can't be spent out here too.
         let excess = control.queued.saturating_sub(control.shape.target).min(EXPECTED_WAIT_LIMIT / 2);
         let wait = control.gap() * turns as u32;
-        let overloaded = control.all_due_back > control.last_crowded + FLOODING;
+        let now = control.last_crowded;
+        let lasting =
+            control.refusing.is_some_and(|(first, last)| last - first > FLOODING && now - last < FORGET_AFTER);
+        let overloaded = lasting || control.all_due_back > now + FLOODING;
         // With one other team waiting, a quiet team's turn is the second.
         bounded && wait + excess <= EXPECTED_WAIT_LIMIT && (!overloaded || turns <= 2 || wait <= OVERLOADED_WAIT_LIMIT)
     }

@@ -19,7 +19,7 @@ use crate::{
     account::Account,
     budget::Budget,
     cache::{DiskCache, MemoryCache},
-    door::{Door, Shape},
+    door::{CHEAP_REFUSAL, Door, Shape},
     metrics::Metrics,
     pool::Pool,
     read::{Flights, Prefetch, Reader, Wanted},
@@ -150,6 +150,18 @@ impl Engine {
     /// backlog of them gets no quick search refused.
     pub async fn admit_scan(&self, team: u32) -> Result<Work, Overloaded> {
         self.pass(&self.0.scans, team, Class::Search).await
+    }
+
+    /// Whether any search or scan has just been refused.
+    pub fn is_refusing_searches(&self) -> bool {
+        self.0.searches.is_refusing() || self.0.scans.is_refusing()
+    }
+
+    /// Refuses a search or scan that its door would refuse at once, and leaves any other to come there. This is for
+    /// a caller whose refusals are cheap, so it holds back fewer of them.
+    pub async fn refusal(&self, team: u32, scan: bool) -> Option<Overloaded> {
+        let (door, account) = (if scan { &self.0.scans } else { &self.0.searches }, self.account(team, Class::Search));
+        if door.is_closed_to(&account) { Some(door.refuse(&account, CHEAP_REFUSAL).await) } else { None }
     }
 
     /// An account that passes no door: for upkeep, and for parts of a request that another node admitted.

@@ -19,12 +19,15 @@ use super::{
     server::SMALL_BODY,
 };
 
+/// The bearer token in a value of `Authorization`.
+pub fn token(authorization: &str) -> Option<&str> {
+    let (scheme, token) = authorization.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
 fn bearer(headers: &HeaderMap) -> Result<&str> {
-    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    match value.and_then(|value| value.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
-        _ => Err(Error::new(StatusCode::UNAUTHORIZED, "send the header `Authorization: Bearer <key>`")),
-    }
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| token(value.to_str().ok()?));
+    value.ok_or_else(|| Error::new(StatusCode::UNAUTHORIZED, "send the header `Authorization: Bearer <key>`"))
 }
 
 /// A team whose key has been checked. As an extractor, the key must allow reading.

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use axum::{
     extract::{MatchedPath, Request, State},
-    http::header,
+    http::{StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -60,7 +60,7 @@ pub struct Timings(Family<Labels, Histogram>);
 
 /// The HTTP status that stands for the outcome of a gRPC call, whose own is always 200.
 #[derive(Clone, Copy)]
-pub struct Outcome(pub axum::http::StatusCode);
+pub struct Outcome(pub StatusCode);
 
 impl Timings {
     pub fn register(registry: &mut Registry) -> Timings {
@@ -68,13 +68,17 @@ impl Timings {
         registry.register_with_unit("request", "Time until a reply starts", Unit::Seconds, family.clone());
         Timings(family)
     }
+
+    pub fn observe(&self, route: String, status: StatusCode, start: Instant) {
+        self.0.get_or_create(&Labels { route, status: status.as_u16() }).observe(start.elapsed().as_secs_f64());
+    }
 }
 
 pub async fn time(State(timings): State<Timings>, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
     let start = Instant::now();
     let response = next.run(request).await;
-    let status = response.extensions().get::<Outcome>().map_or(response.status(), |outcome| outcome.0).as_u16();
-    timings.0.get_or_create(&Labels { route, status }).observe(start.elapsed().as_secs_f64());
+    let status = response.extensions().get::<Outcome>().map_or(response.status(), |outcome| outcome.0);
+    timings.observe(route, status, start);
     response
 }

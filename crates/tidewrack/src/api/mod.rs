@@ -5,6 +5,7 @@
 //! all of its work.
 
 mod admin;
+mod bouncer;
 mod error;
 mod extract;
 mod health;
@@ -63,6 +64,7 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
     metrics.register(own);
 
     let shares = node.engine().shares();
+    let bouncer = bouncer::Bouncer { node: node.clone(), timings: timings.clone() };
     let api = Api {
         node,
         admin_token: blake3::hash(admin_token.as_bytes()),
@@ -72,7 +74,7 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
     };
     let router = router(api).layer(middleware::from_fn_with_state(timings, health::time));
     // About half of what the shares leave: enough for 30,000 parked connections on the smallest node.
-    server::Server::new(router, tls, shares.steps / 20 * 9, metrics).run(listeners, shutdown).await
+    server::Server::new(router, Some(bouncer), tls, shares.steps / 20 * 9, metrics).run(listeners, shutdown).await
 }
 
 fn router(api: Api) -> Router {

@@ -20,6 +20,7 @@ use super::{
     types::{Bucket, Count, Counts, Dimension, FieldList, Hit, Search, SearchResults, SearchStats, Snippet},
 };
 
+pub const PATH: &str = "/v1/search";
 pub const MAX_LIMIT: usize = 10_000;
 pub const DEFAULT_LIMIT: usize = 20;
 const MAX_BUCKETS: usize = 10_000;
@@ -34,7 +35,7 @@ pub fn routes() -> OpenApiRouter<Api> {
 }
 
 /// Searches the team's spans.
-#[utoipa::path(post, path = "/v1/search", request_body = Search, responses((status = OK, body = SearchResults)))]
+#[utoipa::path(post, path = PATH, request_body = Search, responses((status = OK, body = SearchResults)))]
 async fn search(team: Team, JsonBody(search): JsonBody<Search>) -> Result<Response> {
     let (work, results) = run(&team, search).await?;
     let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 48);

@@ -24,7 +24,7 @@ pub fn refuse_while_starting(listeners: &[TcpListener], tls: Option<Tls>) -> io:
     let listeners = listeners.iter().map(TcpListener::try_clone).collect::<io::Result<_>>()?;
     let started = CancellationToken::new();
     tokio::spawn(
-        Server::new(router, tls, MEMORY, Metrics::default()).run(listeners, started.clone().cancelled_owned()),
+        Server::new(router, None, tls, MEMORY, Metrics::default()).run(listeners, started.clone().cancelled_owned()),
     );
     Ok(started.drop_guard())
 }

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::{
     client::*,
-    cluster::{Cluster, SHARED, eventually},
+    cluster::{Cluster, SHARED, eventually, signal},
 };
 
 #[test]
@@ -36,6 +36,37 @@ fn a_client_that_sends_everything_first_still_hears_its_refusal_and_keeps_its_co
 fn a_refusal_does_not_wait_for_the_body() {
     let mut raw = SHARED.client("wrong").raw("POST /v1/traces", "content-length: 1000000\r\n");
     assert_eq!(raw.status(), 401);
+}
+
+#[test]
+fn a_connection_outlives_its_refusals_and_only_the_full_door_refuses() {
+    let cluster = Cluster::start(&["--nodes", "1", "--cores", "1", "--memory-cache", "0", "--disk-cache", "0"]);
+    let team = cluster.team();
+    team.save([span(1, 1, "sealed")]);
+    cluster.flush();
+    let search = |key: &str, body: &str| {
+        format!(
+            "POST /v1/search HTTP/1.1\r\nauthorization: Bearer {key}\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        )
+    };
+    let count = search(&team.key, r#"{"q": "sealed", "count": true}"#);
+    signal("STOP", &cluster.file["store"]["pid"]);
+    let mut stuck = Vec::from_iter((0..100).map(|_| team.connect()));
+    stuck.iter_mut().for_each(|raw| raw.send(&count));
+    let mut raw = team.connect();
+    assert_eq!(stuck[99].status(), 429);
+    for (request, status) in [
+        (&count, 429),
+        (&count, 429),
+        (&search(&team.key, r#"{"end": "0"}"#), 200),
+        (&search(&team.key, r#"{"count": true, "unknown": 1}"#), 400),
+        (&search("wrong", r#"{"count": true}"#), 401),
+    ] {
+        raw.send(request);
+        assert_eq!(raw.status(), status, "{request}");
+    }
+    signal("CONT", &cluster.file["store"]["pid"]);
 }
 
 #[test]

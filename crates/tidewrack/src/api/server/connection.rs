@@ -25,7 +25,6 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    io::AsyncReadExt,
     net::TcpStream,
     time::{Instant, sleep, timeout},
 };
@@ -53,22 +52,25 @@ pub async fn serve(stream: TcpStream, server: Arc<Server>) {
     // The futures that hold hyper or a handshake are boxed, so that a parked connection's task stays small.
     let Some(mut socket) = open(stream, &server).await else { return };
     loop {
-        if socket.unread.is_empty() {
-            let mut first = [0; PREFACE.len()];
-            if parked(&server, socket.stream.read_exact(&mut first)).await.is_none() {
-                return;
-            }
-            socket.unread = Bytes::copy_from_slice(&first);
+        while socket.unread.len() < PREFACE.len() {
+            let Some(()) = parked(&server, socket.read_ahead()).await else { return };
         }
         if socket.unread.starts_with(PREFACE) {
             return Box::pin(serve_http2(socket, &server)).await;
+        }
+        if let Some(bouncer) = &server.bouncer
+            && let Some(refusal) = Box::pin(bouncer.refuse(&socket.unread)).await
+        {
+            socket.unread = Bytes::new();
+            let Some(()) = parked(&server, socket.send(&refusal)).await else { return };
+            continue;
         }
         let Some(idle) = Box::pin(serve_http1(socket, &server)).await else { return };
         socket = idle;
     }
 }
 
-/// Waits for the first bytes of a request, without buffers.
+/// Waits for a client between requests, without buffers.
 async fn parked<T>(server: &Server, wait: impl Future<Output = std::io::Result<T>>) -> Option<T> {
     let client = Arc::new(Client::default());
     let mut seat = server.parked.seat(client.clone());

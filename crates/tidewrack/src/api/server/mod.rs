@@ -23,6 +23,7 @@ use prometheus_client::{
 use tokio::net::TcpListener;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
+use super::bouncer::Bouncer;
 use lobby::Lobby;
 pub use tls::Tls;
 
@@ -42,6 +43,7 @@ const GRACE: Duration = Duration::from_secs(10);
 /// What all connections share.
 pub struct Server {
     router: Router,
+    bouncer: Option<Bouncer>,
     tls: Option<Tls>,
     lobby: Lobby,
     parked: Lobby,
@@ -72,7 +74,7 @@ impl Metrics {
 
 impl Server {
     /// `memory` is for the buffers of connections that wait for their clients.
-    pub fn new(router: Router, tls: Option<Tls>, memory: usize, metrics: Metrics) -> Server {
+    pub fn new(router: Router, bouncer: Option<Bouncer>, tls: Option<Tls>, memory: usize, metrics: Metrics) -> Server {
         let lobby = Lobby::new(memory / QUANTUM, metrics.lobby.clone());
         // A node that is out of files can neither accept a connection nor write its log.
         let files = rlimit::Resource::NOFILE.get_soft().map_or(usize::MAX, |files| files as usize);
@@ -80,7 +82,7 @@ impl Server {
         let parked = Lobby::new(most_parked, metrics.parked.clone());
         // The door lets about a thousand requests wait.
         let window = (memory / 1024).clamp(QUANTUM, 1 << 20) as u32;
-        Server { router, tls, lobby, parked, window, stopping: CancellationToken::new(), metrics }
+        Server { router, bouncer, tls, lobby, parked, window, stopping: CancellationToken::new(), metrics }
     }
 
     /// Serves until `shutdown`, then lets the requests in flight finish.

@@ -1,17 +1,22 @@
 //! A client's socket, plain or encrypted, that can be taken from hyper and given back.
 
 use std::{
+    future::poll_fn,
     io::{self, IoSlice},
+    mem::MaybeUninit,
     pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use bytes::{Buf, Bytes};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+
+/// Enough for nearly every search, head and body.
+const READ_AHEAD: usize = 8 << 10;
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -26,6 +31,23 @@ pub struct Socket {
 }
 
 impl Socket {
+    /// Adds what the stream has next to `unread`. It needs no buffer while it waits.
+    pub async fn read_ahead(&mut self) -> io::Result<()> {
+        poll_fn(|cx| {
+            let mut buffer = [MaybeUninit::uninit(); READ_AHEAD];
+            let mut buffer = ReadBuf::uninit(&mut buffer);
+            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
+            self.unread = [&self.unread, buffer.filled()].concat().into();
+            Poll::Ready(if buffer.filled().is_empty() { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
+        })
+        .await
+    }
+
+    pub async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.stream.write_all(bytes).await?;
+        self.stream.flush().await
+    }
+
     fn note<T>(&self, poll: Poll<T>) -> Poll<T> {
         self.blocked.store(poll.is_pending(), Ordering::Relaxed);
         poll

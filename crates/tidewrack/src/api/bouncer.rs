@@ -1,0 +1,84 @@
+//! Refuses a search straight from the bytes that have arrived, for a third of what the way through the router costs.
+//!
+//! It knows one plain form of request, and can only refuse. Anything else goes the usual way, to the same door.
+
+use std::time::{Instant, SystemTime};
+
+use futures::FutureExt;
+use tidewrack_cluster::{Node, Scope};
+
+use super::{error::Error, extract, health::Timings, search, types::Search};
+
+/// Headers that change how a request is framed or answered.
+const UNUSUAL: [&str; 3] = ["transfer-encoding", "expect", "upgrade"];
+
+pub struct Bouncer {
+    pub node: Node,
+    pub timings: Timings,
+}
+
+impl Bouncer {
+    /// The whole reply, if `bytes` are exactly one search and its door refuses it.
+    pub async fn refuse(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let ((team, scan), start) = (self.identify(bytes)?, Instant::now());
+        let error = Error::from(self.node.engine().refusal(team, scan).await?);
+        self.timings.observe(search::PATH.into(), error.status, start);
+        let (status, seconds, body) =
+            (error.status, error.retry_seconds()?, serde_json::to_string(&error.body()).ok()?);
+        let (date, len) = (httpdate::HttpDate::from(SystemTime::now()), body.len());
+        let reply = format!(
+            "HTTP/1.1 {status}\r\ncontent-type: application/json\r\nretry-after: {seconds}\r\n\
+             content-length: {len}\r\ndate: {date}\r\n\r\n{body}"
+        );
+        Some(reply.into_bytes())
+    }
+
+    /// A valid search's team, and whether it is a scan.
+    fn identify(&self, bytes: &[u8]) -> Option<(u32, bool)> {
+        let (authorization, body) = self.node.engine().is_refusing_searches().then(|| plain_search(bytes))??;
+        let caller = self.node.authenticate(extract::token(authorization)?, Scope::Read).now_or_never()?.ok()?;
+        let search: Search = serde_json::from_slice(body).ok().filter(|_| body.starts_with(b"{"))?;
+        Some((caller.team, search::request(&search).ok()?.is_scan()))
+    }
+}
+
+/// The `Authorization` and the body of one whole search, after which the connection stays open.
+fn plain_search(bytes: &[u8]) -> Option<(&str, &[u8])> {
+    let fields = bytes.strip_prefix(b"POST ")?.strip_prefix(search::PATH.as_bytes())?.strip_prefix(b" HTTP/1.1\r\n")?;
+    let mut headers = [httparse::EMPTY_HEADER; 24];
+    let httparse::Status::Complete((len, headers)) = httparse::parse_headers(fields, &mut headers).ok()? else {
+        return None;
+    };
+    let all = |name| headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
+    let only = |name| all(name).next().filter(|_| all(name).count() == 1).and_then(|it| str::from_utf8(it.value).ok());
+    let body = &fields[len..];
+    let plain = only("content-length")? == body.len().to_string()
+        && UNUSUAL.iter().all(|name| all(name).next().is_none())
+        && all("connection").all(|header| header.value.eq_ignore_ascii_case(b"keep-alive"));
+    plain.then_some((only("authorization")?, body))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::plain_search;
+
+    #[test]
+    fn only_one_whole_plain_search_is_recognized() {
+        let search = "POST /v1/search HTTP/1.1\r\nAuthorization: Bearer k\r\nContent-Length: 2\r\nHost: a\r\n\r\n{}";
+        assert_eq!(plain_search(search.as_bytes()), Some(("Bearer k", &b"{}"[..])));
+        assert!((0..search.len()).all(|cut| plain_search(&search.as_bytes()[..cut]).is_none()));
+        for (plain, other) in [
+            ("{}", "{}GET / HTTP/1.1\r\n\r\n"),
+            ("1.1", "1.0"),
+            ("search", "search/"),
+            ("Length: 2", "Length: +2"),
+            ("Host: a", "content-length: 3"),
+            ("Host: a", "authorization: Bearer other"),
+            ("Host: a", "Transfer-Encoding: chunked"),
+            ("Host: a", "Expect: 100-continue"),
+            ("Host: a", "Connection: close"),
+        ] {
+            assert_eq!(plain_search(search.replace(plain, other).as_bytes()), None, "{other}");
+        }
+    }
+}
