@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-const MANUAL: &str = include_str!("../../../../docs/query-language.md");
+/// A link to the page in `docs/`, so that a package of this crate has it.
+const MANUAL: &str = include_str!("query-language.md");
 
 static KEYS: LazyLock<BTreeMap<&str, Vec<&str>>> = LazyLock::new(|| {
     let (_, section) = MANUAL.split_once("| alias | keys |").expect("the manual has a table of aliases");
