@@ -80,7 +80,7 @@ impl Target {
         let mut http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
         let (urls, token) = match self.dir() {
             Some(dir) => {
-                let cluster = files::Cluster::read(&dir)?;
+                let cluster = files::Cluster::once_serving(&dir)?;
                 (cluster.nodes.into_iter().map(|node| node.url).collect(), token.unwrap_or(cluster.admin_token))
             }
             None if self.url.is_empty() => {

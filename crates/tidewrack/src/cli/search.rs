@@ -23,7 +23,7 @@ const CONTEXT: usize = 70;
 pub struct Args {
     /// Words, "phrases", AND, OR, NOT, brackets and @field:word. Empty matches every span
     query: Vec<String>,
-    /// The most hits to show; over 10,000 they are fetched in pages of one snapshot
+    /// The most hits to show; 0 only counts, and over 10,000 they are fetched in pages of one snapshot
     #[arg(long, short = 'n', default_value_t = 20)]
     limit: usize,
     /// `newest` or `oldest` first
@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
     let search = Search {
         q: Some(args.query.join(" ")),
         order: Some(args.order),
-        count: Some(args.count),
+        count: Some(args.count || args.limit == 0),
         snippets: Some(!args.no_snippets),
         start: since.map(|start| start.as_nanos().to_string()).or(args.start),
         end: args.end,

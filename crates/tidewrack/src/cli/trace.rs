@@ -49,13 +49,15 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let reply = client.send(Method::GET, &path, |request| request.query(&[("view", "outline")])).await?;
     let Outline { spans, .. } = super::client::json(reply).await?;
-    for (index, depth) in tree_order(&spans) {
+    let line = |&(index, depth): &(usize, usize)| {
         let span = &spans[index];
         let size = Style::Faint.paint(&ByteSize(span.size_bytes.unwrap_or(0)).to_string());
         let indent = "  ".repeat(depth.min(MAX_INDENT));
-        print(&format!("{}  {indent}{}  {size}", Style::Faint.paint(&span.span_id), headline(span)))?;
-    }
-    Ok(())
+        format!("{}  {indent}{}  {size}\n", Style::Faint.paint(&span.span_id), headline(span))
+    };
+    // A write for each line would take as long as fetching them.
+    let write = |lines: &[(usize, usize)]| terminal::write(String::from_iter(lines.iter().map(line)).as_bytes());
+    tree_order(&spans).chunks(1024).try_for_each(write)
 }
 
 async fn copy_out(mut reply: Response) -> Result<()> {

@@ -53,6 +53,20 @@ fn a_cluster_outlives_its_nodes_and_up_itself() {
 }
 
 #[test]
+fn a_command_can_follow_the_start_of_up_at_once() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), running::free_ports().to_string());
+    let command = |name: &str| {
+        let mut command = tidewrack();
+        command.args([name, "--dir"]).arg(dir.path());
+        command
+    };
+    for _new_and_resumed in 0..2 {
+        let _up = running::Running(command("up").args(["--nodes", "1", "--base-port", &port]).spawn().unwrap());
+        assert!(succeeds(command("status").output().unwrap()).contains("1 node"));
+    }
+}
+
+#[test]
 fn import_names_bad_lines_and_keeps_the_order_of_copies() {
     let cluster = Cluster::new("1");
     let mut no_id = request(3, "lost", "");
@@ -68,6 +82,9 @@ fn import_names_bad_lines_and_keeps_the_order_of_copies() {
         assert!(complaints.contains(expected), "{expected} is not in {complaints}");
     }
     assert_eq!(total(&cluster, "good"), 2);
+    cluster.write("nothing.jsonl", "\n");
+    let empty = cluster.run(&["import", "nothing.jsonl"]);
+    assert!(empty.status.success() && empty.stderr == b"nothing.jsonl is empty.\n", "{empty:?}");
 
     // A small last copy would overtake the large ones, each of which is a batch of its own.
     let large = "filler ".repeat(700_000);
@@ -99,6 +116,7 @@ fn spans_are_shown_without_their_control_characters_and_exported_whole() {
     assert!(succeeds(cluster.run(&["trace", TRACE])).contains("\n0000000000000002    evil"));
     let histogram = succeeds(cluster.run(&["search", "--limit", "0", "--histogram", "1h"]));
     assert!(histogram.split_whitespace().take(4).eq(["SPANS", "FROM", "2", "2023-11-14T22:00:00.000Z"]), "{histogram}");
+    assert!(histogram.contains("\n0 of 2 spans"), "{histogram}");
     assert_eq!(cluster.json(&["search", "@output:\"b c\""])["hits"][0]["name"], "root");
     assert!(fails(cluster.run(&["search", "time*"])).contains("wildcards"));
     assert!(succeeds(cluster.run(&["fields"])).contains("output.value\n"));

@@ -9,6 +9,7 @@ use hyper::Method;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
+use super::interfaces::{User, Via};
 use crate::bench::Bench;
 use crate::client::{Call, Search, TeamStatus};
 use crate::figures::{mb, ms};
@@ -33,6 +34,14 @@ pub async fn run(bench: &mut Bench) -> anyhow::Result<()> {
     client.json::<Value>(&Call::new(Method::DELETE, path, &team.api_key)).await?;
     let hidden = ms(started.elapsed());
     ensure!(count(bench).await? == spans - trace.len() as u64, "a deleted trace is still counted");
+    let counted = ms(started.elapsed());
+    User { cluster: &bench.cluster, team, via: Via::Http }.fields().await?;
+    let listed = ms(started.elapsed());
+    println!(
+        "just after a deletion: a count in {:.0} ms, the list of fields in {:.0} ms",
+        counted - hidden,
+        listed - counted
+    );
     let (after, gone) = until_quiet(bench, &before).await?;
     let gone = gone.context("no object left the bucket with the deleted trace")? - started;
     let rewritten = mb(before.iter().filter(|(name, _)| !after.contains_key(*name)).map(|(_, size)| size).sum());

@@ -66,7 +66,7 @@ pub async fn run(args: Args) -> Result<()> {
     let send_all = async {
         for path in &args.files {
             let (groups, mut parsed) = mpsc::channel(GROUPS_AHEAD);
-            let (source, counter) = (path.clone(), progress.clone());
+            let (source, counter, before) = (path.clone(), progress.clone(), (json_bytes, problems));
             let reader = spawn_blocking(move || read(&source, &counter, &groups));
             while let Some(group) = parsed.recv().await {
                 let group = group.await?;
@@ -83,6 +83,9 @@ pub async fn run(args: Args) -> Result<()> {
                 progress.set_message(count(sender.saved(), "span"));
             }
             reader.await?.with_context(|| format!("can't read {}", path.display()))?;
+            if (json_bytes, problems) == before {
+                progress.suspend(|| note(&format!("{} is empty.", path.display())));
+            }
         }
         sender.flush().await
     };

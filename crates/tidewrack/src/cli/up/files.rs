@@ -4,11 +4,15 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
+    net::TcpStream,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
+
+const START_PATIENCE: Duration = Duration::from_secs(10);
 
 /// `cluster.json`: the running cluster, for scripts and for `--dir`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -36,15 +40,30 @@ pub struct Node {
     pub env: BTreeMap<String, String>,
 }
 
+impl Node {
+    fn is_listening(&self) -> bool {
+        TcpStream::connect(self.url.trim_start_matches("http://")).is_ok()
+    }
+}
+
 impl Cluster {
     pub fn path(dir: &Path) -> PathBuf {
         dir.join("cluster.json")
     }
 
-    pub fn read(dir: &Path) -> Result<Cluster> {
-        read(&Cluster::path(dir))?.with_context(|| {
-            format!("no cluster is serving in {0}; start one with `tidewrack up --dir {0}`", dir.display())
-        })
+    /// Waits a little for a cluster that may be starting, so that a command can follow `tidewrack up &` at once.
+    pub fn once_serving(dir: &Path) -> Result<Cluster> {
+        let began = Instant::now();
+        loop {
+            // The file of an earlier start stays until the next one serves.
+            match (read::<Cluster>(&Cluster::path(dir))?, began.elapsed() > START_PATIENCE) {
+                (Some(cluster), late) if late || cluster.nodes.iter().any(Node::is_listening) => return Ok(cluster),
+                (None, true) => {
+                    bail!("no cluster is serving in {0}; start one with `tidewrack up --dir {0}`", dir.display())
+                }
+                _ => std::thread::sleep(Duration::from_millis(50)),
+            }
+        }
     }
 }
 
