@@ -75,3 +75,17 @@ plain kill once took 1.7 s. That is why the tests assert no times.
 
 The SDK probe copies a retry policy, so the real Python SDK was run once as well. Four processes with default settings sent
 33,066 spans to one node while the other two were frozen in turn for 9 s and one was then killed. All were found.
+
+## The requests that hung after a power cut
+
+On separate machines, some requests got no reply for the client's whole 12 s after a power cut to all, while `kill-all` on one
+machine never showed that. A kill makes the kernel reset the connections, and a power cut doesn't. A client whose request has
+been received sends nothing more, so it never draws the reset that the restarted machine would answer with. That also explains why
+slow disks made it hit a write probe on every node: each was then nearly always waiting for a reply.
+
+The records of that run are gone, so this is shown on a socket that was dropped without a word (`TCP_REPAIR`): a plain client
+waited its 12 s, and one with keepalives was reset after 0.9 s. The check's clients now send keepalives. A node that really hangs
+still answers them, so nothing is excused. The SDK probe sends none, because SDKs don't.
+
+Looking for a cause in the product found a real one too. A node opened its ports before it had read its disk and the bucket, and
+accepted nothing meanwhile. That was a few fsyncs on a slow disk, and unbounded with an empty disk and no bucket. It now refuses.

@@ -35,8 +35,8 @@ vote or an acknowledgment, and it is in one of three places.
 - **In a finished majority.** By step 2 some member of that majority answered and hasn't forgotten. Its vote and log are at least
   as late, and step 4 adopts them. The two rounds in one life show that all reports held at one instant, which is what the bound
   of a minority is about.
-- **With a candidate or leader that answered**, or on its way there. That node stored its vote and entries before it sent them, so
-  its report covers whatever we replied. Its record of our progress stays true, so nothing has to be reset and no election follows.
+- **With a candidate or leader that answered**, or on its way there. That node's report is made from memory, which holds its vote
+  and every entry that it has sent, on disk yet or not, so the report covers whatever we replied. If it has restarted, it counts nothing. Its record of our progress stays true, so nothing has to be reset and no election follows.
 - **With one that didn't answer.** To finish its majority it needs a node that answered and hasn't forgotten. That node either
   granted before it reported, which is the first case, or is fenced. The fence is checked again after Raft has replied, so no
   grant falls between the two.
@@ -70,6 +70,19 @@ This is an argument and a simulation, not a proof.
 | Rejoin as a learner under a new id | Not built. It needs a leader, so it can't end a power cut, and every restart would be two membership changes. |
 | Fence by raising everyone's term | Not built. Each restart would depose the leader, and an unheard candidate may already be above any term we pick. |
 | Incarnation numbers on every message | Not built. A candidate would have to strike out counted votes, which openraft has no way to do. |
+
+## What it relies on in openraft
+
+A second reading, against the source and documentation of 0.10.2, found no wrong assumption. These are the ones to check again
+before an upgrade:
+
+| Recovery does this | and is safe because openraft |
+|---|---|
+| It may adopt a committed vote that names this very node, with a shorter log than it led with. | demotes its own committed vote as it starts, and adopts votes from replies only as uncommitted. So it never leads twice in one term, and never reuses a log id. |
+| It does not store the commit index. | passes a read barrier only once the leader's own blank entry is applied. Nothing reads a copy that doesn't lead. |
+| It answers "has won" without an fsync. | saved the same vote as a candidate's first, which flushed all that was queued before it. |
+| It hands over an empty snapshot when it has applied that position. | ignores the content of a snapshot at or below its commit index. |
+| It ignores `RPCOption`'s limits, which the network is told to enforce. | only needs every call to end, and recommends keepalives for that. Pings and a limit of 10 s do it. |
 
 ## Each guard has a test
 

@@ -122,3 +122,32 @@ to a staged scenario, so a clean random run says less than its size suggests.
 ## What it doesn't cover
 
 Threads, real sockets, memory limits, the disk cache, multipart uploads and the HTTP layer. Spans are a few words long.
+
+## Zones and roles
+
+Placement had only unit tests, which passed. The first scenarios with zones lost an acknowledged span, twice.
+
+- Holders were chosen by health first and by zone second. While a zone was down, a new extent had three of five copies in another,
+  and kept them after the zone's return.
+- Worse, a few lost calls made the other zones' nodes suspect, and the next extent had all three of the writer's zone.
+
+In both, the three could acknowledge alone. Sealing such extents once a better placement exists would have closed only the first.
+Now a zone's limit outranks health: the list is filled with a node that is down rather than with a third from one zone. That costs
+an extent one spare holder during a zone's outage. The limit gives way only when the roster lists so many nodes as down that no
+majority would be left.
+
+The scenario with roles found that others filled in only for nodes that were missing from the roster, not for those that were
+down. With the three compactors off, nothing was merged, and no deleted trace left the bucket.
+
+## When the simulated operator may step in
+
+The operator could accept a loss whenever a machine had been destroyed, which would have hidden a cluster that one dead node stops.
+Now it may only if more than a minority has failed since. 3,000 seeds pass with that, and 93 of them need the override.
+
+In those a voter restarted while another was dead, and waiting is right: the survivor can't tell that the dead one didn't commit
+something with the restarted one, whose disk may be old. Shrinking a group to two voters after `--replace-after` would let one of
+them restart unaided (not built), but would stop service if the third was only cut off and a second then died.
+
+A lost disk in the first two seconds still permits the override. With every seed made to fail during founding, 8 of 5,000 needed
+it, each with founders that had not yet stored a log and so look wiped. In 6 the cluster could already have taken writes. In 2 it
+could safely have started afresh, which was not built: the window is one round of recovery in a cluster's life.
