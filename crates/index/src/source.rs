@@ -61,9 +61,10 @@ impl Source<'_> {
         with_reader!(self, io, |reader| search::spans(reader, places).await)
     }
 
-    /// The field names of the visible spans, sorted.
-    pub async fn fields(&self, io: &impl Io, visible: &Visible) -> Result<Vec<String>> {
-        let everything = Search::new(Query::And(Vec::new()), usize::MAX);
+    /// The field names of the visible spans that start at `from` or later, sorted.
+    pub async fn fields(&self, io: &impl Io, visible: &Visible, from: u64) -> Result<Vec<String>> {
+        let mut everything = Search::new(Query::And(Vec::new()), usize::MAX);
+        everything.filter.start = from;
         with_reader!(self, io, |reader| search::fields(reader, &Gate::new(&everything, visible)).await)
     }
 }

@@ -64,6 +64,8 @@ pub struct Question {
     pub team: TeamId,
     pub snapshot: u64,
     pub deleted: Vec<TraceId>,
+    /// Spans that start earlier have expired. A search has that in its filter too.
+    pub retain_from: u64,
     pub operation: Operation,
     pub past: Past,
 }
@@ -230,7 +232,7 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
             told.snippets.push((target.tag, source.snippets(io, query, &target.places).await?))
         }
         Operation::Spans => told.spans = source.spans(io, &target.places).await?,
-        Operation::Fields => told.fields.extend(source.fields(io, &visible()).await?),
+        Operation::Fields => told.fields.extend(source.fields(io, &visible(), question.retain_from).await?),
     }
     Ok(told)
 }

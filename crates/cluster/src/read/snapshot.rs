@@ -176,6 +176,7 @@ impl Snapshot {
             team: view.team,
             snapshot: self.sequence,
             deleted: view.deleted_since(0),
+            retain_from: view.settings.retain_from,
             operation,
             past: self.work.past(),
         })

@@ -34,7 +34,7 @@ fn exercise(shelf: &Shelf, source: Source, batch: &[Span]) -> usize {
     let queries = queries.map(|query| Query::parse(query).unwrap());
     let more = [phrase(["tick", "tock"].repeat(20)), Query::HasField("note".into())];
     let old = Visible { snapshot: 1, deleted: vec![batch[1].key.trace], ..Visible::default() };
-    let mut failures = usize::from(shelf.run(source.fields(shelf, &old)).is_err());
+    let mut failures = usize::from(shelf.run(source.fields(shelf, &old, 0)).is_err());
     for (at, query) in queries.into_iter().chain(more).enumerate() {
         let filter = Filter { trace: (at == 2).then_some(batch[0].key.trace), start: at as u64, ..Filter::default() };
         let order = if at % 3 == 0 { Order::Oldest } else { Order::Newest };

@@ -180,9 +180,11 @@ fn facets(matches: &[&Copy], interval: Option<u64>) -> Facets {
 }
 
 pub fn check_fields(shelf: &Shelf, source: Source, copies: &[Copy], visible: &Visible) {
-    let values = copies.iter().filter(|copy| copy.is_visible(visible)).flat_map(|copy| &copy.values);
-    let fields: BTreeSet<String> = values.map(|value| value.field.clone()).collect();
-    assert_eq!(shelf.run(source.fields(shelf, visible)).unwrap(), Vec::from_iter(fields));
+    for from in [0, copies.iter().map(|copy| copy.span.key.start).max().unwrap_or(0)] {
+        let kept = copies.iter().filter(|copy| copy.is_visible(visible) && copy.span.key.start >= from);
+        let fields: BTreeSet<String> = kept.flat_map(|copy| &copy.values).map(|value| value.field.clone()).collect();
+        assert_eq!(shelf.run(source.fields(shelf, visible, from)).unwrap(), Vec::from_iter(fields));
+    }
 }
 
 pub fn phrase<T: ToString>(tokens: impl IntoIterator<Item = T>) -> Query {

@@ -126,13 +126,14 @@ fn a_rotated_or_revoked_key_stops_working_on_every_node_at_once() {
 fn retention_hides_old_spans_for_good() {
     let ((name, team), admin) = (SHARED.named_team(), SHARED.admin());
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    team.save([span(1, now - 7200, "x"), span(1, now, "x")]);
+    team.save([with(span(1, now - 7200, ""), json!({"attributes": [text("old", "x")]})), span(1, now, "x")]);
     SHARED.flush();
     let path = format!("/v1/admin/teams/{name}/retention");
     admin.put(&path, json!({})).refused(400, "seconds");
     admin.put(&path, json!({"seconds": 0})).refused(400, "seconds");
     admin.put(&path, json!({"seconds": 3600})).ok();
     assert_eq!(team.find(json!({"q": "x"})), [now]);
+    assert_eq!(team.get("/v1/fields").ok()["fields"], json!(["name", "output.value", "service.name"]));
     assert_eq!(admin.get("/v1/admin/status").ok()["teams"][&name]["retention_seconds"], 3600);
     admin.put(&path, json!({"seconds": null})).ok();
     assert_eq!(numbers(&team.get(&(trace_path(1) + "?view=outline")).ok()["spans"]), [now]);
