@@ -81,6 +81,8 @@ pub struct Search {
     pub after: Option<SpanKey>,
     /// A hint: hits past this key in `order` are not needed.
     pub until: Option<SpanKey>,
+    /// A hint: other sources had about one match in this many spans, or fewer. 0 if nothing is known.
+    pub spacing: u32,
     /// Whether to count all matching spans.
     pub count: bool,
     /// Asks for facets, with this histogram interval in nanoseconds. Buckets start at its multiples.
@@ -100,6 +102,7 @@ impl Search {
             limit,
             after: None,
             until: None,
+            spacing: 0,
             count: false,
             facets: None,
             by_trace: false,

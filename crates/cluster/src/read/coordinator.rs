@@ -31,7 +31,7 @@ const FIELDS_CHECKED: usize = 16;
 
 /// A search for the first `limit` matches and nothing else.
 pub fn plain_search(query: Query, filter: Filter, order: Order, limit: usize) -> Search {
-    Search { query, filter, order, limit, after: None, until: None, count: false, facets: None, by_trace: false }
+    Search { filter, order, ..Search::new(query, limit) }
 }
 
 impl Node {

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
-use tidewrack_index::{Facets, Hit, Search, directory::can_prune};
+use tidewrack_index::{Facets, Hit, Search, Segment, directory::can_prune};
+use tidewrack_spans::SpanKey;
 use tokio::{sync::OnceCell, time::timeout};
 
 use super::{
@@ -27,6 +28,8 @@ const WAVE: usize = 32;
 /// The same for phrases of these lengths, whose candidates often hold no match.
 const VAGUE_WAVE: usize = 160;
 const VAGUE_TOKENS: RangeInclusive<usize> = 4..=8;
+/// In a wave, a segment counts once more for each so much text. A large one costs megabytes, and holds more hits.
+const TEXT_PER_SEGMENT: u64 = 512 << 20;
 
 /// One search of one snapshot.
 pub struct Plan<'a> {
@@ -52,8 +55,9 @@ impl<'a> Plan<'a> {
         if search.limit == 0 {
             return Ok(Vec::new());
         }
-        let wave = async |sources: Vec<u32>, until| {
-            let told = self.snapshot.scatter(Operation::Search(Search { until, ..search.clone() }), &sources).await?;
+        let wave = async |sources: Vec<u32>, (until, spacing)| {
+            let search = Search { until, spacing, ..search.clone() };
+            let told = self.snapshot.scatter(Operation::Search(search), &sources).await?;
             Outcome::Ok((sources, told.hits))
         };
         let may_enter = |best: &Best<u32>, source: u32| {
@@ -63,7 +67,7 @@ impl<'a> Plan<'a> {
         // The sources of the waves that are running. A wave is not waited for once none of its own can matter.
         let mut awaited: BTreeSet<u32> = self.extents.iter().copied().filter(|&at| may_enter(&best, at)).collect();
         let mut running = FuturesUnordered::new();
-        running.push(wave(awaited.iter().copied().collect(), None));
+        running.push(wave(awaited.iter().copied().collect(), (None, 0)));
         if let Ok(done) = timeout(TAILS_FIRST, running.try_next()).await {
             land(done?, &mut best, &mut awaited);
         }
@@ -71,7 +75,7 @@ impl<'a> Plan<'a> {
         let mut unread = self.segments.clone();
         let (probe, probed_spans) = self.take_probe(&mut unread, |segment| may_enter(&best, segment));
         awaited.extend(&probe);
-        running.push(wave(probe, best.until()));
+        running.push(wave(probe, self.hints(&best, &awaited, &unread)));
         let mut pruning = pin!(self.candidates());
         while unread.iter().any(|&segment| may_enter(&best, segment)) && self.candidates.get().is_none() {
             tokio::select! {
@@ -83,7 +87,8 @@ impl<'a> Plan<'a> {
         unread.retain(|&segment| self.may_match(segment));
         // If most segments pass, a probe of many spans is likely to fill the page. Otherwise waiting only adds rounds.
         let dense = 2 * unread.len() > self.segments.len();
-        let mut wait = dense && unread.len() > 2 * WAVE && probed_spans >= PROBE.1;
+        let weights: usize = unread.iter().map(|&segment| weight(self.segment(segment).text_bytes)).sum();
+        let mut wait = dense && weights > 2 * WAVE && probed_spans >= PROBE.1;
         let (mut searched, missing_before) = (0, best.missing());
         let mut room = Room::new(&self.snapshot.core.engine, &self.snapshot.work, search.limit);
         loop {
@@ -94,16 +99,35 @@ impl<'a> Plan<'a> {
             let size = wave_size(searched, missing_before.saturating_sub(best.missing()), best.missing());
             let size = if self.is_vague() { size.max(VAGUE_WAVE) } else { size };
             // The others stay: by trace, a page can lose a hit again, and then reaches further.
-            let next: Vec<_> = unread.iter().copied().filter(|&segment| may_enter(&best, segment)).take(size).collect();
+            let next = unread.iter().copied().filter(|&segment| may_enter(&best, segment));
+            let (next, taken) = take_wave(next.map(|segment| (segment, self.segment(segment).text_bytes)), size);
             if next.is_empty() && !any_may_enter(&best, &awaited) {
                 return Ok(best.into_page());
             }
-            searched += next.len();
+            searched += taken;
             awaited.extend(&next);
             unread.retain(|segment| !awaited.contains(segment));
-            running.push(wave(next, best.until()));
+            running.push(wave(next, self.hints(&best, &awaited, &unread)));
             wait = true;
         }
+    }
+
+    /// What the sources that are done with say to the next ones: [`Search::until`] and [`Search::spacing`].
+    fn hints(&self, best: &Best<u32>, awaited: &BTreeSet<u32>, unread: &[u32]) -> (Option<SpanKey>, u32) {
+        if best.missing() == 0 || self.search.after.is_some() {
+            return (best.until(), 0);
+        }
+        let spans = |&source: &u32| match self.snapshot.extent(source) {
+            Some(extent) => extent.content.spans,
+            None => self.segment(source).spans.into(),
+        };
+        let all: u64 = self.extents.iter().chain(&self.segments).map(spans).sum();
+        let open: u64 = awaited.iter().chain(unread).map(spans).sum();
+        (best.until(), u32::try_from(all.saturating_sub(open) / (best.kept().len() as u64 + 1)).unwrap_or(u32::MAX))
+    }
+
+    fn segment(&self, source: u32) -> &Segment {
+        &self.snapshot.current.catalog().segments[source as usize].segment
     }
 
     /// False once the directories have ruled the source out.
@@ -118,13 +142,12 @@ impl<'a> Plan<'a> {
 
     /// The segments of the probe, and their number of spans.
     fn take_probe(&self, unread: &mut Vec<u32>, may_enter: impl Fn(u32) -> bool) -> (Vec<u32>, u64) {
-        let catalog = self.snapshot.current.catalog();
         // One trace is rarely in the first segments. But with only a few, reading them all saves a round.
         let most = if self.search.filter.trace.is_some() && unread.len() > PROBE.0 { 0 } else { PROBE.0 };
         let mut spans = 0;
         let probe = unread.iter().copied().filter(|&segment| may_enter(segment)).take(most).take_while(|&segment| {
             let wanted = spans < PROBE.1;
-            spans += if wanted { u64::from(catalog.segments[segment as usize].segment.spans) } else { 0 };
+            spans += if wanted { u64::from(self.segment(segment).spans) } else { 0 };
             wanted
         });
         let probe: Vec<_> = probe.collect();
@@ -200,6 +223,23 @@ fn land(wave: Option<Wave>, best: &mut Best<u32>, awaited: &mut BTreeSet<u32>) {
     best.add(hits);
 }
 
+/// What a segment with this much text counts for in a wave.
+fn weight(text: u64) -> usize {
+    1 + (text / TEXT_PER_SEGMENT) as usize
+}
+
+/// The first of some segments, given with their text, that weigh `size` together, and what they do weigh.
+fn take_wave(mut segments: impl Iterator<Item = (u32, u64)>, size: usize) -> (Vec<u32>, usize) {
+    let (mut wave, mut taken) = (Vec::new(), 0);
+    while taken < size
+        && let Some((segment, text)) = segments.next()
+    {
+        wave.push(segment);
+        taken += weight(text);
+    }
+    (wave, taken)
+}
+
 /// How many candidates to search next, given that `searched` of them gave `found` hits and the page lacks `missing`.
 fn wave_size(searched: usize, found: usize, missing: usize) -> usize {
     match (searched, missing) {
@@ -209,5 +249,16 @@ fn wave_size(searched: usize, found: usize, missing: usize) -> usize {
         (_, 0) => 8 * searched,
         // Twice what the rate so far suggests.
         _ => WAVE + 4 * missing * searched / (2 * found).max(1),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wave_has_fewer_segments_if_they_are_large_and_never_none() {
+        let wave = |text, size| take_wave((0..3000).map(|segment| (segment, text)), size).0.len();
+        assert_eq!([wave(1 << 20, VAGUE_WAVE), wave(2 << 30, VAGUE_WAVE), wave(3 << 30, 1)], [160, 32, 1]);
     }
 }

@@ -16,6 +16,7 @@ use super::{
     gathered::Gathered,
     searcher::{Ask, Operation, Question, Stored, Target, Told, places},
     snapshot::Snapshot,
+    warm::is_large,
 };
 use crate::{
     Error,
@@ -25,6 +26,8 @@ use crate::{
 
 /// Two rounds of reads and a retry. The second searcher starts cold, so a later hedge would rarely be in time.
 const HEDGE_AFTER: Duration = Duration::from_millis(270);
+/// With a large segment it would take five rounds and megabytes, so it is asked only if the first is far too slow.
+const HEDGE_LARGE_AFTER: Duration = Duration::from_millis(600);
 const SLOW: Duration = Duration::from_millis(300);
 /// More targets than this are slow for their own reasons, and are not hedged.
 const HEDGE_TARGETS: usize = 64;
@@ -66,8 +69,8 @@ impl Snapshot {
         async move {
             let mut gathered = Gathered::new(&self.core.engine, &self.work, &question.operation, places(&targets));
             let groups = self.assign(targets, &tried)?.into_iter();
-            let asked = groups
-                .map(|(node, targets)| self.ask_or_pass_on(node, Ask { question: question.clone(), targets }, &tried));
+            let ask = |targets| Ask { question: question.clone(), targets, is_first_choice: tried.is_empty() };
+            let asked = groups.map(|(node, targets)| self.ask_or_pass_on(node, ask(targets), &tried));
             let mut asked = asked.collect::<FuturesUnordered<_>>();
             while let Some(one) = asked.try_next().await? {
                 gathered.add(one)?;
@@ -115,7 +118,8 @@ impl Snapshot {
         let pass_on =
             || self.send(ask.question.clone(), ask.targets.clone(), [tried, std::slice::from_ref(&node)].concat());
         let mut asked = pin!(self.core.ask(&node, &ask, &self.work));
-        let outcome = match timeout(HEDGE_AFTER, &mut asked).await {
+        let has_large = ask.segments().any(|segment| is_large(&segment.hot()));
+        let outcome = match timeout(if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER }, &mut asked).await {
             Ok(outcome) => outcome,
             Err(_) => {
                 match self.core.reading.hedges.try_acquire().ok().filter(|_| tried.is_empty() && is_light(&ask)) {
@@ -153,7 +157,5 @@ fn is_light(ask: &Ask) -> bool {
         Operation::Snippets(_) => places(&ask.targets) <= HEDGE_TARGETS,
         Operation::Spans | Operation::Fields => false,
     };
-    light
-        && ask.targets.len() <= HEDGE_TARGETS
-        && ask.targets.iter().all(|target| matches!(target.stored, Stored::Segment(_)))
+    light && ask.targets.len() <= HEDGE_TARGETS && ask.segments().count() == ask.targets.len()
 }

@@ -74,6 +74,8 @@ pub struct Question {
 pub struct Ask {
     pub question: Arc<Question>,
     pub targets: Vec<Arc<Target>>,
+    /// Whether it goes where the next such question will go too, unlike a hedge.
+    pub is_first_choice: bool,
 }
 
 impl Ask {
@@ -85,6 +87,13 @@ impl Ask {
             Operation::Spans => true,
             Operation::Fields => false,
         }
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.targets.iter().filter_map(|target| match &target.stored {
+            Stored::Segment(segment) => Some(segment),
+            Stored::Extent { .. } => None,
+        })
     }
 
     /// For the log.
@@ -180,6 +189,9 @@ impl Core {
     }
 
     async fn answer(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Told> {
+        if ask.is_first_choice && matches!(&ask.question.operation, Operation::Search(search) if search.limit > 0) {
+            ask.segments().for_each(|segment| self.reading.warming.touch(segment.object, segment.hot()));
+        }
         let each = stream::iter(&ask.targets).map(|target| self.answer_one(&ask.question, target, work));
         let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();
         let mut gathered = Gathered::new(&self.engine, work, &ask.question.operation, places(&ask.targets));

@@ -1,7 +1,7 @@
 //! Gets segments' footers and tables to their searchers before a search needs them.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -12,7 +12,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Object, Segment};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 use super::Catalog;
 use crate::{
@@ -25,11 +28,49 @@ use crate::{
 const QUEUE: usize = 50_000;
 /// A node prefetches this many segments a second, and this many bytes, at most.
 const PACE: (u64, u64) = (400, 40 << 20);
+/// After a quiet time it may run ahead of that by this much, which is the tables of a few large segments.
+const SAVED: Duration = Duration::from_secs(2);
+const LARGE_TABLES: u64 = 1 << 20;
+
+/// Whether a segment with these tables is slow to search on a node that lacks them.
+pub fn is_large(tables: &Range<u64>) -> bool {
+    tables.end - tables.start >= LARGE_TABLES
+}
 
 #[derive(Default)]
 pub struct Queue {
     waiting: Mutex<VecDeque<(Object, Range<u64>)>>,
     added: Notify,
+    /// The large segments whose tables have been fetched.
+    fetched: Mutex<BTreeSet<u128>>,
+}
+
+impl Queue {
+    /// Called as a search of a segment begins. After a start or a failover its tables may not be here yet, and each
+    /// would cost every search a round, so the first search puts them at the head of the queue.
+    pub fn touch(&self, object: Object, tables: Range<u64>) {
+        if self.is_new_and_large(object, &tables) {
+            let mut waiting = self.waiting.lock();
+            waiting.truncate(QUEUE - 1);
+            waiting.push_front((object, tables));
+            self.added.notify_one();
+        }
+    }
+
+    fn is_new_and_large(&self, object: Object, tables: &Range<u64>) -> bool {
+        is_large(tables) && {
+            let mut fetched = self.fetched.lock();
+            if fetched.len() == QUEUE {
+                fetched.clear();
+            }
+            fetched.insert(object.id)
+        }
+    }
+
+    fn next(&self) -> Option<(Object, Range<u64>)> {
+        let next = self.waiting.lock().pop_front();
+        next.inspect(|(object, tables)| _ = self.is_new_and_large(*object, tables))
+    }
 }
 
 /// Tells a searcher of segments that are its own.
@@ -52,17 +93,18 @@ impl Call for Warm {
 
 pub async fn prefetch(core: Arc<Core>) {
     let queue = &core.reading.warming;
-    let mut owed = Duration::ZERO;
+    // When the work so far would be done at the steady pace.
+    let mut due = Instant::now();
     loop {
-        let next = queue.waiting.lock().pop_front();
-        let Some((object, range)) = next else {
+        let Some((object, range)) = queue.next() else {
             queue.added.notified().await;
             continue;
         };
-        owed += Duration::from_micros((1_000_000 / PACE.0).max((range.end - range.start) * 1_000_000 / PACE.1));
+        let cost = Duration::from_micros((1_000_000 / PACE.0).max((range.end - range.start) * 1_000_000 / PACE.1));
+        due = due.max(Instant::now()) + cost;
         core.engine.prefetch(object_maker(object.id).0, object.id, object.len, range);
-        if owed > Duration::from_millis(20) {
-            sleep(std::mem::take(&mut owed)).await;
+        if due > Instant::now() + SAVED {
+            sleep(cost.max(Duration::from_millis(20))).await;
         }
     }
 }
@@ -80,5 +122,21 @@ impl Core {
         }
         let calls: Vec<_> = lists.into_iter().filter_map(|(node, list)| Some((node?, Warm(list)))).collect();
         join_all(calls.iter().map(|(node, warm)| self.call(node, warm))).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_has_large_tables_fetched_first_and_only_once() {
+        let (queue, tables) = (Queue::default(), |id, len| (Object { id, len }, 0..len));
+        queue.waiting.lock().extend([tables(1, LARGE_TABLES), tables(2, 100)]);
+        assert_eq!(queue.next(), Some(tables(1, LARGE_TABLES)));
+        for (id, len) in [(1, LARGE_TABLES), (3, 100), (4, LARGE_TABLES), (4, LARGE_TABLES)] {
+            queue.touch(Object { id, len }, 0..len);
+        }
+        assert_eq!(std::iter::from_fn(|| queue.next()).collect::<Vec<_>>(), [tables(4, LARGE_TABLES), tables(2, 100)]);
     }
 }

@@ -15,7 +15,7 @@ use crate::account::Account;
 /// So many ranges are read at once, so many bytes at a time. That bounds the slots and the memory that prefetch takes.
 const READERS: usize = 16;
 const STEP: u64 = 512 << 10;
-/// Ranges beyond this many are left for the first search that needs them.
+/// Steps beyond this many are left for the first search that needs them.
 const BACKLOG: usize = 16_384;
 
 pub(crate) struct Wanted {
@@ -44,14 +44,18 @@ impl Prefetch {
     }
 
     pub fn add(self: &Arc<Self>, runtime: &Handle, wanted: Wanted) {
-        let mut state = self.state.lock();
-        if state.queue.len() >= BACKLOG || !state.queued.insert((wanted.id, wanted.range.start)) {
-            return;
-        }
-        state.queue.push_back(wanted);
-        if state.readers < READERS {
-            state.readers += 1;
-            runtime.spawn(self.clone().drain());
+        let (mut state, id, len) = (self.state.lock(), wanted.id, wanted.len);
+        // The steps are read side by side, and the last first: it has the footer.
+        for step in (0..(wanted.range.end - wanted.range.start).div_ceil(STEP)).rev() {
+            let start = wanted.range.start + step * STEP;
+            if state.queue.len() < BACKLOG && state.queued.insert((id, start)) {
+                let range = start..wanted.range.end.min(start + STEP);
+                state.queue.push_back(Wanted { account: wanted.account.clone(), id, len, range });
+                if state.readers < READERS {
+                    state.readers += 1;
+                    runtime.spawn(self.clone().drain());
+                }
+            }
         }
     }
 
@@ -67,13 +71,9 @@ impl Prefetch {
 
     async fn drain(self: Arc<Self>) {
         while let Some(Wanted { account, id, len, range }) = self.next() {
-            for start in range.clone().step_by(STEP as usize) {
-                let step = start..range.end.min(start + STEP);
-                if self.reader.lacks(id, &step)
-                    && self.reader.read(&account, (id, len), &[step], Reuse::Always).await.is_err()
-                {
-                    break;
-                }
+            if self.reader.lacks(id, &range) {
+                // It is only a hint: the search that needs the range will meet the failure again.
+                self.reader.read(&account, (id, len), &[range], Reuse::Always).await.ok();
             }
         }
     }

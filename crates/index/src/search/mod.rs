@@ -29,6 +29,7 @@ pub(crate) use self::findings::{Evidence, Findings};
 pub(crate) use self::gate::Gate;
 use self::plan::{Guards, Plan};
 pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader};
+use self::schedule::Schedule;
 use self::walk::Walk;
 use crate::{Found, Order, Result, Search};
 
@@ -63,6 +64,13 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         let possible = findings.possible(&rare).await;
         size = if every_row { u64::MAX } else { (search.limit as u64).saturating_mul(12) };
         (scope, most) = (possible.ranges(), possible.count() as u64 / 2);
+    }
+
+    if size <= most && plan.positions() < 8 * R::WAVE {
+        // Short lists are brought into the cache at once. Waves then only spare looking up holders, and cost no round.
+        let (phrases, zones): (Vec<_>, _) = (plan.phrases().map(|(_, phrase)| phrase).collect(), reader.zones(&scope));
+        let schedule = Schedule::new(&phrases, &zones, reader.positions(), Effort::Lazy);
+        candidates::load_early(reader, &phrases, &schedule, &zones).await?;
     }
 
     let mut is_first = true;
@@ -105,11 +113,12 @@ enum Effort {
 
 /// How many rows are likely to give enough hits.
 fn first_wave<R: Reader>(reader: &R, search: &Search, plan: &Plan, scope: &[Range<u32>]) -> u64 {
-    if plan.positions() < 8 * R::WAVE {
-        return u64::MAX;
-    }
     let pages = (search.limit as u64 / 20).clamp(1, 1 << 10).isqrt();
     let mut size = u64::from(reader.rows()) * R::WAVE * pages / plan.plenty().max(1);
+    if plan.phrases().any(|(_, phrase)| phrase.terms.len() > 2) {
+        // The lengths of its lists say little about such a phrase.
+        size = size.max(u64::from(search.spacing).saturating_mul(search.limit as u64));
+    }
     let is_newest = search.order == Order::Newest && scope.last().is_some_and(|rows| rows.end == reader.rows());
     if !is_newest && size <= u64::from(reader.rows() / 4) {
         // The stream is laid out for the newest rows. The text of others must be found through their recipes.

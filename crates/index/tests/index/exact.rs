@@ -101,6 +101,7 @@ impl Case {
             count: self.rng().bool(),
             facets: self.sometimes(|case| case.rng().u64(1..50)),
             by_trace: self.sometimes(|_| ()).is_some(),
+            spacing: 0,
         }
     }
 

@@ -112,6 +112,22 @@ fn each_kind_of_query_keeps_to_its_rounds() {
 }
 
 #[test]
+fn a_phrase_that_is_rare_elsewhere_gets_no_first_wave() {
+    let large = large();
+    let search = newest("\"to to to to to to to\"");
+    let rounds = [0, 1000].map(|spacing| large.ask(&Search { spacing, ..search.clone() })[0].rounds);
+    assert_eq!(rounds, [3, 2]);
+}
+
+#[test]
+fn short_lists_take_one_round_and_few_holders() {
+    let large = large();
+    let [hot, cold] = large.ask(&newest("mostly NOT w5"));
+    let [_, counted] = large.ask(&Search { count: true, ..newest("mostly NOT w5") });
+    assert!(hot.rounds == 2 && cold.bytes < counted.bytes, "{hot:?} {cold:?} {counted:?}");
+}
+
+#[test]
 fn a_small_segment_is_searched_in_two_rounds_from_cold() {
     let shelf = Shelf::default();
     let segment = sealed(&shelf, large().batches[0][..100].to_vec(), 1);
