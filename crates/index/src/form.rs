@@ -97,32 +97,7 @@ fn write_escaped(styles: &[Style], text: &[u8], out: &mut Vec<u8>) -> Result<()>
 }
 
 impl Style {
-    /// The text of a JSON string, given with its quotes, and the style that gives that string back. `None` if there is
-    /// no such style, or if the text would have other tokens as a value of its own.
-    pub fn lift(quoted: &str) -> Option<(String, Style)> {
-        let text: String = serde_json::from_str(quoted).ok()?;
-        if Mode::of_whole(&text) != Mode::PLAIN && may_nest_four_deep(text.as_bytes()) {
-            return None;
-        }
-        let escaped = &quoted.as_bytes()[1..quoted.len() - 1];
-        let style = [Style::Least, Style::Ascii, Style::Html].into_iter().find(|style| style.gives(&text, escaped))?;
-        Some((text, style))
-    }
-
-    fn gives(self, mut text: &str, mut escaped: &[u8]) -> bool {
-        const STEP: usize = 4096;
-        let mut part = Vec::with_capacity(2 * STEP.min(text.len()));
-        while !text.is_empty() {
-            let (now, later) = text.split_at(text.floor_char_boundary(STEP));
-            part.clear();
-            self.escape(now, &mut part);
-            let Some(rest) = escaped.strip_prefix(&part[..]) else { return false };
-            (text, escaped) = (later, rest);
-        }
-        escaped.is_empty()
-    }
-
-    fn escape(self, text: &str, out: &mut Vec<u8>) {
+    pub fn escape(self, text: &str, out: &mut Vec<u8>) {
         out.reserve(text.len() + text.len() / 8);
         let (bytes, mut copied, mut at) = (text.as_bytes(), 0, 0);
         while let Some(skipped) = self.find_suspect(&bytes[at..]) {
@@ -183,13 +158,4 @@ impl Style {
 fn hex_escape(unit: u16) -> [u8; 6] {
     let digit = |shift: u16| b"0123456789abcdef"[usize::from(unit >> shift & 15)];
     [b'\\', b'u', digit(12), digit(8), digit(4), digit(0)]
-}
-
-/// JSON is decoded four levels deep, so a lifted string gets one level more than it had. That shows only if a
-/// backslash outlives three rounds of unescaping: as one of eight in a row, or written in hex.
-fn may_nest_four_deep(text: &[u8]) -> bool {
-    memchr::memchr_iter(b'\\', text).any(|at| match &text[at + 1..] {
-        [b'u', b'0', b'0', b'2'..=b'7', ..] | [b'x', b'2'..=b'7', ..] => true,
-        rest => rest.starts_with(&[b'\\'; 7]),
-    })
 }

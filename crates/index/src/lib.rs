@@ -6,6 +6,7 @@ pub mod directory;
 mod form;
 mod io;
 mod keep;
+mod lift;
 mod merge;
 mod model;
 mod names;

@@ -1,15 +1,20 @@
 //! Sorts uniform hashes of a known width.
 //!
 //! General radix sorts take a pass for each byte. Digits of up to twelve bits halve that, and still fit the CPU's cache.
+//! Dense numbers are not sorted at all, but marked in a bitmap and read off it.
 
 const MAX_DIGIT_BITS: u32 = 12;
 const DIGITS: usize = 1 << MAX_DIGIT_BITS;
+/// Numbers are dense if there is one for every so many values.
+const DENSE: usize = 32;
+const MAX_BITMAP: usize = 1 << 22;
 
 /// Buffers for sorting.
 #[derive(Default)]
 pub(crate) struct Sorter {
     spare: Vec<u32>,
     counts: Vec<[u32; DIGITS]>,
+    bitmap: Vec<u64>,
 }
 
 impl Sorter {
@@ -17,10 +22,35 @@ impl Sorter {
     pub fn sort_distinct(&mut self, numbers: &mut Vec<u32>, bits: u32) {
         match numbers.len() {
             0..256 => numbers.sort_unstable(),
+            len if 1u64 << bits <= (DENSE * len).min(MAX_BITMAP) as u64 => return self.mark(numbers, bits),
             _ if bits <= 2 * MAX_DIGIT_BITS => self.sort::<2>(numbers, bits),
             _ => self.sort::<3>(numbers, bits),
         }
         dedup(numbers);
+    }
+
+    fn mark(&mut self, numbers: &mut Vec<u32>, bits: u32) {
+        self.bitmap.clear();
+        self.bitmap.resize((1usize << bits).div_ceil(64), 0);
+        numbers.iter().for_each(|&number| self.bitmap[number as usize / 64] |= 1 << (number % 64));
+        // Eight are written whatever a word holds, since a branch on each bit would often be mispredicted.
+        numbers.extend_from_slice(&[0; 8]);
+        let mut len = 0;
+        for (mut word, first) in self.bitmap.iter().copied().zip((0..).step_by(64)) {
+            let mut at = len;
+            len += word.count_ones() as usize;
+            loop {
+                for number in &mut numbers[at..at + 8] {
+                    *number = first + word.trailing_zeros();
+                    word &= word.wrapping_sub(1);
+                }
+                at += 8;
+                if word == 0 {
+                    break;
+                }
+            }
+        }
+        numbers.truncate(len);
     }
 
     fn sort<const PASSES: usize>(&mut self, numbers: &mut Vec<u32>, bits: u32) {

@@ -19,7 +19,7 @@ use crate::segment::{
 };
 use crate::tail::{GAP, Piece, TermIds};
 use crate::term::{CONTEXT, Lead, Term};
-use crate::{Keep, Output, Result, Segment, Tail, Written};
+use crate::{Keep, Output, Result, Segment, Tail, Written, merge_memory};
 
 const UNPLACED: u32 = u32::MAX;
 /// Positions that are handled between two chances to pause.
@@ -80,7 +80,7 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
     };
     let segments = kept.len().div_ceil(keep.max_spans.max(1) as usize);
     for spans in kept.chunks(kept.len().div_ceil(segments.max(1)).max(1)) {
-        written.segments.push(sealer.segment(spans, out).await?);
+        written.segments.push(sealer.segment(spans, keep, out).await?);
     }
     Ok(written)
 }
@@ -143,7 +143,7 @@ struct Layout {
 
 impl<'a> Sealer<'a> {
     /// `spans` are in order of key.
-    async fn segment(&mut self, spans: &[u32], out: &mut impl Output) -> Result<(Segment, Directory)> {
+    async fn segment(&mut self, spans: &[u32], keep: &Keep, out: &mut impl Output) -> Result<(Segment, Directory)> {
         let tokens = keys_at_most(self.tail, spans.len());
         let mut writer = SegmentWriter::new(out, Keys::within(tokens, keys_memory(tokens)));
         let by_trace = self.rows_by_trace(spans).await;
@@ -178,7 +178,10 @@ impl<'a> Sealer<'a> {
         self.terms.drain(..).for_each(|term| self.counts[term as usize] = 0);
         self.origins.clear();
         self.fields.clear();
-        writer.finish(&fields, origins.len() as u32).await
+        let can_be_merged = |segment: &Segment| {
+            segment.spans <= keep.max_spans / 2 && merge_memory(&[segment.clone(), segment.clone()]) <= keep.memory
+        };
+        writer.finish(&fields, origins.len() as u32, can_be_merged).await
     }
 
     /// The rows with each trace's together, oldest first. Traces that end last come first, as in a merge, so the

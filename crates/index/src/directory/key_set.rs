@@ -30,7 +30,8 @@ pub struct KeySet {
     /// Of each bucket, the next 32 bits of the hashes that are not in a run.
     pending: Vec<Vec<u32>>,
     spilled: Vec<Spilled>,
-    rarity: u32,
+    /// It may be lowered at any time.
+    pub rarity: u32,
     /// The bytes that each bucket may take.
     share: usize,
     /// How many hashes a bucket is likely to get at most.

@@ -15,6 +15,9 @@ use crate::{Output, Result};
 /// For each section: a segment seems to hold about one absent key in two to this power. A run of four only has to
 /// sift the segments that hold its triples, so a few bits are enough.
 const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
+/// The same for a segment that waits to be merged. A team has only a few of those, so a search meets fewer false
+/// positives among them than it does among thousands of the others.
+const INTERIM_RARITY: [u32; SECTIONS] = [12, 6, 4, 3];
 /// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
 const BUDGET: [usize; SECTIONS] = [384 << 10, 640 << 10, 1024 << 10, 1024 << 10];
 /// The least scale leaves room for a section in which every bit is set.
@@ -115,6 +118,11 @@ impl Keys {
     /// Notes that the segment holds a value of this field.
     pub fn add_field(&mut self, name: &str) {
         self.sets[0].insert(&mut [Key::field(name).hash]);
+    }
+
+    /// Makes the filter coarser and a third smaller, for a segment that waits to be merged.
+    pub fn make_interim(&mut self) {
+        self.sets.iter_mut().zip(INTERIM_RARITY).for_each(|(set, rarity)| set.rarity = rarity);
     }
 
     /// Writes the filter as a new object: a directory of one column.

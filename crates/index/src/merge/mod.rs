@@ -132,6 +132,6 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     let rows = census.fingerprints.len() as u32;
     Fingerprint::write_all(census.fingerprints, &mut writer).await?;
     let (fields, origins) = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
-    written.segments.push(writer.finish(&fields, origins).await?);
+    written.segments.push(writer.finish(&fields, origins, |_| false).await?);
     Ok(written)
 }

@@ -99,6 +99,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
     pub async fn spent(&mut self, nanos: usize) -> Result<()> {
         if self.tables.pending.len() >= PART {
             self.send().await?;
+            self.tables.pending.reserve(PART + PART / 8);
         }
         self.pace.spent(nanos + std::mem::take(&mut self.tables.nanos)).await;
         Ok(())
@@ -110,8 +111,13 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         self.out.write(part.into()).await
     }
 
-    /// Ends the segment with its fields and footer, and then writes its filter.
-    pub async fn finish(mut self, fields: &NameList, origins: u32) -> Result<(Segment, Directory)> {
+    /// Ends the segment with its fields and footer, and then writes its filter, which is coarser if it `is_interim`.
+    pub async fn finish(
+        mut self,
+        fields: &NameList,
+        origins: u32,
+        is_interim: impl FnOnce(&Segment) -> bool,
+    ) -> Result<(Segment, Directory)> {
         let mut names = Vec::new();
         fields.write(&mut names);
         fields.iter().for_each(|field| self.keys.add_field(field));
@@ -130,6 +136,9 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         };
         self.send().await?;
         let segment = Segment { object: self.out.finish().await?, ..self.tables.segment };
+        if is_interim(&segment) {
+            self.keys.make_interim();
+        }
         Ok((segment, self.keys.write(self.out).await?))
     }
 }

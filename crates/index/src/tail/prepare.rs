@@ -16,6 +16,7 @@ use super::{Batch, Prepared, SpanEntry, Tail, Text, Texts, Values};
 use crate::budget::{Pace, heap};
 use crate::codec::put_len;
 use crate::form::{Form, Style};
+use crate::lift::lift;
 use crate::names::{NameList, Names};
 use crate::recipe::{SKELETON, Skeleton};
 
@@ -193,7 +194,7 @@ impl<'a> Preparer<'a> {
             let quoted = &value[string.clone()];
             let hash = xxh3_128_with_seed(quoted.as_bytes(), self.known.hasher.hash_one(1));
             let known = self.known.strings.get(&hash).map(|known| known.style);
-            let lifted = if known.is_none() { Style::lift(quoted) } else { None };
+            let lifted = if known.is_none() { lift(quoted) } else { None };
             let style = known.unwrap_or(lifted.as_ref().map(|(_, style)| *style));
             self.pace.spent(50 + quoted.len() / if known.is_some() { 4 } else { 1 }).await;
             self.add_between(&value[from..string.start], from == 0, closes, style).await;

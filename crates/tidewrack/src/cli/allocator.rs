@@ -6,10 +6,15 @@
 
 use std::{ffi::c_long, fs::File, io, os::unix::fs::FileExt, thread, time::Duration};
 
-use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set};
+use libmimalloc_sys::{
+    mi_collect, mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_remap_threshold, mi_option_set,
+    mi_option_t,
+};
 
-/// mimalloc multiplies this by four.
-const USUAL_DELAY_MS: c_long = 250;
+/// mimalloc multiplies this by four. What one seal frees should still be there for the next.
+const USUAL_DELAY_MS: c_long = 2_500;
+/// A block of this many KiB gets memory of its own from the system, and gives it back at once. A tail's are smaller.
+const HUGE_KIB: c_long = 96 << 10;
 /// How fast a busy node can touch new memory, in bytes a millisecond. It sets how soon to look again.
 const FASTEST_GROWTH: u64 = 4 << 20;
 
@@ -17,12 +22,14 @@ const FASTEST_GROWTH: u64 = 4 << 20;
 pub fn keep_under(limit: u64) -> io::Result<()> {
     let statm = File::open("/proc/self/statm")?;
     resident(&statm)?;
+    set(mi_option_arena_purge_immediate_size, HUGE_KIB);
+    set(mi_option_remap_threshold, HUGE_KIB);
     let (tight, critical) = (limit - limit / 8, limit - limit / 14);
     let watch = move || {
         while let Ok(before) = resident(&statm) {
             purge(before > tight);
             let now = resident(&statm).unwrap_or(before);
-            set_delay(if now > critical { 0 } else { USUAL_DELAY_MS });
+            set(mi_option_purge_delay, if now > critical { 0 } else { USUAL_DELAY_MS });
             thread::sleep(Duration::from_millis((tight.saturating_sub(now) / FASTEST_GROWTH).clamp(5, 250)));
         }
     };
@@ -44,7 +51,7 @@ fn purge(all: bool) {
 }
 
 #[allow(unsafe_code, reason = "the allocator's C interface")]
-fn set_delay(millis: c_long) {
-    // SAFETY: it stores one number, which the allocator reads afresh each time that it frees pages.
-    unsafe { mi_option_set(mi_option_purge_delay, millis) }
+fn set(option: mi_option_t, value: c_long) {
+    // SAFETY: it stores one number, which the allocator reads afresh each time that it needs it.
+    unsafe { mi_option_set(option, value) }
 }
