@@ -156,6 +156,9 @@ pub async fn drop_sealed(core: Arc<Core>) {
             _ => Vec::new(),
         };
         sealed.extend(join_all(groups.into_iter().map(sealed_in)).await.into_iter().flatten());
+        // A writer that had no write to learn of the new segments from would load their fingerprints during the next.
+        let teams: BTreeSet<_> = sealed.iter().map(|&stream| team_of(stream)).collect();
+        teams.into_iter().for_each(|team| core.refresh_checker(team));
         core.writing.couriers.lock().retain(|_, courier| Arc::strong_count(courier) > 1);
         core.trim_tails();
         core.views.forget_idle();
