@@ -33,3 +33,4 @@ pub use node::Node;
 pub use peer::Service;
 pub use read::TraceReader;
 pub use rescue::restore;
+pub use write::Packed;

@@ -58,6 +58,28 @@ impl<O: Output> Output for Deferring<O> {
 mod tests {
     use super::*;
 
+    struct Bin(usize);
+
+    impl Output for Bin {
+        async fn write(&mut self, bytes: Bytes) -> index::Result<()> {
+            self.0 += bytes.len();
+            Ok(())
+        }
+
+        async fn finish(&mut self) -> index::Result<Object> {
+            Ok(Object { id: 0, len: self.0 as u64 })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_merge_stops_at_its_next_write_until_it_may_go_on() {
+        let deferring = watch::Sender::new(true);
+        let mut out = Deferring(Bin(0), deferring.subscribe());
+        assert!(tokio::time::timeout(CREDIT, out.write("lost".into())).await.is_err());
+        deferring.send_replace(false);
+        assert!(out.write("ab".into()).await.is_ok() && out.0.0 == 2);
+    }
+
     #[test]
     fn merges_stand_aside_for_a_short_overload_and_get_most_of_a_long_one() {
         let mut credit = Credit(CREDIT);

@@ -15,6 +15,7 @@ use tidewrack_engine::{Class, Work};
 use tidewrack_index::{Fingerprints, pause};
 use tidewrack_spans::SpanKey;
 
+use super::cpu_if;
 use crate::{
     fault::{Fault, Outcome},
     ledger::{Advice, Copy, Sealed, TeamId, Version, View},
@@ -30,6 +31,8 @@ const SHARE_AHEAD: usize = 4;
 /// loading thousands at once would take the store's requests from the searches that also find the caches empty.
 const CATCH_UP: usize = 16;
 const READS_AT_ONCE: usize = 64;
+/// So many looks at fingerprints take less than the hop to the CPU pool.
+const FEW_PROBES: usize = 256;
 
 /// Segments that hold every copy saved up to `through`. They need not be the newest.
 struct Checker {
@@ -128,11 +131,15 @@ impl Core {
             let loaded = stream::iter(segments).map(|sealed| self.fingerprints(sealed, work)).buffered(READS_AT_ONCE);
             let prints: Vec<_> = loaded.boxed().try_collect().await?;
             let (ranges, shared): (Vec<_>, _) = (segments.iter().map(|sealed| covered(sealed)).collect(), keys.clone());
-            let suspects = work.run(async move {
-                let mut suspects = Vec::<Vec<usize>>::new();
+            let suspects = cpu_if(segments.len() * keys.len() > FEW_PROBES, work, async move {
+                let (mut suspects, mut probes) = (Vec::<Vec<usize>>::new(), 0);
                 for (prints, range) in prints.iter().zip(ranges) {
                     suspects.push(range.filter(|&at| prints.may_hold(&shared[at])).collect());
-                    pause().await;
+                    probes += 1 + shared.len();
+                    if probes > FEW_PROBES {
+                        probes = 0;
+                        pause().await;
+                    }
                 }
                 suspects
             });

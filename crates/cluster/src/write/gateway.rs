@@ -19,6 +19,7 @@ use tokio::{
 };
 
 use super::{
+    Packed, cpu_if,
     split::{self, PART_BYTES, Piece},
     uploads,
     writer::Write,
@@ -64,6 +65,8 @@ struct Attempt {
     caller: Caller,
     work: Work,
     gate: Arc<Gate>,
+    /// The request as it came, until that turns out not to be one part.
+    packed: Option<Packed>,
     request: u64,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
@@ -80,7 +83,15 @@ impl Node {
     }
 
     /// Saves all of the spans or none. On success, a majority of replicas has them on disk and searches find them.
-    pub async fn ingest(&self, caller: &Caller, work: &Work, mut spans: Vec<Span>) -> Result<()> {
+    ///
+    /// `packed` is the request that they were parsed from, if it is at hand in that form.
+    pub async fn ingest(
+        &self,
+        caller: &Caller,
+        work: &Work,
+        mut spans: Vec<Span>,
+        packed: Option<Packed>,
+    ) -> Result<()> {
         if spans.is_empty() {
             return self.0.view_for(caller).await.map(drop).map_err(Error::from);
         }
@@ -89,7 +100,7 @@ impl Node {
         let spent = work.arrived().elapsed().min(uploads::PATIENCE + work.stats().queued);
         let usual = Instant::now() + PATIENCE.saturating_sub(spent);
         let deadline = usual + Duration::from_secs((bytes / SLOWEST.0 + spans.len() / SLOWEST.1) as u64);
-        let spans = cpu_if(spans.len() > 256, work, move || {
+        let spans = cpu_if(spans.len() > 256, work, async move {
             split::settle(&mut spans);
             Arc::new(spans)
         });
@@ -97,7 +108,7 @@ impl Node {
         let saved = timeout_at(deadline, async {
             tokio::select! {
                 biased;
-                saved = self.0.save(caller, work, &spans) => saved,
+                saved = self.0.save(caller, work, &spans, packed) => saved,
                 fault = self.0.majority_lost(caller.team, usual), if deadline > usual => Err(fault),
             }
         });
@@ -109,11 +120,6 @@ impl Node {
         self.0.metrics.saved_spans.inc_by(spans.len() as u64);
         Ok(())
     }
-}
-
-/// Small steps are cheaper than the hop to the CPU pool.
-async fn cpu_if<T: Send + 'static>(large: bool, work: &Work, step: impl FnOnce() -> T + Send + 'static) -> T {
-    if large { work.run(async move { step() }).await } else { step() }
 }
 
 impl Core {
@@ -140,7 +146,13 @@ impl Core {
         }
     }
 
-    async fn save(self: &Arc<Self>, caller: &Caller, work: &Work, spans: &Arc<Vec<Span>>) -> Outcome<()> {
+    async fn save(
+        self: &Arc<Self>,
+        caller: &Caller,
+        work: &Work,
+        spans: &Arc<Vec<Span>>,
+        packed: Option<Packed>,
+    ) -> Outcome<()> {
         let gate = self.gate(caller.team);
         if gate.closed_until.lock().is_some_and(|until| Instant::now() < until) {
             return Err(Refusal::Backlog.into());
@@ -158,6 +170,7 @@ impl Core {
                 caller: *caller,
                 work: work.clone(),
                 gate: gate.clone(),
+                packed: packed.clone(),
                 request,
                 staged: false,
                 again,
@@ -191,11 +204,13 @@ impl Attempt {
         let usable = writers.get(..fit.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
         let (slots, shared) = (split::slots(&placement, usable, &advice), spans.clone());
         let part_spans = self.core.config.part_spans;
-        let pieces = cpu_if(spans.len() > 256, &self.work, move || split::split(&shared, &slots, part_spans)).await;
+        let pieces =
+            cpu_if(spans.len() > 256, &self.work, async move { split::split(&shared, &slots, part_spans) }).await;
 
         // One record of a million identities would stall the group's other teams, and a slow request could never
         // pass a floor that keeps rising. Staging answers both.
         let bytes: usize = pieces.iter().map(|piece| piece.bytes).sum();
+        self.packed.take_if(|packed| pieces.len() > 1 || !packed.is_mostly(bytes));
         let request = self.request;
         if spans.len() > part_spans || bytes > 2 * PART_BYTES {
             self.staged = true;
@@ -234,7 +249,6 @@ impl Attempt {
             advice: self.gate.advice.lock().clone(),
             staged: self.staged.then_some(self.request),
             again: self.again,
-            inflated: None,
         };
         let spans = Arc::new(piece.spans.iter().map(|&at| spans[at as usize].clone()).collect());
         let first = writers.iter().position(|node| *node == piece.slot.node).unwrap_or(0);
@@ -262,7 +276,7 @@ impl Attempt {
     /// slow writer would turn away the requests of all the others.
     async fn write_at(&self, node: &Addr, write: Write, spans: &Arc<Vec<Span>>) -> Outcome<Part> {
         let (began, bytes, before) = (Instant::now(), write.bytes, self.work.stats().queued);
-        let outcome = self.core.write_at(node, write, spans, &self.work).await;
+        let outcome = self.core.write_at(node, write, spans, self.packed.as_ref(), &self.work).await;
         let waited = match &outcome {
             Ok((_, stages)) => stages.waited(),
             Err(Fault::Final(Error::Overloaded(wait))) => began.elapsed().max(*wait),

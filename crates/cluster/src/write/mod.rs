@@ -11,6 +11,7 @@ mod pressure;
 mod replica;
 mod split;
 mod uploads;
+mod wire;
 mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -18,7 +19,9 @@ use std::{collections::BTreeMap, sync::Arc};
 pub use duplicates::sealed_copies;
 use parking_lot::Mutex;
 pub use replica::Holds;
+use tidewrack_engine::Work;
 use tidewrack_mesh::Addr;
+pub use wire::Packed;
 
 use crate::{ledger::TeamId, node::Core};
 
@@ -41,8 +44,13 @@ pub struct Writing {
     pub balance: balance::Balance,
 }
 
+/// Small steps are cheaper than the hop to the CPU pool.
+async fn cpu_if<T: Send + 'static>(large: bool, work: &Work, step: impl Future<Output = T> + Send + 'static) -> T {
+    if large { work.run(step).await } else { step.await }
+}
+
 pub fn start(core: &Arc<Core>) {
-    core.serve::<writer::Write>();
+    core.serve::<writer::Forward>();
     core.serve::<replica::Append>();
     core.serve::<Holds>();
     core.keep_running(extent::retire_when_due(core.clone()));

@@ -92,3 +92,25 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
     }
     pieces
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn span(id: u8, bytes: usize) -> Span {
+        let mut body = [&[0x0a, 16][..], &[1; 16], &[0x12, 8], &[id; 8], &[0x2a]].concat();
+        body.extend([bytes as u8 | 0x80, (bytes >> 7) as u8 | 0x80, (bytes >> 14) as u8]);
+        body.resize(body.len() + bytes, b'x');
+        Span::new(Arc::default(), body.into()).expect("it is a span with a long name")
+    }
+
+    #[test]
+    fn a_large_span_does_not_share_a_lane_with_small_ones() {
+        let slot = Slot { node: "a".into(), lane: 1 };
+        let spans = [span(1, 20_000), span(2, 1_500_000), span(3, 900_000)];
+        let pieces = split(&spans, std::slice::from_ref(&slot), 100);
+        let lane_of = |at| &pieces.iter().find(|piece| piece.spans.contains(&at)).expect("every span is in one").slot;
+        assert_eq!([lane_of(0), lane_of(2)], [&slot; 2]);
+        assert!(lane_of(1).node == slot.node && lane_of(1).lane != slot.lane);
+    }
+}

@@ -1,7 +1,6 @@
 //! Writes one part of a request to one of its team's open extents.
 
 use std::{
-    net::SocketAddr,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -10,13 +9,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Work};
 use tidewrack_mesh::Addr;
-use tidewrack_spans::otlp::{self, Span};
+use tidewrack_spans::otlp::Span;
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore, oneshot},
     time::{Instant, timeout},
 };
 
-use super::extent::{Claim, Own};
+use super::{
+    cpu_if,
+    extent::{Claim, Own},
+    wire::{self, Form, Packed},
+};
 use crate::{
     Error,
     fault::{Fault, Outcome},
@@ -30,8 +33,8 @@ use crate::{
 const TURN_PATIENCE: (Duration, usize) = (Duration::from_millis(1_500), 8 << 20);
 /// The memory for parts that arrive compressed.
 const INFLATING_BYTES: usize = 64 << 20;
-/// Long enough to reach the same history in a part's previous span.
-const WIRE_WINDOW_LOG: u32 = 22;
+/// A step on fewer bytes takes less than the hop to the CPU pool.
+const SMALL_PART: usize = 256 << 10;
 
 /// Parts go through a lane one at a time, into its open extent.
 pub type Lane = Arc<tokio::sync::Mutex<Option<Arc<Own>>>>;
@@ -45,7 +48,7 @@ impl Default for Inflating {
     }
 }
 
-/// Asks a writer to take the spans in the payload, which is an OTLP request.
+/// What a writer is told of a part.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
     pub team: TeamId,
@@ -55,8 +58,6 @@ pub struct Write {
     /// The staged request that the part belongs to.
     pub staged: Option<u64>,
     pub again: bool,
-    /// The payload's length after decompression, if it is compressed.
-    pub inflated: Option<usize>,
 }
 
 /// Where a part's time at its writer went, in order.
@@ -88,40 +89,33 @@ struct Appended {
     stages: Stages,
 }
 
-impl Call for Write {
+/// Asks a writer to take the spans in the payload.
+#[derive(Serialize, Deserialize)]
+pub struct Forward(Write, Form);
+
+impl Call for Forward {
     const SERVICE: Service = Service::Write;
     type Reply = (Part, Stages);
 
     async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let _place = core.let_in((self.team, self.lane), self.advice.width, self.bytes)?;
-        let (work, inflated) = (core.engine.work(self.team, Class::Ingest), self.inflated);
+        let Self(write, form) = self;
+        let _place = core.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
+        let work = core.engine.work(write.team, Class::Ingest);
         // Small parts are covered by the slack in the budgets, and must not queue behind a flood of large ones.
-        let large = inflated.filter(|&bytes| bytes > 1 << 20).map_or(0, |bytes| bytes.min(INFLATING_BYTES));
+        let large = form.inflated().filter(|&bytes| bytes > 1 << 20).map_or(0, |bytes| bytes.min(INFLATING_BYTES));
         let _memory = if large > 0 { core.writing.inflating.0.acquire_many(large as u32).await.ok() } else { None };
-        let spans = work.run(async move {
-            let protobuf = match inflated {
-                Some(bytes) => zstd::bulk::decompress(&payload, bytes).map_err(Fault::elsewhere)?.into(),
-                None => payload,
-            };
-            otlp::parse(protobuf).map(|request| Arc::new(request.spans)).map_err(Fault::elsewhere)
-        });
-        let spans = spans.await?;
-        Ok((core.unless_cut_off(self.team, core.write(self, &spans, &work)).await?, Vec::new()))
+        let spans = Arc::new(work.run(async move { wire::unpack(form, payload) }).await?);
+        Ok((core.unless_cut_off(write.team, core.write(write, &spans, &work)).await?, Vec::new()))
     }
-}
-
-fn compress(protobuf: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut compressor = zstd::bulk::Compressor::new(1)?;
-    compressor.window_log(WIRE_WINDOW_LOG)?;
-    compressor.compress(protobuf)
 }
 
 impl Core {
     pub(super) async fn write_at(
         self: &Arc<Self>,
         node: &Addr,
-        mut write: Write,
+        write: Write,
         spans: &Arc<Vec<Span>>,
+        packed: Option<&Packed>,
         work: &Work,
     ) -> Outcome<(Part, Stages)> {
         if *node == self.me {
@@ -129,18 +123,13 @@ impl Core {
             let work = self.engine.work(write.team, Class::Ingest);
             return self.write(write, spans, &work).await;
         }
-        // Loopback moves a byte for less CPU than compressing it takes; a real link does not.
-        let remote = !node.as_str().parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
-        let shared = spans.clone();
-        let message = work.run(async move {
-            let mut payload = otlp::encode(&shared);
-            if remote && payload.len() > 4 << 10 {
-                write.inflated = Some(payload.len());
-                payload = compress(&payload).map_err(Fault::elsewhere)?;
-            }
-            Outcome::Ok(frame(&write, payload))
+        let (shared, compress) = (spans.clone(), wire::is_remote(node));
+        let packed = packed.filter(|_| compress).cloned();
+        let message = cpu_if(packed.as_ref().is_none_or(|packed| packed.len() > SMALL_PART), work, async move {
+            let (form, payload) = packed.map_or_else(|| wire::pack(&shared, compress), |packed| Ok(packed.into()))?;
+            Outcome::Ok(frame(&Forward(write, form), payload))
         });
-        let ((part, stages), _) = self.send::<Write>(node, message.await?).await?;
+        let ((part, stages), _) = self.send::<Forward>(node, message.await?).await?;
         if part.spans.len() == spans.len() { Ok((part, stages)) } else { Err(Fault::garbled()) }
     }
 
@@ -154,7 +143,7 @@ impl Core {
         self.writing.balance.wrote(write.team, write.bytes);
         let (shared, began) = (spans.clone(), Instant::now());
         let check = async {
-            let identities = work.run(async move {
+            let identities = cpu_if(write.bytes > SMALL_PART || spans.len() > 256, work, async move {
                 let version = |span: &Span| Version { end: span.end, digest: span.digest().to_le_bytes() };
                 let mut identities: Vec<_> = shared.iter().map(|span| (span.key, version(span))).collect();
                 identities.sort_unstable_by_key(|(key, _)| *key);
@@ -216,35 +205,33 @@ impl Core {
     ) {
         let (own, held, began) = (claim.own.clone(), claim.held.clone(), Instant::now());
         // The tail is locked for writing only in short steps, so that its searches never wait for a large span.
-        let tail = held.tail.clone();
+        let (core, shared) = (self.clone(), (own.clone(), held.tail.clone()));
         let added = work.run(async move {
+            let (own, tail) = shared;
             let (prepared, record) = tail.read().await.prepare(&spans).await;
-            let mut tail = tail.write().await;
-            tail.add(prepared);
-            (tail.batches() - 1, record)
-        });
-        let (batch, record) = added.await;
-        let cut = Instant::now();
-        let indexed = async {
-            let tail = held.tail.clone();
-            work.run(async move {
-                while !tail.write().await.index_some() {
-                    tidewrack_index::pause().await;
-                }
-            })
-            .await;
-            let tail = held.tail.read().await;
-            self.weigh(&held, &tail);
-            if self.is_full(&own, &tail) {
-                self.retire(&own);
-                *lane = None;
+            drop(spans);
+            let batch = {
+                let mut tail = tail.write().await;
+                tail.add(prepared);
+                tail.batches() - 1
+            };
+            let cut = Instant::now();
+            let replicated = tokio::spawn(async move { (core.replicate(&own, batch, record).await, cut.elapsed()) });
+            while !tail.write().await.index_some() {
+                tidewrack_index::pause().await;
             }
-            drop((tail, lane));
-            cut.elapsed()
-        };
-        let replicated = async { (self.replicate(&own, batch, record).await, cut.elapsed()) };
+            (batch, cut, replicated)
+        });
+        let (batch, cut, replicated) = added.await;
+        let (indexing, tail) = (cut.elapsed(), held.tail.read().await);
+        self.weigh(&held, &tail);
+        if self.is_full(&own, &tail) {
+            self.retire(&own);
+            *lane = None;
+        }
+        drop((tail, lane));
         // The reply waits for both, so a committed batch is always searchable on its writer.
-        let ((outcome, replicating), indexing) = futures::join!(replicated, indexed);
+        let (outcome, replicating) = replicated.await.unwrap_or_else(|error| (Err(Fault::elsewhere(error)), indexing));
         claim.finish(outcome.is_ok().then_some(batch));
         if outcome.is_err() {
             self.retire(&own);

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tidewrack_cluster::{Caller, Error, Node, Result, Scope, SearchReply, SearchRequest};
+use tidewrack_cluster::{Caller, Error, Node, Packed, Result, Scope, SearchReply, SearchRequest};
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::Filter;
 use tidewrack_spans::{TraceId, otlp::Span, query::Query};
@@ -33,6 +33,10 @@ pub struct Clients {
 impl Clients {
     pub fn teams(&self) -> usize {
         self.keys.borrow().len()
+    }
+
+    pub fn key(&self, team: usize) -> String {
+        self.keys.borrow()[team].clone()
     }
 
     pub fn history(&self, team: usize) -> RefMut<'_, History> {
@@ -91,7 +95,7 @@ impl World {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send,
     {
-        let key = self.clients.keys.borrow()[team].clone();
+        let key = self.clients.key(team);
         let authenticate = async move |node: Node| node.authenticate(&key, Scope::Full).await;
         let caller = self.in_time(via, class, authenticate).await?.unwrap();
         let request = async move |node: Node| {
@@ -125,9 +129,12 @@ impl World {
         let (number, sent) = (self.clients.history(team).writes.len(), self.now());
         let spans = [&[Version::marker(number as u64, self.sim.now().as_nanos() as u64)], spans].concat();
         let origin = Arc::default();
-        let request = spans.iter().map(|span| span.span(&origin)).collect();
+        let request: Vec<_> = spans.iter().map(|span| span.span(&origin)).collect();
+        // Every other client compresses.
+        let plain = tidewrack_spans::otlp::encode(&request);
+        let packed = Packed::new(zstd::bulk::compress(&plain, 1).unwrap(), plain.len()).filter(|_| number % 2 == 0);
         self.clients.history(team).writes.push(Write { spans, sent, acknowledged: NEVER });
-        let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request).await;
+        let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request, packed).await;
         let saved = self.request((team, via), Class::Ingest, ingest).await.map(Result::unwrap).is_some();
         tracing::debug!(team, number, saved, "a write to {} ended", via.addr);
         if saved {

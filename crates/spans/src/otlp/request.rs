@@ -234,7 +234,8 @@ pub fn encode(spans: &[Span]) -> Vec<u8> {
         |run: &[Span]| run[0].origin.scope.len() + run.iter().map(|s| field_len(s.body.len())).sum::<usize>();
     let group_len =
         |run: &[Span]| run[0].origin.resource.len() + by_scope(run).map(scope_len).map(field_len).sum::<usize>();
-    let mut out = Vec::with_capacity(by_resource(spans).map(group_len).map(field_len).sum());
+    // With room for the header of a message between nodes, so that adding it copies nothing.
+    let mut out = Vec::with_capacity(by_resource(spans).map(group_len).map(field_len).sum::<usize>() + 512);
     for group in by_resource(spans) {
         put_header(&mut out, GROUPS, group_len(group));
         out.extend_from_slice(&group[0].origin.resource);

@@ -63,13 +63,14 @@ pub fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> Result<()> {
-    let cores = match &command {
-        Command::Node(args) => args.cores(),
+    let threads = match &command {
+        // Computing is the pool's. More threads for the sockets would spend their time waking each other.
+        Command::Node(args) => args.cores().div_ceil(2),
         Command::Store(_) | Command::Import(_) => process::cores(),
         _ => 1,
     };
     process::prepare();
-    let runtime = runtime(cores)?;
+    let runtime = runtime(threads)?;
     let outcome = runtime.block_on(async {
         match command {
             Command::Demo(args) => demo::run(args).await,
@@ -90,8 +91,8 @@ fn run(command: Command) -> Result<()> {
     outcome
 }
 
-fn runtime(cores: usize) -> io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(cores).thread_name("io").enable_all().build()
+fn runtime(threads: usize) -> io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name("io").enable_all().build()
 }
 
 /// Parses an option whose values are the words that the HTTP API uses.

@@ -9,6 +9,7 @@ mod placement;
 mod resends;
 mod snapshots;
 mod storage;
+mod writes;
 
 use std::{rc::Rc, time::Duration};
 

@@ -36,7 +36,8 @@ fn a_check_against_old_segments_is_rejected() {
     let rejected = play_every_cast(calm(), async |world, [writer, other, _]| {
         world.save_via(&writer, &[span(1)]).await;
         world.flush().await;
-        wait(1_000).await;
+        // A holder looks at the team's segments again when it notices the seal, which must be before the cut.
+        wait(7_000).await;
         world.isolate(&writer);
         world.save_via(&other, &[span(2)]).await;
         world.flush_via(&other).await;

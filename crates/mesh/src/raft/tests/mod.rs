@@ -8,6 +8,7 @@ mod random;
 mod recovery;
 mod service;
 mod storage;
+mod traffic;
 
 /// The seeds to run: `count` of them, or the range in `RAFT_SEEDS`, such as `0..5000`.
 fn seeds(count: u64) -> std::ops::Range<u64> {

@@ -46,8 +46,13 @@ impl Compression {
     }
 }
 
-/// `hold` covers the input, and afterwards the output.
-pub async fn decompress(compression: Compression, input: Vec<u8>, work: &Work, hold: &mut Hold) -> Result<Vec<u8>> {
+/// `hold` covers the input, and afterwards the output. After one pass it covers both, and the input is returned too.
+pub async fn decompress(
+    compression: Compression,
+    input: Vec<u8>,
+    work: &Work,
+    hold: &mut Hold,
+) -> Result<(Vec<u8>, Option<Vec<u8>>)> {
     let input_len = input.len();
     let mut decoder = Decoder::new(compression, input);
     let (mut output, mut len, mut keeping) = (Vec::with_capacity((8 * input_len).min(ONE_PASS_BYTES)), 0, true);
@@ -67,7 +72,7 @@ pub async fn decompress(compression: Compression, input: Vec<u8>, work: &Work, h
             hold.ensure(work, fixed + STEP, fixed).await?;
         }
         match done {
-            true if keeping => return Ok(output),
+            true if keeping => return Ok((output, Some(decoder.input().take()))),
             true => break,
             false => pause().await,
         }
@@ -82,7 +87,7 @@ pub async fn decompress(compression: Compression, input: Vec<u8>, work: &Work, h
         decoder.input().free_spent();
         pause().await;
     }
-    Ok(output)
+    Ok((output, None))
 }
 
 enum Decoder {

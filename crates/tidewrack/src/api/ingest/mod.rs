@@ -11,7 +11,7 @@ mod receive;
 
 use axum::{Router, http::HeaderMap, routing::post};
 use bytes::Bytes;
-use tidewrack_cluster::Node;
+use tidewrack_cluster::{Node, Packed};
 use tidewrack_engine::Work;
 use tidewrack_index::pause;
 use tidewrack_spans::otlp::{self, JsonReader, Parser};
@@ -69,8 +69,8 @@ fn memory_for(len: usize) -> usize {
 async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold: Hold) -> Result<ExportResponse> {
     let inner = work.clone();
     let decoding = async move { decode(body, format, &inner, &mut hold).await.map(|request| (request, hold)) };
-    let (request, _hold) = work.run(decoding).await?;
-    team.node().ingest(&team.caller, work, request.spans).await?;
+    let ((request, packed), _hold) = work.run(decoding).await?;
+    team.node().ingest(&team.caller, work, request.spans, packed).await?;
     let partial_success = request.cause.map(|cause| PartialSuccess {
         rejected_spans: request.rejected as i64,
         error_message: format!("invalid spans were not saved; the first cause: {cause}"),
@@ -78,9 +78,17 @@ async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold:
     Ok(ExportResponse { partial_success })
 }
 
-async fn decode(mut body: Vec<u8>, format: Format, work: &Work, hold: &mut Hold) -> Result<otlp::Request> {
+async fn decode(
+    mut body: Vec<u8>,
+    format: Format,
+    work: &Work,
+    hold: &mut Hold,
+) -> Result<(otlp::Request, Option<Packed>)> {
+    let mut packed = None;
     if let Some(compression) = format.compression {
-        body = decompress::decompress(compression, body, work, hold).await?;
+        let (output, input) = decompress::decompress(compression, body, work, hold).await?;
+        let input = input.filter(|_| compression == Compression::Zstd && !format.json);
+        (packed, body) = (input.and_then(|input| Packed::new(input, output.len())), output);
     }
     let buffer = body.len();
     if format.json {
@@ -114,7 +122,7 @@ async fn decode(mut body: Vec<u8>, format: Format, work: &Work, hold: &mut Hold)
             hold.ensure(work, need + extra, buffer + parser.memory()).await?;
         }
         match request {
-            Some(request) => return Ok(request),
+            Some(request) => return Ok((request, packed)),
             None => pause().await,
         }
     }

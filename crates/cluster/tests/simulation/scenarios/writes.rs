@@ -1,0 +1,159 @@
+//! What a write costs in calls and in time, and what becomes of one that finds no room.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use tidewrack_cluster::{Node, Scope};
+use tidewrack_engine::Class;
+use tidewrack_mesh::Addr;
+use tokio::time::Instant;
+
+use super::*;
+
+/// Counts the calls that carry log records, by the node that they go to.
+fn count_appends(world: &World) -> Arc<Mutex<BTreeMap<Addr, usize>>> {
+    let calls = Arc::<Mutex<BTreeMap<_, _>>>::default();
+    let counted = calls.clone();
+    world.sim.intercept(move |message| {
+        if is(message, Service::Append) && !message.is_reply && message.from != message.to {
+            *counted.lock().unwrap().entry(message.to.clone()).or_default() += 1;
+        }
+        Verdict::Pass
+    });
+    calls
+}
+
+/// The bytes of log records on a machine's disk.
+fn journal_bytes(world: &World, machine: &Machine) -> usize {
+    let files = world.sim.disk(&machine.addr).files();
+    files.iter().filter(|(path, _)| path.starts_with("journal/")).map(|(_, content)| content.len()).sum()
+}
+
+#[test]
+fn holders_that_no_acknowledgment_waits_for_get_every_record_in_fewer_calls() {
+    play(5, calm(), async |world| {
+        let (gateway, calls) = (world.any(), count_appends(world));
+        for id in 1..=40 {
+            world.save_via(&gateway, &[span(id)]).await;
+        }
+        wait(200).await;
+        let calls: Vec<_> = calls.lock().unwrap().values().copied().collect();
+        assert!(calls.len() == 4 && calls.iter().sum::<usize>() < 4 * 40 * 7 / 8, "{calls:?}");
+        let held: Vec<_> = world.machines().iter().map(|machine| journal_bytes(world, machine)).collect();
+        assert!(held.iter().all(|&bytes| bytes == held[0]), "{held:?}");
+    });
+}
+
+#[test]
+fn a_write_is_not_kept_waiting_by_any_two_holders_and_survives_any_two() {
+    for (one, other) in (0..5).flat_map(|one| (0..one).map(move |other| (one, other))) {
+        play(5, calm(), async |world| {
+            world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Put && path.starts_with("data"));
+            let (gateway, machines) = (world.any(), world.machines());
+            let timed = async |id| {
+                let began = Instant::now();
+                assert!(world.write(TEAM, &gateway, &[span(id)]).await);
+                began.elapsed()
+            };
+            timed(1).await;
+            let usual = timed(2).await;
+            wait(200).await;
+            let stuck = [one, other].map(|at| machines[at].addr.clone());
+            world.sim.intercept(move |message| {
+                only_if(is(message, Service::Append) && stuck.contains(&message.to), Verdict::Hold)
+            });
+            let took = timed(3).await;
+            assert!(took < usual + Duration::from_millis(60), "{took:?} against {usual:?}");
+
+            // Of the three that have it, one is left.
+            for machine in (0..5).filter(|at| ![one, other].contains(at)).take(2).map(|at| &machines[at]) {
+                world.sim.crash(&machine.addr);
+            }
+            assert_eq!(world.spans().await, [1, 2, 3].map(span));
+        });
+    }
+}
+
+#[test]
+fn no_acknowledgment_from_two_holders_of_five() {
+    for reached in 0..5 {
+        play(5, calm(), async |world| {
+            let addr = world.machines()[reached].addr.clone();
+            world.sim.intercept(move |message| {
+                only_if(is(message, Service::Append) && message.to != addr && message.to != message.from, Verdict::Lose)
+            });
+            assert!(!world.write(TEAM, &world.any(), &[span(1)]).await);
+            assert_eq!(world.spans().await, []);
+        });
+    }
+}
+
+#[test]
+fn a_compressed_request_goes_to_its_writer_as_it_came_and_is_settled_there_alike() {
+    let forwarded = play_every_cast(calm(), async |world, [gateway, _, _]| {
+        let calls = Arc::new(Mutex::new(Vec::new()));
+        let seen = calls.clone();
+        world.sim.intercept(move |message| {
+            if is(message, Service::Write) && !message.is_reply {
+                seen.lock().unwrap().push(message.body.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()));
+            }
+            Verdict::Pass
+        });
+        // Under 4 KB, which the gateway would not compress itself.
+        let mut spans: Vec<_> = (1..=20).rev().map(span).collect();
+        spans.insert(3, finished(span(5)));
+        assert!(world.write(TEAM, &gateway, &spans).await);
+        let expected: Vec<_> = (1..=20).map(|id| if id == 5 { finished(span(id)) } else { span(id) }).collect();
+        assert_eq!(world.spans().await, expected);
+        calls.lock().unwrap().clone()
+    });
+    assert!(forwarded.contains(&vec![true]) && forwarded.iter().all(|calls| calls.len() <= 1), "{forwarded:?}");
+}
+
+/// The client's check of the five seconds is what fails otherwise.
+#[test]
+fn a_request_with_extra_time_for_its_size_is_refused_as_soon_without_a_majority() {
+    let saved = play_every_cast(calm(), async |world, [gateway, _, _]| {
+        world.save_via(&gateway, &[span(1)]).await;
+        world.sim.intercept(|message| only_if(is(message, Service::Write) && message.is_reply, Verdict::Hold));
+        let lose_majority = async {
+            wait(500).await;
+            world.sim.intercept(|message| match is(message, Service::TeamGroups) {
+                true => Verdict::Lose,
+                false => only_if(is(message, Service::Write) && message.is_reply, Verdict::Hold),
+            });
+        };
+        let spans: Vec<_> = (2..20_002).map(span).collect();
+        let (saved, ()) = tokio::join!(world.write(TEAM, &gateway, &spans), lose_majority);
+        saved
+    });
+    assert!(saved.contains(&false), "only a gateway that is the writer itself is done in time");
+}
+
+#[test]
+fn an_upload_that_finds_the_door_full_is_kept_for_a_while() {
+    play(3, calm(), async |world| {
+        let key = world.clients.key(TEAM);
+        let upload = async move |node: Node| {
+            let caller = node.authenticate(&key, Scope::Write).await.unwrap();
+            let mut inside = Vec::new();
+            while let Ok(work) = node.engine().admit(caller.team, Class::Ingest).await {
+                inside.push(work);
+            }
+            let began = Instant::now();
+            assert!(node.admit_upload(&caller).await.is_err());
+            let kept = began.elapsed();
+            assert!((2_000..=2_600).contains(&kept.as_millis()), "{kept:?}");
+
+            let make_room = async {
+                wait(1_900).await;
+                drop(inside);
+            };
+            let (admitted, ()) = tokio::join!(node.admit_upload(&caller), make_room);
+            assert!(admitted.unwrap().arrived().elapsed() >= Duration::from_millis(1_900), "its wait still counts");
+        };
+        world.any().ask(upload).await.unwrap();
+    });
+}
