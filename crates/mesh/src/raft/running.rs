@@ -38,6 +38,8 @@ const DEPARTURE_MS: u64 = 4;
 const CROWD: usize = 4;
 /// The queries that may wait for one read barrier.
 const WAITING_QUERIES: usize = 8192;
+/// A log that has not been purged for this long has this part of the usual limit, or it would grow for an hour.
+const SLOW_LOG: (Duration, usize) = (Duration::from_secs(60), 32);
 
 type Barrier = oneshot::Sender<Result<(), Refusal>>;
 
@@ -191,6 +193,7 @@ impl<M: Machine> Running<M> {
             }
         };
         let beat = async {
+            let mut purged = Instant::now();
             loop {
                 let beats = epoch.elapsed().as_millis() as u64 / HEARTBEAT_MS;
                 sleep_until(epoch + Duration::from_millis((beats + 1) * HEARTBEAT_MS)).await;
@@ -200,7 +203,7 @@ impl<M: Machine> Running<M> {
                 } else {
                     self.complaints.lock().clear();
                 }
-                self.compact().await?;
+                self.compact(&mut purged).await?;
             }
         };
         let ended: Result<(), Refusal> = tokio::select! {
@@ -213,20 +216,25 @@ impl<M: Machine> Running<M> {
 
     /// Purges the log if a snapshot allows that, or else takes one, once the log is too heavy. The limit grows with
     /// the state, so that snapshots write at most about twice what the log does.
-    async fn compact(&self) -> Result<(), Refusal> {
+    async fn compact(&self, purged: &mut Instant) -> Result<(), Refusal> {
         let (snapshot, applied) = self.metrics(|metrics| {
             metrics.running_state.clone().map(|()| (metrics.snapshot.index(), metrics.last_applied.index()))
         })?;
         let (weight, limit, purge_point) = self.store.read(|held| {
             let unapplied: usize = held.log.range(applied.next_index()..).map(weight).sum();
             self.backlog.store(unapplied > PROPOSAL_BYTES, Ordering::Relaxed);
-            let limit = self.log_bytes.max(held.snapshot_bytes / 2);
+            let (least, most) = match purged.elapsed() < SLOW_LOG.0 {
+                true => (self.log_bytes, usize::MAX),
+                false => (self.log_bytes / SLOW_LOG.1, self.log_bytes),
+            };
+            let limit = (held.snapshot_bytes / 2).clamp(least, most);
             // The rest is kept so that a follower that is a little behind needs no snapshot.
             let heavy = snapshot.filter(|_| held.log.weight() > limit);
-            (held.log.weight(), limit, heavy.and_then(|upto| held.log.purge_point(upto, self.log_bytes / 4)))
+            (held.log.weight(), limit, heavy.and_then(|upto| held.log.purge_point(upto, least / 4)))
         });
         if let Some(upto) = purge_point {
             self.raft.trigger().purge_log(upto).await?;
+            *purged = Instant::now();
         } else if weight > limit && applied > snapshot {
             self.raft.trigger().snapshot().await?;
         }

@@ -174,6 +174,21 @@ fn the_log_stays_short_and_a_late_follower_gets_a_snapshot_in_chunks() {
 }
 
 #[test]
+fn a_log_that_grows_slowly_is_folded_long_before_its_limit() {
+    Sim::run(6, async |sim| {
+        let cluster = Cluster::found(sim.clone(), 3, 3).await;
+        for number in 0..8 {
+            let command = (number, vec![0; 200].into());
+            cluster.on(0, |groups| async move { groups.propose(GROUP, command).await }).await.unwrap();
+        }
+        for (wait, short) in [(30_000, false), (31_000, true)] {
+            pass_ms(wait).await;
+            assert_eq!(sim.disk(&addr(0)).files()["7.log"].len() < 1_000, short);
+        }
+    });
+}
+
+#[test]
 fn voters_move_while_serving_and_the_removed_drop_their_copies() {
     Sim::run(7, async |sim| {
         let cluster = Cluster::found(sim, 1, 7).await;
