@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tidewrack_engine::Class;
 use tidewrack_index::Tail;
 use tokio::{
-    sync::{Notify, OwnedRwLockReadGuard, RwLock, Semaphore},
+    sync::{Notify, OwnedRwLockReadGuard, OwnedSemaphorePermit, RwLock, Semaphore},
     time::{Instant, timeout},
 };
 
@@ -47,6 +47,10 @@ pub struct Held {
     memory: AtomicUsize,
 }
 
+/// A tail that is in use can't be dropped. So one that was built when memory is short comes with its turn to be built,
+/// and the next is built only once its user lets go of both.
+pub type InTurn = (OwnedRwLockReadGuard<Tail>, Option<OwnedSemaphorePermit>);
+
 struct Entry {
     held: Arc<Held>,
     used: Instant,
@@ -58,13 +62,13 @@ pub struct Tails {
     pub budget: usize,
     entries: Mutex<BTreeMap<u128, Entry>>,
     freed: Notify,
-    replays: Semaphore,
+    replays: Arc<Semaphore>,
 }
 
 impl Tails {
     pub fn new(budget: usize) -> Self {
         // A tail that is being built can't be dropped, so only as many are as the budget has room for.
-        let replays = Semaphore::new((budget >> 26).clamp(2, 16));
+        let replays = Arc::new(Semaphore::new((budget >> 26).clamp(2, 16)));
         Self { budget, entries: Mutex::default(), freed: Notify::new(), replays }
     }
 
@@ -153,11 +157,16 @@ impl Core {
         extent: u64,
         batches: u32,
     ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
+        Ok(self.tail_in_turn(team, extent, batches).await?.0)
+    }
+
+    /// The same for a caller that wants many at once, and has reserved no memory for them.
+    pub async fn tail_in_turn(self: &Arc<Self>, team: TeamId, extent: u64, batches: u32) -> Outcome<InTurn> {
         let stream = stream(team, extent);
         let held = self.tails.entry(stream, false);
         let tail = held.tail.clone().read_owned().await;
         if tail.indexed_batches() >= batches {
-            return Ok(tail);
+            return Ok((tail, None));
         }
         drop(tail);
         if self.journal.len(stream) < batches {
@@ -167,18 +176,13 @@ impl Core {
         tokio::spawn(self.clone().replay(stream, held, batches)).await.map_err(Fault::elsewhere)?
     }
 
-    async fn replay(
-        self: Arc<Self>,
-        stream: u128,
-        held: Arc<Held>,
-        batches: u32,
-    ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
+    async fn replay(self: Arc<Self>, stream: u128, held: Arc<Held>, batches: u32) -> Outcome<InTurn> {
         let work = self.engine.work(team_of(stream), Class::Search);
         let mut tail = held.tail.clone().write_owned().await;
         if tail.indexed_batches() >= batches {
-            return Ok(tail.downgrade());
+            return Ok((tail.downgrade(), None));
         }
-        let _turn = self.tails.replays.acquire().await;
+        let turn = self.tails.replays.clone().acquire_owned().await.ok();
         self.metrics.tail_replays.inc();
         while tail.indexed_batches() < batches {
             let is_behind = tail.batches() < batches;
@@ -200,6 +204,6 @@ impl Core {
             tail = replayed.await?;
             self.weigh(&held, &tail);
         }
-        Ok(tail.downgrade())
+        Ok((tail.downgrade(), turn.filter(|_| self.metrics.tail_bytes.get() as usize > self.tails.budget / 2)))
     }
 }

@@ -25,10 +25,13 @@ use crate::{ledger::TeamId, node::Core};
 
 /// Hedges that one node has under way at most, so that they can't double the load of a cluster that is slow all over.
 const HEDGES: usize = 16;
+/// Marks that one node's searches have on their way to searchers at most, unless one needs more. Each takes 48 bytes.
+const MARKS: usize = 400_000;
 
 /// The read path's state on one node.
 pub struct Reading {
     hedges: Semaphore,
+    marks: Semaphore,
     /// Hashes of fields that a team is known to have sent.
     known_fields: Mutex<BTreeSet<(TeamId, u64)>>,
     routes: route::Routes,
@@ -39,6 +42,7 @@ impl Default for Reading {
     fn default() -> Self {
         Self {
             hedges: Semaphore::new(HEDGES),
+            marks: Semaphore::new(MARKS),
             known_fields: Mutex::default(),
             routes: route::Routes::default(),
             warming: warm::Queue::default(),

@@ -37,6 +37,7 @@ const QUICKLY: Duration = Duration::from_millis(1_200);
 impl Snapshot {
     pub async fn scatter(&self, operation: Operation, sources: &[u32]) -> Outcome<Told> {
         self.read.lock().extend(sources.iter().filter(|&&source| source < self.segments()));
+        let _room = self.room_for_marks(sources).await;
         let targets = sources.iter().map(|&source| self.target(source, Vec::new())).collect();
         self.gather(operation, targets).await
     }

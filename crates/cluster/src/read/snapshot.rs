@@ -12,9 +12,13 @@ use std::{
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
 use tidewrack_index::{Filter, Order, Place};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{Instant, sleep, timeout_at},
+};
 
 use super::{
+    MARKS,
     catalog::Searchers,
     searcher::{Operation, Question, Stored, Target},
 };
@@ -30,6 +34,8 @@ use crate::{
 /// Planning again stops after this long, unless the team's layout keeps changing.
 const PATIENCE: Duration = Duration::from_millis(1_500);
 const REPLANS: usize = 8;
+/// A search's place at the door covers this many marks.
+const FEW_MARKS: usize = 4_096;
 /// Time enough for a group to replace its leader.
 const ELECTION: Duration = Duration::from_secs(1);
 /// A request meets several waits, each with a limit of its own. Together they must leave time to refuse within five seconds.
@@ -180,6 +186,18 @@ impl Snapshot {
             operation,
             past: self.work.past(),
         })
+    }
+
+    /// Waits until these sources' marks may be copied. Only a mass of replacements leaves enough of them to matter.
+    pub async fn room_for_marks(&self, sources: &[u32]) -> Option<SemaphorePermit<'_>> {
+        let view = Some(&self.current.view).filter(|view| view.marks.len() > FEW_MARKS)?;
+        let marks: usize = sources.iter().map(|&source| view.marks_within(self.bounds(source)).count()).sum();
+        self.core
+            .reading
+            .marks
+            .acquire_many(Some(marks.min(MARKS)).filter(|&marks| marks > FEW_MARKS)? as u32)
+            .await
+            .ok()
     }
 
     pub fn target(&self, source: u32, places: Vec<Place>) -> Arc<Target> {
