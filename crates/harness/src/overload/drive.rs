@@ -26,6 +26,7 @@ pub struct Pace {
 #[derive(Debug, Default)]
 pub struct Tally {
     seconds: f64,
+    sent: usize,
     /// In milliseconds.
     answered: Vec<f64>,
     refused: Vec<f64>,
@@ -46,9 +47,9 @@ impl Tally {
         self.served / self.seconds
     }
 
-    /// Requests a second that ended in any way.
+    /// Requests a second that were sent.
     pub fn offered(&self) -> f64 {
-        (self.served + (self.refused.len() + self.broken) as f64) / self.seconds
+        self.sent as f64 / self.seconds
     }
 
     /// How many were refused or broken.
@@ -95,6 +96,7 @@ pub async fn drive(client: &Client, load: &Arc<Load>, pace: Pace, lead_in: Durat
         let room = pace.width - in_flight.len();
         let due = pace.rate.map_or(number + room, |rate| (start.elapsed().as_secs_f64() * rate) as usize + 1);
         for number in (number..due).take(room) {
+            tally.sent += usize::from(counting);
             let (client, load) = (client.clone(), load.clone());
             in_flight.spawn(async move {
                 let sent = Instant::now();

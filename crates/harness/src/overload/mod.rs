@@ -47,13 +47,15 @@ pub enum Scenario {
     Huge,
     /// Spans of 64 MiB are saved, sent again, searched and read.
     Largest,
-    /// A trace of a million spans is saved and sealed. Then every node is sent all of it at once, twice: as it was, and
-    /// with later end times.
+    /// A trace of a million spans is saved and sealed. Then every node is sent all of it at once, as it was and with
+    /// later end times: by that team, and by a team for each node.
     Resends,
     /// Small requests inflate to gigabytes, or to millions of spans.
     Bombs,
     /// The store is down while spans keep coming.
     Outage,
+    /// Requests crowd one node while the store is silent, and then while the other nodes are. Each must end in 5 s.
+    Unavailable,
     /// 900 teams write at once.
     Teams,
 }
@@ -93,7 +95,7 @@ pub struct Options {
 }
 
 /// Runs the scenarios and prints their figures. A wrong answer, a lost span, a dead node or one over its memory limit
-/// is an error. Times are only reported.
+/// is an error. Times are only reported, apart from the 5 s of `unavailable`.
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let bench = Bench::open(&options.setup, &options.recipe, None).await?;
     bench.settle().await?;

@@ -14,14 +14,14 @@ use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Scenario;
 use super::drive::Pace;
 use super::loads::{Exports, Load, Searches, TraceReads};
 use super::trials::Stage;
 use super::watch::peak_during;
-use crate::client::{Call, Client, Export, PATIENCE, Search, Team};
+use crate::client::{Call, Client, Export, Failure, PATIENCE, Search, Team};
 use crate::commands::{exact::require_same, ingest::lone_span};
 use crate::feed::{self, Feed, Shape, Source};
 use crate::figures::{self, mb, spread};
@@ -58,6 +58,7 @@ pub async fn run(stage: &Stage<'_>, scenario: Scenario) -> anyhow::Result<()> {
         Scenario::Resends => resends(stage).await,
         Scenario::Bombs => bombs(stage).await,
         Scenario::Outage => outage(stage).await,
+        Scenario::Unavailable => unavailable(stage).await,
         Scenario::Teams => {
             let writers = Writers::start(stage, 900, 30_000_000).await?;
             stage.beside(async { Ok(()) }).await?;
@@ -276,22 +277,31 @@ async fn resends(stage: &Stage<'_>) -> anyhow::Result<()> {
     let start = Instant::now();
     feed::send_all(&cluster.client, &team, &spans, Shape { in_flight: 8, ..Shape::BULK }).await?;
     println!("  saved in {:.1?}, in requests of 1 MB", start.elapsed());
-    // Only the finished copies last as long as this.
-    let finished = Search { min_duration_ms: Some(2), ..Search::count("step") };
-    for (state, longer, expected) in [("as it was", 0, 0), ("with later end times", 1_000_000, spans.len() as u64)] {
+    let others = try_join_all(cluster.nodes().iter().map(|_| stage.new_team())).await?;
+    let same = vec![team; others.len()];
+    for (state, teams, millis) in [
+        ("sent again as it was", &same, 1),
+        ("saved by other teams", &others, 1),
+        ("sent again with later ends", &same, 2),
+        ("the other teams' too", &others, 2),
+    ] {
         cluster.settle().await?;
-        spans.iter_mut().for_each(|record| record.span.end_time_unix_nano += longer);
-        let (call, start) = (Call::export(&team, &block_in_place(|| Export::new(&spans, false))), Instant::now());
-        let resend =
-            async |node| cluster.client.staying_with(node).call(&call, 10 * PATIENCE, 10 * PATIENCE).await.result;
-        let (saved, peak) = peak_during(cluster, try_join_all((0..cluster.nodes().len()).map(resend))).await;
-        let took = start.elapsed();
+        spans.iter_mut().for_each(|it| it.span.end_time_unix_nano = it.span.start_time_unix_nano + millis * 1_000_000);
+        let (export, start) = (block_in_place(|| Export::new(&spans, false)), Instant::now());
+        let all = spans.len() as u64;
+        let send = async |(node, team)| {
+            let client = cluster.client.staying_with(node);
+            client.call(&Call::export(team, &export), 10 * PATIENCE, 10 * PATIENCE).await.result?;
+            for (millis, expected) in [(0, all), (millis, all), (millis + 1, 0)] {
+                let search = Search { min_duration_ms: Some(millis), ..Search::count("step") };
+                let total = client.search(team, &search).await.result?.total;
+                ensure!(total == Some(expected), "{total:?} spans last {millis} ms or more, and not {expected}");
+            }
+            Ok(())
+        };
+        let (saved, peak) = peak_during(cluster, try_join_all(teams.iter().enumerate().map(send))).await;
+        println!("  {state}: {:.1?}, with a peak of {} MiB", start.elapsed(), peak >> 20);
         saved?;
-        for (search, expected) in [(&Search::count(""), spans.len() as u64), (&finished, expected)] {
-            let total = cluster.client.search(&team, search).await.result?.total;
-            ensure!(total == Some(expected), "{total:?} spans were found, and not {expected}");
-        }
-        println!("  sent again {state}: saved in {took:.1?}, with a peak of {} MiB", peak >> 20);
     }
     cluster.settle().await.map(drop)
 }
@@ -318,6 +328,43 @@ async fn outage(stage: &Stage<'_>) -> anyhow::Result<()> {
     stage.bench.cluster.flush().await?;
     println!("  all sealed {:.1} s after it ended", ended.elapsed().as_secs_f64());
     stage.verify(&load).await
+}
+
+async fn unavailable(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let (cluster, client) = (&stage.bench.cluster, stage.client().staying_with(0));
+    let searches = Searches::load(&stage.bench.teams, incident(stage, 1200, false)?);
+    let (small, large) = (fresh_spans(stage, 1, (10, 1000)).await?, fresh_spans(stage, 1, (1, 20_000_000)).await?);
+    let crowd = async |state: &str| {
+        let attempt = async |number: usize| {
+            let load = if number % 200 == 1 { &large } else { [&searches, &small][number % 2] };
+            sleep(Duration::from_millis(2 * number as u64)).await;
+            let sent = Instant::now();
+            match timeout(PATIENCE, load.attempt(&client, number)).await? {
+                Ok(_) => Ok(None),
+                Err(Failure::Refused { status, .. }) => Ok(Some((sent.elapsed(), status))),
+                Err(failure) => Err(anyhow::Error::from(failure)),
+            }
+        };
+        let refusals: Vec<_> = try_join_all((0..2400).map(attempt)).await?.into_iter().flatten().collect();
+        let unavailable = refusals.iter().filter(|(_, status)| *status == 503).count();
+        let slowest = refusals.iter().map(|(took, _)| *took).max().unwrap_or_default();
+        println!("  {state}: {} of 2400 refused, {unavailable} with 503, the slowest in {slowest:.2?}", refusals.len());
+        ensure!(slowest < Duration::from_secs(5), "a refusal took over 5 s");
+        Ok(refusals.len())
+    };
+    set_faults(stage, json!({"latency_ms": "20000"})).await?;
+    let refused = crowd("without the store").await;
+    set_faults(stage, json!({"latency_ms": stage.options.setup.latency_ms})).await?;
+    refused?;
+    let mut others = 1..cluster.nodes().len();
+    others.clone().try_for_each(|node| cluster.pause(node))?;
+    let refused = crowd("without a majority").await;
+    others.try_for_each(|node| cluster.resume(node))?;
+    ensure!(refused? == 2400, "a node answered without a majority");
+    for load in [&searches, &small, &large] {
+        stage.verify(load).await?;
+    }
+    Ok(())
 }
 
 /// New teams that all write steadily.

@@ -24,15 +24,22 @@ pub async fn peak_during<T>(cluster: &Cluster, future: impl Future<Output = T>) 
     }
 }
 
-/// Each node's resident memory after a rest, and how much of it is the cache, which is meant to fill up.
+/// Each node's resident memory after a rest, and what is left without the cache and the unsealed spans, which are
+/// meant to fill their shares.
 pub async fn resting_memory(cluster: &Cluster) -> anyhow::Result<String> {
     sleep(Duration::from_secs(3)).await;
     let mut nodes = Vec::new();
     for node in 0..cluster.nodes().len() {
         let metrics = cluster.client.call_at(node, &Call::get("/metrics", "")).await?;
-        let value = |line: &str| line.split_once("cache_bytes{cache=\"memory\"} ")?.1.parse::<f64>().ok();
-        let cache = String::from_utf8_lossy(&metrics).lines().find_map(value).unwrap_or(0.0) as u64;
-        nodes.push(format!("{} MiB with {} of cache", resident(cluster, node) >> 20, cache >> 20));
+        let value = |line: &str| {
+            let (name, value) = line.split_once(' ')?;
+            ["tidewrack_cache_bytes{cache=\"memory\"}", "tidewrack_tail_bytes"]
+                .contains(&name)
+                .then(|| value.parse::<f64>().ok())?
+        };
+        let (all, filled) =
+            (resident(cluster, node), String::from_utf8_lossy(&metrics).lines().filter_map(value).sum::<f64>());
+        nodes.push(format!("{} MiB ({} without cache and tails)", all >> 20, all.saturating_sub(filled as u64) >> 20));
     }
     Ok(nodes.join(", "))
 }
