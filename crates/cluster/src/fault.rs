@@ -49,6 +49,9 @@ impl From<Fault> for Error {
             Fault::Ledger(Refusal::NoKey | Refusal::NoTeam) => Self::Unauthorized("unknown API key".into()),
             Fault::Ledger(Refusal::Backlog) => Self::Overloaded(Duration::from_secs(1)),
             Fault::Ledger(Refusal::Repairing) => Self::Unavailable("the team is being repaired after a loss".into()),
+            Fault::Ledger(Refusal::TooManyDeleted) => Self::Unavailable(
+                "the ids of deleted traces fill the ledger's memory; raise --memory-limit, or use retention".into(),
+            ),
             other => Self::Unavailable(other.to_string()),
         }
     }

@@ -12,6 +12,7 @@ mod bucket;
 mod config;
 mod fault;
 mod ledger;
+mod ledger_memory;
 mod members;
 mod metrics;
 mod node;

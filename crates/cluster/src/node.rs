@@ -117,6 +117,7 @@ impl Node {
         write::start(&core);
         read::start(&core);
         upkeep::start(&core);
+        core.keep_running(crate::ledger_memory::make_room(core.clone()));
         Ok(Self(core))
     }
 

@@ -24,6 +24,8 @@ const BARRIER_PATIENCE: Duration = Duration::from_millis(3_500);
 const SLOW: Duration = Duration::from_millis(150);
 /// A view that nobody has asked for this long is dropped.
 const IDLE: Duration = Duration::from_secs(30 * 60);
+/// The same for a view with this many marks, which the ledger will soon be rid of.
+const HEAVY: (Duration, usize) = (Duration::from_secs(3), 20_000);
 
 /// A view, with what searches derive from its segments.
 #[derive(Clone, Default)]
@@ -58,7 +60,10 @@ impl Views {
     }
 
     pub fn forget_idle(&self) {
-        self.0.lock().retain(|_, (_, used)| used.elapsed() < IDLE);
+        let is_heavy = |slot: &Slot| {
+            slot.last.try_lock().is_ok_and(|last| last.iter().any(|(current, _)| current.view.marks.len() > HEAVY.1))
+        };
+        self.0.lock().retain(|_, (slot, used)| used.elapsed() < if is_heavy(slot) { HEAVY.0 } else { IDLE });
     }
 }
 

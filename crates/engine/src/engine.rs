@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -62,6 +62,7 @@ pub(crate) struct Parts {
     prefetch: Arc<Prefetch>,
     runtime: Handle,
     works: AtomicU64,
+    overdraft: AtomicUsize,
 }
 
 impl Engine {
@@ -97,6 +98,7 @@ impl Engine {
             reader,
             runtime,
             works: AtomicU64::new(0),
+            overdraft: AtomicUsize::new(0),
         })))
     }
 
@@ -108,6 +110,12 @@ impl Engine {
     /// How the memory limit is divided.
     pub fn shares(&self) -> Shares {
         self.0.shares
+    }
+
+    /// Says how much memory is in use beyond the shares that the engine leaves alone. The cache borrows that much less.
+    pub fn set_overdraft(&self, bytes: usize) {
+        self.0.reader.memory.lend(self.0.overdraft.swap(bytes, Relaxed));
+        self.0.reader.memory.give_way(bytes);
     }
 
     /// The CPU time that a class has used so far. An inline engine measures none.

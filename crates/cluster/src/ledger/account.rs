@@ -9,7 +9,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
-use super::{Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View, recent::Recent, spread::Spread};
+use super::{
+    Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View, commit::Context, paged::Paged, recent::Recent,
+    spread::Spread,
+};
 use crate::Scope;
 
 /// The floor trails sealing by this long, so that writers can load a new segment's fingerprints in the background.
@@ -23,10 +26,16 @@ const STAGE_EXPIRY_MS: u64 = 20_000;
 const MEMORY_MS: u64 = 10_000;
 /// Changes kept for nodes that are catching up: the most ever, and the most after a tick.
 const CHANGES_KEPT: (usize, usize) = (8_192, 128);
+/// A change with more marks than this is not kept once the team is idle, or not at all.
+const MARKS_KEPT: (usize, usize) = (1_000, 100_000);
+/// A team may always delete this many traces. Beyond that, its group's deleted ids may be so many times its allowance.
+const DELETED: (usize, u64) = (10_000, 8);
 /// Deletions that may wait to leave storage. Every search is sent all of them.
 pub const MAX_PURGING: usize = 50_000;
 /// Further than any counter advances in the part of a log that can be lost.
 const LEAP: u64 = 1 << 40;
+
+pub type Deleted = Paged<TraceId, ()>;
 
 /// A large request on its way in.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,7 +54,7 @@ pub struct Account {
     pub recent: Recent,
     pub staged: BTreeMap<u64, Staged>,
     /// Kept for good, so that a retry never revives a trace or a key.
-    pub deleted: Arc<BTreeSet<TraceId>>,
+    pub deleted: Deleted,
     pub revoked: Arc<BTreeSet<[u8; 32]>>,
     /// Requests that were applied lately, in two generations.
     pub applied: [Arc<BTreeSet<u64>>; 2],
@@ -71,7 +80,7 @@ impl Account {
 
     /// An account made from a checkpoint. That has no recent identities, so the team waits as it does after a loss,
     /// until its extents are sealed.
-    pub fn restored(mut view: View, deleted: Arc<BTreeSet<TraceId>>) -> Self {
+    pub fn restored(mut view: View, deleted: Deleted) -> Self {
         (view.jobs, view.staging) = Default::default();
         Arc::make_mut(&mut view.settings).lost.insert(view.sequence + 1);
         Self { view, deleted, ..Self::default() }
@@ -79,6 +88,9 @@ impl Account {
 
     pub fn change(&mut self, change: Change) {
         self.view.apply(&change);
+        if change.marks() > MARKS_KEPT.1 {
+            return self.changes.clear();
+        }
         if self.changes.len() == CHANGES_KEPT.0 {
             self.changes.pop_front();
         }
@@ -149,14 +161,19 @@ impl Account {
         Done::Plain
     }
 
-    pub fn delete(&mut self, key: &[u8; 32], trace: TraceId) -> Result<Done, Refusal> {
+    pub fn delete(&mut self, key: &[u8; 32], trace: TraceId, context: Context) -> Result<Done, Refusal> {
         self.check_key(key)?;
-        if self.view.purging.len() >= MAX_PURGING && !self.deleted.contains(&trace) {
+        if self.deleted.contains(&trace) {
+            return Ok(Done::Plain);
+        }
+        if self.view.purging.len() >= MAX_PURGING {
             return Err(Refusal::Backlog);
         }
-        if Arc::make_mut(&mut self.deleted).insert(trace) {
-            self.change(Change::Delete(trace));
+        if self.deleted.len() >= DELETED.0 && context.deleted >= context.allowance.saturating_mul(DELETED.1) {
+            return Err(Refusal::TooManyDeleted);
         }
+        self.deleted.insert(trace, ());
+        self.change(Change::Delete(trace));
         Ok(Done::Plain)
     }
 
@@ -188,7 +205,9 @@ impl Account {
         self.raise_floor(now);
         self.raise_cutoffs(tick, now);
         self.spread.tick(tick);
-        let keep = CHANGES_KEPT.1 + 4 * std::mem::take(&mut self.changes_since_tick);
+        let busy = std::mem::take(&mut self.changes_since_tick);
+        let heavy = busy == 0 && self.changes.iter().any(|change| change.marks() > MARKS_KEPT.0);
+        let keep = if heavy { 0 } else { CHANGES_KEPT.1 + 4 * busy };
         self.changes.drain(..self.changes.len().saturating_sub(keep));
     }
 

@@ -12,6 +12,8 @@ use super::{
 
 /// A team's writes are refused while it has more unsealed extents than this for each of its writers.
 const EXTENTS_PER_WRITER: usize = 24;
+/// A request that is larger than the allowance may be so many times that, if it is the only one.
+const OVERDRAFT: u64 = 3;
 
 /// What a commit needs to know of the group.
 #[derive(Clone, Copy)]
@@ -19,6 +21,14 @@ pub struct Context {
     pub clock: u64,
     /// The most identities and marks that this team may hold and still start a request.
     pub allowance: u64,
+    /// What all of the group's teams hold, and their deleted ids. Only commands that need them have them counted.
+    pub held: u64,
+    pub deleted: u64,
+}
+
+/// Whether there is room for a request of so many spans, beside the identities and marks that the group holds.
+fn fits(spans: u64, beside: u64, allowance: u64) -> bool {
+    spans <= allowance || (beside <= allowance && spans <= OVERDRAFT * allowance)
 }
 
 impl Account {
@@ -66,6 +76,9 @@ impl Account {
                 return Err(Refusal::Gone);
             }
             self.has_room(context)?;
+            if !fits(spans, context.held, context.allowance) {
+                return Err(Refusal::Backlog);
+            }
             self.change(Change::Staging(request, true));
         }
         let new = Staged { floor: self.floor, spans, touched: 0, parts: BTreeMap::new() };
@@ -73,6 +86,15 @@ impl Account {
         staged.touched = context.clock;
         staged.parts.extend(parts.into_iter().map(|part| ((part.extent, part.batch), part)));
         Ok(Done::Write(self.advice()))
+    }
+
+    /// Drops the staged requests that no longer fit. Groups learn of each other's only with a tick, so several may
+    /// have taken one at once. `held` is all that this group holds.
+    pub fn shed(&mut self, held: u64, allowance: u64) {
+        let unfit = self.staged.iter().filter(|(_, staged)| !fits(staged.spans, held - staged.spans, allowance));
+        for request in unfit.map(|(&request, _)| request).collect::<Vec<_>>() {
+            self.unstage(request);
+        }
     }
 
     pub fn unstage(&mut self, request: u64) -> Vec<Arc<Part>> {
@@ -126,6 +148,7 @@ impl Account {
             batches.push((part.extent, part.batch, content));
             self.recent.add(saved, part, &stood);
         }
+        marks.shrink_to_fit();
         self.change(Change::Commit(batches, marks));
         self.remember(request);
         Ok(Done::Write(self.advice()))

@@ -1,16 +1,16 @@
 //! A team group's state machine, and the part of it that is checkpointed to the object store.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, raft::Machine};
-use tidewrack_spans::TraceId;
 
 use super::{
-    Answer, Change, Command, Done, Held, Query, Refusal, TeamCommand, TeamId, Tick, View, account::Account,
+    Answer, Change, Command, Done, Held, Query, Refusal, TeamCommand, TeamId, Tick, View,
+    account::{Account, Deleted},
     commit::Context,
 };
 use crate::{
@@ -20,6 +20,8 @@ use crate::{
 
 /// How long the names of replaced objects are kept for the collector. What it misses, a sweep of the bucket finds.
 const RETIRED_MS: u64 = 5 * 60_000;
+/// So many ids of deleted traces take the memory of one identity.
+const DELETED_PER_IDENTITY: u64 = 6;
 
 /// The state of one team group. Cloning it is cheap.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -44,7 +46,7 @@ pub struct Ledger {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub durable: u64,
-    pub teams: Vec<(View, Arc<BTreeSet<TraceId>>)>,
+    pub teams: Vec<(View, Deleted)>,
 }
 
 impl Ledger {
@@ -84,6 +86,19 @@ impl Ledger {
         self.accounts.values().map(|account| (&account.view, account.held()))
     }
 
+    /// All that the group holds, in identities or their like.
+    pub fn weight(&self) -> u64 {
+        self.held() + self.deleted() / DELETED_PER_IDENTITY
+    }
+
+    fn held(&self) -> u64 {
+        self.views().map(|(_, held)| held).sum()
+    }
+
+    fn deleted(&self) -> u64 {
+        self.accounts.values().map(|account| account.deleted.len() as u64).sum()
+    }
+
     fn create_team(&mut self, name: String, nonce: u64) -> Result<Done, Refusal> {
         if let Some(&(team, first)) = self.names.get(&name) {
             // A team that never got a key is one whose creation failed halfway.
@@ -106,7 +121,12 @@ impl Ledger {
         if self.retired.front().is_some_and(|&(at, _)| at + RETIRED_MS < self.clock) {
             Arc::make_mut(&mut self.retired).retain(|&(at, _)| at + RETIRED_MS >= self.clock);
         }
-        self.allowance = fair_allowance(self.views().map(|(_, held)| held).collect(), tick.budget);
+        let budget = tick.budget - (self.deleted() / DELETED_PER_IDENTITY).min(tick.budget / 2);
+        self.allowance = fair_allowance(self.views().map(|(_, held)| held).collect(), budget);
+        let (held, allowance) = (self.held(), self.allowance);
+        if held > allowance {
+            self.edit_all(|account| account.shed(held, allowance));
+        }
     }
 
     /// Edits an account, and notes what that means for checkpoints and the collector.
@@ -129,7 +149,12 @@ impl Ledger {
     }
 
     fn team_command(&mut self, team: TeamId, command: TeamCommand) -> Result<Done, Refusal> {
-        let context = Context { clock: self.clock, allowance: self.allowance };
+        let (held, deleted) = match command {
+            TeamCommand::Stage { spans, .. } if spans > self.allowance => (self.held(), 0),
+            TeamCommand::Delete { .. } => (0, self.deleted()),
+            _ => (0, 0),
+        };
+        let context = Context { clock: self.clock, allowance: self.allowance, held, deleted };
         let ends_job = matches!(command, TeamCommand::Abort { .. } | TeamCommand::Finish { .. });
         let durable = self.durable;
         let outcome = self.edit(team, |account| match command {
@@ -153,7 +178,7 @@ impl Ledger {
             TeamCommand::Commit { request, key, parts, staged } => {
                 account.commit(request, &key, parts, staged, context)
             }
-            TeamCommand::Delete { key, trace } => account.delete(&key, trace),
+            TeamCommand::Delete { key, trace } => account.delete(&key, trace, context),
             TeamCommand::Begin(job) => account.begin(job),
             TeamCommand::Abort { job } => account.abort(job).map(|_| Done::Plain).ok_or(Refusal::Gone),
             TeamCommand::Finish { job, outputs } => account.finish(job, outputs),

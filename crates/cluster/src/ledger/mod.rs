@@ -7,6 +7,7 @@ mod account;
 mod commit;
 mod group;
 mod jobs;
+mod paged;
 mod recent;
 mod records;
 pub mod root;

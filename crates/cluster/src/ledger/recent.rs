@@ -79,9 +79,11 @@ impl Recent {
 
     /// Records the spans of a part that stood.
     pub fn add(&mut self, saved: u64, mut part: Arc<Part>, stood: &[bool]) {
-        if stood.contains(&false) {
-            let mut stood = stood.iter();
-            Arc::make_mut(&mut part).spans.retain(|_| stood.next() == Some(&true));
+        if stood.contains(&false) || !part.sealed.is_empty() {
+            let (part, mut stood) = (Arc::make_mut(&mut part), stood.iter());
+            part.spans.retain(|_| stood.next() == Some(&true));
+            part.spans.shrink_to_fit();
+            part.sealed = Vec::new();
         }
         if part.spans.len() >= RUN_SPANS {
             self.runs.push(Run { saved, part, filter: Arc::default() });

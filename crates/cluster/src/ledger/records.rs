@@ -211,6 +211,8 @@ pub enum Refusal {
     Backlog,
     /// The team waits for its marks to be repaired.
     Repairing,
+    /// The ids of deleted traces have all the memory that they may.
+    TooManyDeleted,
 }
 
 /// A question to a team group.

@@ -129,8 +129,9 @@ fn large_parts_are_settled_like_small_ones() {
     }
     team.save(extent, 500, version(6, 0)).unwrap();
     let view = team.view();
-    let of =
-        |span| view.marks.range((key(span), 0)..(key(span + 1), 0)).map(|(mark, &at)| (mark.1, at)).collect::<Vec<_>>();
+    let of = |span| {
+        view.marks.iter().filter(|(mark, _)| mark.0 == key(span)).map(|(mark, &at)| (mark.1, at)).collect::<Vec<_>>()
+    };
     assert_eq!(of(499), [(1, 3)]);
     assert_eq!(of(500), [(1, 3), (3, 4)]);
 }
@@ -289,11 +290,53 @@ fn deletions_wait_while_too_many_are_pending() {
 fn large_requests_are_staged_one_at_a_time() {
     let mut team = Team::new();
     team.wait(1, 0, 1_000);
-    let stage = |request| TeamCommand::Stage { request, spans: 5_000, parts: Vec::new() };
+    let stage = |request| TeamCommand::Stage { request, spans: 1_200, parts: Vec::new() };
     assert!(team.run(stage(1)).is_ok());
     assert_eq!(team.run(stage(2)), Err(Refusal::Backlog));
     team.run(TeamCommand::Unstage { request: 1 }).unwrap();
     assert!(team.run(stage(2)).is_ok());
+}
+
+#[test]
+fn a_request_far_over_the_allowance_waits_until_the_node_has_room() {
+    let mut team = Team::new();
+    let stage = TeamCommand::Stage { request: 1, spans: 5_000, parts: Vec::new() };
+    team.wait(1, 0, 1_000);
+    assert_eq!(team.run(stage.clone()), Err(Refusal::Backlog));
+    team.wait(1, 0, 2_000);
+    assert!(team.run(stage).is_ok());
+    for (budget, staging) in [(2_000, 1), (1_000, 0)] {
+        team.wait(1, 0, budget);
+        assert_eq!(team.view().staging.len(), staging);
+    }
+}
+
+#[test]
+fn deleted_ids_are_bounded_and_never_forgotten() {
+    let mut team = Team::new();
+    let delete = |number: u128| TeamCommand::Delete { key: KEY, trace: TraceId(number.to_be_bytes()) };
+    team.wait(1, 0, 2_000);
+    let deleted = (0..).take_while(|&number| team.run(delete(number)).is_ok()).count();
+    assert_eq!((deleted, team.run(delete(16_000))), (16_000, Err(Refusal::TooManyDeleted)));
+    assert!(team.run(delete(0)).is_ok() && team.view().deletions == 16_000);
+    team.wait(1, 0, 10_000);
+    assert!(team.run(delete(16_000)).is_ok());
+}
+
+#[test]
+fn changes_with_many_marks_are_not_kept() {
+    let mut team = Team::new();
+    let extent = team.open();
+    let mut replace = |end, spans| {
+        let since = Some(team.view().version);
+        let part = team.part(extent, (0..spans).map(|span| (key(span), version(end, 1))).collect());
+        team.commit(part).unwrap();
+        [0, 2].map(|seconds| {
+            team.wait(seconds, 0, u64::MAX);
+            matches!(team.ledger.answer(&Query::View { team: team.id, since }), Ok(Answer::Changes(_)))
+        })
+    };
+    assert_eq!([replace(1, 110_000), replace(2, 2_000), replace(3, 110_000)], [[true; 2], [true, false], [false; 2]]);
 }
 
 #[test]

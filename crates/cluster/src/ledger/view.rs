@@ -13,7 +13,7 @@ use tidewrack_index::{Mark, Object, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
-use super::TeamId;
+use super::{TeamId, paged::Paged};
 use crate::Scope;
 
 /// In place of a sequence number: the batch is committed, but none of its spans stood. So it needs no marks.
@@ -168,7 +168,7 @@ pub struct View {
     pub segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
     pub directories: Arc<BTreeMap<u128, Arc<Listing>>>,
     /// Replacements that the segment or extent holding the copy does not carry yet, as (key, saved) to replaced.
-    pub marks: Arc<BTreeMap<(SpanKey, u64), u64>>,
+    pub marks: Paged<(SpanKey, u64), u64>,
     /// Deleted traces that may still be stored, with the number of their deletion.
     pub purging: Arc<BTreeMap<TraceId, u64>>,
     /// Requests that are being staged, whose batches are worth waiting for.
@@ -189,6 +189,17 @@ pub enum Change {
     Delete(TraceId),
     /// The deletions up to this number have left storage.
     Purged(u64),
+}
+
+impl Change {
+    /// How many marks it adds or removes.
+    pub fn marks(&self) -> usize {
+        match self {
+            Self::Commit(_, marks) => marks.len(),
+            Self::Swap(swap) => swap.marks.len(),
+            _ => 0,
+        }
+    }
 }
 
 /// What leaves a view, and what enters in the same instant.
@@ -231,7 +242,11 @@ impl View {
     /// The copies of those traces that once stood are gone, and no job will apply the marks that named them.
     fn purged(&mut self, through: u64) {
         let gone = |trace| self.purging.get(&trace).is_some_and(|&number| number <= through);
-        Arc::make_mut(&mut self.marks).retain(|(key, saved), replaced| saved == replaced || !gone(key.trace));
+        for (mark, replaced) in self.marks.clone().iter() {
+            if mark.1 != *replaced && gone(mark.0.trace) {
+                self.marks.remove(mark);
+            }
+        }
         Arc::make_mut(&mut self.purging).retain(|_, number| *number > through);
     }
 
@@ -244,9 +259,7 @@ impl View {
             extent.saved[batch] = if content.spans == 0 { VOID } else { self.sequence };
             extent.content.add(content);
         }
-        if !marks.is_empty() {
-            Arc::make_mut(&mut self.marks).extend(marks.iter().map(|mark| ((mark.key, mark.saved), mark.replaced)));
-        }
+        marks.iter().for_each(|mark| self.marks.insert((mark.key, mark.saved), mark.replaced));
     }
 
     fn swap(&mut self, swap: &Swap) {
@@ -261,9 +274,7 @@ impl View {
         }
         segments.extend(swap.new_segments.iter().map(|sealed| (sealed.id(), sealed.clone())));
         directories.extend(swap.new_directories.iter().map(|listing| (listing.directory.object.id, listing.clone())));
-        for mark in &swap.marks {
-            Arc::make_mut(&mut self.marks).remove(&(mark.key, mark.saved));
-        }
+        swap.marks.iter().for_each(|mark| self.marks.remove(&(mark.key, mark.saved)));
     }
 
     /// Every batch up to this sequence number is in a segment.
@@ -275,10 +286,10 @@ impl View {
     pub fn marks_within(&self, bounds: Bounds) -> impl Iterator<Item = Mark> + '_ {
         let first = SpanKey { start: bounds.starts.0, ..SpanKey::default() };
         self.marks
-            .range((first, 0)..)
+            .starting_at(&(first, 0))
             .take_while(move |((key, _), _)| key.start <= bounds.starts.1)
             .filter(move |((_, saved), _)| (bounds.saved.0..=bounds.saved.1).contains(saved))
-            .map(|(&(key, saved), &replaced)| Mark { key, saved, replaced })
+            .map(|&((key, saved), replaced)| Mark { key, saved, replaced })
     }
 
     /// The deleted traces that a source written after `purged_through` deletions may hold, in order.

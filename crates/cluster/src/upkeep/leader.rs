@@ -16,11 +16,6 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_secs(1);
-/// What an identity or a mark takes in memory, with its share of the Raft log.
-const HELD_BYTES: usize = 110;
-/// A group may use this part of a node's memory for ledgers, although the node may host more groups: it takes a flood
-/// of tiny spans to fill one.
-const SHARE_OF_LEDGERS: usize = 4;
 
 pub async fn lead(core: Arc<Core>) {
     core.upkeep.formed.subscribe().wait_for(|&formed| formed).await.ok();
@@ -58,7 +53,7 @@ async fn tick(core: Arc<Core>, group: u32) {
             // A leader that was paused, or whose clock jumped, must not age everything at once.
             elapsed: began.elapsed().min(2 * TICK).as_millis() as u64,
             wall: (core.wall_clock)(),
-            budget: (core.engine.shares().ledger / SHARE_OF_LEDGERS / HELD_BYTES) as u64,
+            budget: core.ledger_budget(group),
             writer_rate: core.writer_rate(),
         };
         core.ledgers.propose(group, Command::Tick(tick)).await.ok();

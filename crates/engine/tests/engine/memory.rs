@@ -118,6 +118,20 @@ async fn a_waiter_that_leaves_takes_nothing_and_blocks_nobody() {
     assert!(work.reserve(usize::MAX).now_or_never().is_some());
 }
 
+#[tokio::test]
+async fn the_cache_gives_way_to_an_overdraft_while_it_lasts() {
+    let (engine, mut registry) = (engine(limits()), Registry::default());
+    engine.register(&mut registry);
+    let [usual, less, again] = [0, 100 * MIB, 0].map(|overdraft| {
+        engine.set_overdraft(overdraft);
+        let mut text = String::new();
+        encode(&mut text, &registry).unwrap();
+        let limit = text.lines().find_map(|line| line.strip_prefix("tidewrack_cache_limit_bytes{cache=\"memory\"} "));
+        limit.unwrap().parse::<f64>().unwrap() as usize
+    });
+    assert_eq!((usual - less, again), (100 * MIB, usual));
+}
+
 #[tokio::test(start_paused = true)]
 async fn waits_on_all_nodes_have_one_limit() {
     let (here, there, start) = (engine(limits()), engine(limits()), Instant::now());

@@ -1,0 +1,40 @@
+//! Shares a node's memory for ledgers among the groups that it hosts.
+//!
+//! A request is saved whole, so one of a million spans takes a ledger past its share until it is sealed. The cache makes
+//! room for that, and meanwhile the node's other groups take no such request.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+
+use crate::node::Core;
+
+/// What an identity or a mark takes in memory, with its share of the Raft log.
+const HELD_BYTES: u64 = 110;
+/// Snapshots on their way to disk, views and the marks that searches are sent can take that to so many times as much.
+const COPIES: u64 = 3;
+/// A group always has this part of the share, so that another's flood can't stop its teams.
+const LEAST_SHARE: u64 = 8;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+impl Core {
+    /// How many identities and marks these groups have on this node.
+    fn held_in(&self, groups: impl Iterator<Item = u32>) -> u64 {
+        groups.filter_map(|group| self.ledgers.local(group)).map(|ledger| ledger.weight()).sum()
+    }
+
+    /// How many a group may hold: what the others leave.
+    pub fn ledger_budget(&self, group: u32) -> u64 {
+        let share = self.engine.shares().ledger as u64 / HELD_BYTES;
+        let others = self.held_in((0..self.charter.groups).filter(|&other| other != group));
+        share.saturating_sub(others).max(share / LEAST_SHARE)
+    }
+}
+
+pub async fn make_room(core: Arc<Core>) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let bytes = core.held_in(0..core.charter.groups) * HELD_BYTES * COPIES;
+        core.engine.set_overdraft((bytes as usize).saturating_sub(core.engine.shares().ledger));
+    }
+}
