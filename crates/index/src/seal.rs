@@ -17,7 +17,7 @@ use crate::row::Row;
 use crate::segment::{
     Fingerprint, HolderWriter, RecipeWriter, RowWriter, SegmentWriter, Table, Tables, TermWriter, TextWriter,
 };
-use crate::tail::{GAP, Piece, TermIds};
+use crate::tail::{GAP, TermIds};
 use crate::term::{CONTEXT, Lead, Term};
 use crate::{Keep, Output, Result, Segment, Tail, Written, merge_memory};
 
@@ -83,6 +83,19 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
         written.segments.push(sealer.segment(spans, keep, out).await?);
     }
     Ok(written)
+}
+
+/// Counts terms, and lists those that were not counted before. Which they are can't be predicted, so it doesn't branch.
+fn count(terms: &[u32], counts: &mut [u32], distinct: &mut Vec<u32>) {
+    let mut len = distinct.len();
+    distinct.extend_from_slice(terms);
+    let list = &mut distinct[..];
+    for &term in terms {
+        list[len] = term;
+        len += usize::from(counts[term as usize] == 0);
+        counts[term as usize] += 1;
+    }
+    distinct.truncate(len);
 }
 
 /// Puts consecutive positions, from `first` on, at their terms' `next` places in `lists`. Returns the position after.
@@ -234,34 +247,28 @@ impl<'a> Sealer<'a> {
         let piece = &stream.pieces[number as usize];
         let has_lead = piece.len > 0 && layout.after != Some(piece.before);
         layout.after = (piece.len > 0).then_some(piece.after);
-        let (context, own) = self.terms_of(piece);
+        let (led, own) = self.terms_of(number, has_lead);
         let mut lead = Lead { gap: has_lead, ..Lead::default() };
-        let led = if has_lead { context } else { &[] };
         led.iter().for_each(|&term| lead.words.push(Term::stored(stream.dictionary.term(term).bytes)));
-        for &term in led.iter().chain(own) {
-            if self.counts[term as usize] == 0 {
-                self.terms.push(term);
-            }
-            self.counts[term as usize] += 1;
-        }
+        std::iter::once(led).chain(own).for_each(|terms| count(terms, &mut self.counts, &mut self.terms));
 
         self.starts[number as usize] = layout.text.position() + lead.positions();
         self.placed.push((number, has_lead));
         let (text, form) = self.tail.text(piece.text);
         layout.text.push(&mut writer.tables, &lead, form.unwrap_or_default(), piece.len, text);
-        100 + 5 * own.len()
+        100 + 5 * piece.len as usize
     }
 
     /// Gives the filter the runs of tokens.
     async fn add_runs(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
         let mut digests = Vec::new();
         for &(number, has_lead) in &self.placed {
-            let (context, own) = self.terms_of(&self.tail.stream.pieces[number as usize]);
+            let (led, own) = self.terms_of(number, has_lead);
             if has_lead {
                 writer.keys.add_run(&digests);
                 digests.clear();
             }
-            for terms in std::iter::once(if has_lead { context } else { &[] }).chain(own.chunks(STEP)) {
+            for terms in std::iter::once(led).chain(own) {
                 digests.extend(terms.iter().map(|&term| self.digests[term as usize]));
                 if digests.len() >= STEP / 4 {
                     writer.keys.add_run(&digests);
@@ -276,6 +283,8 @@ impl<'a> Sealer<'a> {
 
     async fn write_terms(&mut self, positions: u32, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
         let stream = &self.tail.stream;
+        // In order of number, the dictionary is read from front to back.
+        radsort::sort(&mut self.terms);
         let sorted = self.sorted_terms().await;
         // Each term's count becomes the place of its next position.
         let mut total = 0;
@@ -284,10 +293,9 @@ impl<'a> Sealer<'a> {
         }
         let mut lists = vec![0; total as usize];
         for &(number, has_lead) in &self.placed {
-            let (context, own) = self.terms_of(&stream.pieces[number as usize]);
-            let led = if has_lead { context } else { &[] };
+            let (led, own) = self.terms_of(number, has_lead);
             let mut position = self.starts[number as usize] - led.len() as u32;
-            for terms in std::iter::once(led).chain(own.chunks(STEP)) {
+            for terms in std::iter::once(led).chain(own) {
                 position = scatter(terms, position, &mut self.counts, &mut lists);
                 writer.spent(10 + 5 * terms.len()).await?;
             }
@@ -372,10 +380,13 @@ impl<'a> Sealer<'a> {
         rows.finish(writer, self.origins.old.len() as u32).await
     }
 
-    /// The terms of a piece's context, and its own. A blank piece has neither.
-    fn terms_of(&self, piece: &'a Piece) -> (&'a [u32], &'a [u32]) {
-        let missing =
-            if piece.len == 0 { CONTEXT } else { piece.before.iter().take_while(|&&term| term == GAP).count() };
-        (&piece.before[missing..], &self.tail.stream.terms[piece.start as usize..][..piece.len as usize])
+    /// The terms that a piece adds to the segment's stream, in parts: those of its lead, and its own.
+    #[inline]
+    fn terms_of(&self, number: u32, has_lead: bool) -> (&'a [u32], impl Iterator<Item = &'a [u32]> + use<'a>) {
+        let stream = &self.tail.stream;
+        let piece = &stream.pieces[number as usize];
+        let missing = if has_lead { piece.before.iter().take_while(|&&term| term == GAP).count() } else { CONTEXT };
+        let own = stream.terms.parts(piece.start..piece.start + piece.len);
+        (&piece.before[missing..], own.flat_map(|(_, terms)| terms.chunks(STEP)))
     }
 }

@@ -74,7 +74,7 @@ impl Encoder {
             let Some(&end) = positions.last() else { return 0 };
             let count = positions.len() as u64;
             let skipped = end - self.last - count;
-            // With this k the unary parts total under three bits a gap, so a reader holds them in one `u128`.
+            // With this k the unary parts total under three bits a gap, so a reader finds them in two words.
             let k = (skipped / count).max(1).ilog2();
             let at_most = K_BITS as u64 + count * u64::from(k + 1) + (skipped >> k);
             if self.used + at_most as usize <= 8 * FRAME {
@@ -156,7 +156,9 @@ pub fn decode(frame: &[u8], out: &mut Vec<u64>) -> Result<()> {
     }
     let mut padded: Padded = [0; _];
     padded[..frame.len()].copy_from_slice(frame);
-    let word = |bit: usize| padded[bit / 8..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes)) >> (bit % 8);
+    let word = |bit: usize| {
+        padded[(bit / 8).min(FRAME + 8)..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes)) >> (bit % 8)
+    };
     let mut position = first(frame);
     out.push(position);
     let mut left = usize::from(u16::from_le_bytes([frame[7], frame[8]]));
@@ -168,20 +170,29 @@ pub fn decode(frame: &[u8], out: &mut Vec<u64>) -> Result<()> {
         if k >= POSITION_BITS as usize || highs >= 8 * frame.len() {
             return Err(corrupt("a chunk overruns its frame"));
         }
-        let mut unary = u128::from(word(highs) & ((1 << 48) - 1)) | u128::from(word(highs + 48)) << 48;
+        // Each one of the unary parts has so many zeros before it in all, which is the sum of the gaps' high parts.
+        let (mut zeros, mut found) = ([0; CHUNK], 0);
         let mut unary_bits = 0;
-        out.extend((0..count).map(|index| {
-            let end = unary.trailing_zeros() + 1;
-            unary &= unary.wrapping_sub(1);
-            let high = u64::from(end.saturating_sub(unary_bits + 1));
-            unary_bits = end;
-            position += (high << k | word(lows + index * k) & ((1 << k) - 1)) + 1;
-            position
+        for base in [0, 56] {
+            let mut unary = word(highs + base) & ((1 << 56) - 1);
+            while unary != 0 && found < count {
+                unary_bits = base + unary.trailing_zeros() as usize + 1;
+                unary &= unary - 1;
+                zeros[found % CHUNK] = (unary_bits - 1 - found) as u64;
+                found += 1;
+            }
+        }
+        let (mut bit, mask, mut without_highs) = (lows, (1 << k) - 1, position);
+        out.extend(zeros[..count].iter().map(|zeros| {
+            without_highs += (word(bit) & mask) + 1;
+            bit += k;
+            without_highs + (zeros << k)
         }));
-        if unary_bits > 128 || position >> POSITION_BITS != 0 {
+        position = out[out.len() - 1];
+        if found < count || position >> POSITION_BITS != 0 {
             return Err(corrupt("a gap has no end"));
         }
-        at = highs + unary_bits as usize;
+        at = highs + unary_bits;
         left -= count;
     }
     Ok(())

@@ -136,6 +136,12 @@ impl Input<'_> {
     fn take(&self, reader: &mut Reader, rows: Range<u64>, bits: &mut Vec<Bit>) -> Result<()> {
         let origin = rows.start * self.width;
         reader.take_below(rows.end * self.width, |positions| {
+            // Most inputs are one segment's filter, which takes no division and no search.
+            if let ([_], [(_, moved_to)]) = (&self.section.slot_bits[..], &self.kept[..]) {
+                let (shift, mask) = (self.width.ilog2(), self.width - 1);
+                let bit = |position: &u64| (position - origin) >> shift << SLOT_BITS | (moved_to + (position & mask));
+                return bits.extend(positions.iter().map(bit));
+            }
             bits.extend(positions.iter().filter_map(|position| {
                 let (row, slot) = ((position - origin) / self.width, (position - origin) % self.width);
                 let (slots, moved_to) = self.kept.get(self.kept.partition_point(|(slots, _)| slots.end <= slot))?;

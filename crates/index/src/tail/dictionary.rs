@@ -140,8 +140,8 @@ impl Dictionary {
         self.queue.len()
     }
 
-    /// Appends the numbers of the queued tokens to the stream.
-    pub(super) fn flush(&mut self, stream: &mut Vec<u32>) {
+    /// Appends the numbers of the queued tokens to a part of the stream that starts at `base`.
+    pub(super) fn flush(&mut self, base: usize, stream: &mut Vec<u32>) {
         while (self.entries.len() + self.queue.len()) * 4 > self.lines.len() * LANES * 3 {
             self.grow();
         }
@@ -150,7 +150,7 @@ impl Dictionary {
         stream.resize(first + queue.len(), GAP);
         // The lines are fetched again only after a change, so that the usual case keeps them in registers.
         let mut lines = &self.lines[..];
-        for ((queued, id), position) in queue.iter().zip(&mut stream[first..]).zip(first as u32..) {
+        for ((queued, id), position) in queue.iter().zip(&mut stream[first..]).zip((base + first) as u32..) {
             let line = &lines[home(queued[3], lines)];
             *id = match line.lanes_with(queued) {
                 lanes @ 1.. if queued[0] != HASHED => line.ids[lanes.trailing_zeros() as usize % LANES],

@@ -5,6 +5,7 @@ use tidewrack_spans::text::{Mode, Tokenizer};
 
 use super::dictionary::{Dictionary, GAP};
 use super::sketch::Sketch;
+use super::terms::Terms;
 use super::{SpanEntry, Tail, Texts, Values};
 use crate::budget::heap;
 use crate::codec::utf8;
@@ -62,8 +63,7 @@ impl Recipes {
 #[derive(Debug, Default)]
 pub(crate) struct Stream {
     pub dictionary: Dictionary,
-    /// The term at each position.
-    pub terms: Vec<u32>,
+    pub terms: Terms,
     pub(super) sketch: Sketch,
     /// In order of position.
     pub pieces: Vec<Piece>,
@@ -79,7 +79,7 @@ pub(crate) struct Stream {
 impl Stream {
     pub(super) fn memory(&self) -> usize {
         self.dictionary.memory()
-            + heap(&self.terms)
+            + self.terms.memory()
             + self.sketch.memory()
             + heap(&self.pieces)
             + heap(&self.first_pieces)
@@ -133,7 +133,7 @@ impl Stream {
         before: TermIds,
         tokenizer: &mut Tokenizer,
     ) -> Piece {
-        let Stream { dictionary, terms, .. } = self;
+        let (base, dictionary, terms) = (self.terms.open_from(), &mut self.dictionary, &mut self.terms.open);
         let lead_at = terms.len();
         let follows = self.pieces.last().is_some_and(|last| last.len > 0 && last.after == before);
         if !follows {
@@ -149,18 +149,19 @@ impl Stream {
                 |token| {
                     dictionary.queue(token);
                     if dictionary.queued() == QUEUE {
-                        dictionary.flush(terms);
+                        dictionary.flush(base, terms);
                     }
                 },
             );
-            dictionary.flush(terms);
+            dictionary.flush(base, terms);
         }
 
-        let mut piece = Piece { text, start: start as u32, len: (terms.len() - start) as u32, before, after: before };
+        let mut piece =
+            Piece { text, start: (base + start) as u32, len: (terms.len() - start) as u32, before, after: before };
         if piece.len == 0 {
             terms.truncate(lead_at);
             terms.push(GAP);
-            piece.start = lead_at as u32;
+            piece.start = (base + lead_at) as u32;
         } else {
             dictionary.count(terms[lead_at..start].get(1..).unwrap_or_default());
             for &id in &terms[start.max(terms.len().saturating_sub(CONTEXT))..] {
@@ -168,6 +169,7 @@ impl Stream {
                 piece.after[CONTEXT - 1] = id;
             }
         }
+        self.terms.close_groups();
         let number = self.pieces.len() as u32;
         match &mut self.first_pieces[text as usize] {
             first @ &mut NO_PIECE => *first = number,

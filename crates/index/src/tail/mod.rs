@@ -17,6 +17,7 @@ mod reader;
 mod record;
 mod scan;
 mod sketch;
+mod terms;
 
 use std::collections::VecDeque;
 

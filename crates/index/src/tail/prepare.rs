@@ -79,10 +79,12 @@ impl Tail {
         for (known, all) in [(&mut known.fields, &self.fields), (&mut known.labels, &self.labels)] {
             (known.list.len()..all.len()).for_each(|id| _ = known.push(all.get(id)));
         }
+        // Capacity that is never written to costs nothing, and growing would copy.
+        let chunk = Vec::with_capacity(spans.iter().map(|span| span.body.len()).sum());
         let mut preparer = Preparer {
             tail: self,
             known,
-            batch: Batch { number: self.batches(), spans: Vec::with_capacity(spans.len()), ..Batch::default() },
+            batch: Batch { number: self.batches(), chunk, spans: Vec::with_capacity(spans.len()), ..Batch::default() },
             values: Vec::new(),
             skeleton: Skeleton::default(),
             texts: Vec::new(),

@@ -141,11 +141,10 @@ impl<I: Io> Reader for TailReader<'_, I> {
 
     fn decode(&self, _: &Blocks<I>, list: &List, ranges: &[Range<u32>], out: &mut Vec<u32>) -> Result<()> {
         for range in ranges {
-            let (id, first) = (list.at.0, list.at.1.max(range.start));
-            if let Some(terms) = self.tail.stream.terms.get(first as usize..range.end.min(self.positions()) as usize)
-                && out.len() < list.count as usize
-            {
-                scan::positions_of(id, terms, first, list.count as usize, out);
+            for (first, terms) in self.tail.stream.terms.parts(list.at.1.max(range.start)..range.end) {
+                if out.len() < list.count as usize {
+                    scan::positions_of(list.at.0, terms, first, list.count as usize, out);
+                }
             }
         }
         Ok(())
@@ -153,7 +152,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
 
     fn probe(&self, _: &Blocks<I>, list: &List, anchors: &[u32], shift: i32, found: &mut [bool]) -> Result<()> {
         for (anchor, found) in anchors.iter().zip(found) {
-            *found = self.tail.stream.terms.get(anchor.wrapping_add_signed(shift) as usize) == Some(&list.at.0);
+            *found = self.tail.stream.terms.get(anchor.wrapping_add_signed(shift)) == Some(list.at.0);
         }
         Ok(())
     }
@@ -223,8 +222,9 @@ impl<I: Io> Reader for TailReader<'_, I> {
         let ids: Vec<u32> =
             phrase.iter().map(|term| stream.dictionary.find(term).map_or(GAP, |known| known.id)).collect();
         let spells = |Check { positions, offset }: &Check| {
-            let terms = stream.terms.get(positions.start as usize..positions.end as usize);
-            terms.is_some_and(|terms| ids[*offset as usize..].starts_with(terms))
+            let mut wanted = &ids[*offset as usize..];
+            let mut parts = stream.terms.parts(positions.clone());
+            positions.end <= self.positions() && parts.all(|(_, terms)| wanted.split_off(..terms.len()) == Some(terms))
         };
         Ok(checks.iter().map(spells).collect())
     }

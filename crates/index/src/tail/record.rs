@@ -54,11 +54,13 @@ impl Batch {
             pace.spent(50 + 10 * values.len()).await;
         }
 
-        let mut record = vec![VERSION];
+        let mut record = Vec::with_capacity((out.len() + self.chunk.len()) / 2 + 128);
+        record.push(VERSION);
         put_varint(&mut record, self.number);
         pack(out, &mut record, &mut pace).await;
         pack(&self.chunk, &mut record, &mut pace).await;
-        record.shrink_to_fit();
+        // With room for the header of the message that carries it.
+        record.shrink_to(record.len() + 64);
         record.into()
     }
 }

@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
+use super::terms::{GROUP, Terms};
 use crate::term::CONTEXT;
 
 /// The positions of a block. A group has one block for each bit of a row.
-const BLOCK: usize = 4096;
-const GROUP: usize = 64 * BLOCK;
+const BLOCK: usize = GROUP / 64;
 /// A group has two to this power of rows, which is a byte for each position. About a quarter of its bits are set.
 const ROW_BITS: u32 = 15;
 
@@ -35,14 +35,17 @@ impl Sketch {
     }
 
     /// Adds the next group if the stream has all of it, which takes about half a millisecond.
-    pub fn extend(&mut self, terms: &[u32]) -> bool {
+    pub fn extend(&mut self, terms: &Terms) -> bool {
         let first = self.0.len() * GROUP;
         if terms.len() < first + GROUP {
             return false;
         }
-        let mut rows = Box::new([0; 1 << ROW_BITS]);
+        let (mut rows, mut in_block) = (Box::new([0; 1 << ROW_BITS]), Vec::new());
         for (block, start) in (first..first + GROUP).step_by(BLOCK).enumerate() {
-            rows_of(&terms[start.saturating_sub(CONTEXT)..start + BLOCK], |row| rows[row] |= 1 << block);
+            let parts = terms.parts(start.saturating_sub(CONTEXT) as u32..(start + BLOCK) as u32);
+            in_block.clear();
+            parts.for_each(|(_, part)| in_block.extend_from_slice(part));
+            rows_of(&in_block, |row| rows[row] |= 1 << block);
         }
         self.0.push(rows);
         true
@@ -90,8 +93,10 @@ mod tests {
     fn it_keeps_every_place_where_a_window_ends_and_little_else() {
         let term = |at: usize| (xxh3_64(&at.to_le_bytes()) % 200) as u32;
         let terms: Vec<u32> = (0..3 * GROUP + 100).map(term).collect();
-        let mut sketch = Sketch::default();
-        while sketch.extend(&terms) {}
+        let (mut sketch, mut stream) = (Sketch::default(), Terms::default());
+        stream.open.clone_from(&terms);
+        stream.close_groups();
+        while sketch.extend(&stream) {}
         let ranges = [3..GROUP as u32 + 7, GROUP as u32 + 9..terms.len() as u32];
         let edges = [0, BLOCK, GROUP, GROUP + BLOCK, 2 * GROUP, 3 * GROUP];
         for (last, len) in edges.iter().flat_map(|edge| edge.saturating_sub(4)..edge + 12).zip((1..=4).cycle()) {
