@@ -7,7 +7,7 @@ use std::ops::{ControlFlow, Range};
 
 use super::block::{Block, Carry, WIDTH};
 use super::token::{HEAD, Token};
-use super::unicode::{CASE, Class, NFC, class};
+use super::unicode::{CASE, Class, NFC, class, is_inert};
 
 /// Buffers for splitting.
 #[derive(Debug, Default)]
@@ -50,9 +50,7 @@ impl Splitter {
                     each(Token::starting(&lower[start..], end - start), start..end)?;
                 } else {
                     // The separator before the run goes along: `<`, `=` and `>` compose with a mark.
-                    mixed_run(text, start.saturating_sub(1)..end, &mut self.normal, &mut |token, place| {
-                        each(Token::new(token), place)
-                    })?;
+                    mixed_run(text, start.saturating_sub(1)..end, &mut self.normal, &mut each)?;
                     ascii_until = next_non_ascii(bytes, end);
                 }
             }
@@ -68,12 +66,12 @@ fn next_non_ascii(bytes: &[u8], from: usize) -> usize {
     super::block::Positions::new(bytes, from, Block::non_ascii).next().unwrap_or(bytes.len())
 }
 
-type Each<'a> = dyn FnMut(&[u8], Range<usize>) -> ControlFlow<()> + 'a;
+type Each<'a> = dyn FnMut(Token, Range<usize>) -> ControlFlow<()> + 'a;
 
 #[inline(never)]
 fn mixed_run(text: &str, run: Range<usize>, normal: &mut String, each: &mut Each<'_>) -> ControlFlow<()> {
     let whole = &text[run.clone()];
-    if NFC.is_normalized(whole) {
+    if whole.chars().all(is_inert) || NFC.is_normalized(whole) {
         return by_character(whole, |token, at| each(token, run.start + at.start..run.start + at.end));
     }
     normal.clear();
@@ -82,7 +80,7 @@ fn mixed_run(text: &str, run: Range<usize>, normal: &mut String, each: &mut Each
     by_character(normal, |token, _| each(token, run.clone()))
 }
 
-fn by_character(normal: &str, mut each: impl FnMut(&[u8], Range<usize>) -> ControlFlow<()>) -> ControlFlow<()> {
+fn by_character(normal: &str, mut each: impl FnMut(Token, Range<usize>) -> ControlFlow<()>) -> ControlFlow<()> {
     let mut word = None;
     for (at, c) in normal.char_indices().chain([(normal.len(), ' ')]) {
         let class = class(c);
@@ -91,12 +89,11 @@ fn by_character(normal: &str, mut each: impl FnMut(&[u8], Range<usize>) -> Contr
             continue;
         }
         if let Some(start) = word.take() {
-            each(CASE.fold_string(&normal[start..at]).as_bytes(), start..at)?;
+            each(Token::new(CASE.fold_string(&normal[start..at]).as_bytes()), start..at)?;
         }
         if class == Class::Alone {
             // These scripts have no case.
-            let place = at..at + c.len_utf8();
-            each(&normal.as_bytes()[place.clone()], place)?;
+            each(Token::starting(&normal.as_bytes()[at..], c.len_utf8()), at..at + c.len_utf8())?;
         }
     }
     ControlFlow::Continue(())

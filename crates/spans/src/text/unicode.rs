@@ -34,6 +34,12 @@ pub(super) fn class(c: char) -> Class {
     }
 }
 
+/// Common characters that normalisation leaves alone among each other, which is quicker to see than to look up.
+#[inline]
+pub(super) fn is_inert(c: char) -> bool {
+    matches!(u32::from(c), 0..0x300 | 0x400..=0x45F | 0x3001 | 0x3002 | 0x4E00..=0x9FFF | 0xFF0C)
+}
+
 /// Whether the text before `c` has no bearing on the tokens from `c` on. The letters of these scripts are tokens by
 /// themselves, and normalisation never joins one to, or moves it past, what stands before it.
 #[inline]
@@ -56,4 +62,27 @@ fn in_unspaced_script(c: char) -> bool {
         | 0xFF66..=0xFF9F // half-width kana
         | 0x20000..=0x3FFFF // more Han
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use icu_normalizer::properties::{CanonicalDecompositionBorrowed, Decomposed};
+    use icu_properties::props::CanonicalCombiningClass;
+
+    use super::*;
+
+    #[test]
+    fn inert_characters_are_normal_and_join_nothing_before_them() {
+        let inert = || ('\0'..=char::MAX).filter(|&c| is_inert(c));
+        let classes = CodePointMapData::<CanonicalCombiningClass>::new();
+        for c in inert() {
+            assert!(NFC.is_normalized(c.encode_utf8(&mut [0; 4])), "{c:?}");
+            assert_eq!(classes.get(c), CanonicalCombiningClass::NotReordered, "{c:?}");
+        }
+        // Whatever can join a character before it is the second half of some character's decomposition.
+        for c in '\0'..=char::MAX {
+            let halves = CanonicalDecompositionBorrowed::new().decompose(c);
+            assert!(!matches!(halves, Decomposed::Expansion(_, second) if is_inert(second)), "{c:?}");
+        }
+    }
 }
