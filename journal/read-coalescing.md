@@ -58,7 +58,20 @@ One page a request, 12,000 requests a second, 1,500 in flight; three runs of eac
 The first profile had no peak to remove: 71% was in user space, spread thinly over parsing the URL again and again,
 deriving the signing key for each request, and handing the request to a connection's task and back. Each connection also
 kept that task and its buffers. Ours derives the key once a second and keeps an idle connection as a bare socket. Nearly
-half of what is left is the kernel. It serves `http://` endpoints only; `https://` and all writes stay on `object_store`.
+half of what is left is the kernel. All writes stay on `object_store`.
+
+At first it served `http://` only, so every figure came from a path that a cluster on S3 would not take. With TLS, through HAProxy on
+one core (`reads URL --clients 10 --rounds 100`, three runs each, alternately):
+
+| | CPU a request | peak memory |
+|---|---|---|
+| `object_store` on `reqwest` | 56-63 µs | 56-60 MiB |
+| ours | 34-39 µs | 29 MiB |
+| ours without TLS (one run) | 34 µs | 16 MiB |
+
+What TLS really costs is new connections. A first round of 500 reads took 1.2-1.3 s and 0.8 ms of CPU a read with either client. The
+proxy's one core was the limit, and reads that waited for it were hedged, each with another handshake. A whole burst through that proxy
+overwhelmed it, so bursts over TLS are not measured.
 
 ## The first burst was 100 ms slower
 

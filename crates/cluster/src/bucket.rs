@@ -36,10 +36,10 @@ pub enum StartError {
     #[error("{0}")]
     Mismatch(String),
     /// The data folder can't be used.
-    #[error("data folder: {0}")]
+    #[error("can't use the data folder")]
     Disk(#[from] io::Error),
     /// The object store can't be used.
-    #[error("object store: {0}")]
+    #[error(transparent)]
     Store(#[from] StoreError),
 }
 

@@ -5,6 +5,7 @@
 //! named/<name>                 on the first endpoint: the bytes, then their checksum as page 0 of the name's hash
 //! ```
 
+mod dial;
 mod ranged;
 mod s3;
 mod upload;
@@ -49,8 +50,11 @@ impl StoreError {
         Self::Unavailable("the node is stopping".into())
     }
 
-    fn failed(cause: impl std::fmt::Display) -> Self {
-        Self::Unavailable(format!("the object store failed: {cause}"))
+    /// The general client says only "error sending request", and leaves why to its last source.
+    fn failed(error: impl std::error::Error) -> Self {
+        let (said, root) = (error.to_string(), std::iter::successors(error.source(), |cause| cause.source()).last());
+        let unsaid = root.map(|root| format!(": {root}")).filter(|root| !said.ends_with(root));
+        Self::Unavailable(format!("the object store failed: {said}{}", unsaid.unwrap_or_default()))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Range reads from S3 over plain HTTP/1.1.
+//! Range reads from S3 over HTTP/1.1, plain or in TLS.
 //!
 //! A burst makes tens of thousands of these in a second, and through the general client they were most of its CPU.
 //! This one derives the signing key once a second, writes a request with one system call, reads the reply straight into
@@ -19,12 +19,12 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Url;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{StoreConfig, StoreError};
+use super::{
+    StoreConfig, StoreError,
+    dial::{Connection, Dialer, socket},
+};
 
 /// S3 closes connections that have been idle for about 20 s.
 const IDLE_LIMIT: Duration = Duration::from_secs(15);
@@ -79,14 +79,14 @@ impl Signer {
 
 pub(super) struct Client {
     config: StoreConfig,
-    /// As the `host` header has it, and with the port for certain.
+    /// As the `host` header has it.
     host: String,
-    address: String,
+    dialer: Dialer,
     /// The bucket and prefix, escaped, between slashes.
     folder: String,
     signer: Mutex<Arc<Signer>>,
     /// Longest idle first. There are never more than there were requests in flight.
-    idle: Mutex<VecDeque<(Instant, TcpStream)>>,
+    idle: Mutex<VecDeque<(Instant, Connection)>>,
 }
 
 /// A reply's head.
@@ -117,14 +117,13 @@ impl Head {
 }
 
 impl Client {
-    pub fn new(config: &StoreConfig, url: &Url, bucket: &str, prefix: &Path) -> Self {
+    pub fn new(config: &StoreConfig, url: &Url, bucket: &str, prefix: &Path) -> io::Result<Self> {
         let host = url.host_str().unwrap_or_default();
-        let address = format!("{host}:{}", url.port().unwrap_or(80));
-        let host = if url.port().is_some() { address.clone() } else { host.to_owned() };
+        let host = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
         let prefix = utf8_percent_encode(prefix.as_ref(), ESCAPED).to_string();
         let folder = format!("/{bucket}/{prefix}{}", if prefix.is_empty() { "" } else { "/" });
         let signer = Mutex::new(Arc::new(Signer::new(config, &host, Utc::now())));
-        Self { config: config.clone(), host, address, folder, signer, idle: Mutex::default() }
+        Ok(Self { config: config.clone(), host, dialer: Dialer::new(url)?, folder, signer, idle: Mutex::default() })
     }
 
     fn signer(&self) -> Arc<Signer> {
@@ -136,18 +135,18 @@ impl Client {
     }
 
     /// The connection used last, if the server has not closed it.
-    fn reuse(&self) -> Option<TcpStream> {
+    fn reuse(&self) -> Option<Connection> {
         loop {
             let (since, connection) = self.idle.lock().pop_back()?;
             let is_quiet =
-                || connection.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+                || socket(&connection).try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
             if since.elapsed() < IDLE_LIMIT && is_quiet() {
                 return Some(connection);
             }
         }
     }
 
-    fn keep(&self, connection: TcpStream) {
+    fn keep(&self, connection: Connection) {
         let mut idle = self.idle.lock();
         idle.push_back((Instant::now(), connection));
         let _closed_outside_the_lock = idle.pop_front_if(|(since, _)| since.elapsed() > IDLE_LIMIT);
@@ -160,18 +159,19 @@ impl Client {
             (200 | 206, body) => Ok(body),
             (404, _) => Err(StoreError::Gone(id)),
             (416, _) => Err(StoreError::Corrupt(format!("object {id:032x} is shorter than it was written"))),
-            (status, _) => Err(StoreError::failed(format_args!("a read got HTTP status {status}"))),
+            (status, _) => Err(StoreError::failed(io::Error::other(format!("a read got HTTP status {status}")))),
         }
     }
 
     async fn exchange(&self, name: &str, range: &Range<u64>) -> io::Result<(u16, Bytes)> {
         let mut connection = match self.reuse() {
             Some(connection) => connection,
-            None => TcpStream::connect(&self.address).await?,
+            None => self.dialer.connect().await?,
         };
         connection.write_all(self.signer().request(&self.folder, name, range).as_bytes()).await?;
+        connection.flush().await?;
         // The buffer is not needed for most of the wait.
-        connection.readable().await?;
+        socket(&connection).readable().await?;
         let wanted = (range.end - range.start) as usize;
         let mut received = Vec::with_capacity(USUAL_HEAD + wanted);
         let head = loop {
@@ -202,7 +202,7 @@ impl Client {
 }
 
 /// Reads more, up to `most` in all. A read that leaves room tells the runtime that the socket is drained.
-async fn receive(connection: &mut TcpStream, received: &mut Vec<u8>, most: usize) -> io::Result<()> {
+async fn receive(connection: &mut Connection, received: &mut Vec<u8>, most: usize) -> io::Result<()> {
     let room = most.saturating_sub(received.len());
     match connection.read_buf(&mut received.limit(room)).await? {
         0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "a reply was cut short")),

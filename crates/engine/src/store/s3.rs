@@ -120,13 +120,24 @@ fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::er
     }
     let s3 = Arc::new(builder.build()?);
     let prefix = Path::from_url_path(prefix)?;
-    let ranged = (url.scheme() == "http").then(|| Arc::new(ranged::Client::new(config, &url, bucket, &prefix)));
+    let ranged = Some(Arc::new(ranged::Client::new(config, &url, bucket, &prefix)?));
     Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_failure_to_connect_says_why() {
+        let unused = tokio::net::TcpSocket::new_v4().unwrap();
+        unused.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let urls = vec![format!("http://{}/bucket", unused.local_addr().unwrap())];
+        let (access_key, secret_key, region) = ("a".into(), "s".into(), "eu-west-1".into());
+        let store = Store::s3(&StoreConfig { urls, access_key, secret_key, session_token: None, region }).unwrap();
+        let error = StoreError::failed(store.endpoints[0].objects.list_with_delimiter(None).await.unwrap_err());
+        assert!(error.to_string().contains("Connection refused"), "{error}");
+    }
 
     /// Making a store sends nothing.
     #[test]
