@@ -1,5 +1,5 @@
 //! Heartbeats. Each node reports to the root leader alone and gets the roster's changes back, so a node's cost does not
-//! grow with the cluster.
+//! grow with the cluster. Nor does the leader's by much: in a large cluster, most report through a deputy.
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
 use tokio::time::{Instant, sleep};
 
+use super::{Placement, steward::SILENCE};
 use crate::{
     fault::Outcome,
     ledger::root::{Profile, Roster},
@@ -21,6 +22,10 @@ use crate::{
 pub const BEAT: Duration = Duration::from_secs(1);
 /// The pause while a node is looking for the leader, or waiting to be listed.
 const EAGER: Duration = Duration::from_millis(150);
+/// The members that share a deputy, once there are more than so many.
+const SECTION: (usize, usize) = (32, 128);
+/// A deputy that the leader has not answered for this long turns reports away, in time for them to go there directly.
+const OUT_OF_TOUCH: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Beat {
@@ -32,7 +37,16 @@ pub struct Beat {
     pub load: u32,
     /// How long they take.
     pub lag: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    own: Beat,
+    /// The beats of others that it has taken as their deputy.
+    relayed: Vec<Beat>,
     roster: u64,
+    /// Whether a node that does not lead should take it too.
+    for_deputy: bool,
 }
 
 pub struct Heard {
@@ -44,29 +58,43 @@ pub struct Heard {
 pub enum Reply {
     /// The roster's changes, and the mean load and the median lag of the nodes that take writes.
     News(Option<Roster>, u32, u32),
-    /// The node does not lead; one of these may.
+    /// The node does not lead, and can't pass the report on; one of these may lead.
     Try(Vec<Addr>),
 }
 
-impl Call for Beat {
+impl Call for Report {
     const SERVICE: Service = Service::Beat;
     const LANE: Lane = Lane::Control;
     type Reply = Reply;
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Reply, Vec<u8>)> {
-        let Some(roster) = core.root.leading(0) else {
+        let (members, Self { own, relayed, roster: known, for_deputy }) = (&core.members, self);
+        let news = if let Some(roster) = core.root.leading(0) {
+            let (mut heard, at) = (members.heard.lock(), Instant::now());
+            for beat in relayed {
+                // It may be from before a restart.
+                let outdates = |last: &Heard| last.beat.profile.boot != beat.profile.boot && at - last.at < SILENCE;
+                if !heard.get(&beat.from).is_some_and(outdates) {
+                    heard.insert(beat.from.clone(), Heard { beat, at });
+                }
+            }
+            heard.insert(own.from.clone(), Heard { beat: own, at });
+            roster.since(known)
+        } else if for_deputy && members.answered.lock().elapsed() < OUT_OF_TOUCH {
+            members.to_relay.lock().extend(relayed.into_iter().chain([own]).map(|beat| (beat.from.clone(), beat)));
+            let roster = &core.placement().roster;
+            roster.since(known.min(roster.version))
+        } else {
             let voters = core.root.voters(0).or_else(|| core.placement().roster.voters.last().cloned());
             return Ok((Reply::Try(voters.unwrap_or_default()), Vec::new()));
         };
-        let news = roster.since(self.roster);
-        core.members.heard.lock().insert(self.from.clone(), Heard { beat: self, at: Instant::now() });
         let (mean, median) = (&core.writing.balance.mean, &core.members.lag.median);
         Ok((Reply::News(news, mean.load(Ordering::Relaxed), median.load(Ordering::Relaxed)), Vec::new()))
     }
 }
 
 impl Core {
-    fn own_beat(&self) -> Beat {
+    fn report(&self, for_deputy: bool) -> Report {
         let config = &self.config;
         let profile = Profile {
             url: config.url.clone(),
@@ -80,7 +108,37 @@ impl Core {
         let led = led.filter_map(|group| Some((group, self.ledgers.voters(group)?))).collect();
         let load = self.writing.balance.own.load(Ordering::Relaxed);
         let lag = self.members.lag.own.load(Ordering::Relaxed);
-        Beat { from: self.me.clone(), profile, led, load, lag, roster: self.placement().roster.version }
+        Report {
+            own: Beat { from: self.me.clone(), profile, led, load, lag },
+            relayed: std::mem::take(&mut *self.members.to_relay.lock()).into_values().collect(),
+            roster: self.placement().roster.version,
+            for_deputy,
+        }
+    }
+
+    /// The first member of this node's section that is up. It comes before this node, so no report goes in a circle.
+    fn deputy(&self, placement: &Placement) -> Option<Addr> {
+        let members = Some(&placement.roster.members).filter(|all| all.len() > SECTION.1 && self.is_listed())?;
+        let before = members.range(..&self.me);
+        let mut section = before.clone().skip(before.count() / SECTION.0 * SECTION.0);
+        let (deputy, _) = section.find(|(_, member)| member.takes_work())?;
+        (!self.network.suspect(deputy)).then(|| deputy.clone())
+    }
+
+    /// Reports to a node, and says whether it took the report. Otherwise it may tell of others to try.
+    async fn report_to(&self, node: &Addr, for_deputy: bool, told: &mut Vec<Addr>) -> bool {
+        match self.call(node, &self.report(for_deputy)).await {
+            Ok(Reply::News(news, mean, median)) => {
+                self.members.lag.median.store(median, Ordering::Relaxed);
+                self.writing.balance.mean.store(mean, Ordering::Relaxed);
+                news.into_iter().for_each(|news| self.absorb(news));
+                *self.members.answered.lock() = Instant::now();
+                return true;
+            }
+            Ok(Reply::Try(voters)) => told.extend(voters),
+            Err(_) => {}
+        }
+        false
     }
 
     /// Whether the roster has this life of the node as up.
@@ -98,6 +156,12 @@ pub async fn beat(core: Arc<Core>) {
     let mut candidates: Vec<Addr> = Vec::new();
     let mut told: Vec<Addr> = Vec::new();
     loop {
+        if let Some(deputy) = core.deputy(&core.placement())
+            && core.report_to(&deputy, true, &mut told).await
+        {
+            sleep(BEAT).await;
+            continue;
+        }
         let Some(node) = candidates.pop() else {
             let placement = core.placement();
             told.extend(core.root.voters(0).into_iter().flatten().chain(core.members.signposted.lock().clone()));
@@ -112,18 +176,10 @@ pub async fn beat(core: Arc<Core>) {
             sleep(EAGER).await;
             continue;
         };
-        match core.call(&node, &core.own_beat()).await {
-            Ok(Reply::News(news, mean, median)) => {
-                core.members.lag.median.store(median, Ordering::Relaxed);
-                core.writing.balance.mean.store(mean, Ordering::Relaxed);
-                news.into_iter().for_each(|news| core.absorb(news));
-                *core.members.answered.lock() = Instant::now();
-                candidates = vec![node];
-                let forming = !core.is_listed() || core.members.starting.lock().is_some();
-                sleep(if forming && core.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;
-            }
-            Ok(Reply::Try(voters)) => told.extend(voters),
-            Err(_) => {}
+        if core.report_to(&node, false, &mut told).await {
+            candidates = vec![node];
+            let forming = !core.is_listed() || core.members.starting.lock().is_some();
+            sleep(if forming && core.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;
         }
     }
 }

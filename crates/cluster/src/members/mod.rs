@@ -26,11 +26,13 @@ pub struct Members {
     starting: Mutex<Option<String>>,
     /// The root group's voters according to the bucket, if the node had to look.
     signposted: Mutex<Vec<Addr>>,
-    /// When the root leader last answered.
+    /// When the root leader, or a deputy in touch with it, last answered.
     answered: Mutex<Instant>,
     pub lag: lag::Lag,
     /// What the root leader has heard from each node.
     heard: Mutex<BTreeMap<Addr, beat::Heard>>,
+    /// What a deputy has heard since its own last report.
+    to_relay: Mutex<BTreeMap<Addr, beat::Beat>>,
 }
 
 impl Members {
@@ -42,13 +44,14 @@ impl Members {
             signposted: Mutex::default(),
             answered: Mutex::new(Instant::now()),
             heard: Mutex::default(),
+            to_relay: Mutex::default(),
             lag: lag::Lag::default(),
         }
     }
 }
 
 pub fn start(core: &Arc<Core>) {
-    core.serve::<beat::Beat>();
+    core.serve::<beat::Report>();
     core.serve::<steward::Seats>();
     founding::serve_hello(core);
     core.point_at_voters();

@@ -26,7 +26,7 @@ use crate::{
 
 const ROUND: Duration = Duration::from_millis(250);
 /// A node that has not reported for this long is listed as down.
-const SILENCE: Duration = Duration::from_millis(3_500);
+pub const SILENCE: Duration = Duration::from_millis(3_500);
 /// Voters move for balance once no member has changed for this long.
 const CALM: Duration = Duration::from_secs(5);
 

@@ -30,9 +30,15 @@ pub fn next(
             let load = load.get(node).copied().unwrap_or(0) - usize::from(voters.contains(node));
             (leaving(node), dead(node), lacks_role, placement.neighbours(node, voters), load)
         };
+        // Only the best of each zone can win a seat, whoever has the others.
+        let mut best_of_zones = BTreeMap::new();
+        for (node, member) in members.iter().filter(|(node, member)| member.takes_work() && !voters.contains(node)) {
+            let rank = (cost(node, &[]), mix(Placement::hash(node), group as u64), node);
+            let best = best_of_zones.entry(&member.profile.zone).or_insert(rank);
+            *best = rank.min(*best);
+        }
         let best_beside = |others: &[Addr]| {
-            let free = members.iter().filter(|(node, member)| member.takes_work() && !voters.contains(node));
-            free.map(|(node, _)| (cost(node, others), mix(Placement::hash(node), group as u64), node.clone())).min()
+            best_of_zones.values().map(|&(_, lot, node)| (cost(node, others), lot, node.clone())).min()
         };
         let mut worst_first: Vec<_> = voters.iter().map(|voter| (cost(voter, voters), voter.clone())).collect();
         worst_first.sort_by(|a, b| b.cmp(a));

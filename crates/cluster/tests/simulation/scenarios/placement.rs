@@ -13,7 +13,12 @@ use crate::{bucket::Bucket, random::examine, workload};
 const SETTLING_MS: u64 = 20_000;
 
 /// Plays a scenario on `nodes` machines that `place` has told apart. The first three are the founders.
-fn play_placed(nodes: usize, config: Config, place: impl Fn(usize, &Machine), scenario: impl AsyncFnOnce(&World)) {
+pub(super) fn play_placed(
+    nodes: usize,
+    config: Config,
+    place: impl Fn(usize, &Machine),
+    scenario: impl AsyncFnOnce(&World),
+) {
     crate::show_logs();
     Sim::run_with_tick(0, 5, async |sim| {
         let world = World::new(&sim, "n", 3, config, Bucket::new(sim.rng()));

@@ -1,0 +1,52 @@
+//! A cluster large enough for deputies.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tidewrack_mesh::Addr;
+
+use super::{placement::play_placed, *};
+
+const NODES: usize = 140;
+
+async fn listed_as_down(world: &World) -> Vec<String> {
+    let status = async || world.any().ask(async |node| node.status().await).await?.ok();
+    let nodes = world.until("the status is read", status).await.nodes;
+    nodes.into_iter().filter(|node| !node.up).map(|node| node.address).collect()
+}
+
+#[test]
+fn no_node_takes_everyones_heartbeats_and_only_those_that_fail_are_listed_as_down() {
+    play_placed(
+        NODES,
+        calm(),
+        |_, _| (),
+        async |world| {
+            let taken = Arc::new(Mutex::new(BTreeMap::<Addr, usize>::new()));
+            let count = taken.clone();
+            world.sim.intercept(move |message| {
+                *count.lock().entry(message.to.clone()).or_default() +=
+                    usize::from(is(message, Service::Beat) && !message.is_reply);
+                Verdict::Pass
+            });
+            wait(5_000).await;
+            let mut busiest: Vec<_> = taken.lock().iter().map(|(node, beats)| (beats / 5, node.clone())).collect();
+            busiest.sort();
+            let (beats, deputy) = busiest.pop().unwrap();
+            assert!((25..50).contains(&beats), "{beats} a second");
+
+            let machines = world.machines();
+            let mut failed = vec![deputy.to_string(), machines[NODES - 1].addr.to_string()];
+            failed.sort();
+            machines
+                .iter()
+                .filter(|machine| failed.contains(&machine.addr.to_string()))
+                .for_each(|machine| world.switch_off(machine));
+            for _ in 0..28 {
+                wait(250).await;
+                assert!(listed_as_down(world).await.iter().all(|node| failed.contains(node)));
+            }
+            assert_eq!(listed_as_down(world).await, failed);
+        },
+    );
+}
