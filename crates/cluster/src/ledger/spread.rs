@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Advice, Tick};
 
 /// One extent takes parts one at a time. It gets this many times the rate that one writer should take of a team.
-const LANE_RATE: u64 = 6;
+const LANE_RATE: u64 = 2;
 const MAX_WIDTH: u32 = 1_024;
 /// How many writers a team passes over at most, and for how long.
 const AVOIDED: (usize, u64) = (32, 30 * 60_000);

@@ -13,8 +13,9 @@ use crate::{
     node::Core,
 };
 
-/// The bytes a second that one writer should take from one team: for each of its cores, and at most.
-const WRITER_RATE: (u64, u64) = (3 << 19, 4 << 20);
+/// The bytes a second that one writer should take from one team: for each of its cores, and at most. Less would
+/// spread the load more evenly, but every search asks each of its team's writers, and requests are cut into more parts.
+const WRITER_RATE: (u64, u64) = (5 << 20, 12 << 20);
 /// A team is offering far more than that when a window brings this many times as much, in this many parts at least.
 const SURGE: (u64, u32) = (3, 8);
 const WINDOW: Duration = Duration::from_millis(400);
