@@ -143,7 +143,13 @@ pub fn print(reports: &[Report]) -> anyhow::Result<()> {
     let bursts = of("burst");
     figures::print_table(&bursts);
     for (phase, samples) in &phases {
-        println!("{phase}: {}", figures::spread(&samples.iter().map(|sample| sample.latency_ms).collect::<Vec<_>>()));
+        for (count, kind) in [(false, "top 20"), (true, "counts")] {
+            let times: Vec<_> =
+                samples.iter().filter(|sample| sample.count == count).map(|one| one.latency_ms).collect();
+            if !times.is_empty() {
+                println!("{phase}, {kind}: {}", figures::spread(&times));
+            }
+        }
     }
     if phases.contains_key("flooded") {
         let [answered, refused, other] = [0, 1, 2].map(|i| reports.iter().map(|report| report.flood[i]).sum::<u64>());
