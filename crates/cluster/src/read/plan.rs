@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
-use tidewrack_index::{Facets, Hit, Search, Segment, directory::can_prune};
+use tidewrack_index::{Facets, Hit, Order, Search, Segment, directory::can_prune};
 use tidewrack_spans::SpanKey;
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -20,7 +20,9 @@ use crate::{
 };
 
 /// Tails often hold the whole page, and answer in a small part of one store read. They get this much head start.
-const TAILS_FIRST: Duration = Duration::from_millis(8);
+const TAILS_FIRST: Duration = Duration::from_millis(10);
+/// So many tails are all asked at once.
+const FEW_TAILS: usize = 5;
 /// The first segments are searched beside the directory read: this many at most, and fewer if they hold enough spans.
 const PROBE: (usize, u64) = (3, 2_000);
 /// A wave has at least this many segments, because another wave costs far more time than a few more reads.
@@ -66,10 +68,17 @@ impl<'a> Plan<'a> {
         let any_may_enter = |best: &Best<u32>, sources: &BTreeSet<u32>| sources.iter().any(|&at| may_enter(best, at));
         // The sources of the waves that are running. A wave is not waited for once none of its own can matter.
         let mut awaited: BTreeSet<u32> = self.extents.iter().copied().filter(|&at| may_enter(&best, at)).collect();
-        let mut running = FuturesUnordered::new();
-        running.push(wave(awaited.iter().copied().collect(), (None, 0)));
-        if let Ok(done) = timeout(TAILS_FIRST, running.try_next()).await {
-            land(done?, &mut best, &mut awaited);
+        let (mut running, asked) = (FuturesUnordered::new(), awaited.len());
+        for mut tails in self.steps(&awaited) {
+            if best.until().is_some() {
+                tails.retain(|&tail| may_enter(&best, tail) || !awaited.remove(&tail));
+            }
+            // Without a hit in the first step, the second is unlikely to fill the page.
+            let is_promising = running.is_empty() && (awaited.len() == asked || !best.kept().is_empty());
+            running.push(wave(tails, (best.until(), 0)));
+            if is_promising && let Ok(done) = timeout(TAILS_FIRST, running.try_next()).await {
+                land(done?, &mut best, &mut awaited);
+            }
         }
 
         let mut unread = self.segments.clone();
@@ -110,6 +119,21 @@ impl<'a> Plan<'a> {
             running.push(wave(next, self.hints(&best, &awaited, &unread)));
             wait = true;
         }
+    }
+
+    /// The tails in one step, or many in two. A few then fill the page of a common phrase, and the rest need to look
+    /// only at their spans that could still enter it.
+    fn steps(&self, tails: &BTreeSet<u32>) -> Vec<Vec<u32>> {
+        let mut first = Vec::from_iter(tails.iter().copied());
+        if first.len() <= FEW_TAILS {
+            return vec![first];
+        }
+        first.sort_by_key(|&tail| match (self.search.order, self.snapshot.bounds(tail).starts) {
+            (Order::Newest, (_, last)) => u64::MAX - last,
+            (Order::Oldest, (first, _)) => first,
+        });
+        let rest = first.split_off(first.len().isqrt());
+        vec![first, rest]
     }
 
     /// What the sources that are done with say to the next ones: [`Search::until`] and [`Search::spacing`].

@@ -1,8 +1,12 @@
-//! A cluster large enough for deputies.
+//! What only larger clusters do.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
+use tidewrack_index::Order;
 use tidewrack_mesh::Addr;
 
 use super::{placement::play_placed, *};
@@ -47,6 +51,39 @@ fn no_node_takes_everyones_heartbeats_and_only_those_that_fail_are_listed_as_dow
                 assert!(listed_as_down(world).await.iter().all(|node| failed.contains(node)));
             }
             assert_eq!(listed_as_down(world).await, failed);
+        },
+    );
+}
+
+#[test]
+fn pages_of_a_team_with_many_writers_are_exact() {
+    let config = Config { writer_rate: Some(1), ..calm() };
+    play_placed(
+        12,
+        config,
+        |_, _| (),
+        async |world| {
+            for id in 1..=60 {
+                // Neighbours in time are in different traces, and so mostly with different writers.
+                world.save(TEAM, &[Version::new(id % 37 + 1, id, 1_000 * (id * 7 % 61))]).await;
+                wait(100).await;
+            }
+            let asked = Arc::new(Mutex::new(BTreeSet::new()));
+            let note = asked.clone();
+            world.sim.intercept(move |message| {
+                note.lock().extend(is(message, Service::Ask).then(|| message.to.clone()));
+                Verdict::Pass
+            });
+            for (order, by_trace) in
+                [Order::Newest, Order::Oldest].into_iter().flat_map(|order| [(order, false), (order, true)])
+            {
+                for limit in [1, 3, 20] {
+                    let question = Question { order, limit, by_trace, count: false, ..Question::everything() };
+                    assert_eq!(world.search(TEAM, &world.any(), question).await.unwrap().len(), limit);
+                }
+            }
+            assert!(asked.lock().len() > 8, "the team has too few tails for two steps");
+            assert_eq!(world.clients.check(), 0, "every read was judged");
         },
     );
 }
