@@ -17,7 +17,7 @@ use crate::{Output, Result};
 const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
 /// The same for a segment that waits to be merged. A team has only a few of those, so a search meets fewer false
 /// positives among them than it does among thousands of the others.
-const INTERIM_RARITY: [u32; SECTIONS] = [12, 6, 4, 3];
+const INTERIM_RARITY: [u32; SECTIONS] = [12, 4, 3, 3];
 /// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
 const BUDGET: [usize; SECTIONS] = [384 << 10, 640 << 10, 1024 << 10, 1024 << 10];
 /// The least scale leaves room for a section in which every bit is set.
