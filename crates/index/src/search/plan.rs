@@ -20,7 +20,7 @@ const CHEAP_GUARD: u32 = 32 << 10;
 pub(super) enum Guards {
     /// Two, if their lists are short.
     Cheap,
-    /// A whole window.
+    /// A whole window, and also the very first and last one.
     Strong,
 }
 
@@ -280,6 +280,12 @@ impl<R: Reader> Planner<'_, R> {
             self.is_weakly_guarded = self.guards == Guards::Cheap;
             if self.guards == Guards::Strong || guard.iter().all(|list| list.count <= CHEAP_GUARD) {
                 parts.push(self.leaf(Leaf::Phrase(PhrasePlan::new(guard)?)));
+            }
+        }
+        if self.guards == Guards::Strong {
+            // The boilerplate may end just before the passage does.
+            for end in [&lists[..=CONTEXT], &lists[lists.len() - 1 - CONTEXT..]] {
+                parts.push(self.leaf(Leaf::Phrase(PhrasePlan::new(end)?)));
             }
         }
         Some(Node::And(parts))

@@ -215,11 +215,14 @@ fn a_passage_that_starts_in_boilerplate_is_not_checked_span_by_span() {
     let copies: Vec<Copy> = spans.iter().map(|span| Copy::new(span, 1)).collect();
     let segment = sealed(&shelf, spans, 1);
     let value = copies[100].values.iter().find(|value| value.field == "input.value").unwrap();
-    let tokens = value.spaced.split_whitespace().skip_while(|&token| token != "rule190").take(40);
-    let search = Search::new(phrase(tokens), 20);
-    assert_eq!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()), 1);
-    let [cost, _] = costs(&shelf, &segment, &search);
-    assert!(cost.rounds <= 4 && cost.bytes < segment.object.len / 2, "{cost:?}");
+    // Most of the first lies past the prompt, and only the last few words of the second.
+    for (first, len) in [("rule190", 40), ("rule100", 106)] {
+        let tokens = value.spaced.split_whitespace().skip_while(|&token| token != first).take(len);
+        let search = Search::new(phrase(tokens), 20);
+        assert_eq!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()), 1);
+        let [cost, _] = costs(&shelf, &segment, &search);
+        assert!(cost.rounds <= 4 && cost.bytes < segment.object.len / 2, "{first}: {cost:?}");
+    }
 }
 
 #[test]
