@@ -177,11 +177,14 @@ impl Engine {
         Work::new(self.clone(), self.account(team, class), None)
     }
 
-    /// Brings a range that every search will need into the caches, in the background and as upkeep.
-    pub fn prefetch(&self, team: u32, id: u128, len: u64, range: Range<u64>) {
-        if range.end <= len && self.0.reader.lacks(id, &range) {
+    /// Brings a range that every search will need into the caches, in the background and as upkeep. Returns false if
+    /// there is nothing to fetch.
+    pub fn prefetch(&self, team: u32, id: u128, len: u64, range: Range<u64>) -> bool {
+        let lacks = range.end <= len && self.0.reader.lacks(id, &range);
+        if lacks {
             self.0.prefetch.add(&self.0.runtime, Wanted { account: self.account(team, Class::Upkeep), id, len, range });
         }
+        lacks
     }
 
     /// Drops a deleted object from the caches.

@@ -66,6 +66,10 @@ impl Searchers {
         (!passed.is_empty()).then_some(Self(passed))
     }
 
+    pub fn nodes(&self) -> impl Iterator<Item = &Addr> {
+        self.0.iter().map(|(_, node)| node)
+    }
+
     pub fn owner(&self, segment: u128) -> Option<&Addr> {
         let key = mix(segment as u64, (segment >> 64) as u64);
         self.0.iter().max_by_key(|(hash, _)| mix(*hash, key)).map(|(_, node)| node)

@@ -45,6 +45,7 @@ pub struct Plan<'a> {
 
 impl<'a> Plan<'a> {
     pub fn new(snapshot: &'a Snapshot, mut search: Search) -> Self {
+        snapshot.warm_stand_ins();
         search.filter = snapshot.retained(&search.filter);
         let (extents, segments) = snapshot.sources(&search.filter, search.order);
         Self { snapshot, search, extents, segments, candidates: OnceCell::new() }

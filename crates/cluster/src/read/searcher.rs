@@ -17,7 +17,7 @@ use tidewrack_spans::{
     query::Query,
 };
 
-use super::gathered::Gathered;
+use super::{gathered::Gathered, warm::is_large};
 use crate::{
     fault::{Fault, Outcome},
     ledger::TeamId,
@@ -190,7 +190,9 @@ impl Core {
 
     async fn answer(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Told> {
         if ask.is_first_choice && matches!(&ask.question.operation, Operation::Search(search) if search.limit > 0) {
-            ask.segments().for_each(|segment| self.reading.warming.touch(segment.object, segment.hot()));
+            // Tables that are missing would cost every search a round each, so the first has them all fetched.
+            let large = ask.segments().filter(|segment| is_large(&segment.hot()));
+            large.for_each(|segment| self.reading.warming.hurry((segment.object, segment.hot())));
         }
         let each = stream::iter(&ask.targets).map(|target| self.answer_one(&ask.question, target, work));
         let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();

@@ -1,4 +1,7 @@
 //! Gets segments' footers and tables to their searchers before a search needs them.
+//!
+//! Searchers are told of new segments, and of all when the roster has settled after a change. That is too late for a
+//! burst that meets a failure, so a team's first search also has the stand-ins fetch what the failed searcher had.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -12,15 +15,16 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Object, Segment};
+use tidewrack_mesh::Addr;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
 };
 
-use super::Catalog;
+use super::{Catalog, snapshot::Snapshot};
 use crate::{
     fault::Outcome,
-    ledger::{View, object_maker},
+    ledger::{TeamId, View, object_maker},
     node::Core,
     peer::{Call, Service},
 };
@@ -28,54 +32,69 @@ use crate::{
 const QUEUE: usize = 50_000;
 /// A node prefetches this many segments a second, and this many bytes, at most.
 const PACE: (u64, u64) = (400, 40 << 20);
-/// After a quiet time it may run ahead of that by this much, which is the tables of a few large segments.
-const SAVED: Duration = Duration::from_secs(2);
+/// After a quiet time it may run ahead of that by this much, which covers a failover.
+const SAVED: Duration = Duration::from_secs(8);
+/// Urgent work is not done again for up to this long, so that a cache that is too small for it doesn't churn.
+const REMEMBERED: Duration = Duration::from_secs(60);
 const LARGE_TABLES: u64 = 1 << 20;
+
+/// A segment, and where its footer and tables are.
+type Tables = (Object, Range<u64>);
 
 /// Whether a segment with these tables is slow to search on a node that lacks them.
 pub fn is_large(tables: &Range<u64>) -> bool {
     tables.end - tables.start >= LARGE_TABLES
 }
 
+/// What was done lately.
+struct Recent<T> {
+    done: BTreeSet<T>,
+    since: Instant,
+}
+
+impl<T> Default for Recent<T> {
+    fn default() -> Self {
+        Self { done: BTreeSet::new(), since: Instant::now() }
+    }
+}
+
+impl<T: Ord> Recent<T> {
+    /// Notes it, and returns whether it is new.
+    fn insert(&mut self, work: T) -> bool {
+        if self.done.len() == QUEUE || self.since.elapsed() > REMEMBERED {
+            *self = Self::default();
+        }
+        self.done.insert(work)
+    }
+}
+
 #[derive(Default)]
 pub struct Queue {
-    waiting: Mutex<VecDeque<(Object, Range<u64>)>>,
+    waiting: Mutex<VecDeque<Tables>>,
     added: Notify,
-    /// The large segments whose tables have been fetched.
-    fetched: Mutex<BTreeSet<u128>>,
+    hurried: Mutex<Recent<u128>>,
+    /// Each team with the failed searchers whose stand-ins were told.
+    failovers: Mutex<Recent<(TeamId, Vec<Addr>)>>,
 }
 
 impl Queue {
-    /// Called as a search of a segment begins. After a start or a failover its tables may not be here yet, and each
-    /// would cost every search a round, so the first search puts them at the head of the queue.
-    pub fn touch(&self, object: Object, tables: Range<u64>) {
-        if self.is_new_and_large(object, &tables) {
+    /// Puts tables that searches are about to need at the head of the queue.
+    pub fn hurry(&self, tables: Tables) {
+        if self.hurried.lock().insert(tables.0.id) {
             let mut waiting = self.waiting.lock();
             waiting.truncate(QUEUE - 1);
-            waiting.push_front((object, tables));
+            waiting.push_front(tables);
             self.added.notify_one();
         }
-    }
-
-    fn is_new_and_large(&self, object: Object, tables: &Range<u64>) -> bool {
-        is_large(tables) && {
-            let mut fetched = self.fetched.lock();
-            if fetched.len() == QUEUE {
-                fetched.clear();
-            }
-            fetched.insert(object.id)
-        }
-    }
-
-    fn next(&self) -> Option<(Object, Range<u64>)> {
-        let next = self.waiting.lock().pop_front();
-        next.inspect(|(object, tables)| _ = self.is_new_and_large(*object, tables))
     }
 }
 
 /// Tells a searcher of segments that are its own.
 #[derive(Serialize, Deserialize)]
-pub struct Warm(Vec<(Object, Range<u64>)>);
+pub struct Warm {
+    segments: Vec<Tables>,
+    is_urgent: bool,
+}
 
 impl Call for Warm {
     const SERVICE: Service = Service::Warm;
@@ -83,10 +102,14 @@ impl Call for Warm {
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
         let queue = &core.reading.warming;
-        let mut waiting = queue.waiting.lock();
-        let room = QUEUE - waiting.len();
-        waiting.extend(self.0.into_iter().take(room));
-        queue.added.notify_one();
+        if self.is_urgent {
+            self.segments.into_iter().rev().for_each(|tables| queue.hurry(tables));
+        } else {
+            let mut waiting = queue.waiting.lock();
+            let room = QUEUE - waiting.len();
+            waiting.extend(self.segments.into_iter().take(room));
+            queue.added.notify_one();
+        }
         Ok(((), Vec::new()))
     }
 }
@@ -96,22 +119,35 @@ pub async fn prefetch(core: Arc<Core>) {
     // When the work so far would be done at the steady pace.
     let mut due = Instant::now();
     loop {
-        let Some((object, range)) = queue.next() else {
+        let next = queue.waiting.lock().pop_front();
+        let Some((object, range)) = next else {
             queue.added.notified().await;
             continue;
         };
         let cost = Duration::from_micros((1_000_000 / PACE.0).max((range.end - range.start) * 1_000_000 / PACE.1));
-        due = due.max(Instant::now()) + cost;
-        core.engine.prefetch(object_maker(object.id).0, object.id, object.len, range);
+        if core.engine.prefetch(object_maker(object.id).0, object.id, object.len, range) {
+            due = due.max(Instant::now()) + cost;
+        }
         if due > Instant::now() + SAVED {
             sleep(cost.max(Duration::from_millis(20))).await;
         }
+        tokio::task::coop::consume_budget().await;
     }
 }
 
 impl Core {
     /// Tells the searchers of these segments to prefetch them. It is only a hint, so failures are ignored.
     pub async fn warm(&self, view: &View, catalog: &Catalog, segments: impl Iterator<Item = &Segment>) {
+        self.tell_searchers(view, catalog, segments, false).await;
+    }
+
+    async fn tell_searchers(
+        &self,
+        view: &View,
+        catalog: &Catalog,
+        segments: impl Iterator<Item = &Segment>,
+        is_urgent: bool,
+    ) {
         let placement = self.placement();
         let Some(searchers) = catalog.searchers(&placement, view).only(|node| self.fit(&placement, node)) else {
             return;
@@ -120,8 +156,29 @@ impl Core {
         for segment in segments {
             lists.entry(searchers.owner(segment.object.id)).or_default().push((segment.object, segment.hot()));
         }
-        let calls: Vec<_> = lists.into_iter().filter_map(|(node, list)| Some((node?, Warm(list)))).collect();
+        let calls = lists.into_iter().filter_map(|(node, segments)| Some((node?, Warm { segments, is_urgent })));
+        let calls: Vec<_> = calls.collect();
         join_all(calls.iter().map(|(node, warm)| self.call(node, warm))).await;
+    }
+}
+
+impl Snapshot {
+    /// If some of the team's searchers have failed, has their segments' tables fetched by those that stand in.
+    pub fn warm_stand_ins(&self) {
+        let (core, team) = (&self.core, self.current.view.team);
+        let failed: Vec<_> = self.searchers.nodes().filter(|node| !core.fit(&self.placement, node)).cloned().collect();
+        if failed.is_empty() || !core.reading.warming.failovers.lock().insert((team, failed.clone())) {
+            return;
+        }
+        let (core, current, placement) = (core.clone(), self.current.clone(), self.placement.clone());
+        tokio::spawn(async move {
+            let (view, catalog) = (&current.view, current.catalog());
+            let usual = catalog.searchers(&placement, view);
+            let has_moved =
+                |segment: &&Segment| usual.owner(segment.object.id).is_some_and(|node| failed.contains(node));
+            let moved: Vec<_> = catalog.segments.iter().map(|sealed| &sealed.segment).filter(has_moved).collect();
+            core.tell_searchers(view, catalog, moved.into_iter(), true).await;
+        });
     }
 }
 
@@ -129,14 +186,13 @@ impl Core {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_search_has_large_tables_fetched_first_and_only_once() {
-        let (queue, tables) = (Queue::default(), |id, len| (Object { id, len }, 0..len));
-        queue.waiting.lock().extend([tables(1, LARGE_TABLES), tables(2, 100)]);
-        assert_eq!(queue.next(), Some(tables(1, LARGE_TABLES)));
-        for (id, len) in [(1, LARGE_TABLES), (3, 100), (4, LARGE_TABLES), (4, LARGE_TABLES)] {
-            queue.touch(Object { id, len }, 0..len);
-        }
-        assert_eq!(std::iter::from_fn(|| queue.next()).collect::<Vec<_>>(), [tables(4, LARGE_TABLES), tables(2, 100)]);
+    #[tokio::test(start_paused = true)]
+    async fn urgent_tables_go_first_and_are_not_fetched_again_at_once() {
+        let (queue, tables) = (Queue::default(), |id| (Object { id, len: 100 }, 0..100));
+        queue.waiting.lock().push_back(tables(1));
+        [2, 3, 2].into_iter().for_each(|id| queue.hurry(tables(id)));
+        sleep(2 * REMEMBERED).await;
+        queue.hurry(tables(2));
+        assert_eq!(*queue.waiting.lock(), [2, 3, 2, 1].map(tables));
     }
 }

@@ -30,6 +30,8 @@ use crate::{
 
 /// The most bytes waiting to be written. Past it, pages go uncached.
 const WRITE_BACKLOG: usize = 8 << 20;
+/// Writes gather for this long. Waking the thread for each would cost twice as much as the write.
+const BETWEEN_WRITES: Duration = Duration::from_millis(2);
 /// A read that takes longer would have been quicker from the store.
 const READ_PATIENCE: Duration = Duration::from_millis(100);
 const READERS: Size = Size { main: 12, headroom: 4, light: 2, heavy: usize::MAX };
@@ -68,9 +70,12 @@ impl DiskCache {
         let shared = Arc::new(Shared { file, ring: Mutex::new(Ring::new(capacity / STORED_PAGE as u64, most_runs)) });
         let (writes, queued) = mpsc::channel();
         let writer = shared.clone();
-        std::thread::Builder::new()
-            .name("disk-cache".into())
-            .spawn(move || queued.iter().for_each(|w| writer.write(w)))?;
+        std::thread::Builder::new().name("disk-cache".into()).spawn(move || {
+            while let Ok(first) = queued.recv() {
+                std::iter::once(first).chain(queued.try_iter()).for_each(|write| writer.write(write));
+                std::thread::sleep(BETWEEN_WRITES);
+            }
+        })?;
         let (backlog, readers) = (Arc::new(Semaphore::new(WRITE_BACKLOG)), Budget::new(READERS, None));
         Ok(Self { shared, writes, backlog, readers, capacity })
     }

@@ -70,9 +70,9 @@ struct Shard {
 }
 
 impl Shard {
-    /// Drops one page, to make room for `team` if there is one. Each pass uses up a chance, or passes over a page
+    /// Takes out one page, to make room for `team` if there is one. Each pass uses up a chance, or passes over a page
     /// while a hog has others in the same queue, so it ends.
-    fn evict(&mut self, team: Option<u32>, now: Instant) {
+    fn evict(&mut self, team: Option<u32>, now: Instant) -> Option<Box<[u8]>> {
         while !self.entries.is_empty() {
             let from = match self.queues.each_ref().map(|queue| queue.len) {
                 [probation, protected, tables] if tables > 3 * (probation + protected) => TABLES,
@@ -80,7 +80,7 @@ impl Shard {
                 _ => PROTECTED,
             };
             let queue = &mut self.queues[from];
-            let Some(key) = queue.keys.pop_front() else { return };
+            let key = queue.keys.pop_front()?;
             let Some(entry) = self.entries.get_mut(&key).filter(|entry| entry.queue == from) else { continue };
             if entry.chances > 0 {
                 entry.chances -= 1;
@@ -94,10 +94,10 @@ impl Shard {
                 queue.keys.push_back(key);
             } else {
                 queue.subtract(entry.team);
-                self.entries.remove(&key);
-                return;
+                return self.entries.remove(&key).map(|entry| entry.payload);
             }
         }
+        None
     }
 
     fn remove(&mut self, key: &Key) {
@@ -177,16 +177,20 @@ impl MemoryCache {
             Reuse::Maybe if room > 0 => (PROBATION, 0),
             _ => return,
         };
-        let entry = Entry { payload: payload.into(), team, queue, chances, used: now };
         self.change(self.shard(&key), |shard| {
             if shard.entries.contains_key(&key) {
                 return;
             }
-            for _ in room..=shard.entries.len() {
-                shard.evict(Some(team), now);
-            }
+            let evicted = (room..=shard.entries.len()).fold(None, |_, _| shard.evict(Some(team), now));
+            let payload = match evicted.filter(|buffer| buffer.len() == payload.len()) {
+                Some(mut buffer) => {
+                    buffer.copy_from_slice(payload);
+                    buffer
+                }
+                None => payload.into(),
+            };
             shard.queues[queue].add(key, team);
-            shard.entries.insert(key, entry);
+            shard.entries.insert(key, Entry { payload, team, queue, chances, used: now });
         });
     }
 
@@ -202,7 +206,7 @@ impl MemoryCache {
         }
         let (room, now) = (self.shard_pages(), Instant::now());
         for shard in &self.shards {
-            self.change(shard, |shard| (room..shard.entries.len()).for_each(|_| shard.evict(None, now)));
+            self.change(shard, |shard| (room..shard.entries.len()).for_each(|_| _ = shard.evict(None, now)));
         }
     }
 
