@@ -177,7 +177,10 @@ impl Core {
             };
             match attempt.run(spans).await {
                 // The ledger has said that it did not commit, so writing again can't save anything twice.
-                Err(Fault::Ledger(Refusal::Gone | Refusal::Stale)) => again = true,
+                Err(Fault::Ledger(cause @ (Refusal::Gone | Refusal::Stale))) => {
+                    tracing::debug!(team = caller.team, ?cause, "a request is written again");
+                    again = true;
+                }
                 Err(Fault::Ledger(Refusal::Backlog)) => {
                     *gate.closed_until.lock() = Some(Instant::now() + BACKLOG_PAUSE);
                     return Err(Refusal::Backlog.into());

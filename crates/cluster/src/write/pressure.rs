@@ -22,12 +22,13 @@ impl Pressure {
         waits.push_back((Instant::now(), waited));
     }
 
-    /// The median, which neither one large span nor one sick node moves.
+    /// What a quarter of them waited at least. A few large spans or sick nodes don't move that. The median would miss an
+    /// overload, in which the fair queues leave all the waiting to the largest teams.
     pub fn usual(&self) -> Duration {
         let now = Instant::now();
         let mut waits: Vec<_> = self.0.lock().iter().filter(|(at, _)| now - *at < MEMORY).map(|wait| wait.1).collect();
         waits.sort_unstable();
-        if waits.len() < SAMPLES.0 { Duration::ZERO } else { waits[waits.len() / 2] }
+        if waits.len() < SAMPLES.0 { Duration::ZERO } else { waits[waits.len() * 3 / 4] }
     }
 }
 
@@ -40,9 +41,9 @@ mod tests {
         let (pressure, long) = (Pressure::default(), Duration::from_secs(1));
         pressure.note(long);
         assert_eq!(pressure.usual(), Duration::ZERO, "one wait says nothing");
-        (0..30).for_each(|part| pressure.note(if part % 3 == 0 { long } else { Duration::ZERO }));
+        (0..30).for_each(|part| pressure.note(if part % 6 == 5 { long } else { Duration::ZERO }));
         assert_eq!(pressure.usual(), Duration::ZERO, "most writers are quick");
-        (0..20).for_each(|_| pressure.note(long));
+        (0..10).for_each(|_| pressure.note(long));
         assert_eq!(pressure.usual(), long);
         tokio::time::sleep(MEMORY).await;
         assert_eq!(pressure.usual(), Duration::ZERO, "the writes have stopped");
