@@ -143,7 +143,7 @@ impl Courier {
             if parcels.is_empty() {
                 continue;
             }
-            let (began, message) = (Instant::now(), message(&parcels));
+            let (began, message) = (Instant::now(), message(&parcels, false));
             self.state.lock().calling_since = Some(began);
             self.deliver(&core, parcels, message).await;
             let mut state = self.state.lock();
@@ -189,10 +189,10 @@ impl Courier {
 }
 
 /// The call that carries these records.
-pub fn message(parcels: &[Parcel]) -> Bytes {
+pub fn message(parcels: &[Parcel], may_overtake: bool) -> Bytes {
     let entry = |parcel: &Parcel| (stream(parcel.own.team, parcel.own.id), parcel.batch, parcel.record.len());
     // With room for the header, so that framing copies nothing.
     let mut payload = Vec::with_capacity(parcels.iter().map(|parcel| parcel.record.len() + 48).sum());
     parcels.iter().for_each(|parcel| payload.extend_from_slice(&parcel.record));
-    frame(&Append(parcels.iter().map(entry).collect()), payload)
+    frame(&Append { records: parcels.iter().map(entry).collect(), may_overtake }, payload)
 }

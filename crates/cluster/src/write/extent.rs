@@ -56,8 +56,8 @@ pub struct Holder {
     pub courier: Arc<Courier>,
     /// Whether it has missed a record, and so can take no more.
     pub lost: AtomicBool,
-    /// How many large records are on their way to it.
-    pub large_records: AtomicUsize,
+    /// How many records are on their way to it in calls of their own.
+    pub alone: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -132,7 +132,7 @@ impl Core {
     fn holder(&self, node: Addr) -> Holder {
         let new = || Arc::new(Courier::new(node.clone()));
         let courier = self.writing.couriers.lock().entry(node.clone()).or_insert_with(new).clone();
-        Holder { node, courier, lost: AtomicBool::new(false), large_records: AtomicUsize::new(0) }
+        Holder { node, courier, lost: AtomicBool::new(false), alone: AtomicUsize::new(0) }
     }
 
     pub(super) fn is_full(&self, own: &Own, tail: &Tail) -> bool {

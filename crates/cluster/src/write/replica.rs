@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tidewrack_mesh::JournalError;
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout_at},
@@ -37,21 +38,32 @@ const SLOW_MARGIN: Duration = Duration::from_millis(2);
 const LARGE_RECORD: usize = 256 << 10;
 const DROP_EVERY: Duration = Duration::from_secs(3);
 
-/// Asks a holder to put records on disk. Each has its extent, batch and length here, and its bytes in the payload.
+/// Asks a holder to put records on disk.
 #[derive(Serialize, Deserialize)]
-pub struct Append(pub Vec<(u128, u32, usize)>);
+pub struct Append {
+    /// The extent, batch and length of each. Their bytes are the payload.
+    pub records: Vec<(u128, u32, usize)>,
+    /// Whether earlier records of their extents may still be on their way in other calls.
+    pub may_overtake: bool,
+}
 
 impl Call for Append {
     const SERVICE: Service = Service::Append;
     type Reply = Vec<Outcome<()>>;
 
     async fn serve(self, core: Arc<Core>, mut payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let mut appends = Vec::new();
-        for (stream, batch, len) in self.0 {
+        let (journal, mut appends, mut next) = (&core.journal, Vec::new(), BTreeMap::new());
+        for (stream, batch, len) in self.records {
             let record = (len <= payload.len()).then(|| payload.split_to(len)).ok_or_else(Fault::garbled)?;
-            appends.push(core.journal.append(stream, batch, record));
+            // The journal would wait for the missing record, and keep the other extents of the call waiting too.
+            let next = next.entry(stream).or_insert_with(|| journal.len(stream));
+            let follows = self.may_overtake || batch <= *next;
+            *next += u32::from(batch == *next);
+            appends.push(async move {
+                Ok(if follows { journal.append(stream, batch, record).await } else { Err(JournalError::Gap) }?)
+            });
         }
-        Ok((join_all(appends).await.into_iter().map(|saved| Ok(saved?)).collect(), Vec::new()))
+        Ok((join_all(appends).await, Vec::new()))
     }
 }
 
@@ -82,11 +94,18 @@ fn hurry_the_quickest(own: &Own) -> Duration {
     needed
 }
 
-impl Core {
-    /// Returns once a majority of the extent's holders has the record, and all before it, on disk.
-    pub(super) async fn replicate(self: &Arc<Self>, own: &Arc<Own>, batch: u32, record: Bytes) -> Outcome<()> {
-        let mut receipts = self.dispatch(own, batch, record);
-        let mut hedge = Some(Instant::now() + HEDGE.1.max(HEDGE.0 * hurry_the_quickest(own)));
+/// A record on its way to its extent's holders, each of which gives a receipt.
+pub struct Replicating {
+    own: Arc<Own>,
+    receipts: mpsc::Receiver<Outcome<()>>,
+    /// When to hurry them all.
+    hedge: Instant,
+}
+
+impl Replicating {
+    /// Returns once a majority of the holders has the record, and all before it, on disk.
+    pub async fn majority(self) -> Outcome<()> {
+        let (own, mut receipts, mut hedge) = (self.own, self.receipts, Some(self.hedge));
         let (mut needed, mut open, mut cause) = (own.holders.len() / 2 + 1, own.holders.len(), String::new());
         while needed > 0 && needed <= open {
             let receipt = match hedge {
@@ -98,7 +117,7 @@ impl Core {
                 Ok(Some(Ok(()))) => needed -= 1,
                 Ok(Some(Err(fault))) => {
                     cause = fault.to_string();
-                    hurry_the_quickest(own);
+                    hurry_the_quickest(&own);
                 }
                 Ok(None) => {}
                 Err(_) => {
@@ -109,26 +128,30 @@ impl Core {
         }
         if needed == 0 { Ok(()) } else { Err(Fault::Moved(format!("no majority of log replicas: {cause}"))) }
     }
+}
 
-    /// Puts a record on its way to every holder, each of which gives a receipt.
-    fn dispatch(self: &Arc<Self>, own: &Arc<Own>, batch: u32, record: Bytes) -> mpsc::Receiver<Outcome<()>> {
+impl Core {
+    /// Puts a record on its way. An extent's records must come here in order.
+    pub(super) fn replicate(self: &Arc<Self>, own: Arc<Own>, batch: u32, record: Bytes) -> Replicating {
         let (receipt, receipts) = mpsc::channel(own.holders.len());
         let parcel =
             |holder| Parcel { own: own.clone(), holder, batch, record: record.clone(), receipt: receipt.clone() };
-        let (message, large) = (courier::message(&[parcel(0)]), usize::from(record.len() > LARGE_RECORD));
+        let message = courier::message(&[parcel(0)], true);
         for (at, holder) in own.holders.iter().enumerate() {
-            // A record that follows a large one would wait for it in the holder's journal, and its company with it.
-            if holder.large_records.fetch_add(large, Ordering::Relaxed) + large == 0 && holder.node != self.me {
+            // A record that overtook one would wait for it in the holder's journal, and its company with it.
+            if record.len() <= LARGE_RECORD && holder.alone.load(Ordering::Acquire) == 0 && holder.node != self.me {
                 holder.courier.add(self, parcel(at));
                 continue;
             }
+            holder.alone.fetch_add(1, Ordering::Relaxed);
             let (core, own, parcel, message) = (self.clone(), own.clone(), parcel(at), message.clone());
             tokio::spawn(async move {
                 own.holders[at].courier.send_alone(&core, parcel, message).await;
-                own.holders[at].large_records.fetch_sub(large, Ordering::Relaxed);
+                own.holders[at].alone.fetch_sub(1, Ordering::Release);
             });
         }
-        receipts
+        let hedge = Instant::now() + HEDGE.1.max(HEDGE.0 * hurry_the_quickest(&own));
+        Replicating { own, receipts, hedge }
     }
 
     fn drop_extent(self: &Arc<Self>, stream: u128) {

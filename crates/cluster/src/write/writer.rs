@@ -67,9 +67,10 @@ pub struct Stages {
     lane: Duration,
     opening: Duration,
     cutting: Duration,
-    /// These two run side by side, and the check for sealed copies beside all the others.
     indexing: Duration,
+    /// What the holders took beyond that.
     replicating: Duration,
+    /// For sealed copies, beside all the above.
     checking: Duration,
     /// How much of all that was spent waiting for the CPU.
     queued: Duration,
@@ -215,14 +216,13 @@ impl Core {
                 tail.add(prepared);
                 tail.batches() - 1
             };
-            let cut = Instant::now();
-            let replicated = tokio::spawn(async move { (core.replicate(&own, batch, record).await, cut.elapsed()) });
+            let (cut, replicating) = (Instant::now(), core.replicate(own, batch, record));
             while !tail.write().await.index_some() {
                 tidewrack_index::pause().await;
             }
-            (batch, cut, replicated)
+            (batch, cut, replicating)
         });
-        let (batch, cut, replicated) = added.await;
+        let (batch, cut, replicating) = added.await;
         let (indexing, tail) = (cut.elapsed(), held.tail.read().await);
         self.weigh(&held, &tail);
         if self.is_full(&own, &tail) {
@@ -231,12 +231,13 @@ impl Core {
         }
         drop((tail, lane));
         // The reply waits for both, so a committed batch is always searchable on its writer.
-        let (outcome, replicating) = replicated.await.unwrap_or_else(|error| (Err(Fault::elsewhere(error)), indexing));
+        let outcome = replicating.majority().await;
         claim.finish(outcome.is_ok().then_some(batch));
         if outcome.is_err() {
             self.retire(&own);
         }
-        let stages = Stages { cutting: cut - began, indexing, replicating, ..Stages::default() };
+        let stages =
+            Stages { cutting: cut - began, indexing, replicating: cut.elapsed() - indexing, ..Stages::default() };
         done.send(outcome.map(|()| Appended { extent: own.id, batch, stages })).ok();
     }
 }

@@ -76,6 +76,21 @@ fn a_write_is_not_kept_waiting_by_any_two_holders_and_survives_any_two() {
     }
 }
 
+/// The writer wakes with an open extent that its other holders have sealed and dropped.
+#[test]
+fn records_that_a_holder_cannot_take_hold_up_no_others() {
+    play_every_cast(calm(), async |world, [sleeper, other, _]| {
+        world.save_via(&sleeper, &[span(1)]).await;
+        world.sim.pause(&sleeper.addr);
+        world.flush_via(&other).await;
+        wait(8_000).await;
+        world.sim.resume(&sleeper.addr);
+        let began = Instant::now();
+        assert!(world.write(TEAM, &sleeper, &[span(2)]).await);
+        assert!(began.elapsed() < Duration::from_millis(900), "{:?}", began.elapsed());
+    });
+}
+
 #[test]
 fn no_acknowledgment_from_two_holders_of_five() {
     for reached in 0..5 {
