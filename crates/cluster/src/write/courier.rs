@@ -145,8 +145,13 @@ impl Courier {
             }
             let (began, message) = (Instant::now(), message(&parcels, false));
             self.state.lock().calling_since = Some(began);
-            self.deliver(&core, parcels, message).await;
+            let answered = self.deliver(&core, parcels, message).await;
             let mut state = self.state.lock();
+            if !answered {
+                // Those that queued meanwhile would only wait as long again.
+                state.queue.iter().for_each(|parcel| parcel.holder().lost.store(true, Ordering::Relaxed));
+                state.due = state.due.map(|_| Instant::now());
+            }
             (state.calling_since, state.usual) = (None, (state.usual * 7 + began.elapsed()) / 8);
         }
     }
@@ -174,7 +179,8 @@ impl Courier {
         parcels
     }
 
-    async fn deliver(&self, core: &Core, parcels: Vec<Parcel>, message: Bytes) {
+    /// Returns whether the holder answered.
+    async fn deliver(&self, core: &Core, parcels: Vec<Parcel>, message: Bytes) -> bool {
         let patience = PATIENCE + Duration::from_secs((self.state.lock().owed / SLOWEST) as u64);
         let reply = timeout(patience, core.send::<Append>(&self.node, message)).await;
         let reply = reply.unwrap_or_else(|_| Err(self.left_behind()));
@@ -185,6 +191,7 @@ impl Courier {
                 Err(fault) => Err(fault.clone()),
             });
         }
+        reply.is_ok()
     }
 }
 

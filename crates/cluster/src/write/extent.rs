@@ -135,6 +135,13 @@ impl Core {
         Holder { node, courier, lost: AtomicBool::new(false), alone: AtomicUsize::new(0) }
     }
 
+    /// Whether an extent has lost holders, and too few of the rest seem to be up for a majority.
+    pub(super) fn is_broken(&self, own: &Own) -> bool {
+        let left = || own.holders.iter().filter(|holder| !holder.lost.load(Ordering::Relaxed));
+        left().count() < own.holders.len()
+            && left().filter(|holder| !self.network.suspect(&holder.node)).count() <= own.holders.len() / 2
+    }
+
     pub(super) fn is_full(&self, own: &Own, tail: &Tail) -> bool {
         let mut state = own.state.lock();
         (state.text, state.memory) = (tail.text_bytes(), tail.memory());
@@ -240,8 +247,7 @@ pub async fn retire_when_due(core: Arc<Core>) {
         let (mut text, mut memory) = (0, 0);
         for (own, size) in open {
             let crowded = text + size.0 > most_text || memory + size.1 > core.tails.budget / 3 * 2;
-            let alive = own.holders.iter().filter(|holder| !holder.lost.load(Ordering::Relaxed)).count();
-            if crowded || own.opened.elapsed() >= own.life || alive <= own.holders.len() / 2 {
+            if crowded || own.opened.elapsed() >= own.life || core.is_broken(own) {
                 core.retire(own);
             } else {
                 (text, memory) = (text + size.0, memory + size.1);

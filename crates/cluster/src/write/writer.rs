@@ -181,6 +181,7 @@ impl Core {
         let mut lane = timeout(patience, lane.lock_owned()).await.map_err(busy)?;
         self.room_in_tails(write.team).await?;
         let waited = began.elapsed();
+        lane.iter().filter(|own| self.is_broken(own)).for_each(|own| self.retire(own));
         let claim = loop {
             match lane.as_ref().and_then(|own| own.claim(write.staged)) {
                 Some(claim) => break claim,
