@@ -58,7 +58,9 @@ impl Core {
         for (view, held) in ledger.views() {
             let (busy, crowded) = (view.busy(), held > ledger.allowance / 2);
             for (&id, extent) in view.extents.iter().filter(|(id, _)| !busy.contains(&u128::from(**id))) {
-                let frees_memory = crowded && extent.content.spans > held / 16;
+                // Identities stay until all that was saved before them is sealed, however little that is.
+                let holds_floor = extent.opened + OVERDUE.as_millis() as u64 <= ledger.clock;
+                let frees_memory = crowded && (extent.content.spans > held / 16 || holds_floor);
                 let needed =
                     extent.closed || frees_memory || !view.settings.lost.is_empty() || is_at_risk(extent, &placement);
                 if needed || extent.opened < oldest {
