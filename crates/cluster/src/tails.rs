@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tidewrack_engine::Class;
 use tidewrack_index::Tail;
 use tokio::{
-    sync::{Notify, OwnedRwLockReadGuard, OwnedSemaphorePermit, RwLock, Semaphore},
-    time::{Instant, timeout},
+    sync::{Notify, OwnedRwLockReadGuard, RwLock, Semaphore},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -31,6 +31,8 @@ use crate::{
 const REPLAY_BYTES: usize = 2 << 20;
 /// How long a write waits for sealing to free memory.
 const ROOM_PATIENCE: Duration = Duration::from_millis(700);
+/// How long a replay waits for other tails to be let go. It goes ahead then, since only sealing frees memory for good.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Names an extent in the journal and among the tails.
 pub fn stream(team: TeamId, extent: u64) -> u128 {
@@ -47,10 +49,6 @@ pub struct Held {
     memory: AtomicUsize,
 }
 
-/// A tail that is in use can't be dropped. So one that was built when memory is short comes with its turn to be built,
-/// and the next is built only once its user lets go of both.
-pub type InTurn = (OwnedRwLockReadGuard<Tail>, Option<OwnedSemaphorePermit>);
-
 struct Entry {
     held: Arc<Held>,
     used: Instant,
@@ -62,13 +60,13 @@ pub struct Tails {
     pub budget: usize,
     entries: Mutex<BTreeMap<u128, Entry>>,
     freed: Notify,
-    replays: Arc<Semaphore>,
+    replays: Semaphore,
 }
 
 impl Tails {
     pub fn new(budget: usize) -> Self {
         // A tail that is being built can't be dropped, so only as many are as the budget has room for.
-        let replays = Arc::new(Semaphore::new((budget >> 26).clamp(2, 16)));
+        let replays = Semaphore::new((budget >> 26).clamp(2, 16));
         Self { budget, entries: Mutex::default(), freed: Notify::new(), replays }
     }
 
@@ -157,16 +155,11 @@ impl Core {
         extent: u64,
         batches: u32,
     ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
-        Ok(self.tail_in_turn(team, extent, batches).await?.0)
-    }
-
-    /// The same for a caller that wants many at once, and has reserved no memory for them.
-    pub async fn tail_in_turn(self: &Arc<Self>, team: TeamId, extent: u64, batches: u32) -> Outcome<InTurn> {
         let stream = stream(team, extent);
         let held = self.tails.entry(stream, false);
         let tail = held.tail.clone().read_owned().await;
         if tail.indexed_batches() >= batches {
-            return Ok((tail, None));
+            return Ok(tail);
         }
         drop(tail);
         if self.journal.len(stream) < batches {
@@ -176,13 +169,27 @@ impl Core {
         tokio::spawn(self.clone().replay(stream, held, batches)).await.map_err(Fault::elsewhere)?
     }
 
-    async fn replay(self: Arc<Self>, stream: u128, held: Arc<Held>, batches: u32) -> Outcome<InTurn> {
+    /// A tail that is in use can't be dropped, and one search may use all of a team's. Open ones stop short of this.
+    async fn room_to_replay(&self) {
+        let is_full = |bytes: usize| bytes > self.tails.budget + self.tails.budget / 2;
+        while is_full(self.metrics.tail_bytes.get() as usize) && is_full(self.trim_tails().values().sum()) {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    async fn replay(
+        self: Arc<Self>,
+        stream: u128,
+        held: Arc<Held>,
+        batches: u32,
+    ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
         let work = self.engine.work(team_of(stream), Class::Search);
         let mut tail = held.tail.clone().write_owned().await;
         if tail.indexed_batches() >= batches {
-            return Ok((tail.downgrade(), None));
+            return Ok(tail.downgrade());
         }
-        let turn = self.tails.replays.clone().acquire_owned().await.ok();
+        let _turn = self.tails.replays.acquire().await;
+        timeout(REPLAY_PATIENCE, self.room_to_replay()).await.ok();
         self.metrics.tail_replays.inc();
         while tail.indexed_batches() < batches {
             let is_behind = tail.batches() < batches;
@@ -204,6 +211,6 @@ impl Core {
             tail = replayed.await?;
             self.weigh(&held, &tail);
         }
-        Ok((tail.downgrade(), turn.filter(|_| self.metrics.tail_bytes.get() as usize > self.tails.budget / 2)))
+        Ok(tail.downgrade())
     }
 }

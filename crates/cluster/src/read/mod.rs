@@ -25,8 +25,8 @@ use crate::{ledger::TeamId, node::Core};
 
 /// Hedges that one node has under way at most, so that they can't double the load of a cluster that is slow all over.
 const HEDGES: usize = 16;
-/// Marks that one node's searches have on their way to searchers at most, unless one needs more. Each takes 48 bytes.
-const MARKS: usize = 400_000;
+/// Marks that one node's searches have on their way to searchers at most, unless one source has more. Each takes 48 bytes.
+const MARKS: usize = 250_000;
 
 /// The read path's state on one node.
 pub struct Reading {

@@ -13,6 +13,7 @@ use tidewrack_mesh::Addr;
 use tokio::time::{Instant, timeout};
 
 use super::{
+    MARKS,
     gathered::Gathered,
     searcher::{Ask, Operation, Question, Stored, Target, Told, places},
     snapshot::Snapshot,
@@ -37,9 +38,19 @@ const QUICKLY: Duration = Duration::from_millis(1_200);
 impl Snapshot {
     pub async fn scatter(&self, operation: Operation, sources: &[u32]) -> Outcome<Told> {
         self.read.lock().extend(sources.iter().filter(|&&source| source < self.segments()));
-        let _room = self.room_for_marks(sources).await;
-        let targets = sources.iter().map(|&source| self.target(source, Vec::new())).collect();
-        self.gather(operation, targets).await
+        let (question, groups) = (self.question(operation), self.by_marks(sources));
+        let ask = async |&(sources, marks): &(&[u32], usize)| {
+            let _room = self.core.reading.marks.acquire_many(marks.min(MARKS) as u32).await;
+            self.gather(&question, sources.iter().map(|&source| self.target(source, Vec::new())).collect()).await
+        };
+        if let [only] = &groups[..] {
+            return ask(only).await;
+        }
+        let mut gathered = Gathered::new(&self.core.engine, &self.work, &question.operation, 0);
+        for group in &groups {
+            gathered.add(ask(group).await?)?;
+        }
+        Ok(gathered.finish())
     }
 
     /// Asks about hits, each of the source that found it. A source's places keep the order of its hits.
@@ -47,15 +58,15 @@ impl Snapshot {
         let mut places = BTreeMap::<u32, Vec<Place>>::new();
         hits.iter().for_each(|(source, hit)| places.entry(*source).or_default().push(hit.place.clone()));
         let targets = places.into_iter().map(|(source, places)| self.target(source, places)).collect();
-        self.gather(operation, targets).await
+        self.gather(&self.question(operation), targets).await
     }
 
-    async fn gather(&self, operation: Operation, targets: Vec<Arc<Target>>) -> Outcome<Told> {
+    async fn gather(&self, question: &Arc<Question>, targets: Vec<Arc<Target>>) -> Outcome<Told> {
         if targets.is_empty() {
             return Ok(Told::default());
         }
         let rounds = self.stats().read_rounds;
-        let told = self.send(self.question(operation), targets, Vec::new()).await?;
+        let told = self.send(question.clone(), targets, Vec::new()).await?;
         // Other nodes' rounds of reads come after those made so far.
         self.remote.lock().add(Stats { read_rounds: rounds + told.remote.read_rounds, ..told.remote });
         Ok(told)

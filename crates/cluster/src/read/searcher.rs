@@ -210,16 +210,14 @@ impl Core {
         work: &Work,
     ) -> Outcome<Told> {
         let tail = match &target.stored {
-            Stored::Extent { id, saved } => {
-                Some(Arc::new(self.tail_in_turn(question.team, *id, saved.len() as u32).await?))
-            }
+            Stored::Extent { id, saved } => Some(Arc::new(self.tail(question.team, *id, saved.len() as u32).await?)),
             Stored::Segment(_) => None,
         };
         let operation = |io: Arc<Reader>| {
             let (question, target, tail) = (question.clone(), target.clone(), tail.clone());
             async move {
                 let source = match (&target.stored, &tail) {
-                    (Stored::Extent { saved, .. }, Some(tail)) => Source::Tail { tail: &tail.0, saved },
+                    (Stored::Extent { saved, .. }, Some(tail)) => Source::Tail { tail, saved },
                     (Stored::Segment(segment), _) => Source::Segment(segment),
                     (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
                 };

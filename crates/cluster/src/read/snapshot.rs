@@ -12,10 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
 use tidewrack_index::{Filter, Order, Place};
-use tokio::{
-    sync::SemaphorePermit,
-    time::{Instant, sleep, timeout_at},
-};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     MARKS,
@@ -188,16 +185,20 @@ impl Snapshot {
         })
     }
 
-    /// Waits until these sources' marks may be copied. Only a mass of replacements leaves enough of them to matter.
-    pub async fn room_for_marks(&self, sources: &[u32]) -> Option<SemaphorePermit<'_>> {
-        let view = Some(&self.current.view).filter(|view| view.marks.len() > FEW_MARKS)?;
-        let marks: usize = sources.iter().map(|&source| view.marks_within(self.bounds(source)).count()).sum();
-        self.core
-            .reading
-            .marks
-            .acquire_many(Some(marks.min(MARKS)).filter(|&marks| marks > FEW_MARKS)? as u32)
-            .await
-            .ok()
+    /// Cuts sources into groups whose marks may be copied at once, each with their number. Only a mass of replacements
+    /// makes more than one, or leaves enough marks to be counted.
+    pub fn by_marks<'a>(&self, sources: &'a [u32]) -> Vec<(&'a [u32], usize)> {
+        let (view, mut groups, mut first, mut marks) = (&self.current.view, Vec::new(), 0, 0);
+        for (at, &source) in sources.iter().enumerate().filter(|_| view.marks.len() > FEW_MARKS) {
+            let more = view.marks_within(self.bounds(source)).count();
+            if marks > 0 && marks + more > MARKS {
+                groups.push((&sources[first..at], marks));
+                (first, marks) = (at, 0);
+            }
+            marks += more;
+        }
+        groups.push((&sources[first..], if marks > FEW_MARKS { marks } else { 0 }));
+        groups
     }
 
     pub fn target(&self, source: u32, places: Vec<Place>) -> Arc<Target> {

@@ -3,7 +3,7 @@
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use opentelemetry_proto::tonic::common::v1::any_value::Value::BytesValue;
+use opentelemetry_proto::tonic::{common::v1::any_value::Value::BytesValue, trace::v1::Span};
 use prost::Message;
 use reqwest::Method;
 use serde_json::json;
@@ -137,5 +137,21 @@ fn a_long_name_that_every_hit_repeats_is_refused_before_it_fills_memory() {
     let reply = Reply::of(team.request(Method::POST, "/v1/search").json(&json!({"limit": 4_000})));
     assert!([429, 503].contains(&reply.status), "{}", reply.status);
     assert_eq!(team.find(json!({"limit": 2})), [4_000, 3_999]);
+    assert_inside_limit(&cluster);
+}
+
+#[test]
+fn more_marks_than_a_search_sends_at_once_all_apply() {
+    const SPANS: u64 = 300_000;
+    let cluster = node();
+    let team = cluster.team();
+    for (end, text) in [(1 << 30, "running"), (2 << 30, "finished")] {
+        cluster.flush();
+        let spans = (1..=SPANS).map(|number| Span { end_time_unix_nano: end, ..protobuf_text(1, number, text) });
+        let request = protobuf_request(spans.collect()).encode_to_vec();
+        eventually("room", || (team.export(PROTOBUF, "identity", request.clone()).status == 200).then_some(()));
+    }
+    assert_eq!([team.count(""), team.count("running"), team.count("finished")], [SPANS, 0, SPANS]);
+    assert_eq!(team.find(json!({"limit": 2, "order": "oldest"})), [1, 2]);
     assert_inside_limit(&cluster);
 }
