@@ -26,6 +26,8 @@ const FEWEST: usize = 6;
 const CROWD: usize = 6;
 /// How long a team keeps its further coordinators after they were last needed.
 const KEPT: Duration = Duration::from_secs(10);
+/// After so many coordinators have failed, a node coordinates the search itself.
+const TRIES: usize = 3;
 
 /// What this node knows of how busy teams are.
 #[derive(Default)]
@@ -61,6 +63,8 @@ pub struct Coordinate {
     caller: Caller,
     request: Arc<SearchRequest>,
     past: Past,
+    /// Whether a coordinator with a far larger crowd than it should have may send it back.
+    is_first_try: bool,
 }
 
 impl Call for Coordinate {
@@ -71,6 +75,9 @@ impl Call for Coordinate {
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let (team, (_place, crowd)) = (self.caller.team, core.reading.routes.enter(self.caller.team));
         let answer = async {
+            if self.is_first_try && !self.request.is_scan() && crowd > 2 * CROWD {
+                return Err(Fault::elsewhere("the team needs more coordinators"));
+            }
             let engine = &core.engine;
             let work = if self.request.is_scan() {
                 engine.admit_scan(team).await
@@ -93,27 +100,31 @@ impl Node {
     pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply> {
         let (core, placement, request) = (&self.0, self.0.placement(), Arc::new(request));
         let (routes, team) = (&core.reading.routes, caller.team);
-        let mut coordinators = placement.searchers(team);
-        coordinators.truncate(if request.is_scan() { FEWEST } else { routes.coordinators(team) });
-        let among = coordinators.len();
-        let learn = |crowd| routes.learn(team, among, if request.is_scan() { 0 } else { crowd });
-        if among > 0 && !(coordinators.contains(&core.me) && core.fit(&placement, &core.me)) {
-            coordinators.rotate_left(core.random.number() as usize % among);
-            for node in coordinators.iter().filter(|node| core.fit(&placement, node)).take(3) {
-                let call = Coordinate { caller: *caller, request: request.clone(), past: work.past() };
-                let outcome = tokio::select! {
-                    biased;
-                    outcome = core.call(node, &call) => outcome,
-                    late = core.too_late(caller, work) => Err(late),
-                };
-                match outcome.inspect(|&(_, crowd)| learn(crowd)).and_then(|(reply, _)| reply) {
-                    Err(Fault::Elsewhere(_)) => {}
-                    outcome => return Ok(outcome.inspect(|reply| work.charge_remote(reply.stats))?),
-                }
+        let (ranked, mut tried) = (placement.searchers(team), Vec::new());
+        let count = || ranked.len().min(if request.is_scan() { FEWEST } else { routes.coordinators(team) });
+        let learn = |among, crowd| routes.learn(team, among, if request.is_scan() { 0 } else { crowd });
+        while tried.len() < TRIES {
+            let among = count();
+            let fit = ranked[..among].iter().filter(|node| core.fit(&placement, node) && !tried.contains(node));
+            let fit: Vec<_> = fit.collect();
+            if fit.is_empty() || fit.contains(&&core.me) {
+                break;
+            }
+            let node = fit[core.random.number() as usize % fit.len()];
+            let (past, is_first_try) = (work.past(), tried.is_empty());
+            let call = Coordinate { caller: *caller, request: request.clone(), past, is_first_try };
+            let outcome = tokio::select! {
+                biased;
+                outcome = core.call(node, &call) => outcome,
+                late = core.too_late(caller, work) => Err(late),
+            };
+            match outcome.inspect(|&(_, crowd)| learn(among, crowd)).and_then(|(reply, _)| reply) {
+                Err(Fault::Elsewhere(_)) => tried.push(node),
+                outcome => return Ok(outcome.inspect(|reply| work.charge_remote(reply.stats))?),
             }
         }
         let (_place, crowd) = routes.enter(team);
-        learn(crowd);
+        learn(count(), crowd);
         Ok(work.unless_overdue(core.coordinate(caller, &request, work)).await??)
     }
 }
