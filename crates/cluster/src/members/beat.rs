@@ -104,7 +104,7 @@ impl Core {
             boot: self.boot,
             resting: self.members.lag.resting.load(Ordering::Relaxed),
         };
-        let led = (0..self.charter.groups).filter(|&group| self.ledgers.leading(group).is_some());
+        let led = (0..self.charter.groups).filter(|&group| self.ledgers.leads(group));
         let led = led.filter_map(|group| Some((group, self.ledgers.voters(group)?))).collect();
         let load = self.writing.balance.own.load(Ordering::Relaxed);
         let lag = self.members.lag.own.load(Ordering::Relaxed);

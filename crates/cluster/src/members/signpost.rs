@@ -15,7 +15,7 @@ pub async fn tend(core: Arc<Core>) {
     let (store, name, mut written) = (core.engine.store(), core.charter.name("voters"), None);
     loop {
         sleep(ROUND).await;
-        let voters = core.root.leading(0).and_then(|_| core.root.voters(0));
+        let voters = core.root.voters(0).filter(|_| core.root.leads(0));
         if let Some(voters) = &voters
             && written.as_ref() != Some(voters)
             && store.put_named(&name, bucket::encode(voters)).await.is_err()

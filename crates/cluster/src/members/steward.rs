@@ -165,7 +165,7 @@ impl Core {
     }
 
     async fn follow<M: Machine>(&self, groups: &Groups<M>, group: u32, listed_at: usize, wanted: &[Addr]) {
-        if groups.voters(group).is_none_or(|voters| same(&voters, wanted)) || groups.leading(group).is_none() {
+        if groups.voters(group).is_none_or(|voters| same(&voters, wanted)) || !groups.leads(group) {
             return;
         }
         // This node's roster may be old, and must not undo a move.
@@ -187,7 +187,7 @@ impl Core {
         if others.iter().any(|voter| self.fit(&placement, voter)) {
             others.retain(|voter| self.fit(&placement, voter));
         }
-        if groups.leading(group).is_some() && !others.is_empty() {
+        if groups.leads(group) && !others.is_empty() {
             groups.hand_over(group, &others[group as usize % others.len()]).await;
         }
     }

@@ -22,7 +22,7 @@ pub async fn lead(core: Arc<Core>) {
     let mut led = BTreeMap::new();
     loop {
         for group in 0..core.charter.groups {
-            if core.ledgers.leading(group).is_none() {
+            if !core.ledgers.leads(group) {
                 led.remove(&group);
                 continue;
             }

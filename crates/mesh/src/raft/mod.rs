@@ -145,6 +145,11 @@ impl<M: Machine> Groups<M> {
         self.running(group).ok().filter(|running| running.is_leading()).map(|running| running.state.read(M::clone))
     }
 
+    /// Whether [`Groups::leading`] would give a copy.
+    pub fn leads(&self, group: u32) -> bool {
+        self.running(group).is_ok_and(|running| running.is_leading())
+    }
+
     /// A clone of this node's copy, once it has passed recovery. Until [`Groups::caught_up`] it may be far behind.
     pub fn local(&self, group: u32) -> Option<M> {
         self.running(group).ok().map(|running| running.state.read(M::clone))
