@@ -1,4 +1,4 @@
-# Scaling to a hundred machines
+# Scaling to a hundred machines, and a thousand
 
 Each section is a bottleneck in the order that it was met. The machines are virtual, with two cores each and tunnelled
 links; their speed differs by up to 2x and changes from minute to minute, so a difference of a tenth means nothing. The
@@ -86,25 +86,67 @@ uncommitted, which leaves a lone command as quick as before.
 A busy group's commands leave every 8 ms, and leading a group counts toward a node's load, so that a leader sheds teams. I did not
 measure these two apart from the rest, and the next run was on slower hosts, so their gain is unknown.
 
-## 7. Overload that feeds itself (not solved)
+## 7. Overload that fed itself
 
 The next run at 1.5 GB/s saturated from the start. Every node lost a fifth of its time to the hypervisor, and ingest cost 20 ms of
 pool CPU a MB where 30 nodes had needed 13. At 1 GB/s the same machines held for 330 s at 82% CPU. Then a 20 s flood of counts tipped
-them over, and they stayed over for 190 s after it had ended. What keeps them there:
+them over, and they stayed over for 190 s after it had ended. Three things kept them there:
 
-- **Refused uploads are not free.** Nodes received 20-45 MB/s while saturated, against 17 when healthy. Clients send a refused request
+- **Refused uploads were not free.** Nodes received 20-45 MB/s while saturated, against 17 when healthy. Clients send a refused request
   again after 1-2 s, and the kernel and the tunnel have carried it before the door sees it.
-- **Merges don't yield.** A node refuses a large merge when it lags its peers, but when all are slow none lags. Upkeep took more pool
+- **Merges did not yield.** A node refused a large merge when it lagged its peers, but when all are slow none lags. Upkeep took more pool
   CPU than ingest over that run: 13,262 s against 11,758.
-- **The ingest door sees only its own node.** It sizes itself by local queueing, while the wait is at the writers. So gateways admit
-  requests that are written and then run out of time, or that are sent to a second writer.
+- **The ingest door saw only its own node**, while the wait was at the writers. So gateways admitted requests that were written and then
+  ran out of time, or were sent to a second writer.
 
-To try next, in that order of cost: hold merges while writes are slow in absolute terms, with a floor so that they can't starve; charge
-a writer's queueing to the gateway's door, as searches already do; hold a refusal back for a second or two.
+[ingest-overload.md](ingest-overload.md) has the cures.
 
-## 8. Searches don't scale with nodes (not solved)
+A warning about all the numbers here: later, on other hosts, the *same build* held 1.5 GB/s at 1.08 cores a node, and 30 nodes
+answered 1,200 searches a second where they had failed at 300. Much of what I had taken for a flaw of the design was a bad day for the
+hypervisor. Since then I compare only runs on one set of machines, minutes apart.
 
-Ten nodes answered 200 searches a second with a p99 under 1 s, and thirty did not manage 300. The largest team has a writer for each
-3 MB/s, and each of its searches asks every one, twice if it counts. Three times the cluster is three times the tails for each of three
-times the searches. Small slots fixed section 2 and made this worse. I have not profiled it; the candidates are one call for each node in
-place of one for each tail and pass, batching a coordinator's calls to one writer, and fewer, larger slots now that writers shed load.
+## 8. A wide team's searches
+
+On those better hosts, 30 nodes at 300 MB/s took bursts of 3,600 at a p99 of 393 ms. A hundred at 1.5 GB/s took 600 at about 500 ms,
+1,800 at 1.8 s and 3,600 at 6.2 s, and collapsed at 7,200. So more machines answered fewer searches. I had blamed the number of calls
+to writers. Profiles of the busiest nodes and of the median one showed three causes, and the calls were the least of them.
+
+**Half of all search CPU was scanning tails.** A tail has no postings, which makes ingest cheap, and a phrase of known words scanned its
+whole token stream. The largest team has gigabytes unsealed, whatever the number of machines that hold them.
+
+| Option | Result |
+|---|---|
+| Postings in the tail | Not built: it puts back on every write the cost that only searched teams should pay |
+| Seal sooner | Undoes section 1 |
+| A filter of runs of 1-3 terms for each block of the stream (`tail/sketch.rs`) | Kept. The scan fell from 9,800 profile samples to 2,550, and the search pool's CPU from 4.5 s to 2.7 s |
+| Ask the newest few tails first, and give the rest the page's last key | Kept. A common phrase passes every filter, but then needs only each tail's newest spans |
+
+The sketch's commit says "twentyfold". That was the one function that I had looked at; with the rest of the scan it is fourfold.
+
+**Six coordinators carried the largest team**, and saturated at 140 of its searches a second, mostly on directory reads. Few coordinators
+keep a team's view and directory pages warm, so their number now follows the crowd that they report (`read/route.rs`). In my first version
+a gateway learned of the crowd only from a reply, which in a sudden burst comes too late; a coordinator with twice its share now sends the
+search back at once.
+
+**The largest team had 67 writers**, from the small slots of section 2. Now that writers shed load, slots can be large again. Three runs
+on the same machines:
+
+| MB/s for each writer | 3 | 7 | 11 |
+|---|---|---|---|
+| cores busy, a node | 1.05 | 0.89 | 0.81 |
+| acknowledgment p99 between bursts, ms | 50-130 | 35-47 | 35-57 |
+| p99 of a burst of 600, ms | 404-537 | 454-472 | 413-505 |
+| of 1,800 | 1,385 | 1,042 | 490 |
+| of 3,600 | 10,442 | 1,834 | 1,233 |
+
+I had expected a trade of ingest balance for search speed, and ingest got cheaper too: a request is split into fewer parts. A slot is now
+5 MiB/s for each core, and 12 at most.
+
+Passed over: caching each team's ranking of the nodes. It looked wasteful in the code and did not show in any profile.
+
+## 9. Every node reported to one
+
+With 900 processes on one machine the cluster formed in 7 s and a node idled at 0.2% of a core, but the root leader took 30%. It got 900
+heartbeats a second, and weighed every member for every seat in every round. Beyond 128 members, sections of 32 now report through a deputy
+(`members/beat.rs`), and a node whose deputy is silent or out of touch goes to the leader itself. Gossip would spread the cost further, but
+the roster has one author anyway, and a failure would take several rounds to reach it.
