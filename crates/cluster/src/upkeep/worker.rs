@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Reuse, Work};
-use tidewrack_index::{self as index, Keep, Object, Written, directory::Directory};
+use tidewrack_index::{self as index, Keep, Mark, Object, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
 use super::{deferral::Deferring, policy::live_columns};
@@ -241,23 +241,23 @@ impl Taken {
     async fn merge_segments(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
         let inputs: Vec<_> =
             ids.iter().map(|id| view.segments.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
-        let (keep, marked_through) =
-            self.keep(view, &inputs.iter().map(|sealed| sealed.bounds()).collect::<Vec<_>>(), None);
-        let shared = Arc::new((inputs.iter().map(|sealed| sealed.segment.clone()).collect::<Vec<_>>(), keep));
-        let stored = shared.0.iter().map(|segment| segment.object.len).sum();
+        let bounds: Vec<_> = inputs.iter().map(|sealed| sealed.bounds()).collect();
+        let segments: Arc<[_]> = inputs.iter().map(|sealed| sealed.segment.clone()).collect();
+        let stored = segments.iter().map(|segment| segment.object.len).sum();
+        // The marks are gathered, sorted and reported, which makes three copies.
+        let marks: usize = bounds.iter().map(|&bounds| view.marks_within(bounds).count()).sum();
+        let memory =
+            index::merge_memory_within(&segments, self.core.upkeep.caps.memory) + 3 * marks * size_of::<Mark>();
         let merge = |io: Arc<_>| {
-            let (shared, mut out) =
-                (shared.clone(), Deferring(self.uploader(job), self.core.upkeep.deferring.subscribe()));
+            let (segments, (keep, marked_through)) = (segments.clone(), self.keep(view, &bounds, None));
+            let mut out = Deferring(self.uploader(job), self.core.upkeep.deferring.subscribe());
             async move {
-                let written = index::merge(&*io, &shared.0, &shared.1, &mut out).await?;
-                out.0.stored().await.map(|()| written)
+                let written = index::merge(&*io, &segments, &keep, &mut out).await?;
+                out.0.stored().await.map(|()| (written, marked_through))
             }
         };
-        Ok(outputs(
-            self.merge(index::merge_memory_within(&shared.0, shared.1.memory), stored, merge).await?,
-            marked_through,
-            view,
-        ))
+        let (written, marked_through) = self.merge(memory, stored, merge).await?;
+        Ok(outputs(written, marked_through, view))
     }
 
     async fn merge_directories(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
