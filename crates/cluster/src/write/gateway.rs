@@ -14,8 +14,8 @@ use tidewrack_engine::{Stats, Work};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep_until, timeout, timeout_at},
+    sync::{RwLock, Semaphore},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use super::{
@@ -38,10 +38,14 @@ const PATIENCE: Duration = Duration::from_millis(4_400);
 const SLOWEST: (usize, usize) = (2 << 20, 10_000);
 /// Meanwhile it gives the ledger this long to show that it has a majority, which is longer than an election takes.
 const PROBE: Duration = Duration::from_millis(2_800);
+/// The first probe has this long even if the request's own waits have left it less.
+const LEAST_PROBE: Duration = Duration::from_secs(1);
 /// Bytes of one team that a gateway has with writers at once, so that a flood can't fill the links between nodes.
 const IN_FLIGHT: usize = 24 << 20;
 const TURN_PATIENCE: Duration = Duration::from_secs(1);
 const PARTS_AT_ONCE: usize = 4;
+/// For how long a refused part of a staged request is offered again, and how often.
+const PERSISTENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(100));
 /// After the ledger refused a team for its backlog, the gateway refuses it for this long without asking.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
 
@@ -72,6 +76,8 @@ struct Attempt {
     staged: bool,
     /// Whether an earlier try was refused, so that writers should look at the ledger before they write.
     again: bool,
+    /// Parts share this, but one that was refused has it alone.
+    company: RwLock<()>,
 }
 
 impl Node {
@@ -135,7 +141,8 @@ impl Core {
 
     /// Ends if the team's ledger group does not answer by `by`, or stops answering later. So a request with more time
     /// than is usual is refused as soon as any other.
-    async fn majority_lost(&self, team: TeamId, mut by: Instant) -> Fault {
+    async fn majority_lost(&self, team: TeamId, by: Instant) -> Fault {
+        let mut by = by.max(Instant::now() + LEAST_PROBE);
         loop {
             sleep_until(by.checked_sub(PROBE).unwrap_or(by)).await;
             match timeout_at(by, self.query(self.group_of(team), Query::Advice { team })).await {
@@ -174,6 +181,7 @@ impl Core {
                 request,
                 staged: false,
                 again,
+                company: RwLock::default(),
             };
             match attempt.run(spans).await {
                 // The ledger has said that it did not commit, so writing again can't save anything twice.
@@ -220,8 +228,9 @@ impl Attempt {
             self.propose(TeamCommand::Stage { request, spans: spans.len() as u64, parts: Vec::new() }).await?;
         }
         let (count, at_once) = (pieces.len(), if self.staged { PARTS_AT_ONCE } else { pieces.len() });
-        let written = stream::iter(pieces).map(|piece| self.write(piece, spans, &writers)).buffer_unordered(at_once);
-        let parts: Vec<_> = written.boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        let written = stream::iter(pieces).map(|piece| self.save_piece(piece, count > 1, spans, &writers));
+        let parts: Vec<_> =
+            written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let began = Instant::now();
         self.propose(TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts }).await?;
         if began.elapsed() > SLOW {
@@ -239,8 +248,35 @@ impl Attempt {
         Ok(())
     }
 
-    /// Has a piece written, by its own writer or else the next. Returns its part, unless that was staged.
-    async fn write(&self, piece: Piece, spans: &[Span], writers: &[Addr]) -> Outcome<Option<Arc<Part>>> {
+    /// Has a piece written. Returns its part, unless that was staged.
+    async fn save_piece(
+        &self,
+        piece: Piece,
+        has_others: bool,
+        spans: &[Span],
+        writers: &[Addr],
+    ) -> Outcome<Option<Arc<Part>>> {
+        if !self.staged {
+            return Ok(Some(self.write(&piece, spans, writers).await?));
+        }
+        let beside_others = self.company.read().await;
+        let mut outcome = self.write(&piece, spans, writers).await;
+        drop(beside_others);
+        // Giving up would waste all the other parts, and it may be only those that this one waited for.
+        if has_others && is_refused(&outcome) {
+            let _alone = self.company.write().await;
+            let until = Instant::now() + PERSISTENCE.0;
+            while is_refused(&outcome) && Instant::now() < until {
+                sleep(PERSISTENCE.1).await;
+                outcome = self.write(&piece, spans, writers).await;
+            }
+        }
+        self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![outcome?] }).await?;
+        Ok(None)
+    }
+
+    /// Offers a piece to its own writer, or else the next.
+    async fn write(&self, piece: &Piece, spans: &[Span], writers: &[Addr]) -> Outcome<Arc<Part>> {
         let turn = self.gate.in_flight.acquire_many(piece.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
         // A small request that waits longer would be written, and then run out of time before its commit.
         let turn = if self.staged { Ok(turn.await) } else { timeout(TURN_PATIENCE, turn).await };
@@ -260,19 +296,13 @@ impl Attempt {
             outcome = self.write_at(node, write.clone(), &spans).await;
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
             // next writer has none of the traces' earlier text.
-            let refused = matches!(outcome, Err(Fault::Final(Error::Overloaded(_))));
-            let spill = refused && tries == 0 && self.core.writing.at_all_writers.usual() < CROWDED;
+            let spill = is_refused(&outcome) && tries == 0 && self.core.writing.at_all_writers.usual() < CROWDED;
             if !spill && !matches!(outcome, Err(Fault::Elsewhere(_))) {
                 break;
             }
         }
         drop(turn);
-        let part = Arc::new(outcome?);
-        if !self.staged {
-            return Ok(Some(part));
-        }
-        self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![part] }).await?;
-        Ok(None)
+        outcome.map(Arc::new)
     }
 
     /// Tells the door how long the part waited at its writer, as far as that is usual. A door that narrowed for one
@@ -294,6 +324,10 @@ impl Attempt {
         }
         Ok(part)
     }
+}
+
+fn is_refused<T>(outcome: &Outcome<T>) -> bool {
+    matches!(outcome, Err(Fault::Final(Error::Overloaded(_))))
 }
 
 impl Drop for Attempt {
