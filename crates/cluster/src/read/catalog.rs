@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
-use tidewrack_index::Order;
+use tidewrack_index::{Object, Order};
 use tidewrack_mesh::Addr;
 
 use crate::{
@@ -13,6 +13,8 @@ use crate::{
 /// A team gets one searcher for this many segments, and one for this many stored bytes.
 const PER_SEARCHER: (u64, u64) = (128, 128 << 20);
 const FEWEST_SEARCHERS: usize = 4;
+/// A segment has at most one owner for each so many bytes.
+const LEAST_SHARE: u64 = 64 << 20;
 
 pub struct Catalog {
     /// By last start, newest first.
@@ -52,26 +54,69 @@ impl Catalog {
 
     /// The nodes that share the team's segments. It only keeps caches warm: any node can search any segment.
     pub fn searchers(&self, placement: &Placement, view: &View) -> Searchers {
-        let nodes = placement.searchers(view.team).into_iter().take(self.searchers);
-        Searchers(nodes.map(|node| (Placement::hash(&node), node)).collect())
+        Searchers::new(placement.searchers(view.team).into_iter().take(self.searchers), self.stored)
     }
 }
 
-pub struct Searchers(Vec<(u64, Addr)>);
+pub struct Searchers {
+    nodes: Vec<(u64, Addr)>,
+    /// The stored bytes that fall to each.
+    share: u64,
+}
 
 impl Searchers {
+    fn new(nodes: impl Iterator<Item = Addr>, stored: u64) -> Self {
+        let nodes: Vec<_> = nodes.map(|node| (Placement::hash(&node), node)).collect();
+        Self { share: (stored / nodes.len().max(1) as u64).max(LEAST_SHARE), nodes }
+    }
+
     /// Those that pass the test, or `None` if none does.
     pub fn only(&self, test: impl Fn(&Addr) -> bool) -> Option<Self> {
-        let passed: Vec<_> = self.0.iter().filter(|(_, node)| test(node)).cloned().collect();
-        (!passed.is_empty()).then_some(Self(passed))
+        let nodes: Vec<_> = self.nodes.iter().filter(|(_, node)| test(node)).cloned().collect();
+        (!nodes.is_empty()).then_some(Self { nodes, share: self.share })
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Addr> {
-        self.0.iter().map(|(_, node)| node)
+        self.nodes.iter().map(|(_, node)| node)
     }
 
-    pub fn owner(&self, segment: u128) -> Option<&Addr> {
-        let key = mix(segment as u64, (segment >> 64) as u64);
-        self.0.iter().max_by_key(|(hash, _)| mix(*hash, key)).map(|(_, node)| node)
+    /// A segment has an owner for each share that it holds. Most searches of the team read its largest segments, so a
+    /// single owner would limit them however large the cluster is.
+    pub fn owners(&self, segment: Object) -> Vec<&Addr> {
+        let key = mix(segment.id as u64, (segment.id >> 64) as u64);
+        let scored = self.nodes.iter().map(|(hash, node)| (Reverse(mix(*hash, key)), node));
+        match (segment.len / self.share) as usize {
+            0 | 1 => scored.min().map(|(_, node)| node).into_iter().collect(),
+            count => {
+                let mut scored: Vec<_> = scored.collect();
+                scored.sort_unstable();
+                scored.into_iter().take(count).map(|(_, node)| node).collect()
+            }
+        }
+    }
+
+    /// The owner whose turn it is.
+    pub fn owner(&self, segment: Object, turn: u64) -> Option<&Addr> {
+        let owners = self.owners(segment);
+        owners.get(turn as usize % owners.len().max(1)).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_segment_has_an_owner_for_each_share_and_keeps_the_others_when_one_fails() {
+        let all = Searchers::new((0..100).map(|node| format!("n{node}:1").into()), 100 << 30);
+        let segment = |gib: u64| Object { id: 7, len: gib << 30 };
+        assert_eq!([0, 1, 8].map(|gib| all.owners(segment(gib)).len()), [1, 1, 8]);
+        let owners = all.owners(segment(8));
+        let asked: BTreeSet<_> = (0..16).filter_map(|turn| all.owner(segment(8), turn)).collect();
+        assert_eq!(asked, owners.iter().copied().collect());
+        let rest = all.only(|node| node != owners[0]).expect("99 are left");
+        assert_eq!(rest.owners(segment(8))[..7], owners[1..]);
     }
 }

@@ -56,6 +56,8 @@ pub struct Snapshot {
     pub current: Current,
     pub placement: Arc<Placement>,
     pub searchers: Searchers,
+    /// Picks among the owners of a large segment.
+    pub turn: u64,
     caller: Caller,
     extents: Vec<(u64, Arc<Extent>, Bounds)>,
     /// The segments that were searched.
@@ -83,6 +85,7 @@ impl Snapshot {
             work: work.clone(),
             sequence,
             searchers: current.catalog().searchers(&placement, view),
+            turn: core.random.number(),
             extents: view.extents.iter().map(|(&id, extent)| (id, extent.clone(), extent.bounds())).collect(),
             caller: *caller,
             read: Mutex::default(),

@@ -154,10 +154,11 @@ impl Core {
         };
         let mut lists = BTreeMap::<_, Vec<_>>::new();
         for segment in segments {
-            lists.entry(searchers.owner(segment.object.id)).or_default().push((segment.object, segment.hot()));
+            for owner in searchers.owners(segment.object) {
+                lists.entry(owner).or_default().push((segment.object, segment.hot()));
+            }
         }
-        let calls = lists.into_iter().filter_map(|(node, segments)| Some((node?, Warm { segments, is_urgent })));
-        let calls: Vec<_> = calls.collect();
+        let calls: Vec<_> = lists.into_iter().map(|(node, segments)| (node, Warm { segments, is_urgent })).collect();
         join_all(calls.iter().map(|(node, warm)| self.call(node, warm))).await;
     }
 }
@@ -175,7 +176,7 @@ impl Snapshot {
             let (view, catalog) = (&current.view, current.catalog());
             let usual = catalog.searchers(&placement, view);
             let has_moved =
-                |segment: &&Segment| usual.owner(segment.object.id).is_some_and(|node| failed.contains(node));
+                |segment: &&Segment| usual.owners(segment.object).into_iter().any(|node| failed.contains(node));
             let moved: Vec<_> = catalog.segments.iter().map(|sealed| &sealed.segment).filter(has_moved).collect();
             core.tell_searchers(view, catalog, moved.into_iter(), true).await;
         });
