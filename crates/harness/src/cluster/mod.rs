@@ -68,6 +68,9 @@ pub struct Setup {
     /// The cores that the nodes share, such as 8-15.
     #[arg(long)]
     pub node_cores: Option<Cores>,
+    /// Give each node an equal part of those for itself, as if it had a machine of its own.
+    #[arg(long, requires = "node_cores")]
+    pub nodes_apart: bool,
     /// The store's cores.
     #[arg(long)]
     pub store_cores: Option<Cores>,
@@ -248,6 +251,11 @@ impl Cluster {
         }
         if let (Some(cores), Some(pid)) = (&self.setup.store_cores, self.store_pid()) {
             cores.pin_process(pid)?;
+        }
+        if let Some(cores) = self.setup.node_cores.as_ref().filter(|_| self.setup.nodes_apart) {
+            for (part, node) in cores.parts(self.nodes().len())?.iter().zip(self.nodes()) {
+                part.pin_process(node.pid.context("a node has no process")?)?;
+            }
         }
         for node in 0..self.nodes().len() {
             self.client.wait_ready(node, START_PATIENCE).await?;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::str::FromStr;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -33,6 +33,15 @@ impl Cores {
     /// The cores that the calling thread may use.
     pub fn allowed() -> anyhow::Result<Cores> {
         Ok(Cores(sched_getaffinity(None)?))
+    }
+
+    /// Cuts them into so many equal sets.
+    pub fn parts(&self, count: usize) -> anyhow::Result<Vec<Cores>> {
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| self.0.is_set(core)).collect();
+        ensure!(cores.len().is_multiple_of(count), "{} cores don't make {count} equal parts", cores.len());
+        let mut parts = vec![Cores(CpuSet::new()); count];
+        cores.iter().enumerate().for_each(|(at, &core)| parts[at * count / cores.len()].0.set(core));
+        Ok(parts)
     }
 
     /// Confines the calling thread, and so whatever it starts from now on.
