@@ -87,6 +87,14 @@ impl Tails {
         }
     }
 
+    /// Keeps a tail for longer, unless it is spare already. Searches rebuild any number of those, whatever the budget.
+    pub fn prolong(&self, stream: u128, by: Duration) {
+        let (mut entries, now) = (self.entries.lock(), Instant::now());
+        if let Some(at) = entries.get_mut(&stream).and_then(|entry| entry.spare_from.as_mut()).filter(|at| **at > now) {
+            *at = now + by;
+        }
+    }
+
     pub fn remove(&self, stream: u128) {
         self.entries.lock().remove(&stream);
         self.freed.notify_waiters();
@@ -212,5 +220,26 @@ impl Core {
             self.weigh(&held, &tail);
         }
         Ok(tail.downgrade())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_tail_that_is_being_kept_is_kept_longer() {
+        let (tails, patience) = (Tails::new(0), Duration::from_secs(20));
+        for (stream, open) in [(1, true), (2, true), (3, false)] {
+            tails.entry(stream, open).memory.store(1, Ordering::Relaxed);
+        }
+        tails.spare(2, patience);
+        sleep(patience / 2).await;
+        (1..=3).for_each(|stream| tails.prolong(stream, patience));
+        for left in [&[1, 2][..], &[1]] {
+            sleep(patience * 3 / 4).await;
+            tails.trim();
+            assert_eq!(tails.streams(), left);
+        }
     }
 }

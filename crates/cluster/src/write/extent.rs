@@ -170,7 +170,7 @@ impl Core {
 
     /// Keeps a retired extent's tail for its seal. Dropping it from a queue that moves would only add a rebuild.
     pub fn keep_for_seal(&self, team: TeamId, extent: u64) {
-        self.tails.spare(stream(team, extent), SEAL_PATIENCE);
+        self.tails.prolong(stream(team, extent), SEAL_PATIENCE);
     }
 
     async fn wait_for_commits(&self, own: &Own) {
