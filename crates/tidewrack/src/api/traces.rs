@@ -134,6 +134,10 @@ async fn whole_outline(team: Team, work: Work, trace: TraceId, mut page: Outline
         }
         work.delivered();
         page = outline(&team, &work, trace, MAX_LIMIT, page.next_cursor).await?;
+        if page.spans.is_empty() {
+            // A deletion empties the page too, and the outline must then not look whole.
+            outline(&team, &work, trace, 1, None).await?;
+        }
     }
 }
 

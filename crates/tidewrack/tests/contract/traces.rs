@@ -5,7 +5,10 @@ use prost::Message;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::{client::*, cluster::SHARED};
+use crate::{
+    client::*,
+    cluster::{SHARED, eventually},
+};
 
 #[test]
 fn a_long_trace_streams_whole_in_every_form() {
@@ -23,6 +26,19 @@ fn a_long_trace_streams_whole_in_every_form() {
     let groups = ExportTraceServiceRequest::decode(reply.body).unwrap().resource_spans;
     let read = groups.iter().flat_map(|group| &group.scope_spans).flat_map(|scope| &scope.spans);
     assert!(read.map(|span| span.start_time_unix_nano / 1_000_000_000).eq(all));
+}
+
+#[test]
+fn an_outline_breaks_off_if_its_trace_is_deleted_meanwhile() {
+    // The first page is more than the sockets hold, so the second is not read until the client goes on.
+    let (team, name) = (SHARED.team(), json!({"name": "n".repeat(1_500)}));
+    team.save((1..=10_500).map(|number| with(span(1, number, ""), name.clone())));
+    let outline = || team.request(Method::GET, &(trace_path(1) + "?view=outline")).send().ok()?.error_for_status().ok();
+    let reply = eventually("the outline begins", outline);
+    team.delete(&trace_path(1)).ok();
+    if let Ok(body) = reply.bytes() {
+        assert_eq!(numbers(&serde_json::from_slice::<Value>(&body).unwrap()["spans"]).len(), 10_500);
+    }
 }
 
 #[test]
