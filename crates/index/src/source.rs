@@ -8,6 +8,9 @@ use crate::segment::SegmentReader;
 use crate::tail::TailReader;
 use crate::{Found, Io, Place, Result, Search, Segment, Snippet, Tail, Visible};
 
+/// Looking a trace up in a segment costs about as much as checking so many rows.
+const ROWS_PER_LOOK_UP: usize = 16;
+
 /// Something that holds spans.
 #[derive(Debug, Clone, Copy)]
 pub enum Source<'a> {
@@ -45,6 +48,7 @@ impl Source<'_> {
         if matches!(self, Source::Segment(segment) if gate.shuts_out(segment)) {
             return Ok(Found::default());
         }
+        let gate = Gate { any_deleted: !search.count || self.may_hold_deleted(io, visible).await?, ..gate };
         with_reader!(self, io, |reader| search::search(reader, search, &gate).await)
     }
 
@@ -65,6 +69,17 @@ impl Source<'_> {
     pub async fn fields(&self, io: &impl Io, visible: &Visible, from: u64) -> Result<Vec<String>> {
         let mut everything = Search::new(Query::And(Vec::new()), usize::MAX);
         everything.filter.start = from;
-        with_reader!(self, io, |reader| search::fields(reader, &Gate::new(&everything, visible)).await)
+        let gate = Gate { any_deleted: self.may_hold_deleted(io, visible).await?, ..Gate::new(&everything, visible) };
+        with_reader!(self, io, |reader| search::fields(reader, &gate).await)
+    }
+
+    /// A deleted trace is in few segments, and the others can then be counted without a look at each row.
+    async fn may_hold_deleted(&self, io: &impl Io, Visible { deleted, .. }: &Visible) -> Result<bool> {
+        match self {
+            Source::Segment(segment) if (1..=segment.spans as usize / ROWS_PER_LOOK_UP).contains(&deleted.len()) => {
+                Ok(!SegmentReader::open(io, segment).await?.trace_blocks(deleted).await?.is_empty())
+            }
+            _ => Ok(!deleted.is_empty()),
+        }
     }
 }

@@ -8,7 +8,9 @@ use crate::{Filter, Order, Search, Segment, Visible};
 #[derive(Debug)]
 pub(crate) struct Gate<'a> {
     pub filter: &'a Filter,
-    visible: &'a Visible,
+    pub visible: &'a Visible,
+    /// False if the source is known to hold none of the deleted traces.
+    pub any_deleted: bool,
     /// Start times outside these are of no use to the search. It may be empty.
     pub times: RangeInclusive<u64>,
 }
@@ -26,7 +28,7 @@ impl<'a> Gate<'a> {
             first = low.map_or(first, |key| key.start.max(first));
             last = high.map_or(last, |key| key.start.min(last));
         }
-        Gate { filter, visible, times: first..=last }
+        Gate { filter, visible, any_deleted: true, times: first..=last }
     }
 
     #[inline]
@@ -58,7 +60,7 @@ impl<'a> Gate<'a> {
         let marks = &marks[marks.partition_point(|mark| mark.key.start < *times.start())..];
         let saved = segment.first_saved..=segment.last_saved;
         segment.last_saved <= *snapshot
-            && deleted.is_empty()
+            && (deleted.is_empty() || !self.any_deleted)
             && self.times.contains(times.start())
             && self.times.contains(times.end())
             && !marks.iter().take_while(|mark| mark.key.start <= *times.end()).any(|mark| saved.contains(&mark.saved))

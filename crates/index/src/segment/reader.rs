@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewrack_spans::text::Tokenizer;
+use tidewrack_spans::{TraceId, text::Tokenizer};
 
 use super::grid::{Grid, partition_point};
 use super::holders::Entry;
@@ -30,6 +30,26 @@ impl<I: Io> SegmentReader<'_, I> {
             blocks.map(|block| index.keys(block, rows)).map(|keys| keys.start..keys.end.min(rows)).collect();
         coalesce(&mut ranges, 0);
         ranges
+    }
+
+    /// The blocks of rows that may hold the traces, each trace's in order.
+    pub async fn trace_blocks(&self, traces: &[TraceId]) -> Result<Vec<u32>> {
+        let index = self.footer.index(Table::Traces);
+        let mut hashes: Vec<u32> = traces.iter().map(trace_hash).collect();
+        hashes.sort_unstable();
+        let by_block = || hashes.chunk_by(|&a, &b| index.find(a) == index.find(b));
+        let (mut wanted, mut blocks) = (by_block(), Vec::new());
+        let look = |_, bytes: &Bytes| {
+            let grid = Grid::<2>::read(bytes, &mut Cursor(bytes))?;
+            for hash in wanted.next().into_iter().flatten().map(|&hash| u64::from(hash)) {
+                let first = partition_point(grid.rows(), |row| grid.get(bytes, row, 0) < hash);
+                let rows = (first..grid.rows()).take_while(|&row| grid.get(bytes, row, 0) == hash);
+                blocks.extend(rows.map(|row| grid.get(bytes, row, 1) as u32));
+            }
+            Ok(())
+        };
+        self.visit(Table::Traces, &Vec::from_iter(by_block().map(|hashes| index.find(hashes[0]))), look).await?;
+        Ok(blocks)
     }
 
     /// Calls `each` with the pieces of every text block that overlaps the ranges.
@@ -184,16 +204,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
             );
             return Ok(ends.first().zip(ends.last()).map(|(first, last)| first.start..last.end).into_iter().collect());
         };
-        let (hash, mut blocks) = (u64::from(trace_hash(&trace)), Vec::new());
-        let look = |_, bytes: &Bytes| {
-            let grid = Grid::<2>::read(bytes, &mut Cursor(bytes))?;
-            let first = partition_point(grid.rows(), |row| grid.get(bytes, row, 0) < hash);
-            let rows = (first..grid.rows()).take_while(|&row| grid.get(bytes, row, 0) == hash);
-            blocks.extend(rows.map(|row| grid.get(bytes, row, 1) as u32).filter(|block| in_time.contains(block)));
-            Ok(())
-        };
-        self.visit(Table::Traces, &[self.footer.index(Table::Traces).find(hash as u32)], look).await?;
-        Ok(self.rows_of(blocks.into_iter()))
+        Ok(self.rows_of(self.trace_blocks(&[trace]).await?.into_iter().filter(|block| in_time.contains(block))))
     }
 
     fn settled(&self, gate: &Gate) -> Vec<Range<u32>> {

@@ -3,7 +3,7 @@
 use std::sync::{LazyLock, Mutex};
 
 use fastrand::Rng;
-use tidewrack_index::{Error, Filter, Keep, Order, Search, Segment, Source, merge};
+use tidewrack_index::{Error, Filter, Keep, Order, Search, Segment, Source, Visible, merge};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
@@ -108,6 +108,27 @@ fn each_kind_of_query_keeps_to_its_rounds() {
     for (search, hot, cold) in cases {
         let rounds = large.ask(&search).map(|cost| cost.rounds);
         assert!(rounds[0] <= hot && rounds[1] <= cold, "{} takes {rounds:?} rounds", search.query);
+    }
+}
+
+#[test]
+fn deleted_traces_slow_only_the_segments_that_hold_them() {
+    let Large { shelf, segment, copies, .. } = &*large();
+    let (source, count) = (Source::Segment(segment), Search { count: true, limit: 0, ..newest("") });
+    let elsewhere: Vec<_> = (0..400).map(|at| draft(SPANS + at, 0, Vec::new())).collect();
+    let elsewhere: Vec<_> = spans(elsewhere).iter().map(|span| span.key.trace).collect();
+    let bytes = |held: Option<&Copy>| {
+        let mut deleted: Vec<_> = elsewhere.iter().copied().chain(held.map(|copy| copy.span.key.trace)).collect();
+        deleted.sort_unstable();
+        let visible = Visible { deleted, ..everything() };
+        assert_eq!(check(shelf, source, copies, &count, &visible), copies.len() - 2 * held.iter().len());
+        shelf.cache_only(None);
+        [shelf.measure(source.search(shelf, &count, &visible)).1, shelf.measure(source.fields(shelf, &visible, 0)).1]
+            .map(|cost| cost.bytes)
+    };
+    let spared = bytes(None);
+    for held in copies.iter().step_by(499) {
+        assert!(spared.iter().zip(bytes(Some(held))).all(|(&spared, held)| spared < held), "{spared:?}");
     }
 }
 
