@@ -24,6 +24,7 @@ export function showSearch(view, route, signal) {
   view.replaceChildren(div("results", summary, chart, hits, facets));
   attempt(summary, signal, async () => {
     const request = requestOf(route);
+    const lastMatch = findLast(request, signal);
     const first = await search({ ...request, limit: PAGE }, signal);
     const total = make("strong", {}, first.hits.length ? "Counting…" : "No spans");
     summary.replaceChildren(...describe(route, first, total));
@@ -47,7 +48,7 @@ export function showSearch(view, route, signal) {
     const top = first.hits[0];
     if (!top) return chart.remove();
     attempt(chart, signal, async () => {
-      const counted = await countAll(request, top, signal).finally(() => total.replaceChildren("Spans"));
+      const counted = await countAll(request, top, lastMatch, signal).finally(() => total.replaceChildren("Spans"));
       total.textContent = count(counted.total ?? 0, route.group ? "trace" : "span");
       if (counted.histogram?.length) chart.append(histogram(counted.histogram, counted.interval));
       facets.append(...Object.entries(counted.counts ?? {}).map(([dimension, counts]) => facet(dimension, counts)));
@@ -69,15 +70,27 @@ function requestOf(route) {
 }
 
 /**
+ * Starts looking for the last match beside the first page. The function that it returns gives the result, and asks
+ * again after a failure.
+ * @param {ReturnType<typeof requestOf>} request
+ * @param {AbortSignal} signal
+ */
+function findLast(request, signal) {
+  const order = request.order === "newest" ? "oldest" : "newest";
+  const ask = () => search({ ...request, group_by: undefined, order, limit: 1, snippets: false }, signal);
+  const early = ask().catch(() => null);
+  return async () => ((await early) ?? (await ask())).hits[0];
+}
+
+/**
  * The histogram's interval comes from the first and the last match.
  * @param {ReturnType<typeof requestOf>} request
  * @param {Hit} top
+ * @param {ReturnType<typeof findLast>} lastMatch
  * @param {AbortSignal} signal
  */
-async function countAll(request, top, signal) {
-  const order = request.order === "newest" ? "oldest" : "newest";
-  const [bottom = top] = (await search({ ...request, group_by: undefined, order, limit: 1, snippets: false }, signal))
-    .hits;
+async function countAll(request, top, lastMatch, signal) {
+  const bottom = (await lastMatch()) ?? top;
   const [a, b] = [BigInt(top.start_time_unix_nano), BigInt(bottom.start_time_unix_nano)];
   const interval = a < b ? intervalFor(a, b) : intervalFor(b, a);
   const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by: ["service", "name", "status"] };
