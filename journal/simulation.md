@@ -142,7 +142,8 @@ down. With the three compactors off, nothing was merged, and no deleted trace le
 ## When the simulated operator may step in
 
 The operator could accept a loss whenever a machine had been destroyed, which would have hidden a cluster that one dead node stops.
-Now it may only if more than a minority has failed since. 3,000 seeds pass with that, and 93 of them need the override.
+Now it may only if more than a minority had failed at once: a node that is ready again, or a destroyed one that has been drained, no
+longer counts. 2,000 seeds pass with that, and use the override 66 times. The history is checked after it as after any other run.
 
 In those a voter restarted while another was dead, and waiting is right: the survivor can't tell that the dead one didn't commit
 something with the restarted one, whose disk may be old. Shrinking a group to two voters after `--replace-after` would let one of

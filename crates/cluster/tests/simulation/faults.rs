@@ -130,6 +130,7 @@ impl<'a> Nemesis<'a> {
         let (length, disk) = (rng.millis(0..longest), sim.disk(&machine.addr));
         tracing::info!("{fault:?} at {} for {length:?}", machine.addr);
         self.struck.set(self.struck.get() + 1);
+        world.machines().iter().filter(|other| other.ready().is_ok()).for_each(|other| other.stumbled.set(false));
         match fault {
             Fault::Crash => self.stop(&machine, rng.range(0..60), length, false).await,
             Fault::PowerLoss => self.stop(&machine, rng.range(0..60), length, true).await,
@@ -310,8 +311,7 @@ impl<'a> Nemesis<'a> {
         let newcomer = world.add_machine();
         world.boot(&newcomer);
         if fault == Fault::Destroy {
-            // All are ready, so their earlier failures no longer count.
-            world.machines().iter().for_each(|other| other.stumbled.set(false));
+            machine.stumbled.set(true);
             machine.retired.set(true);
             machine.forgetful.set(true);
             world.sim.power_loss(&machine.addr);
@@ -325,6 +325,7 @@ impl<'a> Nemesis<'a> {
             tracing::info!("draining {} gave {drained:?}", machine.addr);
             if matches!(drained, Ok(Some(Ok(())))) {
                 world.switch_off(&machine);
+                machine.stumbled.set(false);
                 self.leaving.borrow_mut().retain(|other| other.addr != machine.addr);
             }
         }

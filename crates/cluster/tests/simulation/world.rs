@@ -46,7 +46,8 @@ pub struct Machine {
     pub addr: Addr,
     /// Its disk was wiped or rolled back, and it has not been ready since.
     pub forgetful: Cell<bool>,
-    /// It has started again, or its disk has refused writes, since a machine was last destroyed.
+    /// It has started again or had writes refused by its disk, and was not ready at a fault since; or it was destroyed
+    /// and is not drained.
     pub stumbled: Cell<bool>,
     /// It is switched off for good.
     pub retired: Cell<bool>,
@@ -177,9 +178,8 @@ impl World {
     /// Whether a machine has died for good without being drained, and more than a minority have failed with it.
     pub fn destroyed_and_more(&self) -> bool {
         let machines = self.machines.borrow();
-        let destroyed = |machine: &Machine| machine.retired.get() && machine.forgetful.get();
-        let failed = machines.iter().filter(|machine| destroyed(machine) || machine.stumbled.get());
-        machines.iter().any(|machine| destroyed(machine)) && failed.count() > self.config.seeds.len() / 2
+        let failed: Vec<_> = machines.iter().filter(|machine| machine.stumbled.get()).collect();
+        failed.iter().any(|machine| machine.retired.get()) && failed.len() > self.config.seeds.len() / 2
     }
 
     pub fn isolate(&self, machine: &Machine) {

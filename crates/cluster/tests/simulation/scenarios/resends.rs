@@ -33,11 +33,18 @@ fn a_resend_meets_its_copy_however_long_that_has_been_sealed_or_unsealed() {
 /// The writer is cut off while a span is saved, sealed, and forgotten by the ledger. It then takes a resend.
 #[test]
 fn a_check_against_old_segments_is_rejected() {
-    let rejected = play_every_cast(calm(), async |world, [writer, other, _]| {
+    // A holder looks at the team's segments again when it notices the seal. Only if that is before the cut is its
+    // picture old afterwards.
+    resend_after_a_cut(1_000);
+    assert!(resend_after_a_cut(7_000).contains(&true));
+}
+
+/// For each cast, whether the resend had to be checked again.
+fn resend_after_a_cut(cut_after_ms: u64) -> [bool; 6] {
+    play_every_cast(calm(), async |world, [writer, other, _]| {
         world.save_via(&writer, &[span(1)]).await;
         world.flush().await;
-        // A holder looks at the team's segments again when it notices the seal, which must be before the cut.
-        wait(7_000).await;
+        wait(cut_after_ms).await;
         world.isolate(&writer);
         world.save_via(&other, &[span(2)]).await;
         world.flush_via(&other).await;
@@ -47,8 +54,7 @@ fn a_check_against_old_segments_is_rejected() {
         world.save_via(&writer, &[span(2)]).await;
         assert_eq!(world.spans().await, [span(1), span(2)]);
         writer.counter("write_retries") > 0
-    });
-    assert!(rejected.contains(&true));
+    })
 }
 
 #[test]
