@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use crate::budget::{self, Pace};
 use crate::directory::{Directory, Keys};
 use crate::keep::{Keeper, Renumbering};
+use crate::merge::is_interim;
 use crate::names::NameList;
 use crate::prefetch::prefetch;
 use crate::recipe::{Owner, Run, SKELETON};
@@ -19,7 +20,7 @@ use crate::segment::{
 };
 use crate::tail::{GAP, TermIds};
 use crate::term::{CONTEXT, Lead, Term};
-use crate::{Keep, Output, Result, Segment, Tail, Written, merge_memory};
+use crate::{Keep, Output, Result, Segment, Tail, Written};
 
 const UNPLACED: u32 = u32::MAX;
 /// Positions that are handled between two chances to pause.
@@ -173,7 +174,6 @@ impl<'a> Sealer<'a> {
         }
         layout.text.flush(&mut writer.tables);
         self.write_terms(layout.text.position(), &mut writer).await?;
-        self.add_runs(&mut writer).await?;
         let fingerprints = spans.iter().map(|&span| Fingerprint::of(&self.tail.row(span, self.saved).key)).collect();
         Fingerprint::write_all(fingerprints, &mut writer).await?;
 
@@ -187,14 +187,16 @@ impl<'a> Sealer<'a> {
 
         let mut fields = NameList::default();
         self.fields.old.iter().for_each(|&field| fields.push(self.tail.fields.get(field)));
+        let segment = writer.finish(&fields, origins.len() as u32).await?;
+        if is_interim(std::slice::from_ref(&segment), keep) {
+            writer.keys.make_interim();
+        }
+        self.add_runs(&mut writer).await?;
         self.placed.drain(..).for_each(|(piece, _)| self.starts[piece as usize] = UNPLACED);
         self.terms.drain(..).for_each(|term| self.counts[term as usize] = 0);
         self.origins.clear();
         self.fields.clear();
-        let can_be_merged = |segment: &Segment| {
-            segment.spans <= keep.max_spans / 2 && merge_memory(&[segment.clone(), segment.clone()]) <= keep.memory
-        };
-        writer.finish(&fields, origins.len() as u32, can_be_merged).await
+        Ok((segment, writer.write_filter().await?))
     }
 
     /// The rows with each trace's together, oldest first. Traces that end last come first, as in a merge, so the

@@ -30,8 +30,7 @@ pub struct KeySet {
     /// Of each bucket, the next 32 bits of the hashes that are not in a run.
     pending: Vec<Vec<u32>>,
     spilled: Vec<Spilled>,
-    /// It may be lowered at any time.
-    pub rarity: u32,
+    rarity: u32,
     /// The bytes that each bucket may take.
     share: usize,
     /// How many hashes a bucket is likely to get at most.
@@ -61,6 +60,11 @@ impl KeySet {
             likely: likely(insertions),
             sorter: Sorter::default(),
         }
+    }
+
+    /// The same set, with a lower rarity.
+    pub fn coarsened(self, rarity: u32) -> KeySet {
+        KeySet { rarity, ..self }
     }
 
     /// The most memory that a set with this budget takes for this many insertions.

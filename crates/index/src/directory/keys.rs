@@ -8,16 +8,16 @@ use super::{
     Directory, HEADER, SECTIONS, VERSION,
     key::{self, Key},
     key_set::KeySet,
-    section::{self, WRITE_BYTES},
+    section::{self, LEFT_OUT, WRITE_BYTES, Writer},
 };
 use crate::{Output, Result};
 
 /// For each section: a segment seems to hold about one absent key in two to this power. A run of four only has to
 /// sift the segments that hold its triples, so a few bits are enough.
 const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
-/// The same for a segment that waits to be merged. A team has only a few of those, so a search meets fewer false
-/// positives among them than it does among thousands of the others.
-const INTERIM_RARITY: [u32; SECTIONS] = [12, 4, 3, 3];
+/// The same for the runs of a segment that waits to be merged. A team has only a few of those, so a search meets fewer
+/// false positives among them than among thousands of the others. Words stand in for pairs, and triples for longer runs.
+const INTERIM_RARITY: [Option<u32>; SECTIONS - 1] = [None, Some(4), None];
 /// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
 const BUDGET: [usize; SECTIONS] = [384 << 10, 640 << 10, 1024 << 10, 1024 << 10];
 /// The least scale leaves room for a section in which every bit is set.
@@ -28,8 +28,10 @@ const BATCH: usize = 1024;
 
 /// The keys of a segment that is being written.
 pub struct Keys {
-    sets: [KeySet; SECTIONS],
-    /// The hashes of runs on their way to each set after the first, and how many there are.
+    words: KeySet,
+    /// For each section after the first, unless it is left out.
+    runs: [Option<KeySet>; SECTIONS - 1],
+    /// The hashes of runs on their way to each of those, and how many there are.
     batches: Box<[[u64; 2 * BATCH]; SECTIONS - 1]>,
     lens: [usize; SECTIONS - 1],
 }
@@ -48,8 +50,10 @@ impl Keys {
     pub fn within(tokens_at_most: u64, memory: usize) -> Keys {
         let fits = |&scale: &usize| memory_at(scale, tokens_at_most) <= memory;
         let scale = SCALES.rev().find(fits).unwrap_or(*SCALES.start());
+        let set = |section: usize| KeySet::new(tokens_at_most, RARITY[section], scale * BUDGET[section]);
         Keys {
-            sets: std::array::from_fn(|section| KeySet::new(tokens_at_most, RARITY[section], scale * BUDGET[section])),
+            words: set(0),
+            runs: std::array::from_fn(|at| Some(set(at + 1))),
             batches: Box::new([[0; _]; _]),
             lens: [0; _],
         }
@@ -75,7 +79,7 @@ impl Keys {
     /// Notes that the segment holds this token or term. Once is enough.
     #[inline]
     pub fn add_term(&mut self, term: &[u8]) {
-        self.sets[0].insert_distinct(&[Key::word(term).hash]);
+        self.words.insert_distinct(&[Key::word(term).hash]);
     }
 
     /// Adds the runs among consecutive tokens of one value, whose terms are added apart. When a value takes several
@@ -104,25 +108,26 @@ impl Keys {
     }
 
     fn flush(&mut self) {
-        for ((set, batch), len) in self.sets[1..].iter_mut().zip(&mut *self.batches).zip(std::mem::take(&mut self.lens))
-        {
-            set.insert(&mut batch[..len]);
+        for ((set, batch), len) in self.runs.iter_mut().zip(&mut *self.batches).zip(std::mem::take(&mut self.lens)) {
+            set.iter_mut().for_each(|set| set.insert(&mut batch[..len]));
         }
     }
 
     /// Notes that the segment holds a span of this trace.
     pub fn add_trace(&mut self, trace: TraceId) {
-        self.sets[0].insert(&mut [Key::trace(trace).hash]);
+        self.words.insert(&mut [Key::trace(trace).hash]);
     }
 
     /// Notes that the segment holds a value of this field.
     pub fn add_field(&mut self, name: &str) {
-        self.sets[0].insert(&mut [Key::field(name).hash]);
+        self.words.insert(&mut [Key::field(name).hash]);
     }
 
-    /// Makes the filter coarser and a third smaller, for a segment that waits to be merged.
+    /// Makes the filter coarser and cheaper, for a segment that waits to be merged. It saves most before any run is added.
     pub fn make_interim(&mut self) {
-        self.sets.iter_mut().zip(INTERIM_RARITY).for_each(|(set, rarity)| set.rarity = rarity);
+        for (slot, rarity) in self.runs.iter_mut().zip(INTERIM_RARITY) {
+            *slot = slot.take().zip(rarity).map(|(set, rarity)| set.coarsened(rarity));
+        }
     }
 
     /// Writes the filter as a new object: a directory of one column.
@@ -130,8 +135,12 @@ impl Keys {
         self.flush();
         out.write(HEADER).await?;
         let mut sections = Vec::new();
-        for set in self.sets {
-            sections.push(set.write(section::end(&sections), out).await?);
+        for set in std::iter::once(Some(self.words)).chain(self.runs) {
+            let offset = section::end(&sections);
+            sections.push(match set {
+                Some(set) => set.write(offset, out).await?,
+                None => Writer::new(offset, 0).finish(vec![LEFT_OUT], out).await?,
+            });
         }
         Ok(Directory { object: out.finish().await?, version: VERSION, sections })
     }

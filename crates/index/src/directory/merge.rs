@@ -79,19 +79,20 @@ impl<'a> Merge<'a> {
             let section = &directory.sections[index];
             let mut input = Input { object: directory.object, section, width: 0, kept: Vec::new() };
             for (&bits, &keep) in section.slot_bits.iter().zip(keep) {
-                let slots = input.width..input.width + (1 << bits);
+                let slots = input.width..input.width + section::slots(bits);
                 input.width = slots.end;
                 if !keep {
                     continue;
                 }
                 match input.kept.last_mut() {
+                    _ if slots.is_empty() => {}
                     Some((last, _)) if last.end == slots.start => last.end = slots.end,
                     _ => input.kept.push((slots, output_width)),
                 }
-                output_width += 1 << bits;
+                output_width += section::slots(bits);
                 merge.slot_bits.push(bits);
             }
-            merge.inputs.push(input);
+            merge.inputs.extend((input.width > 0).then_some(input));
         }
         merge
     }

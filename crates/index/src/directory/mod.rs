@@ -16,6 +16,7 @@
 //! with its number of keys, so segments of any sizes can share a directory and keep their own error rates. A key's
 //! hash picks the row with its top bits and a slot in each column with the next ones. The bit's *position* is
 //! `row * width + slot`, so everything about one key lies together, and merging needs no keys, only positions.
+//! A column may also be left out of a section, and then passes for holding all of its keys.
 //!
 //! The object has no index. The [`Directory`] value, which the ledger holds, has each column's number of slots and a
 //! [`spline`] that predicts a position's frame to within a stated reach. [`frame`] gives the coding of positions, and

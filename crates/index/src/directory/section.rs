@@ -18,20 +18,29 @@ pub const MAX_WIDTH: u64 = 1 << (POSITION_BITS - ROW_BITS);
 /// Frames go to the output once there are this many bytes of them.
 pub const WRITE_BYTES: usize = 256 << 10;
 
+/// In place of a column's slot bits: it has no slots in this section, and may hold any key.
+pub const LEFT_OUT: u8 = u8::MAX;
+
 /// Where a section lies in its object, and how its rows are divided.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Section {
     bytes: Range<u64>,
     /// How many bits are set.
     pub positions: u64,
-    /// Each column has two to this power of slots in every row.
+    /// Each column has two to this power of slots in every row, unless it is [`LEFT_OUT`].
     pub slot_bits: Vec<u8>,
     spline: Spline,
 }
 
+/// The number of slots that a column has in a row.
+#[inline]
+pub fn slots(bits: u8) -> u64 {
+    1u64.unbounded_shl(bits.into())
+}
+
 /// The number of slots in a row.
 pub fn width(slot_bits: &[u8]) -> u64 {
-    slot_bits.iter().map(|&bits| 1 << bits).sum()
+    slot_bits.iter().copied().map(slots).sum()
 }
 
 /// The offset at which the section after these starts.
@@ -52,7 +61,7 @@ impl Section {
         self.bytes.start <= self.bytes.end
             && self.bytes.end <= object_len
             && self.positions / 8 <= self.len()
-            && self.slot_bits.iter().all(|&bits| u32::from(bits) <= MAX_WIDTH.ilog2())
+            && self.slot_bits.iter().all(|&bits| bits == LEFT_OUT || u32::from(bits) <= MAX_WIDTH.ilog2())
             && width(&self.slot_bits) <= MAX_WIDTH
     }
 
@@ -72,6 +81,9 @@ impl Section {
         Reader::new(frames, run)?.take_below(run + width, |positions| row.extend_from_slice(positions))?;
         let mut row = row.into_iter().peekable();
         let holds = |&bits: &u8| {
+            if bits == LEFT_OUT {
+                return true;
+            }
             let wanted = run + key.slot(bits);
             run += 1 << bits;
             while row.next_if(|&position| position < wanted).is_some() {}

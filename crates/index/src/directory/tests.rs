@@ -74,6 +74,9 @@ impl Shelf {
     fn filter(&mut self, segment: &Content) -> Directory {
         let tokens = segment.values.iter().map(|value| value.len() as u64).sum();
         let mut keys = Keys::within(tokens, Keys::least_memory(tokens));
+        if segment.interim {
+            keys.make_interim();
+        }
         for value in &segment.values {
             let digests: Vec<_> = value.iter().map(|token| Keys::digest(Token::new(token.as_bytes()))).collect();
             value.iter().for_each(|token| keys.add_term(token.as_bytes()));
@@ -104,6 +107,7 @@ impl Shelf {
 #[derive(Debug, Clone)]
 struct Content {
     number: u8,
+    interim: bool,
     values: Vec<Vec<String>>,
 }
 
@@ -144,7 +148,7 @@ fn word(rank: u64) -> String {
 /// Text in which a few words are in every segment and most are in few.
 fn prose(number: u8, tokens: u64) -> Content {
     let token = |index| word((random(number.into(), index) % 65_536) >> (random(!0, index) % 16));
-    Content { number, values: vec![(0..tokens).map(token).collect()] }
+    Content { number, interim: false, values: vec![(0..tokens).map(token).collect()] }
 }
 
 fn token() -> impl Strategy<Value = String> {
@@ -206,14 +210,15 @@ proptest! {
 
     #[test]
     fn no_match_is_pruned_through_merges_and_dropped_columns(
-        groups in vec(vec((vec(vec(token(), 0..40), 0..3), any::<bool>()), 1..4), 1..4),
+        groups in vec(vec(((vec(vec(token(), 0..40), 0..3), any::<bool>()), any::<bool>()), 1..4), 1..4),
         queries in vec(query(), 8),
     ) {
         let mut shelf = Shelf::default();
         let (mut inputs, mut kept) = (Vec::new(), Vec::new());
         for group in groups {
             let (values, keep): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-            let segments: Vec<_> = (0..).zip(values).map(|(number, values)| Content { number, values }).collect();
+            let content = |(number, (values, interim))| Content { number, interim, values };
+            let segments: Vec<_> = (0..).zip(values).map(content).collect();
             inputs.push((shelf.directory(&segments), keep.clone()));
             kept.extend(segments.into_iter().zip(keep).filter(|(_, keep)| *keep).map(|(segment, _)| segment));
         }
@@ -232,7 +237,8 @@ proptest! {
 #[test]
 fn a_merge_keeps_every_answer_of_segments_of_mixed_sizes() {
     let mut shelf = Shelf::default();
-    let segments: Vec<_> = (0..).zip([0, 400_000, 30, 50_000, 3_000]).map(|(number, len)| prose(number, len)).collect();
+    let content = |(number, len)| Content { interim: number % 3 == 0, ..prose(number, len) };
+    let segments: Vec<_> = (0..).zip([0, 400_000, 30, 50_000, 3_000]).map(content).collect();
     let filters: Vec<_> = segments.iter().map(|segment| shelf.filter(segment)).collect();
     let whole = shelf.directory(&segments);
     let part = shelf.merge(&[(whole.clone(), vec![true, true, false, false, true])]).unwrap();

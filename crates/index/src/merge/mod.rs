@@ -30,6 +30,8 @@ use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 
 /// An input up to this long is read whole, in one request.
 const SMALL_INPUT: u64 = 512 << 10;
+/// A segment with more distinct text may wait long for its next merge, and is costly to search in vain.
+const INTERIM_TEXT: u64 = 64 << 20;
 /// The least and the most that a pass reads ahead. Less than the most makes a merge wait for the store.
 const READ_AHEAD: (usize, usize) = (3 << 20, 12 << 20);
 
@@ -47,6 +49,14 @@ pub fn merge_memory_within(inputs: &[Segment], allowance: usize) -> usize {
     }
     let shares = Shares::of(inputs, allowance);
     shares.opened + shares.claimed()
+}
+
+/// Whether a segment made of these would be small, and merged again once it has neighbours of its size.
+pub(crate) fn is_interim(parts: &[Segment], keep: &Keep) -> bool {
+    let sum = |of: fn(&Segment) -> u64| parts.iter().map(of).sum::<u64>();
+    sum(|part| part.text_bytes) <= INTERIM_TEXT
+        && sum(|part| part.spans.into()) <= u64::from(keep.max_spans / 2)
+        && merge_memory(&[parts, parts].concat()) <= keep.memory
 }
 
 /// How a merge divides its memory.
@@ -106,7 +116,7 @@ fn read_at_once(input: &Segment) -> u64 {
     if input.object.len <= SMALL_INPUT { input.object.len } else { 0 }
 }
 
-/// Writes what `keep` keeps of some segments as one. It ignores `keep.max_spans`.
+/// Writes what `keep` keeps of some segments as one. That may have more than `keep.max_spans`.
 pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl Output) -> Result<Written> {
     if merge_memory(inputs) == usize::MAX {
         return Err(Error::Outgrown(usize::MAX));
@@ -127,11 +137,14 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
         return Ok(written);
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
+    if is_interim(inputs, keep) {
+        writer.keys.make_interim();
+    }
     let (remaps, positions) = text::copy(&readers, &census.inputs, &mut writer).await?;
     terms::merge(&readers, &remaps, positions, &mut writer).await?;
     let rows = census.fingerprints.len() as u32;
     Fingerprint::write_all(census.fingerprints, &mut writer).await?;
     let (fields, origins) = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
-    written.segments.push(writer.finish(&fields, origins, |_| false).await?);
+    written.segments.push((writer.finish(&fields, origins).await?, writer.write_filter().await?));
     Ok(written)
 }

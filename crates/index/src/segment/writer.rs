@@ -111,13 +111,8 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         self.out.write(part.into()).await
     }
 
-    /// Ends the segment with its fields and footer, and then writes its filter, which is coarser if it `is_interim`.
-    pub async fn finish(
-        mut self,
-        fields: &NameList,
-        origins: u32,
-        is_interim: impl FnOnce(&Segment) -> bool,
-    ) -> Result<(Segment, Directory)> {
+    /// Ends the segment with its fields and footer. Only keys may be added after that.
+    pub async fn finish(&mut self, fields: &NameList, origins: u32) -> Result<Segment> {
         let mut names = Vec::new();
         fields.write(&mut names);
         fields.iter().for_each(|field| self.keys.add_field(field));
@@ -135,10 +130,11 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             ..tables.segment.layout
         };
         self.send().await?;
-        let segment = Segment { object: self.out.finish().await?, ..self.tables.segment };
-        if is_interim(&segment) {
-            self.keys.make_interim();
-        }
-        Ok((segment, self.keys.write(self.out).await?))
+        Ok(Segment { object: self.out.finish().await?, ..self.tables.segment })
+    }
+
+    /// Writes the finished segment's filter.
+    pub async fn write_filter(self) -> Result<Directory> {
+        self.keys.write(self.out).await
     }
 }

@@ -137,19 +137,19 @@ fn a_tail_of_a_million_tokens_finds_phrases_wherever_they_stand() {
 }
 
 #[test]
-fn only_a_sealed_segment_that_can_be_merged_gets_a_coarser_filter() {
+fn only_a_segment_that_can_be_merged_gets_a_coarser_filter() {
     let mut rng = fastrand::Rng::with_seed(5);
     let words: Vec<String> = (0..200_000).map(|_| format!("w{}", rng.u32(..99))).collect();
     let shelf = Shelf::default();
     let (tail, _) = tail_of(&shelf, &[spans(vec![draft(1, 1, vec![text("note", words.join(" "))])])]);
     let seal_with = |keep| shelf.run(seal(&tail, &[1], &keep, &mut shelf.output())).unwrap().segments.remove(0);
     let (segment, interim) = seal_with(Keep::default());
-    let merged =
-        shelf.run(merge(&shelf, &[segment], &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0);
-    let [full, too_large] =
-        [Keep { max_spans: 1, ..Keep::default() }, Keep { memory: 0, ..Keep::default() }].map(seal_with);
-    for (_, filter) in [merged, full, too_large] {
-        assert!(filter.object.len > interim.object.len + interim.object.len / 8);
+    let inputs = [segment];
+    let merge_with = |keep| shelf.run(merge(&shelf, &inputs, &keep, &mut shelf.output())).unwrap().segments.remove(0);
+    assert!(merge_with(Keep::default()).1.object.len.abs_diff(interim.object.len) < interim.object.len / 8);
+    let finals = [Keep { max_spans: 1, ..Keep::default() }, Keep { memory: 0, ..Keep::default() }];
+    for (_, filter) in [finals.clone().map(seal_with), finals.map(merge_with)].concat() {
+        assert!(filter.object.len > 2 * interim.object.len);
     }
     for tokens in words.windows(4).step_by(97) {
         assert_eq!(shelf.run(interim.candidates(&shelf, &phrase(tokens), None)).unwrap(), [true]);
