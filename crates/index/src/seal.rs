@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use crate::budget::{self, Pace};
 use crate::directory::{Directory, Keys};
 use crate::keep::{Keeper, Renumbering};
-use crate::merge::is_interim;
+use crate::merge::filter_detail;
 use crate::names::NameList;
 use crate::prefetch::prefetch;
 use crate::recipe::{Owner, Run, SKELETON};
@@ -72,7 +72,7 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
         saved,
         keeper,
         starts: vec![UNPLACED; tail.stream.pieces.len()],
-        digests: digests(tail).await,
+        digests: Vec::new(),
         counts: vec![0; tail.stream.dictionary.len()],
         origins: Renumbering::new(tail.origins()),
         fields: Renumbering::new(tail.fields.len() as usize),
@@ -137,7 +137,7 @@ struct Sealer<'a> {
     starts: Vec<u32>,
     /// How often each term occurs in the segment.
     counts: Vec<u32>,
-    /// What the filter needs of each term.
+    /// What a filter with runs needs of each term, once there was such a filter.
     digests: Vec<u32>,
     origins: Renumbering,
     fields: Renumbering,
@@ -188,10 +188,10 @@ impl<'a> Sealer<'a> {
         let mut fields = NameList::default();
         self.fields.old.iter().for_each(|&field| fields.push(self.tail.fields.get(field)));
         let segment = writer.finish(&fields, origins.len() as u32).await?;
-        if is_interim(std::slice::from_ref(&segment), keep) {
-            writer.keys.make_interim();
+        writer.keys.limit(filter_detail(std::slice::from_ref(&segment), keep));
+        if writer.keys.has_runs() {
+            self.add_runs(&mut writer).await?;
         }
-        self.add_runs(&mut writer).await?;
         self.placed.drain(..).for_each(|(piece, _)| self.starts[piece as usize] = UNPLACED);
         self.terms.drain(..).for_each(|term| self.counts[term as usize] = 0);
         self.origins.clear();
@@ -262,7 +262,10 @@ impl<'a> Sealer<'a> {
     }
 
     /// Gives the filter the runs of tokens.
-    async fn add_runs(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+    async fn add_runs(&mut self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        if self.digests.is_empty() {
+            self.digests = digests(self.tail).await;
+        }
         let mut digests = Vec::new();
         for &(number, has_lead) in &self.placed {
             let (led, own) = self.terms_of(number, has_lead);

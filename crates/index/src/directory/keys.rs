@@ -15,9 +15,8 @@ use crate::{Output, Result};
 /// For each section: a segment seems to hold about one absent key in two to this power. A run of four only has to
 /// sift the segments that hold its triples, so a few bits are enough.
 const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
-/// The same for the runs of a segment that waits to be merged. A team has only a few of those, so a search meets fewer
-/// false positives among them than among thousands of the others. Words stand in for pairs, and triples for longer runs.
-const INTERIM_RARITY: [Option<u32>; SECTIONS - 1] = [None, Some(4), None];
+/// The same for the triples of a filter that has no other runs.
+const COARSE_RARITY: u32 = 4;
 /// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
 const BUDGET: [usize; SECTIONS] = [384 << 10, 640 << 10, 1024 << 10, 1024 << 10];
 /// The least scale leaves room for a section in which every bit is set.
@@ -25,6 +24,17 @@ const SCALES: RangeInclusive<usize> = 4..=72;
 
 /// Hashes go to the sets about this many at a time, so that their cache misses overlap.
 const BATCH: usize = 1024;
+
+/// What a filter knows of its segment's text.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Detail {
+    /// Single words.
+    Words,
+    /// Words, and roughly their triples.
+    Triples,
+    /// Words, and their runs of every length.
+    Full,
+}
 
 /// The keys of a segment that is being written.
 pub struct Keys {
@@ -86,6 +96,9 @@ impl Keys {
     /// calls, each must start with the last [`Keys::CONTEXT`] tokens before it, or phrases that cross from one call into
     /// the next are pruned.
     pub fn add_run(&mut self, digests: &[u32]) {
+        if !self.has_runs() {
+            return;
+        }
         // The hashes of the runs that end at the current token, and how many of them have no id-like token.
         let (mut hashes, mut plain) = ([0; SECTIONS], 0);
         for block in digests.chunks(BATCH) {
@@ -107,6 +120,11 @@ impl Keys {
         }
     }
 
+    /// Whether [`Keys::add_run`] does anything.
+    pub fn has_runs(&self) -> bool {
+        self.runs.iter().any(Option::is_some)
+    }
+
     fn flush(&mut self) {
         for ((set, batch), len) in self.runs.iter_mut().zip(&mut *self.batches).zip(std::mem::take(&mut self.lens)) {
             set.iter_mut().for_each(|set| set.insert(&mut batch[..len]));
@@ -123,10 +141,11 @@ impl Keys {
         self.words.insert(&mut [Key::field(name).hash]);
     }
 
-    /// Makes the filter coarser and cheaper, for a segment that waits to be merged. It saves most before any run is added.
-    pub fn make_interim(&mut self) {
-        for (slot, rarity) in self.runs.iter_mut().zip(INTERIM_RARITY) {
-            *slot = slot.take().zip(rarity).map(|(set, rarity)| set.coarsened(rarity));
+    /// Leaves out what the filter need not know. It saves most before any run is added.
+    pub fn limit(&mut self, detail: Detail) {
+        if detail != Detail::Full {
+            let [_, triples, _] = std::mem::take(&mut self.runs);
+            self.runs[1] = triples.filter(|_| detail == Detail::Triples).map(|set| set.coarsened(COARSE_RARITY));
         }
     }
 

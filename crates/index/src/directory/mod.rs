@@ -37,8 +37,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::{TraceId, query::Query};
 
-pub use self::keys::Keys;
-use self::{key::Key, plan::Plan, section::Section};
+pub use self::keys::{Detail, Keys};
+use self::{
+    key::Key,
+    plan::Plan,
+    section::{LEFT_OUT, Section},
+};
 use crate::{Error, Io, Object, Result, Reuse, pause};
 
 const VERSION: u8 = 1;
@@ -65,7 +69,7 @@ pub struct Directory {
 
 /// Whether a directory could rule out any segment for this search. If not, there is no point in reading one.
 pub fn can_prune(query: &Query, trace: Option<TraceId>) -> bool {
-    Plan::new(query, trace) != Plan::ANYTHING
+    Plan::new(query, trace, false) != Plan::ANYTHING
 }
 
 impl Directory {
@@ -76,7 +80,8 @@ impl Directory {
 
     /// For each column, whether its segment may hold a span that matches `query` and belongs to `trace`.
     pub async fn candidates(&self, io: &impl Io, query: &Query, trace: Option<TraceId>) -> Result<Vec<bool>> {
-        self.evaluate(io, &Plan::new(query, trace)).await
+        let lacks_runs = self.sections.iter().any(|section| section.slot_bits.contains(&LEFT_OUT));
+        self.evaluate(io, &Plan::new(query, trace, lacks_runs)).await
     }
 
     /// For each column, whether its segment may hold a span of any of the traces.

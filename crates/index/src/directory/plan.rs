@@ -13,6 +13,8 @@ use super::{
 const KEYS_PER_PHRASE: usize = 6;
 /// What the phrases of a query share. Only a wide `OR` gets more, since it needs a key for each branch.
 const KEYS_PER_QUERY: usize = 16;
+/// How many of a phrase's words are looked up as well, for columns that lack runs.
+const WORDS_PER_PHRASE: usize = 2;
 
 /// A condition on a segment's keys.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,28 +27,34 @@ pub enum Plan {
 impl Plan {
     pub const ANYTHING: Plan = Plan::All(Vec::new());
 
-    pub fn new(query: &Query, trace: Option<TraceId>) -> Plan {
-        let text = Some(Plan::of(query, false, KEYS_PER_QUERY)).filter(|plan| plan.keys().len() < KEYS_PER_ROUND);
+    /// It is `with_words` for a directory in which some columns lack runs.
+    pub fn new(query: &Query, trace: Option<TraceId>, with_words: bool) -> Plan {
+        let text =
+            Some(Plan::of(query, false, KEYS_PER_QUERY, with_words)).filter(|plan| plan.keys().len() < KEYS_PER_ROUND);
         Plan::all(text.into_iter().chain(trace.map(|trace| Plan::Has(Key::trace(trace)))))
     }
 
-    fn of(query: &Query, negated: bool, budget: usize) -> Plan {
+    fn of(query: &Query, negated: bool, budget: usize, with_words: bool) -> Plan {
         match (query, negated) {
             // That a segment holds a phrase says nothing of its spans without it.
             (Query::Phrase(_) | Query::HasField(_), true) => Plan::ANYTHING,
             (Query::Phrase(phrase), false) => {
-                Plan::all(telling_keys(&phrase.tokens, budget.min(KEYS_PER_PHRASE)).into_iter().map(Plan::Has))
+                let mut keys = telling_keys(&phrase.tokens, budget.min(KEYS_PER_PHRASE));
+                if with_words && budget > WORDS_PER_PHRASE {
+                    keys.extend(rarest_words(&phrase.tokens));
+                }
+                Plan::all(keys.into_iter().map(Plan::Has))
             }
             (Query::HasField(name), false) => Plan::Has(Key::field(name)),
-            (Query::Not(inner), _) => Plan::of(inner, !negated, budget),
+            (Query::Not(inner), _) => Plan::of(inner, !negated, budget, with_words),
             (Query::And(parts), false) | (Query::Or(parts), true) => {
                 let share = (budget / parts.len().max(1)).max(1);
-                let plans = parts.iter().map(|part| Plan::of(part, negated, share));
+                let plans = parts.iter().map(|part| Plan::of(part, negated, share, with_words));
                 Plan::all(plans.filter(|plan| *plan != Plan::ANYTHING).take(budget))
             }
             (Query::Or(parts), false) | (Query::And(parts), true) => {
                 let share = (budget / parts.len().max(1)).max(1);
-                let plans: Vec<_> = parts.iter().map(|part| Plan::of(part, negated, share)).collect();
+                let plans: Vec<_> = parts.iter().map(|part| Plan::of(part, negated, share, with_words)).collect();
                 if plans.contains(&Plan::ANYTHING) { Plan::ANYTHING } else { Plan::Any(plans) }
             }
         }
@@ -105,6 +113,13 @@ fn telling_keys(tokens: &[String], most: usize) -> Vec<Key> {
         });
     }
     chosen
+}
+
+fn rarest_words(tokens: &[String]) -> impl Iterator<Item = Key> {
+    let mut words: Vec<&String> = tokens.iter().collect();
+    words.sort_by_cached_key(|&word| (Reverse(surprise(word, key::digest(Token::new(word.as_bytes())))), word));
+    words.dedup();
+    words.into_iter().take(WORDS_PER_PHRASE).map(|word| Key::word(word.as_bytes()))
 }
 
 /// The stored runs of a phrase that are worth a read: id-like tokens, and the longest runs between them.

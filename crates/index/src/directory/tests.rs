@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::executor::block_on;
-use proptest::{collection::vec, prelude::*};
+use proptest::{collection::vec, prelude::*, sample::select};
 use tidewrack_spans::{
     TraceId,
     query::{Phrase, Query},
@@ -16,13 +16,16 @@ use tidewrack_spans::{
 };
 
 use super::{
-    Directory, Keys, can_prune,
+    Detail, Directory, Keys, can_prune,
     frame::{self, Encoder, FRAME},
     key::Key,
     key_set::KeySet,
+    plan::Plan,
     spline::Fitter,
 };
 use crate::{Error, Io, Object, Output, Result, Reuse};
+
+const DETAILS: [Detail; 3] = [Detail::Triples, Detail::Full, Detail::Words];
 
 /// Finished objects, numbered from 0.
 #[derive(Default)]
@@ -74,9 +77,7 @@ impl Shelf {
     fn filter(&mut self, segment: &Content) -> Directory {
         let tokens = segment.values.iter().map(|value| value.len() as u64).sum();
         let mut keys = Keys::within(tokens, Keys::least_memory(tokens));
-        if segment.interim {
-            keys.make_interim();
-        }
+        keys.limit(segment.detail);
         for value in &segment.values {
             let digests: Vec<_> = value.iter().map(|token| Keys::digest(Token::new(token.as_bytes()))).collect();
             value.iter().for_each(|token| keys.add_term(token.as_bytes()));
@@ -107,7 +108,7 @@ impl Shelf {
 #[derive(Debug, Clone)]
 struct Content {
     number: u8,
-    interim: bool,
+    detail: Detail,
     values: Vec<Vec<String>>,
 }
 
@@ -148,7 +149,7 @@ fn word(rank: u64) -> String {
 /// Text in which a few words are in every segment and most are in few.
 fn prose(number: u8, tokens: u64) -> Content {
     let token = |index| word((random(number.into(), index) % 65_536) >> (random(!0, index) % 16));
-    Content { number, interim: false, values: vec![(0..tokens).map(token).collect()] }
+    Content { number, detail: Detail::Full, values: vec![(0..tokens).map(token).collect()] }
 }
 
 fn token() -> impl Strategy<Value = String> {
@@ -210,14 +211,14 @@ proptest! {
 
     #[test]
     fn no_match_is_pruned_through_merges_and_dropped_columns(
-        groups in vec(vec(((vec(vec(token(), 0..40), 0..3), any::<bool>()), any::<bool>()), 1..4), 1..4),
+        groups in vec(vec(((vec(vec(token(), 0..40), 0..3), select(&DETAILS)), any::<bool>()), 1..4), 1..4),
         queries in vec(query(), 8),
     ) {
         let mut shelf = Shelf::default();
         let (mut inputs, mut kept) = (Vec::new(), Vec::new());
         for group in groups {
             let (values, keep): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-            let content = |(number, (values, interim))| Content { number, interim, values };
+            let content = |(number, (values, detail))| Content { number, detail, values };
             let segments: Vec<_> = (0..).zip(values).map(content).collect();
             inputs.push((shelf.directory(&segments), keep.clone()));
             kept.extend(segments.into_iter().zip(keep).filter(|(_, keep)| *keep).map(|(segment, _)| segment));
@@ -237,7 +238,7 @@ proptest! {
 #[test]
 fn a_merge_keeps_every_answer_of_segments_of_mixed_sizes() {
     let mut shelf = Shelf::default();
-    let content = |(number, len)| Content { interim: number % 3 == 0, ..prose(number, len) };
+    let content = |(number, len)| Content { detail: DETAILS[usize::from(number) % 3], ..prose(number, len) };
     let segments: Vec<_> = (0..).zip([0, 400_000, 30, 50_000, 3_000]).map(content).collect();
     let filters: Vec<_> = segments.iter().map(|segment| shelf.filter(segment)).collect();
     let whole = shelf.directory(&segments);
@@ -245,7 +246,9 @@ fn a_merge_keeps_every_answer_of_segments_of_mixed_sizes() {
     for (column, segment) in segments.iter().enumerate() {
         for (index, tokens) in segment.values[0].chunks(5).take(300).enumerate() {
             let query = phrase(&tokens[..1 + index % 5]);
-            let alone: Vec<_> = filters.iter().map(|filter| shelf.candidates(filter, &query)[0]).collect();
+            let plan = Plan::new(&query, None, true);
+            let alone: Vec<_> =
+                filters.iter().map(|filter| block_on(filter.evaluate(&shelf, &plan)).unwrap()[0]).collect();
             assert!(alone[column]);
             assert_eq!(shelf.candidates(&whole, &query), alone);
             assert_eq!(shelf.candidates(&part, &query), [alone[0], alone[1], alone[4]]);
@@ -277,6 +280,19 @@ fn absent_keys_cost_one_short_read_and_leave_few_candidates() {
     assert!(for_words <= 40 * 30_000 / 2048, "{for_words}");
     assert_eq!(shelf.reads.load(Relaxed), 30_000);
     assert!(shelf.bytes_read.load(Relaxed) <= 30_000 * 8 * FRAME);
+}
+
+#[test]
+fn a_column_without_runs_is_pruned_by_words_and_costs_no_read_for_runs() {
+    let mut shelf = Shelf::default();
+    let segment = Content { detail: Detail::Words, ..prose(0, 1000) };
+    let filter = shelf.filter(&segment);
+    let mut tokens = segment.values[0][..30].to_vec();
+    tokens.reverse();
+    assert_eq!(shelf.candidates(&filter, &phrase(&tokens)), [true]);
+    assert_eq!(shelf.reads.load(Relaxed), 2);
+    tokens[9] = "elsewhere".into();
+    assert_eq!(shelf.candidates(&filter, &phrase(&tokens)), [false]);
 }
 
 #[test]

@@ -22,7 +22,7 @@ use futures::future::try_join_all;
 use self::census::Census;
 use self::feed::Inputs;
 use crate::budget::Claim;
-use crate::directory::Keys;
+use crate::directory::{Detail, Keys};
 use crate::keep::Keeper;
 use crate::segment::{Fingerprint, HolderWriter, RowWriter, SegmentReader, SegmentWriter, Tables};
 use crate::term::{CONTEXT, MAX_POSITIONS};
@@ -30,8 +30,8 @@ use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 
 /// An input up to this long is read whole, in one request.
 const SMALL_INPUT: u64 = 512 << 10;
-/// A segment with more distinct text may wait long for its next merge, and is costly to search in vain.
-const INTERIM_TEXT: u64 = 64 << 20;
+/// The filter of an interim segment with up to so much distinct text. The more it has, the more a vain search costs.
+const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (64 << 20, Detail::Triples)];
 /// The least and the most that a pass reads ahead. Less than the most makes a merge wait for the store.
 const READ_AHEAD: (usize, usize) = (3 << 20, 12 << 20);
 
@@ -51,12 +51,16 @@ pub fn merge_memory_within(inputs: &[Segment], allowance: usize) -> usize {
     shares.opened + shares.claimed()
 }
 
-/// Whether a segment made of these would be small, and merged again once it has neighbours of its size.
-pub(crate) fn is_interim(parts: &[Segment], keep: &Keep) -> bool {
+/// The filter that a segment made of these needs.
+///
+/// One that can be merged again is *interim*: a team has only a few, so it matters little if a search reads them in
+/// vain, and the next merge throws their filters away.
+pub(crate) fn filter_detail(parts: &[Segment], keep: &Keep) -> Detail {
     let sum = |of: fn(&Segment) -> u64| parts.iter().map(of).sum::<u64>();
-    sum(|part| part.text_bytes) <= INTERIM_TEXT
-        && sum(|part| part.spans.into()) <= u64::from(keep.max_spans / 2)
-        && merge_memory(&[parts, parts].concat()) <= keep.memory
+    let is_interim = sum(|part| part.spans.into()) <= u64::from(keep.max_spans / 2)
+        && merge_memory(&[parts, parts].concat()) <= keep.memory;
+    let text = sum(|part| part.text_bytes);
+    INTERIM_DETAIL.into_iter().find(|&(most, _)| is_interim && text <= most).map_or(Detail::Full, |(_, detail)| detail)
 }
 
 /// How a merge divides its memory.
@@ -137,9 +141,7 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
         return Ok(written);
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
-    if is_interim(inputs, keep) {
-        writer.keys.make_interim();
-    }
+    writer.keys.limit(filter_detail(inputs, keep));
     let (remaps, positions) = text::copy(&readers, &census.inputs, &mut writer).await?;
     terms::merge(&readers, &remaps, positions, &mut writer).await?;
     let rows = census.fingerprints.len() as u32;

@@ -18,7 +18,12 @@ use crate::term::{Lead, MAX_POSITIONS};
 
 /// A block is closed once it is this long. A snippet decompresses one or two.
 const BLOCK: usize = 48 << 10;
-const LEVEL: i32 = 1;
+/// Text that compresses well is also quick to compress and decompress. Its blocks may be longer, as far as it takes to
+/// store this much in each.
+const STORED_BLOCK: usize = 16 << 10;
+const LONGEST_BLOCK: usize = 128 << 10;
+/// The zstd level of usual blocks, and of those that are half as long again.
+const LEVELS: [i32; 2] = [1, 3];
 
 #[derive(Debug, Default)]
 pub(crate) struct TextWriter {
@@ -27,6 +32,8 @@ pub(crate) struct TextWriter {
     raw: Vec<u8>,
     block_start: u32,
     position: u32,
+    /// How much text like that of the last block would be stored in [`STORED_BLOCK`] bytes.
+    fitting: usize,
 }
 
 impl TextWriter {
@@ -46,7 +53,7 @@ impl TextWriter {
         put_len(&mut self.headers, text.len());
         self.text.extend_from_slice(text);
         self.advance(tables, lead.positions() + tokens.max(1), 1, text.len());
-        if self.headers.len() + self.text.len() >= BLOCK {
+        if self.headers.len() + self.text.len() >= self.fitting.clamp(BLOCK, LONGEST_BLOCK) {
             self.flush(tables);
         }
     }
@@ -82,7 +89,9 @@ impl TextWriter {
             self.raw.clear();
             put_bytes(&mut self.raw, &self.headers);
             self.raw.append(&mut self.text);
-            tables.add_compressed(Table::Text, self.block_start, &self.raw, Some(LEVEL));
+            let level = LEVELS[usize::from(self.fitting >= BLOCK + BLOCK / 2)];
+            let stored = tables.add_compressed(Table::Text, self.block_start, &self.raw, Some(level));
+            self.fitting = STORED_BLOCK * self.raw.len() / stored;
             self.headers.clear();
             self.block_start = self.position;
             [&mut self.raw, &mut self.text]

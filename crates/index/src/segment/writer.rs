@@ -54,10 +54,13 @@ impl Tables {
         }
     }
 
-    pub(super) fn add_compressed(&mut self, table: Table, key: u32, raw: &[u8], level: Option<i32>) {
+    /// Returns the block's stored length.
+    pub(super) fn add_compressed(&mut self, table: Table, key: u32, raw: &[u8], level: Option<i32>) -> usize {
+        let start = self.len();
         self.add(table, key, [raw.len() as u64, 0], |out| compress(raw, level.unwrap_or(LEVEL), out));
         self.note_size(raw.len());
         self.nanos += 3 * raw.len();
+        (self.len() - start) as usize
     }
 
     pub(super) fn note_size(&mut self, block: usize) {

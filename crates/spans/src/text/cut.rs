@@ -15,7 +15,7 @@ const SHORT_VALUE: usize = 256;
 /// A JSON string of this length is cut at both ends, so a message is the same pieces whatever stands around it.
 const LONG_STRING: usize = 128;
 /// Running text is cut this far after the previous cut.
-const WINDOW: Range<usize> = 512..1536;
+const WINDOW: Range<usize> = 256..1024;
 /// Among short strings, one in this many ends a piece that is long enough.
 const SHORT_STRING_ODDS: u32 = 16;
 
