@@ -27,7 +27,8 @@ pub async fn peak_during<T>(cluster: &Cluster, future: impl Future<Output = T>) 
 /// Each node's resident memory after a rest, and what is left without the cache and the unsealed spans, which are
 /// meant to fill their shares.
 pub async fn resting_memory(cluster: &Cluster) -> anyhow::Result<String> {
-    sleep(Duration::from_secs(3)).await;
+    // A node's allocator keeps freed memory for 10 s.
+    sleep(Duration::from_secs(12)).await;
     let mut nodes = Vec::new();
     for node in 0..cluster.nodes().len() {
         let metrics = cluster.client.call_at(node, &Call::get("/metrics", "")).await?;
