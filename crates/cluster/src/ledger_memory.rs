@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 
-use crate::node::Core;
+use crate::{Error, Node, Result, node::Core};
 
 /// What an identity or a mark takes in memory, with its share of the Raft log.
 const HELD_BYTES: u64 = 110;
@@ -15,9 +15,25 @@ const HELD_BYTES: u64 = 110;
 const COPIES: u64 = 3;
 /// A group always has this part of the share, so that another's flood can't stop its teams.
 const LEAST_SHARE: u64 = 8;
+/// A request is a mass of spans if it has more than this part of the share.
+const MASS: u64 = 3;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
+impl Node {
+    /// Refuses a mass of spans while the ledgers are past their share. Parsing it would take as much memory again.
+    pub fn has_room_for(&self, spans: usize) -> Result<()> {
+        let (core, share) = (&self.0, self.0.ledger_share());
+        let full = spans as u64 > share / MASS && core.held_in(0..core.charter.groups) > share;
+        if full { Err(Error::Overloaded(Duration::from_secs(2))) } else { Ok(()) }
+    }
+}
+
 impl Core {
+    /// How many identities and marks the node has memory for.
+    fn ledger_share(&self) -> u64 {
+        self.engine.shares().ledger as u64 / HELD_BYTES
+    }
+
     /// How many identities and marks these groups have on this node.
     fn held_in(&self, groups: impl Iterator<Item = u32>) -> u64 {
         groups.filter_map(|group| self.ledgers.local(group)).map(|ledger| ledger.weight()).sum()
@@ -25,7 +41,7 @@ impl Core {
 
     /// How many a group may hold: what the others leave.
     pub fn ledger_budget(&self, group: u32) -> u64 {
-        let share = self.engine.shares().ledger as u64 / HELD_BYTES;
+        let share = self.ledger_share();
         let others = self.held_in((0..self.charter.groups).filter(|&other| other != group));
         share.saturating_sub(others).max(share / LEAST_SHARE)
     }

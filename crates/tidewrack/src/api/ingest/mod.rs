@@ -67,8 +67,8 @@ fn memory_for(len: usize) -> usize {
 
 /// Decodes a body that `hold` covers, and saves its spans.
 async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold: Hold) -> Result<ExportResponse> {
-    let inner = work.clone();
-    let decoding = async move { decode(body, format, &inner, &mut hold).await.map(|request| (request, hold)) };
+    let (node, inner) = (team.node().clone(), work.clone());
+    let decoding = async move { decode(body, format, (&node, &inner), &mut hold).await.map(|request| (request, hold)) };
     let ((request, packed), _hold) = work.run(decoding).await?;
     team.node().ingest(&team.caller, work, request.spans, packed).await?;
     let partial_success = request.cause.map(|cause| PartialSuccess {
@@ -81,7 +81,7 @@ async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold:
 async fn decode(
     mut body: Vec<u8>,
     format: Format,
-    work: &Work,
+    (node, work): (&Node, &Work),
     hold: &mut Hold,
 ) -> Result<(otlp::Request, Option<Packed>)> {
     let mut packed = None;
@@ -107,6 +107,7 @@ async fn decode(
     if need > limit {
         return Err(beyond_limit());
     }
+    node.has_room_for(spans)?;
     hold.ensure(work, need, buffer).await?;
     hold.shrink_to(need);
 
