@@ -78,3 +78,31 @@ Slowing refusals is a real trade. A refusal should take under 10 ms, and goodput
 that ignores hints can send more than a node can even refuse. Beyond that rate we keep the goodput. I had first planned
 to move a flooding team's connections to a second runtime of low priority. That would have punished every team behind the
 same proxy, and left sockets to the store registered with the slow runtime, so it was not built.
+
+## Forty teams at fifty times capacity
+
+With three nodes on one core, answers fell to 42-70% of capacity at 50x, admitted searches took up to 5.9 s, and at 2x up to
+12% of refusals came late. There were four causes.
+
+- **Waits on other nodes did not count.** Each node allowed a request its own 1.9 s, and the store's patience came on top of
+  the wait at the door, so a 503 could also come after 5 s. A request now carries its age and its waits to every node.
+- **Fair shares wasted the work.** Among forty busy teams a costly request got a fortieth of the CPU, and was refused after
+  most of its work. So in a crowd every other turn goes to the oldest request, once that is 400 ms old. The harness reports
+  the CPU that the answers were worth, which tells waste from the cost of refusing.
+- **A long queue at the door only makes refusals late** once an overload lasts. After a second of refusals it is cut from
+  600 ms to 150.
+- **Refusing was too dear.** Through hyper and the router a refusal cost 55 µs, a quarter of the node at 50x. A plain search
+  is now refused straight from the socket's bytes, for about 20 µs. Anything unusual still goes through the router.
+
+Moving connections that keep being refused to a second reactor, which looks at them every 4 ms, saved no CPU that could be
+measured (`experiments/refusals`).
+
+## A large request is all or nothing
+
+Of six requests of 256 MiB sent at once, one should be saved. On a loaded machine all six were refused once, and with twelve
+busy loops on the node's core that happened both times it was tried. Five lose the race for memory, as they should. The sixth is
+written four parts at a time through one lane, and any one part that waited out a writer's limit threw away all the others.
+
+Longer limits at the writer would have slowed every refusal of small requests, and only moved the load at which it happens.
+Instead the gateway, which knows what would be lost, lets the other parts finish and offers the refused one again alone, for
+2 s. The same starved run then passed.
