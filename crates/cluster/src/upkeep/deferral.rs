@@ -1,4 +1,4 @@
-//! Makes merges stand aside while writes wait for the CPU, but never for long enough to starve them.
+//! Makes merges stand aside while writes wait for the CPU or at the door, but never for long enough to starve them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -32,7 +32,9 @@ pub async fn defer_merges(core: Arc<Core>) {
     let mut credit = Credit(CREDIT);
     loop {
         sleep(ROUND).await;
-        let defers = credit.defers(core.writing.at_this_writer.usual() > STRAINED && core.upkeep.is_merging());
+        // A door that has narrowed keeps the writers' queues short, so a lasting overload shows only there.
+        let strained = core.writing.at_this_writer.usual() > STRAINED || core.engine.is_ingest_crowded();
+        let defers = credit.defers(strained && core.upkeep.is_merging());
         if defers {
             core.metrics.merge_deferral.inc_by(ROUND.as_millis() as u64);
         }

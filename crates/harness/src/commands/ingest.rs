@@ -108,6 +108,8 @@ fn print_acknowledgments(requests: &[Sent], time: Duration) {
     let small = acknowledgments(requests.iter().filter(|sent| sent.size.bytes <= 1_000_000));
     let refusals: u32 = requests.iter().map(|sent| sent.refusals).sum();
     println!("at {rate:.0} MB/s, requests of up to 1 MB: {}; {refusals} refusals", spread(&small));
+    let late: Vec<_> = requests.iter().map(|sent| ms(sent.sent - sent.due)).collect();
+    println!("of that, this program sent requests late by {}", spread(&late));
 }
 
 /// Beside the stream go root spans that started anywhere in the sealed history, which must be checked against it.
