@@ -27,4 +27,4 @@ pub use model::{Facets, Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Sea
 pub use seal::{seal, seal_memory};
 pub use segment::{Fingerprint, Fingerprints, Segment, Written};
 pub use source::Source;
-pub use tail::{Prepared, Tail};
+pub use tail::{Draft, Prepared, Tail};

@@ -35,6 +35,8 @@ const TURN_PATIENCE: (Duration, usize) = (Duration::from_millis(1_500), 8 << 20)
 const INFLATING_BYTES: usize = 64 << 20;
 /// A step on fewer bytes takes less than the hop to the CPU pool.
 const SMALL_PART: usize = 256 << 10;
+/// A larger part's record is compressed on another core, while its text is indexed.
+const LARGE_PART: usize = 1 << 20;
 
 /// Parts go through a lane one at a time, into its open extent.
 pub type Lane = Arc<tokio::sync::Mutex<Option<Arc<Own>>>>;
@@ -67,6 +69,7 @@ pub struct Stages {
     lane: Duration,
     opening: Duration,
     cutting: Duration,
+    /// With compressing the record.
     indexing: Duration,
     /// What the holders took beyond that.
     replicating: Duration,
@@ -207,20 +210,31 @@ impl Core {
     ) {
         let (own, held, began) = (claim.own.clone(), claim.held.clone(), Instant::now());
         // The tail is locked for writing only in short steps, so that its searches never wait for a large span.
-        let (core, shared) = (self.clone(), (own.clone(), held.tail.clone()));
+        let (core, shared) = (self.clone(), (own.clone(), held.tail.clone(), work.clone()));
         let added = work.run(async move {
-            let (own, tail) = shared;
-            let (prepared, record) = tail.read().await.prepare(&spans).await;
+            let (own, tail, work) = shared;
+            let large = spans.iter().map(|span| span.body.len()).sum::<usize>() > LARGE_PART;
+            let (prepared, draft) = tail.read().await.prepare(&spans).await;
             drop(spans);
             let batch = {
                 let mut tail = tail.write().await;
                 tail.add(prepared);
                 tail.batches() - 1
             };
-            let (cut, replicating) = (Instant::now(), core.replicate(own, batch, record));
-            while !tail.write().await.index_some() {
-                tidewrack_index::pause().await;
-            }
+            let cut = Instant::now();
+            let replicate = async move { core.replicate(own, batch, draft.finish().await) };
+            let index = async move {
+                while !tail.write().await.index_some() {
+                    tidewrack_index::pause().await;
+                }
+            };
+            let replicating = if large {
+                futures::join!(work.run(replicate), index).0
+            } else {
+                let replicating = replicate.await;
+                index.await;
+                replicating
+            };
             (batch, cut, replicating)
         });
         let (batch, cut, replicating) = added.await;

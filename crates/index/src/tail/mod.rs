@@ -4,7 +4,8 @@
 //!
 //! 1. [`Tail::prepare`] cuts values and keeps the texts that are new, which is all that the log record needs.
 //! 2. [`Tail::add`] takes the result in.
-//! 3. [`Tail::index_some`] tokenizes the new texts into the position stream, while the record replicates.
+//! 3. [`Tail::index_some`] tokenizes the new texts into the position stream, while the record is compressed and
+//!    replicates.
 //!
 //! There is no inverted index. The stream is a flat array of term numbers, which a search scans and a seal sorts. It
 //! depends only on the records, so a [`Place`](crate::Place) from one holder of an extent is good on every other.
@@ -31,6 +32,7 @@ use self::index::Unindexed;
 pub(crate) use self::index::{Piece, Stream, TermIds};
 use self::prepare::Known;
 pub(crate) use self::reader::TailReader;
+pub use self::record::Draft;
 use crate::budget::{self, heap};
 use crate::form::Form;
 use crate::names::NameList;
@@ -42,7 +44,7 @@ use crate::{Result, pause};
 #[derive(Debug, Default)]
 pub struct Tail {
     /// The bytes that each batch added.
-    chunks: Vec<Vec<u8>>,
+    chunks: Vec<Bytes>,
     chunk_bytes: usize,
     texts: Vec<Text>,
     pub(crate) fields: NameList,
@@ -61,7 +63,15 @@ pub struct Tail {
 #[derive(Debug)]
 pub struct Prepared {
     batch: Batch,
+    /// Taken from the batch, to be shared with its draft.
+    chunk: Bytes,
     known: Known,
+}
+
+impl Prepared {
+    fn new(mut batch: Batch, known: Known) -> Prepared {
+        Prepared { chunk: std::mem::take(&mut batch.chunk).into(), batch, known }
+    }
 }
 
 /// What a batch adds to a tail. Its numbers go on from those of the tail.
@@ -157,13 +167,13 @@ impl Tail {
     ///
     /// If another batch was added since this one was prepared.
     pub fn add(&mut self, prepared: Prepared) {
-        let Prepared { mut batch, known } = prepared;
+        let Prepared { mut batch, chunk, known } = prepared;
         assert_eq!(batch.number, self.batches(), "batches are added in the order they were prepared in");
         *self.known.get_mut() = known;
         batch.fields.iter().for_each(|field| self.fields.push(field));
         batch.labels.iter().for_each(|label| self.labels.push(label));
-        self.chunk_bytes += batch.chunk.len();
-        self.chunks.push(batch.chunk);
+        self.chunk_bytes += chunk.len();
+        self.chunks.push(chunk);
         self.texts.append(&mut batch.texts);
         self.services.append(&mut batch.services);
         if self.spans.is_empty() {
@@ -176,9 +186,9 @@ impl Tail {
 
     /// [`Tail::prepare`] and [`Tail::add`] in one. Returns the log record.
     pub async fn append(&mut self, spans: &[Span]) -> Bytes {
-        let (prepared, record) = self.prepare(spans).await;
+        let (prepared, draft) = self.prepare(spans).await;
         self.add(prepared);
-        record
+        draft.finish().await
     }
 
     /// Adds the next batch from its log record. An error leaves the tail as it was.
@@ -186,7 +196,7 @@ impl Tail {
         let mut batch = self.read_record(record).await?;
         batch.sort().await;
         let known = std::mem::take(self.known.get_mut());
-        self.add(Prepared { batch, known });
+        self.add(Prepared::new(batch, known));
         Ok(())
     }
 

@@ -4,7 +4,6 @@ use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use hashbrown::HashTable;
 use tidewrack_spans::otlp::{Origin, Span, Value};
@@ -12,7 +11,7 @@ use tidewrack_spans::text::{Mode, cut};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::parts::{LONG, cut_json, long_strings, split_head};
-use super::{Batch, Prepared, SpanEntry, Tail, Text, Texts, Values};
+use super::{Batch, Draft, Prepared, SpanEntry, Tail, Text, Texts, Values};
 use crate::budget::{Pace, heap};
 use crate::codec::put_len;
 use crate::form::{Form, Style};
@@ -72,9 +71,9 @@ struct Preparer<'a> {
 }
 
 impl Tail {
-    /// Prepares the next batch, whose keys are distinct, and makes its log record. The record is compressed, and holds
-    /// only text that is new to this tail.
-    pub async fn prepare(&self, spans: &[Span]) -> (Prepared, Bytes) {
+    /// Prepares the next batch, whose keys are distinct, and drafts its log record, which holds only text that is new
+    /// to this tail.
+    pub async fn prepare(&self, spans: &[Span]) -> (Prepared, Draft) {
         let mut known = std::mem::take(&mut *self.known.lock());
         for (known, all) in [(&mut known.fields, &self.fields), (&mut known.labels, &self.labels)] {
             (known.list.len()..all.len()).for_each(|id| _ = known.push(all.get(id)));
@@ -103,8 +102,9 @@ impl Tail {
         batch.fields = names_from(&known.fields.list, self.fields.len());
         batch.labels = names_from(&known.labels.list, self.labels.len());
         batch.sort().await;
-        let record = batch.record().await;
-        (Prepared { batch, known }, record)
+        let prepared = Prepared::new(batch, known);
+        let draft = prepared.batch.draft(prepared.chunk.clone()).await;
+        (prepared, draft)
     }
 }
 

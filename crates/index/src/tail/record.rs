@@ -31,8 +31,31 @@ const VERSION: u8 = 1;
 const FRAME: usize = 256 << 10;
 const LEVEL: i32 = 1;
 
+/// A log record that is yet to be compressed. It borrows nothing, so that can be done while its batch is indexed.
+#[derive(Debug)]
+pub struct Draft {
+    number: u32,
+    entries: Vec<u8>,
+    texts: Bytes,
+}
+
+impl Draft {
+    /// The record.
+    pub async fn finish(self) -> Bytes {
+        let mut pace = Pace::default();
+        let mut record = Vec::with_capacity((self.entries.len() + self.texts.len()) / 2 + 128);
+        record.push(VERSION);
+        put_varint(&mut record, self.number);
+        pack(&self.entries, &mut record, &mut pace).await;
+        pack(&self.texts, &mut record, &mut pace).await;
+        record.shrink_to_fit();
+        record.into()
+    }
+}
+
 impl Batch {
-    pub(super) async fn record(&self) -> Bytes {
+    /// `texts` is its chunk.
+    pub(super) async fn draft(&self, texts: Bytes) -> Draft {
         let mut pace = Pace::default();
         let out = &mut Vec::new();
         self.fields.write(out);
@@ -53,15 +76,7 @@ impl Batch {
             write_values(values, out);
             pace.spent(50 + 10 * values.len()).await;
         }
-
-        let mut record = Vec::with_capacity((out.len() + self.chunk.len()) / 2 + 128);
-        record.push(VERSION);
-        put_varint(&mut record, self.number);
-        pack(out, &mut record, &mut pace).await;
-        pack(&self.chunk, &mut record, &mut pace).await;
-        // With room for the header of the message that carries it.
-        record.shrink_to(record.len() + 64);
-        record.into()
+        Draft { number: self.number, entries: std::mem::take(out), texts }
     }
 }
 
