@@ -1,0 +1,63 @@
+# What an acknowledgment waits for
+
+## The problem
+
+The goal is a p99 of 50 ms at half of the peak load, and 500 ms for a 20 MB span. We had 118-170 ms, and 344-676 ms. At under half
+of that load the p99 was still 103 ms, so more CPU would not have cured it. And on real machines a write was about 30 messages and
+10 fsyncs, which cost four times the CPU of the index ([scaling.md](scaling.md), section 6).
+
+With `TIDEWRACK_LOG=tidewrack_cluster::write=debug` a gateway logs each part that takes over 40 ms, with its time in each stage at
+the writer. The harness also prints how late it sent its own requests (p99 3-5 ms), since latency counts from when they were due.
+
+## The tail: small parts behind large spans
+
+An extent takes one part at a time, because each record refers to the text of those before it. Tools return up to 20 MB, which holds
+a lane for 100-300 ms, and one request in a hundred is enough to set the p99. That explains why it did not fall with the load.
+
+Spans over 1 MiB now have lanes, and so extents, of their own (`write/split.rs`). The price is that a large span shares no text with
+its trace's small ones until their segments are merged. The alternative, interleaving parts within an extent, would need records that
+refer to text which a holder may not have yet.
+
+Two smaller causes:
+
+- A writer that had no write between a seal and the next late root span read the new segment's fingerprints during that write, which
+  takes one or two rounds of the store. Holders now load them when they see the extent sealed. A node that is new to a team still
+  reads them on its first write: 3 of 6,465 requests in one run, with the slowest at 155 ms.
+- A 20 MB span was cut, compressed for the log and indexed, one after the other. Above 1 MiB the last two now run on separate cores.
+  In two alternating pairs of runs the slowest kind of text, Chinese, went from 266 and 301 ms to 234 and 203, and the mean of six
+  kinds from 164 to 127 ms.
+
+## The median, and the CPU: fewer messages
+
+**Only a majority gets a record at once** (`write/courier.rs`, `write/replica.rs`). With five replicas the writer hurries the two
+holders that have been quickest. The other two get the record in a later call, within 100 ms, or at once if the first two take three
+times as long as usual. Each holder has one call under way from each writer, with all that waits for it, so calls get fuller as nodes
+get slower. An acknowledgment still needs three fsyncs of five, and all five still get every record. Sending to three only would save
+more, but the holder that seals after a failure would then often lack records.
+
+**Followers are not called just to learn what is committed** (`mesh/src/raft/peer.rs`). Those were half of Raft's calls. No command or
+query waits for a follower to know, and the next entry or heartbeat tells it.
+
+**A client's zstd is passed on** (`write/wire.rs`). Compressing a part again for the link cost as much as indexing it. When a request
+is one part, the writer gets the client's own bytes, and parses and settles them as the gateway did.
+
+**Fewer threads wake.** A part goes to the CPU pool twice at its writer instead of five times, an append and its fsync are one trip to
+the disk's thread, and half as many threads serve the sockets, where they had mostly woken each other. Slow peers are pinged a third
+as often.
+
+## What sharing a call broke
+
+Both showed as slow acknowledgments around a frozen node, and neither could lose a span.
+
+- A writer that woke from a pause sent records of extents that its holders had dropped. Each waited a second in the journal for its
+  predecessor, and so did every other extent's records in the same call. A record that can't follow is now refused at once.
+- Records that queued behind a call to a silent holder waited as long again. They now fail with that call, and an extent that is left
+  without a likely majority is retired before its next write.
+
+After those the slowest acknowledgment of a burst with a frozen node was 1,107 ms, of which 1 s is the client's own wait. The replication
+changes then passed 3,000 seeds of the simulation (53,593 faults), and a history check of five nodes with 40 faults.
+
+## What is left
+
+Above about two thirds of the peak the p99 passes 50 ms. Most slow parts then spend their time outside the writer's stages, on the way
+from the gateway, and they come in bunches. [docs/performance.md](../docs/performance.md#acknowledgments) has the current figures.

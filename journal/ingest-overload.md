@@ -1,0 +1,60 @@
+# Ingest overload must drain
+
+## The problem
+
+On 100 machines a 20 s flood tipped ingest over, and it stayed over for 190 s after the flood had ended
+([scaling.md](scaling.md), section 7). An overloaded cluster saved less than a healthy one, so its backlog kept it overloaded.
+
+`experiments/ingest/overload.sh` shows the same on one machine: six nodes with five replicas share three cores, and 1,800
+agents of 60 teams send zstd. The store adds 30-100 ms and fails 0.5% of requests. Each row below is one run on a machine
+with other work, so differences under a tenth mean nothing. Every run accounted for every acknowledged span.
+
+One zone of three is frozen from 40 s to 65 s, with 140 MB/s offered:
+
+| MB/s saved, in the 10 s from | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | refusals | p99 at the end |
+|---|---|---|---|---|---|---|---|---|---|---|
+| before (57b8269) | 140 | 74 | 107 | 105 | 150 | 128 | 132 | 123 | 33,294 | 48 s, and rising |
+| after | 140 | 103 | 139 | 178 | 141 | 141 | 139 | 141 | 350 | 54 ms |
+
+With 270 MB/s offered throughout, the old code sank from 169 to 133 MB/s and refused 102,000 uploads. The new code stayed
+between 201 and 230 after the first 10 s, and refused 22,000.
+
+That comparison is not of the cures alone. The index and the write path ([acknowledgments.md](acknowledgments.md)) both became
+cheaper in between, so 140 MB/s took 73-83% of the cores before and 51-62% after.
+
+## The cures
+
+**An upload that finds the door full is kept** (`write/uploads.rs`). Its bytes have crossed the network by the time the door
+sees it, and a refusal only brings them again a second later. So it waits outside for up to 2.5 s, holding a connection and no
+permit, which leaves time to save it within the 5 s. The number kept is bounded by the ingest memory. HTTP/2 is still refused at
+once: it can stop an upload, and a stream that waited would take its connection's window from the others.
+
+**The door is charged for waits at the writers** (`write/gateway.rs`). A part's reply says how long it waited for its lane and
+for the CPU. The gateway passes on at most twice what its parts usually wait, because a door that narrowed for one sick writer
+would turn away the requests of all the others.
+
+**A full cluster tries no second writer.** A refused part spills to the next writer only while the usual wait is under 100 ms.
+That writer has none of the traces' earlier text, and would index and replicate all of it again.
+
+**Merges stand aside** (`upkeep/deferral.rs`). A merge stops at its next write while ingest is strained. It may be kept waiting
+for 120 s, and earns that back at a third of the rate, so in a lasting overload merges run three quarters of the time and the debt
+stays bounded. Seals never wait, since only they free tails. Passed over: a smaller fair share for all upkeep, which would slow the
+seals too.
+
+## Two wrong signals for "strained"
+
+1. *The median wait of a writer's parts.* In an overload the fair queues leave all the waiting to the largest teams. The median
+   part hardly waited, and merges ran on.
+2. *The wait of the slowest quarter.* That works for the first seconds. Then the door, which now sees the writers' queues, narrows
+   to 13-30 places and so empties them: one cure hid the signal of another. At 270 MB/s merges stood aside for 2-8% of the time,
+   upkeep took more of the pool than ingest, and the rate fell from 210 to 160 MB/s once merges were due.
+
+Now a crowded door counts too. In the same run merges stood aside for 286 of the nodes' 660 s, and the rate stayed above 200.
+
+## What is left
+
+- Deferring borrows capacity and makes none. The run above ended with 22 merges due, against 2. What these six nodes sustain with
+  their merges is about 170-180 MB/s, and a zone frozen at 170 MB/s left a backlog that was still there 45 s later.
+- The largest team takes nearly all the delay of an overload, since the door is fair by team. Its p99 passes a minute while the
+  median request waits half a second.
+- A flood of 2,000 counts a second at 130 MB/s took the p99 to 14 s. It was back at 86 ms in the first whole 10 s after the flood.
