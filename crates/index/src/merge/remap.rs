@@ -36,12 +36,19 @@ pub(super) struct Remap {
     stretches: Vec<Stretch>,
     /// The stretch at every `1 << GRAIN`th position.
     index: Vec<u32>,
+    /// For each of those, the shift of all positions up to the next, if they are kept and have the same.
+    shifts: Vec<Option<u32>>,
     end: u32,
 }
 
 impl Remap {
     pub fn new() -> Remap {
-        Remap { stretches: vec![Stretch { start: 0, shift: 0, fate: Fate::Unused }], index: Vec::new(), end: 0 }
+        Remap {
+            stretches: vec![Stretch { start: 0, shift: 0, fate: Fate::Unused }],
+            index: Vec::new(),
+            shifts: Vec::new(),
+            end: 0,
+        }
     }
 
     /// Notes the fate of the positions from `start` on, and that `from` becomes `to`.
@@ -71,6 +78,9 @@ impl Remap {
                 at += 1;
             }
             self.index.push(at as u32);
+            let Stretch { shift, fate, .. } = self.stretches[at];
+            let is_whole = self.stretches[at + 1].start - position >= 1 << GRAIN;
+            self.shifts.push((is_whole && matches!(fate, Fate::Kept { .. })).then_some(shift));
         }
     }
 
@@ -90,9 +100,7 @@ impl Remap {
         let mut kept = 0;
         for index in 0..positions.len() {
             let position = positions[index];
-            if position < self.end
-                && let Some(shift) = self.shift_of(position)
-            {
+            if let Some(shift) = self.shift_of(position) {
                 positions[kept] = position.wrapping_add(shift);
                 kept += 1;
             }
@@ -102,6 +110,13 @@ impl Remap {
 
     #[inline]
     fn shift_of(&self, position: u32) -> Option<u32> {
+        self.shifts.get((position >> GRAIN) as usize)?.or_else(|| self.shift_near_edge(position))
+    }
+
+    fn shift_near_edge(&self, position: u32) -> Option<u32> {
+        if position >= self.end {
+            return None;
+        }
         let mut near =
             self.stretches[self.find(position)..].iter().take_while(|next| next.start <= position + CONTEXT as u32);
         near.find_map(|stretch| match stretch.fate {

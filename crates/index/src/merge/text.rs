@@ -19,6 +19,9 @@ use crate::{Io, Output, Result};
 /// How many pieces one generation of [`Seen`] holds: just short of what makes its table double.
 const GENERATION: usize = 450_000;
 
+/// A block stays whole if no more than one part in so many of it is repeats. Dropping them would compress it again.
+const TOLERATED: usize = 24;
+
 /// The memory that the pass takes for so many pieces.
 pub(super) fn memory(pieces: usize) -> usize {
     const SLOT: usize = size_of::<(Identity, u32)>() + 1;
@@ -53,6 +56,10 @@ impl Seen {
         [0, 32, 64, 96].map(|shift| (hash >> shift) as u32)
     }
 
+    fn has(&self, identity: &Identity) -> bool {
+        self.young.contains_key(identity) || self.old.contains_key(identity)
+    }
+
     /// Where the piece is, if it was written. If not, notes that it will be at `start`.
     fn find_or_add(&mut self, identity: Identity, start: u32) -> Option<u32> {
         if let Some(&known) = self.young.get(&identity) {
@@ -76,7 +83,7 @@ struct Input<'a> {
     used: Option<&'a [Range<u32>]>,
     /// Where the last piece ended.
     position: u32,
-    /// The words before `position`.
+    /// The words before the next piece to be read.
     context: Context,
     /// Where the last kept piece ended, if there is one.
     kept_end: Option<u32>,
@@ -91,18 +98,27 @@ impl Input<'_> {
     }
 
     /// The lead that a piece needs in the output, given what was dropped before it.
-    fn lead_for(&self, piece: &StoredPiece, stored: &Lead) -> Lead {
-        let words = self.context.as_slice().len() as u32;
+    fn lead_for(&self, piece: &StoredPiece, stored: &Lead, context: &Context) -> Lead {
+        let words = context.as_slice().len() as u32;
         match self.kept_end {
             _ if piece.tokens == 0 => Lead::default(),
             Some(end) if end == self.position => *stored,
             // Part of its context is in the output already. Writing that again would put postings out of order.
             Some(end) if end + words > piece.start => {
-                Lead { gap: false, words: self.context.last((piece.start - end) as usize) }
+                Lead { gap: false, words: context.last((piece.start - end) as usize) }
             }
-            _ => Lead { gap: true, words: self.context },
+            _ => Lead { gap: true, words: *context },
         }
     }
+}
+
+/// What reading a piece has shown.
+struct Read {
+    stored: Lead,
+    /// The words before it.
+    context: Context,
+    /// `None` if nothing uses it.
+    identity: Option<Identity>,
 }
 
 struct Copier {
@@ -152,23 +168,22 @@ impl Copier {
         writer: &mut SegmentWriter<impl Output>,
     ) -> Result<()> {
         let pieces = block.pieces()?;
-        let (mut kept, mut position, mut is_intact) = (Vec::with_capacity(pieces.len()), self.text.position(), true);
-        for piece in &pieces {
-            let stored = piece.lead()?;
-            if stored.gap || piece.tokens == 0 {
-                input.context = Context::default();
-            }
-            stored.words.as_slice().iter().for_each(|word| input.context.push(*word));
+        let read = pieces.iter().map(|piece| self.read(input, piece, &mut writer.keys)).collect::<Result<Vec<_>>>()?;
+        let is_repeat = |read: &Read| read.identity.is_some_and(|identity| self.seen.has(&identity));
+        let repeats: usize =
+            pieces.iter().zip(&read).filter(|(_, read)| is_repeat(read)).map(|(piece, _)| piece.text.len()).sum();
+        let keeps_repeats = repeats <= block.len() / TOLERATED && read.iter().all(|read| read.identity.is_some());
 
-            let lead = input.lead_for(piece, &stored);
+        let (mut kept, mut position, mut is_intact) = (Vec::with_capacity(pieces.len()), self.text.position(), true);
+        for (piece, Read { stored, context, identity }) in pieces.iter().zip(&read) {
+            let lead = input.lead_for(piece, stored, context);
             let start = position + lead.positions();
             if start.saturating_add(piece.tokens) >= MAX_POSITIONS {
                 return Err(corrupt("a segment has more tokens than its record says"));
             }
             let mut is_kept = false;
-            if input.uses(piece) {
-                let identity = self.seen.identity(&input.context, piece);
-                match self.seen.find_or_add(identity, start) {
+            if let Some(identity) = identity {
+                match self.seen.find_or_add(*identity, start).filter(|_| !keeps_repeats) {
                     Some(known) => input.remap.push(input.position, Fate::Duplicate, piece.start, known),
                     None => is_kept = true,
                 }
@@ -187,7 +202,6 @@ impl Copier {
                 input.kept_end = Some(piece.extent().end);
                 kept.push((piece, lead));
             }
-            self.read_tokens(piece, &mut input.context, is_kept.then_some(&mut writer.keys))?;
             input.position = piece.extent().end;
         }
 
@@ -199,6 +213,18 @@ impl Copier {
             }
         }
         Ok(())
+    }
+
+    /// Reads the next piece. If it is used, `keys` get its tokens.
+    fn read(&mut self, input: &mut Input, piece: &StoredPiece, keys: &mut Keys) -> Result<Read> {
+        let stored = piece.lead()?;
+        if stored.gap || piece.tokens == 0 {
+            input.context = Context::default();
+        }
+        stored.words.as_slice().iter().for_each(|word| input.context.push(*word));
+        let (context, is_used) = (input.context, input.uses(piece));
+        self.read_tokens(piece, &mut input.context, is_used.then_some(keys))?;
+        Ok(Read { stored, context, identity: is_used.then(|| self.seen.identity(&context, piece)) })
     }
 
     /// Moves the context past a piece, and gives its tokens to `keys`.

@@ -155,3 +155,21 @@ fn only_a_segment_that_can_be_merged_gets_a_coarser_filter() {
         assert_eq!(shelf.run(interim.candidates(&shelf, &phrase(tokens), None)).unwrap(), [true]);
     }
 }
+
+#[test]
+fn a_merge_drops_repeats_unless_they_are_a_small_part_of_a_block() {
+    let shelf = Shelf::default();
+    for (shared_len, is_dropped) in [(1_000, false), (20_000, true)] {
+        let shared = prose(1, shared_len);
+        let span = |trace| draft(trace, trace, vec![text("shared", &shared), text("own", prose(trace + 1, 200_000))]);
+        let batches = [1, 2].map(|trace| spans(vec![span(trace)]));
+        let copies: Vec<Copy> = batches.iter().flatten().map(|span| Copy::new(span, 1)).collect();
+        let inputs = batches.map(|batch| sealed(&shelf, batch, 1));
+        let segment = merged(&shelf, &inputs, &Keep::default());
+        let saved = inputs[0].text_bytes + inputs[1].text_bytes - segment.text_bytes;
+        assert_eq!(saved >= shared_len as u64 * 9 / 10, is_dropped, "{saved}");
+        let words = shared.split(|letter: char| !letter.is_alphanumeric()).filter(|word| !word.is_empty());
+        let search = Search::new(phrase(words.take(100).collect::<Vec<_>>()), 9);
+        assert_eq!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()), 2);
+    }
+}
