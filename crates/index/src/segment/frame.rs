@@ -54,31 +54,72 @@ pub(super) fn pack(before: u32, positions: &[u32; FRAME], out: &mut Vec<u8>) {
     }
 }
 
-/// Reads the frame of the positions that come after `before`.
-#[inline]
-pub(super) fn unpack(bytes: &mut Cursor, mut before: u32, positions: &mut [u32; FRAME]) -> Result<()> {
-    let [low, high] = bytes.array()?;
-    if !(1..=32).contains(&low.saturating_add(high)) {
-        return Err(corrupt("a frame has an impossible width"));
+/// A frame that is being read. Its buffers serve one frame after another.
+pub(super) struct Frame {
+    /// The low bits of each delta, until they become the positions.
+    values: [u32; FRAME],
+    low: u8,
+    high: usize,
+    masks: [u64; 2],
+    highs: [u8; 4 * FRAME + 8],
+}
+
+impl Frame {
+    pub fn new() -> Frame {
+        Frame { values: [0; FRAME], low: 0, high: 0, masks: [0; 2], highs: [0; 4 * FRAME + 8] }
     }
-    BitPacker4x::new().decompress(bytes.take(BitPacker4x::compressed_block_size(low))?, positions, low);
-    if high > 0 {
-        let masks = [bytes.array()?, bytes.array()?].map(u64::from_le_bytes);
-        let len = ((masks[0].count_ones() + masks[1].count_ones()) as usize * usize::from(high)).div_ceil(8);
-        let mut highs = [0; 4 * FRAME + 8];
-        highs[..len].copy_from_slice(bytes.take(len)?);
-        let mut bits = 0;
-        each_marked(masks, |at| {
-            let word = highs[bits / 8 % (4 * FRAME)..].first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
-            positions[at] |= ((word >> (bits % 8) & !(u64::MAX << high)) as u32) << low;
-            bits += usize::from(high);
+
+    /// Takes the next frame.
+    #[inline]
+    pub fn load(&mut self, bytes: &mut Cursor) -> Result<()> {
+        let [low, high] = bytes.array()?;
+        if !(1..=32).contains(&low.saturating_add(high)) {
+            return Err(corrupt("a frame has an impossible width"));
+        }
+        BitPacker4x::new().decompress(bytes.take(BitPacker4x::compressed_block_size(low))?, &mut self.values, low);
+        (self.low, self.high, self.masks) = (low, high.into(), [0; 2]);
+        if high > 0 {
+            self.masks = [bytes.array()?, bytes.array()?].map(u64::from_le_bytes);
+            let len = (self.marked() * self.high).div_ceil(8);
+            self.highs[..len].copy_from_slice(bytes.take(len)?);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn marked(&self) -> usize {
+        (self.masks[0].count_ones() + self.masks[1].count_ones()) as usize
+    }
+
+    /// The high bits of the marked delta with this index, not yet shifted.
+    #[inline]
+    fn high_bits(&self, index: usize) -> u32 {
+        let bits = index * self.high;
+        let word = self.highs[bits / 8 % (4 * FRAME)..].first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
+        (word >> (bits % 8) & !(u64::MAX << self.high)) as u32
+    }
+
+    /// Its last position, if it comes after `before`. That takes a third of the time of all.
+    #[inline]
+    pub fn last(&self, before: u32) -> u32 {
+        let highs = (0..self.marked()).map(|index| self.high_bits(index)).fold(0, u32::wrapping_add);
+        self.values.iter().copied().fold(before, u32::wrapping_add).wrapping_add(highs.unbounded_shl(self.low.into()))
+    }
+
+    /// Its positions, if they come after `before`. This uses the frame up.
+    #[inline]
+    pub fn positions(&mut self, mut before: u32) -> &[u32; FRAME] {
+        let mut index = 0;
+        each_marked(self.masks, |at| {
+            self.values[at] |= self.high_bits(index) << self.low;
+            index += 1;
         });
+        for value in &mut self.values {
+            before = before.wrapping_add(*value);
+            *value = before;
+        }
+        &self.values
     }
-    for position in positions {
-        before = before.wrapping_add(*position);
-        *position = before;
-    }
-    Ok(())
 }
 
 #[inline]
@@ -105,11 +146,12 @@ mod tests {
                 last = last.wrapping_add(delta >> if shift < 32 { shift } else { usual });
                 *position = last;
             }
-            let (mut bytes, mut back) = (Vec::new(), [7; FRAME]);
+            let (mut bytes, mut frame) = (Vec::new(), Frame::new());
             pack(before, &positions, &mut bytes);
             let mut rest = Cursor(&bytes);
-            unpack(&mut rest, before, &mut back).unwrap();
-            prop_assert_eq!(back, positions);
+            frame.load(&mut rest).unwrap();
+            prop_assert_eq!(frame.last(before), last);
+            prop_assert_eq!(frame.positions(before), &positions);
             prop_assert!(rest.is_empty());
         }
     }

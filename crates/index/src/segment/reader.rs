@@ -259,7 +259,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
             for number in self.footer.chunks(list, range) {
                 if decoded.replace(number) != Some(number) {
                     positions.clear();
-                    decode_term(blocks.get(number)?, &list.term, &mut positions)?;
+                    decode_term(blocks.get(number)?, &list.term, None, &mut positions)?;
                 }
                 let from = &positions[positions.partition_point(|&position| position < range.start)..];
                 out.extend_from_slice(&from[..from.partition_point(|&position| position < range.end)]);
@@ -271,7 +271,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     fn probe(&self, blocks: &Blocks<I>, list: &List, anchors: &[u32], shift: i32, found: &mut [bool]) -> Result<()> {
         let index = self.footer.index(Table::Terms);
         let wanted = |anchor: u32| anchor.saturating_add_signed(shift);
-        let mut positions = Vec::new();
+        let (mut positions, mut here) = (Vec::new(), Vec::new());
         // Position 0 is always empty, and nothing is before it.
         let mut done = anchors.partition_point(|&anchor| wanted(anchor) == 0);
         while let Some(first) = anchors.get(done).map(|&anchor| wanted(anchor)).filter(|&first| first < u32::MAX) {
@@ -279,8 +279,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
             let end = if number < list.at.1 { index.key(number + 1) } else { u32::MAX };
             let count = anchors[done..].partition_point(|&anchor| wanted(anchor) < end).max(1);
             positions.clear();
-            decode_term(blocks.get(number)?, &list.term, &mut positions)?;
-            intersect(&anchors[done..done + count], shift, &positions, &mut found[done..done + count]);
+            here.clear();
+            here.extend(anchors[done..done + count].iter().map(|&anchor| wanted(anchor)));
+            decode_term(blocks.get(number)?, &list.term, Some(&here), &mut positions)?;
+            intersect(&here, &positions, &mut found[done..done + count]);
             done += count;
         }
         Ok(())
@@ -438,13 +440,12 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     }
 }
 
-/// Sets `found[i]` if `positions` has the one `shift` after `anchors[i]`. Both are in order, and anchors may repeat.
-fn intersect(anchors: &[u32], shift: i32, positions: &[u32], found: &mut [bool]) {
-    // Each anchor is compared with this many positions at once, which compiles to SIMD.
+/// Sets `found[i]` if `positions` has `wanted[i]`. Both are in order, and the wanted may repeat.
+fn intersect(wanted: &[u32], positions: &[u32], found: &mut [bool]) {
+    // Each is compared with this many positions at once, which compiles to SIMD.
     const WIDTH: usize = 16;
     let mut rest = positions;
-    for (anchor, found) in anchors.iter().zip(found) {
-        let wanted = anchor.wrapping_add_signed(shift);
+    for (&wanted, found) in wanted.iter().zip(found) {
         while rest.get(WIDTH - 1).is_some_and(|&last| last < wanted) {
             rest = &rest[WIDTH..];
         }

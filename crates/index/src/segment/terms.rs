@@ -14,7 +14,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::footer::Footer;
-use super::frame::{self, FRAME};
+use super::frame::{self, FRAME, Frame};
 use super::grid::partition_point;
 use super::{SegmentWriter, Table, Tables};
 use crate::codec::{Cursor, put_varint};
@@ -192,18 +192,36 @@ impl<'a> Entries<'a> {
 /// Appends a chunk's positions.
 #[inline]
 pub(crate) fn decode_positions(chunk: Chunk, out: &mut Vec<u32>) -> Result<()> {
+    decode_near(chunk, None, out)
+}
+
+/// The same, but if the positions that are `wanted` are given, in order, frames that can hold none may be left out.
+#[inline(always)]
+fn decode_near(chunk: Chunk, mut wanted: Option<&[u32]>, out: &mut Vec<u32>) -> Result<()> {
     if chunk.head & 1 == 1 {
         out.push((chunk.head / 2) as u32);
         return Ok(());
     }
     let mut list = Cursor(chunk.list);
     let mut last = list.u32()?;
+    out.reserve(1 + list.0.len());
     out.push(last);
     if chunk.head & 2 != 0 {
-        let mut positions = [0; FRAME];
-        for _ in 0..list.count()? {
-            frame::unpack(&mut list, last, &mut positions)?;
-            out.extend_from_slice(&positions);
+        let (mut frame, frames) = (Frame::new(), list.count()?);
+        // Words come in bursts, so even this many leave most frames without one.
+        wanted = wanted.filter(|wanted| wanted.len() <= frames);
+        for _ in 0..frames {
+            frame.load(&mut list)?;
+            if let Some(wanted) = &mut wanted {
+                *wanted = &wanted[wanted.iter().take_while(|&&position| position <= last).count()..];
+                let (Some(&next), end) = (wanted.first(), frame.last(last)) else { return Ok(()) };
+                if end < next {
+                    last = end;
+                    continue;
+                }
+            }
+            let positions = frame.positions(last);
+            out.extend_from_slice(positions);
             last = positions[FRAME - 1];
         }
     }
@@ -214,9 +232,9 @@ pub(crate) fn decode_positions(chunk: Chunk, out: &mut Vec<u32>) -> Result<()> {
     Ok(())
 }
 
-/// Appends the positions that a block has for a term.
-pub(super) fn decode_term(block: &[u8], term: &Term, out: &mut Vec<u32>) -> Result<()> {
-    Entries(Cursor(block)).find(term.as_bytes())?.map_or(Ok(()), |chunk| decode_positions(chunk, out))
+/// Appends the positions that a block has for a term: all, or at least those among the `wanted`, which are in order.
+pub(super) fn decode_term(block: &[u8], term: &Term, wanted: Option<&[u32]>, out: &mut Vec<u32>) -> Result<()> {
+    Entries(Cursor(block)).find(term.as_bytes())?.map_or(Ok(()), |chunk| decode_near(chunk, wanted, out))
 }
 
 impl Footer {
