@@ -14,9 +14,14 @@ format and checksums beside ours. These were judged from their interfaces, not m
 
 ## Memory
 
-Pages enter a probation queue, and move to a protected one if they are read again. Footers and tables start out protected,
-with more chances. That handles a scan, but not a team that reads more tables than the cache holds: those are protected
-too. So there is one more rule. While the team that is inserting holds over a quarter of a queue, eviction passes over the
+Pages enter a probation queue, and move to a protected one if they are read again. At first footers and tables simply
+started out protected, with more chances. That failed on large segments with a small cache: a burst reads the lists of
+common words again and again, megabytes each, and they pushed the tables out. The two are not worth the same. A missing list
+is read in a round that the search makes anyway, and each missing table adds a round. So tables now have a third queue,
+which gives way only when it holds three quarters of the cache.
+
+That handles a scan, but not a team that reads more tables than the cache holds. So there is one more rule.
+While the team that is inserting holds over a quarter of a queue, eviction passes over the
 pages of teams that hold less, unless they have lain unused for five minutes.
 
 Equal shares for all teams were the first idea. They would give 899 idle teams as much as the one in an incident. The rule
@@ -51,4 +56,19 @@ page. So nothing is synced or locked: a slot that was overwritten during a read,
 the pages, they are read without leaving the thread. A read that takes 100 ms goes to the store instead, and writes are
 dropped when 8 MiB are waiting.
 
+Writes gather for 2 ms, since waking the thread for each cost twice as much as the write. That, and filling an evicted
+page's buffer in place of a new one in memory, saved a tenth of a burst's CPU.
+
 The price is that a restart empties the disk cache. The cold path has to meet its target anyway.
+
+## Who fetches the tables, and when
+
+| occasion | what is fetched | why |
+|---|---|---|
+| a seal or merge ends | the new segments' tables, by their searchers | the usual case |
+| the roster has been steady for 5 s after a change | all, at 400 segments or 40 MB a second | segments have moved, or a node is empty |
+| a search finds one of its team's searchers failed | that searcher's segments of the team, by the stand-ins, at once | waiting for the roster left every search of a burst a cold footer |
+| a page is wanted from a segment with 1 MiB of tables or more | its tables, beside the search | each missing table would cost this search and the next a round |
+
+The last two are done once a minute at most for any segment, so that a cache which is too small for the tables doesn't
+churn. A hedge fetches nothing: the next search will go to the first searcher again.

@@ -26,22 +26,21 @@ requests a term. We take that two steps further:
 
 ## Dependent reads
 
-With snippets, and without the directory's round. The 4 GB segment has 60 queries of each kind, drawn from its text.
+With snippets, and without the directory's round. `crates/index/examples/replay.rs` put 200 of the burst's searches of each
+kind to a segment of 5 GB. The last three columns are means.
 
-| newest 20 | hot range cached: mean / most | nothing cached: most | requests | KB | median CPU |
+| newest 20 | hot range cached: mean / most | nothing cached: median / most | requests | KB | CPU |
 |---|---|---|---|---|---|
-| absent term | 1 / 1 | 2 | 1 | 15 | 13 µs |
-| id | 2 / 2 | 6 | 3 | 51 | 0.2 ms |
-| common word | 2 / 2 | 7 | 13 | 489 | 0.9 ms |
-| common pair | 2 / 2 | 6 | 17 | 528 | 1.3 ms |
-| four common words, rarely together | 2.2 / 3 | 7 | 10 | 2,694 | 2.3 ms |
-| 8 tokens | 2.1 / 4 | 8 | 8 | 1,031 | 0.3 ms |
-| passage of 100 tokens | 2.0 / 3 | 8 | 8 | 227 | 0.4 ms |
-| id and common word | 2.4 / 3 | 9 | 8 | 367 | 5.9 ms |
-| count of a common word | 1 / 1 | 4 | 1 | 667 | 7.2 ms |
+| absent word | 1 / 1 | 2 / 2 | 1 | 15 | 20 µs |
+| id | 2 / 2 | 5 / 6 | 4 | 79 | 0.13 ms |
+| common phrase | 2 / 2 | 5 / 6 | 15 | 555 | 1.1 ms |
+| rare phrase | 2.6 / 3 | 6 / 10 | 12 | 4,990 | 3.3 ms |
+| passage | 2.0 / 3 | 6 / 9 | 7 | 300 | 0.4 ms |
+| boolean | 2.1 / 4 | 5 / 13 | 16 | 707 | 2.2 ms |
+| count of a common phrase | 1 / 1 | | 2 | 2,340 | 6.9 ms |
 
-So the usual search is postings, then text. Counting the commonest words costs about 1.8 CPU-seconds per TB of input.
-In segments of about 600 KB a count takes 7-30 µs, in one round warm and two cold, and a search with snippets three.
+So the usual search is postings, then text. In segments of about 600 KB a count takes 7-30 µs, in one round warm and two
+cold, and a search with snippets three.
 
 The goal of five rounds from cold is met only by small segments. A large one reads footer, postings, holders, rows,
 recipes and text in turn. Only the searcher's prefetch of the hot range shortens that. Reading 13 MB of tables beside
@@ -66,6 +65,31 @@ searches read their rows' recipes to learn where to look. With a smaller first w
 word went from 9 ms to 2.7. At first a search could take seven rounds, since each wave read short lists, then long
 lists near the candidates, then text. Now a first wave reads everything at once, and one that can't fill the page is
 not settled.
+
+## Rounds before bytes
+
+The first schedule read a phrase's shortest lists, and then the long ones only near the candidates that were left. That is
+the textbook way, and the design asked for it. On segments of 4-11 GB it gave rare phrases of common words a median of five
+rounds and a p99 of 887 ms. Their shortest list leaves candidates in nearly every block of the others, so putting those off
+saved a quarter of the bytes and cost up to four rounds. The rules now (`search/schedule.rs`):
+
+- **All lists are read in one round**, unless a rare word leaves so few candidates that their text can be read instead.
+  Snippets need that text anyway.
+- **Reading is apart from sifting.** A window of 24 MB of lists is read at once, and sifted in parts of 2 MB of candidates.
+  So the bound on candidates' memory no longer decides the number of rounds.
+- **The lists are kept for settling** matches that cross pieces. A small cache had lost them by then, and they were read
+  again.
+- **A first wave is skipped when it can't fill the page.** The lengths of the lists say little about a phrase of three words,
+  so the coordinator passes on how rare matches were in the tails and newer segments. Short lists are read at once and only
+  looked up in waves, which costs no round.
+
+A passage is found by its rarest four words, and those may lie in a system prompt that every span holds. Each such span was
+then checked on its text. One passage that left the prompt only in its last third took 20 rounds and 135 MB. Now a search
+that finds over 64 unsure rows for each hit is planned again with *guards*: phrases from each end of the passage, and its
+very first and last words, which every match must also hold. Using those from the start would have every passage read long
+lists.
+
+Postings for frequent pairs were the other candidate; see [pairs.md](pairs.md).
 
 ## Postings
 
