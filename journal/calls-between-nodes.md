@@ -43,7 +43,7 @@ is refused, which breaks any cycle that someone builds anyway.
 ## Noticing silence
 
 Deadlines can't tell slow from dead. Instead any byte from the peer, on any lane, counts as life; pings go out only
-while an answer is owed; and silence is counted in the watchdog's 50 ms ticks, so our own stall counts as one tick.
+while an answer is owed and the peer has been silent for 100 ms; and silence is counted in the watchdog's 50 ms ticks, so our own stall counts as one tick.
 A ping can be stuck behind our own upload, so the receiver of a long body also reports progress unasked.
 Silence is remembered after the caller gives up, or Raft's short timeouts would hide a dead peer for ever.
 

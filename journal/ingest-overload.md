@@ -50,6 +50,7 @@ seals too.
    upkeep took more of the pool than ingest, and the rate fell from 210 to 160 MB/s once merges were due.
 
 Now a crowded door counts too. In the same run merges stood aside for 286 of the nodes' 660 s, and the rate stayed above 200.
+Its test found a last gap: a door was crowded for a second after each arrival, so not while a lone request waited there for longer.
 
 ## What is left
 

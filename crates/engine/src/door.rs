@@ -212,9 +212,9 @@ impl Door {
         self.control.lock().refusing.is_some_and(|(_, last)| last.elapsed() < FORGET_AFTER)
     }
 
-    /// Whether a request has just found no place, or queued for too long inside.
+    /// Whether a request is waiting for a place, or has just found none, or queued for too long inside.
     pub fn is_crowded(&self) -> bool {
-        self.control.lock().last_crowded.elapsed() < FORGET_AFTER
+        self.places.usage().waiting > 0 || self.control.lock().last_crowded.elapsed() < FORGET_AFTER
     }
 
     pub fn is_closed_to(&self, account: &Account) -> bool {
