@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-use bytes::Bytes;
+use bytes::{Buf, Bytes, buf::Chain};
 use futures::stream::{FuturesUnordered, StreamExt};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -70,13 +70,15 @@ pub struct Call {
     pub headers: Vec<(header::HeaderName, String)>,
     /// Its body.
     pub body: Bytes,
+    /// More of it, which many calls can share.
+    pub rest: Bytes,
 }
 
 impl Call {
     /// A request without a body.
     pub fn new(method: Method, path: impl Into<String>, token: &str) -> Call {
         let headers = vec![(header::AUTHORIZATION, format!("Bearer {token}"))];
-        Call { method, path: path.into(), headers, body: Bytes::new() }
+        Call { method, path: path.into(), headers, body: Bytes::new(), rest: Bytes::new() }
     }
 
     /// A `GET`.
@@ -112,7 +114,7 @@ impl Call {
 /// A client of some nodes. Clones share their connections.
 #[derive(Debug, Clone)]
 pub struct Client {
-    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    http: legacy::Client<HttpConnector, Full<Chain<Bytes, Bytes>>>,
     urls: Arc<[String]>,
     turn: Arc<AtomicUsize>,
     /// How far the turn moves with each request: 0 for a client that stays with one node.
@@ -179,7 +181,7 @@ impl Client {
         for (name, value) in &call.headers {
             request = request.header(name, value);
         }
-        let request = request.body(Full::new(call.body.clone())).map_err(broken)?;
+        let request = request.body(Full::new(call.body.clone().chain(call.rest.clone()))).map_err(broken)?;
         let (head, body) = self.http.request(request).await.map_err(broken)?.into_parts();
         if head.status.is_success() {
             return Ok(body);
@@ -260,8 +262,8 @@ impl Client {
     }
 
     /// One attempt at saving spans. A partial success is a rejection.
-    pub async fn send_at(&self, node: usize, team: &Team, export: &Export) -> Result<(), Failure> {
-        all_saved(self.call_at(node, &Call::export(team, export)).await?)
+    pub async fn send_at(&self, node: usize, export: &Call) -> Result<(), Failure> {
+        all_saved(self.call_at(node, export).await?)
     }
 
     /// Saves spans, with retries. A partial success is a rejection.

@@ -132,9 +132,12 @@ impl Exports {
 
     async fn attempt(&self, client: &Client, node: usize, number: usize) -> Result<(), Failure> {
         let (template, id) = (&self.templates[number % self.templates.len()], self.sent.fetch_add(1, Relaxed) + 1);
-        let mut body = template.body.to_vec();
+        // Only as much is copied as holds ids, so that a thousand large spans can be in flight.
+        let changed = template.ids.last().map_or(0, |at| at + PLACEHOLDER.len());
+        let (mut body, rest) = (template.body[..changed].to_vec(), template.body.slice(changed..));
         template.ids.iter().for_each(|&at| body[at..at + 8].copy_from_slice(&id.to_be_bytes()));
-        client.send_at(node, &self.team, &Export { body: body.into(), encoding: "identity" }).await?;
+        let call = Call::export(&self.team, &Export { body: body.into(), encoding: "identity" });
+        client.send_at(node, &Call { rest, ..call }).await?;
         self.saved.fetch_add(1, Relaxed);
         Ok(())
     }

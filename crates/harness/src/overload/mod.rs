@@ -78,6 +78,9 @@ pub struct Options {
     /// How many times the cluster's capacity a flood offers.
     #[arg(long, default_value_t = 10.0)]
     times: f64,
+    /// The most searches that a flood or a crowd has in flight, each on a connection of its own.
+    #[arg(long, default_value_t = 15_000)]
+    connections: usize,
     /// The size of the huge trace.
     #[arg(long, value_parser = parse_bytes, default_value = "1GB")]
     trace_size: u64,

@@ -31,22 +31,19 @@ use crate::queries::{self, Ask, Drawer, Kind};
 use crate::rng::Rng;
 use crate::volley;
 
-/// The most searches that a flood has in flight, each on a connection of its own.
-const WIDEST: usize = 3000;
-
 /// Runs one scenario and prints its figures.
 pub async fn run(stage: &Stage<'_>, scenario: Scenario) -> anyhow::Result<()> {
     match scenario {
         Scenario::Cheap | Scenario::Counts | Scenario::Long | Scenario::Wide => {
             let asks = block_in_place(|| largest_teams_searches(stage, scenario))?;
             let busy = if scenario == Scenario::Cheap { 256 } else { 48 };
-            stage.flood(Searches::load(&stage.bench.teams, asks), (busy, WIDEST)).await
+            stage.flood(Searches::load(&stage.bench.teams, asks), (busy, stage.options.connections)).await
         }
         Scenario::Trace => {
             let (call, size) = huge_trace(stage).await?;
             stage.flood(TraceReads::load(call.clone(), *size), (12, 500)).await
         }
-        Scenario::BigSpans => stage.flood(fresh_spans(stage, 12, (1, 20_000_000)).await?, (9, 100)).await,
+        Scenario::BigSpans => stage.flood(fresh_spans(stage, 12, (1, 20_000_000)).await?, (9, 3000)).await,
         Scenario::TinySpans => stage.flood(fresh_spans(stage, 12, (10_000, 10)).await?, (24, 500)).await,
         Scenario::Crowd => crowd(stage, incident(stage, 1200, true)?).await,
         Scenario::CostlyCrowd => crowd(stage, block_in_place(|| costly(stage))?).await,
@@ -163,8 +160,9 @@ async fn crowd(stage: &Stage<'_>, asks: Vec<Ask>) -> anyhow::Result<()> {
     }
     let pinned = stage.bench.cluster.pin_load()?;
     for times in [2.0, 10.0, 50.0] {
-        let tally =
-            stage.drive(&load, Pace { rate: Some(capacity * times), width: 2 * WIDEST }, stage.period()).await?;
+        let tally = stage
+            .drive(&load, Pace { rate: Some(capacity * times), width: stage.options.connections }, stage.period())
+            .await?;
         let (offered, share) = (tally.offered() / capacity, 100.0 * tally.goodput() / capacity);
         println!("  asked for {times}x, sent {offered:.1}x: {share:.0}% of capacity; {tally}");
     }
