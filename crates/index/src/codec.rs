@@ -146,6 +146,13 @@ pub(crate) fn compress(raw: &[u8], level: i32, out: &mut Vec<u8>) {
         .expect("the buffer holds zstd's worst case");
 }
 
+/// The zstd frame that some bytes start with, and the length that it states for its content.
+pub(crate) fn first_frame(bytes: &[u8]) -> Result<(&[u8], usize)> {
+    let frame = zstd::zstd_safe::find_frame_compressed_size(bytes).ok().and_then(|len| bytes.get(..len));
+    let stated = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
+    frame.zip(stated.map(|len| len as usize)).ok_or_else(|| corrupt("a block does not decompress"))
+}
+
 /// Appends the content of a zstd frame, which must be `len` bytes.
 pub(crate) fn decompress(frame: &[u8], len: usize, out: &mut Vec<u8>) -> Result<()> {
     let stated = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();

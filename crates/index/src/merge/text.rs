@@ -12,7 +12,7 @@ use super::feed::Inputs;
 use super::remap::{Fate, Remap};
 use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
-use crate::segment::{SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
+use crate::segment::{NewPiece, SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
 use crate::term::{CONTEXT, Context, Lead, MAX_POSITIONS, Term};
 use crate::{Io, Output, Result};
 
@@ -209,7 +209,8 @@ impl Copier {
             self.text.copy(&mut writer.tables, frame, block, &pieces);
         } else {
             for (piece, lead) in kept {
-                self.text.push(&mut writer.tables, &lead, piece.form, piece.tokens, piece.text);
+                let StoredPiece { form, tokens, text, .. } = *piece;
+                self.text.push(&mut writer.tables, &NewPiece { lead, form, tokens, text });
             }
         }
         Ok(())

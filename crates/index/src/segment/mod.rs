@@ -41,7 +41,7 @@ pub(crate) use self::open::SegmentReader;
 pub(crate) use self::recipes::RecipeWriter;
 pub(crate) use self::rows::{RowBlock, RowWriter};
 pub(crate) use self::terms::{Entries, TermWriter, decode_positions};
-pub(crate) use self::text::{StoredPiece, TextBlock, TextWriter};
+pub(crate) use self::text::{NewPiece, StoredPiece, TextBlock, TextWriter};
 pub(crate) use self::writer::{SegmentWriter, Tables};
 use crate::directory::Directory;
 use crate::{Io, Mark, Object, Result};

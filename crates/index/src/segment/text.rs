@@ -1,18 +1,19 @@
 //! The text table: pieces in order of position.
 //!
 //! ```text
-//! block  = zstd(headers:bytes  the pieces' text, end to end)
-//! header = lead  form:varint  tokens:varint  length:varint
+//! block  = zstd(headers:bytes  the pieces' text, end to end)  [zstd(the text of the framed pieces, end to end)]
+//! header = lead  (form + 65,536 if it is framed):varint  tokens:varint  length:varint
 //! lead   = (2 * terms + 1 if it starts with a gap):u8  term:bytes*
 //! ```
 //!
-//! Nothing in a block says where it stands in the stream, so a merge can copy it as it is.
+//! Nothing in a block says where it stands in the stream, so a merge can copy it as it is. The second frame comes from
+//! the log in the same way.
 
 use std::ops::Range;
 
 use super::{Table, Tables};
 use crate::Result;
-use crate::codec::{Cursor, corrupt, decompress, put_bytes, put_len, put_varint};
+use crate::codec::{Cursor, compress, corrupt, decompress, first_frame, put_bytes, put_len, put_varint};
 use crate::form::Form;
 use crate::term::{Lead, MAX_POSITIONS};
 
@@ -24,6 +25,17 @@ const STORED_BLOCK: usize = 16 << 10;
 const LONGEST_BLOCK: usize = 128 << 10;
 /// The zstd level of usual blocks, and of those that are half as long again.
 const LEVELS: [i32; 2] = [1, 3];
+
+/// Added to the form of a piece whose text is in its block's second frame.
+const FRAMED: u32 = 1 << u16::BITS;
+
+/// A piece to be written.
+pub(crate) struct NewPiece<'a> {
+    pub lead: Lead,
+    pub form: Form,
+    pub tokens: u32,
+    pub text: &'a [u8],
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct TextWriter {
@@ -42,20 +54,59 @@ impl TextWriter {
         self.position
     }
 
-    pub fn push(&mut self, tables: &mut Tables, lead: &Lead, form: Form, tokens: u32, text: &[u8]) {
+    pub fn push(&mut self, tables: &mut Tables, piece: &NewPiece) {
         // A huge piece gets a block to itself, so that its neighbours' snippets don't read it.
-        if text.len() > 2 * BLOCK {
+        if piece.text.len() > 2 * BLOCK {
             self.flush(tables);
         }
-        lead.write(&mut self.headers);
-        put_varint(&mut self.headers, form.0);
-        put_varint(&mut self.headers, tokens);
-        put_len(&mut self.headers, text.len());
-        self.text.extend_from_slice(text);
-        self.advance(tables, lead.positions() + tokens.max(1), 1, text.len());
+        self.add(tables, piece, false);
         if self.headers.len() + self.text.len() >= self.fitting.clamp(BLOCK, LONGEST_BLOCK) {
             self.flush(tables);
         }
+    }
+
+    /// Ends a block with these pieces. `frame` holds the text of those that are marked true.
+    pub fn push_framed<'a>(
+        &mut self,
+        tables: &mut Tables,
+        pieces: impl Iterator<Item = (NewPiece<'a>, bool)>,
+        frame: &[u8],
+    ) {
+        if self.headers.len() + self.text.len() >= BLOCK / 2 {
+            self.flush(tables);
+        }
+        let mut framed_len = 0;
+        for (piece, is_framed) in pieces {
+            self.add(tables, &piece, is_framed);
+            framed_len += if is_framed { piece.text.len() } else { 0 };
+        }
+        let start = self.close();
+        let len = self.raw.len() + framed_len;
+        tables.add(Table::Text, start, [len as u64, 0], |out| {
+            compress(&self.raw, LEVELS[0], out);
+            out.extend_from_slice(frame);
+        });
+        tables.note_size(len);
+    }
+
+    fn add(&mut self, tables: &mut Tables, piece: &NewPiece, is_framed: bool) {
+        piece.lead.write(&mut self.headers);
+        put_varint(&mut self.headers, u32::from(piece.form.0) + u32::from(is_framed) * FRAMED);
+        put_varint(&mut self.headers, piece.tokens);
+        put_len(&mut self.headers, piece.text.len());
+        if !is_framed {
+            self.text.extend_from_slice(piece.text);
+        }
+        self.advance(tables, piece.lead.positions() + piece.tokens.max(1), 1, piece.text.len());
+    }
+
+    /// Moves the open block to `raw`, and returns its first position.
+    fn close(&mut self) -> u32 {
+        self.raw.clear();
+        put_bytes(&mut self.raw, &self.headers);
+        self.raw.append(&mut self.text);
+        self.headers.clear();
+        std::mem::replace(&mut self.block_start, self.position)
     }
 
     /// Whether a block with this much in it is worth keeping as it is. If so, closes the open block to make way.
@@ -86,14 +137,10 @@ impl TextWriter {
 
     pub fn flush(&mut self, tables: &mut Tables) {
         if !self.headers.is_empty() {
-            self.raw.clear();
-            put_bytes(&mut self.raw, &self.headers);
-            self.raw.append(&mut self.text);
+            let start = self.close();
             let level = LEVELS[usize::from(self.fitting >= BLOCK + BLOCK / 2)];
-            let stored = tables.add_compressed(Table::Text, self.block_start, &self.raw, Some(level));
+            let stored = tables.add_compressed(Table::Text, start, &self.raw, Some(level));
             self.fitting = STORED_BLOCK * self.raw.len() / stored;
-            self.headers.clear();
-            self.block_start = self.position;
             [&mut self.raw, &mut self.text]
                 .into_iter()
                 .filter(|buffer| buffer.capacity() > 8 * BLOCK)
@@ -128,15 +175,22 @@ impl StoredPiece<'_> {
 #[derive(Debug, Default)]
 pub(crate) struct TextBlock {
     raw: Vec<u8>,
+    /// How much of it is the first frame's.
+    first_len: usize,
     start: u32,
 }
 
 impl TextBlock {
     /// Replaces the content with that of a block whose first position is `start`.
-    pub fn load(&mut self, frame: &[u8], raw_len: usize, start: u32) -> Result<()> {
+    pub fn load(&mut self, stored: &[u8], raw_len: usize, start: u32) -> Result<()> {
         self.raw.clear();
-        self.start = start;
-        decompress(frame, raw_len, &mut self.raw)
+        self.raw.reserve(raw_len.min(2 * LONGEST_BLOCK));
+        (self.start, self.first_len) = (start, 0);
+        let (first, first_len) = first_frame(stored)?;
+        let (first_len, second) = (first_len.min(raw_len), &stored[first.len()..]);
+        decompress(first, first_len, &mut self.raw)?;
+        self.first_len = first_len;
+        if first_len < raw_len { decompress(second, raw_len - first_len, &mut self.raw) } else { Ok(()) }
     }
 
     pub fn len(&self) -> usize {
@@ -144,18 +198,20 @@ impl TextBlock {
     }
 
     pub fn pieces(&self) -> Result<Vec<StoredPiece<'_>>> {
-        let mut text = Cursor(&self.raw);
+        let (first, second) = self.raw.split_at(self.first_len);
+        let (mut text, mut framed) = (Cursor(first), Cursor(second));
         let mut headers = Cursor(text.bytes()?);
         let (mut pieces, mut position) = (Vec::new(), self.start);
         while !headers.is_empty() {
             let (lead, lead_positions) = Lead::skip(&mut headers)?;
-            let (form, tokens, len) = (Form(headers.u32()? as u16), headers.u32()?, headers.u32()?);
+            let (form, tokens, len) = (headers.u32()?, headers.u32()?, headers.u32()?);
             let start = position.saturating_add(lead_positions);
             position = start.saturating_add(tokens.max(1));
             if position >= MAX_POSITIONS || tokens > len {
                 return Err(corrupt("a piece has too many tokens"));
             }
-            pieces.push(StoredPiece { lead, start, tokens, form, text: text.take(len as usize)? });
+            let text = if form & FRAMED == 0 { &mut text } else { &mut framed }.take(len as usize)?;
+            pieces.push(StoredPiece { lead, start, tokens, form: Form(form as u16), text });
         }
         Ok(pieces)
     }

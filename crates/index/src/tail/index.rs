@@ -38,6 +38,13 @@ impl Piece {
     pub fn end(&self) -> u32 {
         self.start + self.len.max(1)
     }
+
+    /// The terms that a stream repeats before it.
+    #[inline]
+    pub fn lead_terms(&self, has_lead: bool) -> &[u32] {
+        let missing = if has_lead { self.before.iter().take_while(|&&term| term == GAP).count() } else { CONTEXT };
+        &self.before[missing..]
+    }
 }
 
 /// The recipes of owners that are numbered from 0.

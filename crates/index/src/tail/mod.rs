@@ -11,6 +11,7 @@
 //! depends only on the records, so a [`Place`](crate::Place) from one holder of an extent is good on every other.
 
 mod dictionary;
+mod frames;
 mod index;
 mod parts;
 mod prepare;
@@ -21,6 +22,8 @@ mod sketch;
 mod terms;
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -28,6 +31,8 @@ use tidewrack_spans::otlp::Span;
 use tidewrack_spans::{SpanId, SpanKey, Status};
 
 pub(crate) use self::dictionary::GAP;
+pub(crate) use self::frames::Frame;
+use self::frames::Frames;
 use self::index::Unindexed;
 pub(crate) use self::index::{Piece, Stream, TermIds};
 use self::prepare::Known;
@@ -46,6 +51,8 @@ pub struct Tail {
     /// The bytes that each batch added.
     chunks: Vec<Bytes>,
     chunk_bytes: usize,
+    /// Of each batch that has any.
+    frames: Vec<Option<Arc<Frames>>>,
     texts: Vec<Text>,
     pub(crate) fields: NameList,
     /// Span names and services.
@@ -79,6 +86,7 @@ impl Prepared {
 struct Batch {
     number: u32,
     chunk: Vec<u8>,
+    frames: Option<Arc<Frames>>,
     texts: Vec<Text>,
     fields: NameList,
     labels: NameList,
@@ -143,7 +151,12 @@ impl Values {
 impl Text {
     #[inline]
     fn of<'a>(&self, chunk: &'a [u8]) -> (&'a [u8], Option<Form>) {
-        (&chunk[self.at as usize..][..self.len as usize], self.form)
+        (&chunk[self.place()], self.form)
+    }
+
+    #[inline]
+    fn place(&self) -> Range<usize> {
+        self.at as usize..self.at as usize + self.len as usize
     }
 }
 
@@ -174,6 +187,7 @@ impl Tail {
         batch.labels.iter().for_each(|label| self.labels.push(label));
         self.chunk_bytes += chunk.len();
         self.chunks.push(chunk);
+        self.frames.push(batch.frames);
         self.texts.append(&mut batch.texts);
         self.services.append(&mut batch.services);
         if self.spans.is_empty() {
@@ -236,6 +250,8 @@ impl Tail {
     pub fn memory(&self) -> usize {
         self.chunk_bytes
             + heap(&self.chunks)
+            + heap(&self.frames)
+            + self.frames.iter().flatten().map(|frames| frames.memory()).sum::<usize>()
             + heap(&self.texts)
             + self.fields.memory()
             + self.labels.memory()

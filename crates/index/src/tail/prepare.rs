@@ -102,7 +102,7 @@ impl Tail {
         batch.fields = names_from(&known.fields.list, self.fields.len());
         batch.labels = names_from(&known.labels.list, self.labels.len());
         batch.sort().await;
-        let prepared = Prepared::new(batch, known);
+        let mut prepared = Prepared::new(batch, known);
         let draft = prepared.batch.draft(prepared.chunk.clone()).await;
         (prepared, draft)
     }

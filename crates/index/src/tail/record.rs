@@ -1,8 +1,9 @@
 //! A batch as a log record. It says what the batch added to the tail, so it makes sense only after those before it.
 //!
 //! ```text
-//! record  = version:u8  batch:varint  packed(entries)  packed(the new texts, end to end)
+//! record  = version:u8  batch:varint  packed(entries)  packed(loose text)  count stretch*
 //! packed  = len:varint  (frame length:varint, zstd frame of the next 256 KiB)*
+//! stretch = bytes of loose text before it  length  frame:bytes      all in order are the new texts, end to end
 //! entries = fields:names  labels:names  count text*  count origin*  count span*
 //! names   = count (length, UTF-8)*                    numbered on from the records before
 //! text    = length  (0 for skeleton, else 1 + form)
@@ -14,9 +15,13 @@
 //!
 //! Numbers without a size are varints. The journal checksums records.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
+use super::frames::{Frame, Frames, LONGEST_STRETCH, stretches};
 use super::{Batch, SpanEntry, Tail, Text, Texts, Values};
 use crate::Result;
 use crate::budget::Pace;
@@ -37,6 +42,9 @@ pub struct Draft {
     number: u32,
     entries: Vec<u8>,
     texts: Bytes,
+    stretches: Vec<Range<usize>>,
+    /// Where the tail looks for their frames.
+    frames: Option<Arc<Frames>>,
 }
 
 impl Draft {
@@ -47,7 +55,10 @@ impl Draft {
         record.push(VERSION);
         put_varint(&mut record, self.number);
         pack(&self.entries, &mut record, &mut pace).await;
-        pack(&self.texts, &mut record, &mut pace).await;
+        let frames = pack_texts(&self.texts, &self.stretches, &mut record, &mut pace).await;
+        if let Some(shared) = self.frames {
+            shared.set(frames);
+        }
         record.shrink_to_fit();
         record.into()
     }
@@ -55,7 +66,7 @@ impl Draft {
 
 impl Batch {
     /// `texts` is its chunk.
-    pub(super) async fn draft(&self, texts: Bytes) -> Draft {
+    pub(super) async fn draft(&mut self, texts: Bytes) -> Draft {
         let mut pace = Pace::default();
         let out = &mut Vec::new();
         self.fields.write(out);
@@ -76,7 +87,9 @@ impl Batch {
             write_values(values, out);
             pace.spent(50 + 10 * values.len()).await;
         }
-        Draft { number: self.number, entries: std::mem::take(out), texts }
+        let stretches = stretches(&self.texts);
+        self.frames = (!stretches.is_empty()).then(Arc::default);
+        Draft { stretches, frames: self.frames.clone(), number: self.number, entries: std::mem::take(out), texts }
     }
 }
 
@@ -93,7 +106,11 @@ impl Tail {
         let entries = unpack(&mut record, pace).await?;
         let bytes = &mut Cursor(&entries);
         let (fields, labels) = (NameList::read(bytes)?, NameList::read(bytes)?);
-        let mut batch = Batch { number, chunk: unpack(&mut record, pace).await?, fields, labels, ..Batch::default() };
+        let (chunk, frames) = unpack_texts(&mut record, pace).await?;
+        let mut batch = Batch { number, chunk, fields, labels, ..Batch::default() };
+        if !frames.is_empty() {
+            batch.frames.insert(Arc::default()).set(frames);
+        }
 
         let mut rest = Cursor(&batch.chunk);
         for _ in 0..bytes.count()? {
@@ -177,6 +194,46 @@ fn read_values(bytes: &mut Cursor, fields: u32, texts: u32, values: &mut Values)
     Ok(entries)
 }
 
+async fn pack_texts(texts: &[u8], stretches: &[Range<usize>], out: &mut Vec<u8>, pace: &mut Pace) -> Vec<Frame> {
+    let starts = std::iter::once(0).chain(stretches.iter().map(|stretch| stretch.end));
+    let ends = stretches.iter().map(|stretch| stretch.start).chain([texts.len()]);
+    let loose: Vec<&[u8]> = starts.zip(ends).map(|(start, end)| &texts[start..end]).collect();
+    match loose[..] {
+        [all] => pack(all, out, pace).await,
+        _ => pack(&loose.concat(), out, pace).await,
+    }
+    put_len(out, stretches.len());
+    let (mut frames, mut zstd) = (Vec::new(), Vec::new());
+    for (stretch, before) in stretches.iter().zip(loose) {
+        zstd.clear();
+        codec::compress(&texts[stretch.clone()], LEVEL, &mut zstd);
+        put_len(out, before.len());
+        put_len(out, stretch.len());
+        put_bytes(out, &zstd);
+        frames.push(Frame { bytes: stretch.clone(), zstd: zstd.clone() });
+        pace.spent(2 * stretch.len()).await;
+    }
+    frames
+}
+
+async fn unpack_texts(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<(Vec<u8>, Vec<Frame>)> {
+    let loose = unpack(record, pace).await?;
+    let (mut loose, mut texts, mut frames) = (Cursor(&loose), Vec::new(), Vec::new());
+    for _ in 0..record.count()? {
+        texts.extend_from_slice(loose.take(record.u32()? as usize)?);
+        let (start, len, zstd) = (texts.len(), record.u32()? as usize, record.bytes()?);
+        if len > LONGEST_STRETCH || start > MAX_RAW_BYTES {
+            return Err(corrupt("a log record is too long"));
+        }
+        codec::decompress(zstd, len, &mut texts)?;
+        frames.push(Frame { bytes: start..start + len, zstd: zstd.to_vec() });
+        pace.spent(len).await;
+    }
+    texts.extend_from_slice(loose.0);
+    texts.shrink_to_fit();
+    Ok((texts, frames))
+}
+
 async fn pack(raw: &[u8], out: &mut Vec<u8>, pace: &mut Pace) {
     put_len(out, raw.len());
     let mut frame = Vec::new();
@@ -200,6 +257,5 @@ async fn unpack(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<Vec<u8>> {
         codec::decompress(record.bytes()?, part, &mut raw)?;
         pace.spent(part).await;
     }
-    raw.shrink_to_fit();
     Ok(raw)
 }

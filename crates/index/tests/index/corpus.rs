@@ -211,3 +211,12 @@ pub fn json_array(strings: &[String]) -> String {
     };
     format!("[{}]", strings.iter().map(|text| format!("\"{}\"", escape(text))).collect::<Vec<_>>().join(","))
 }
+
+/// Words at random, which compress about as well as real text.
+pub fn prose(seed: u64, bytes: usize) -> String {
+    let (mut rng, mut prose) = (fastrand::Rng::with_seed(seed), String::new());
+    while prose.len() < bytes {
+        prose += &format!("w{}{}", rng.u32(..5000), [" ", " ", " ", "\n", "\" ", " é "][rng.usize(..6)]);
+    }
+    prose
+}

@@ -7,7 +7,7 @@ use tidewrack_index::{Error, Filter, Keep, Order, Search, Segment, Source, Tail,
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
-use crate::corpus::{Author, draft, sealed, spans, tail_of, text};
+use crate::corpus::{Author, draft, prose, sealed, spans, tail_of, text};
 use crate::exact::seeds;
 use crate::oracle::{everything, phrase};
 use crate::shelf::Shelf;
@@ -55,7 +55,7 @@ fn batch(seed: u64) -> Vec<Span> {
     let periodic =
         |start| draft(start, start, vec![text("note", "tick tock w0 ".repeat(100) + &"tick tock ".repeat(300))]);
     [
-        spans(vec![periodic(1000), periodic(1001)]),
+        spans(vec![periodic(1000), periodic(1001), draft(7, 1002, vec![text("long", prose(seed, 17_000))])]),
         Author::new(seed).batch(0..500, if seed.is_multiple_of(8) { 300 } else { 12 }),
     ]
     .concat()
@@ -109,6 +109,7 @@ fn damage_inside(record: &[u8], rng: &mut Rng) -> Vec<u8> {
         [raw.len(), frame.len()].into_iter().for_each(|len| prost::encoding::encode_varint(len as u64, &mut out));
         out.extend(frame);
     }
+    out.extend(rest);
     out
 }
 

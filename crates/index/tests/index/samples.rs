@@ -18,12 +18,17 @@ const SEGMENT: &[u8] = include_bytes!("../samples/v1-segment");
 /// The [`Segment`] as the ledger stores it.
 const SEGMENT_RECORD: &[u8] = include_bytes!("../samples/v1-segment-record");
 
-/// They use every part of the formats: frames, leads, long tokens, each style of lifted string, numbers and bytes.
+/// They use every part of the formats: frames of positions and of text, leads, long tokens, each style of lifted string, numbers and bytes.
 fn batches() -> [Vec<Span>; 2] {
     let output: String = (0..300).map(|line| format!("line {line}: the café said \"<ok>\"\n")).collect();
     let quoted = json_array(&["tool".into(), output.clone(), "f".repeat(70), "then more".into()]);
+    let noise: String = (1..3_000u64).map(|at| format!("{:05} ", at.pow(5) % 99_991)).collect();
     let first = vec![
-        draft(1, 10, vec![text("output.value", output), attribute("tokens", Value::IntValue(-42))]),
+        draft(
+            1,
+            10,
+            vec![text("output.value", output), attribute("tokens", Value::IntValue(-42)), text("long", noise)],
+        ),
         draft(1, 11, vec![text("input.value", &quoted), attribute("blob", Value::BytesValue(vec![0, 255]))]),
     ];
     let second = vec![

@@ -1,21 +1,13 @@
 //! Spans at the limits, and what is and isn't stored.
 
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use tidewrack_index::{Keep, Search, Segment, Source, merge, seal};
+use tidewrack_index::{Keep, Search, Segment, Source, Tail, merge, seal};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
-use crate::corpus::{attribute, draft, json_array, sealed, spans, tail_of, text, with_resource};
+use crate::corpus::{attribute, draft, json_array, prose, sealed, spans, tail_of, text, with_resource};
 use crate::oracle::{Copy, check, everything, phrase};
 use crate::shelf::Shelf;
-
-fn prose(seed: u64, bytes: usize) -> String {
-    let (mut rng, mut prose) = (fastrand::Rng::with_seed(seed), String::new());
-    while prose.len() < bytes {
-        prose += &format!("w{}{}", rng.u32(..5000), [" ", " ", " ", "\n", "\" ", " é "][rng.usize(..6)]);
-    }
-    prose
-}
 
 fn merged(shelf: &Shelf, inputs: &[Segment], keep: &Keep) -> Segment {
     shelf.run(merge(shelf, inputs, keep, &mut shelf.output())).unwrap().segments.remove(0).0
@@ -172,4 +164,40 @@ fn a_merge_drops_repeats_unless_they_are_a_small_part_of_a_block() {
         let search = Search::new(phrase(words.take(100).collect::<Vec<_>>()), 9);
         assert_eq!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()), 2);
     }
+}
+
+#[test]
+fn a_seal_reuses_the_frames_of_the_log_only_for_text_that_stays_and_keeps_its_order() {
+    let parts: Vec<String> = (0..8).map(|seed| prose(seed, [30_000, 300, 150_000, 9_000][seed as usize % 4])).collect();
+    let span = |trace, start, used: &[usize]| {
+        let messages: Vec<_> = used.iter().flat_map(|&part| ["role".into(), parts[part].clone()]).collect();
+        draft(trace, start, vec![text("messages", json_array(&messages))])
+    };
+    // The second trace is laid out first, and takes text from the middle of the first one's frames.
+    let batches = [
+        spans(vec![span(1, 1, &[0, 1, 3, 2]), span(3, 2, &[6])]),
+        spans(vec![span(2, 9, &[3, 4, 1, 5, 7]), span(1, 3, &[0, 1, 7])]),
+    ];
+    let (shelf, mut replica) = (Shelf::default(), Tail::new());
+    let (tail, records) = tail_of(&shelf, &batches);
+    records.iter().for_each(|record| shelf.run(replica.replay(record)).unwrap());
+    shelf.run(replica.index());
+    let in_log = |bytes: &[u8]| records.iter().any(|record| memchr::memmem::find(record, bytes).is_some());
+    let mut reused = Vec::new();
+    for deleted in [vec![], vec![batches[0][1].key.trace]] {
+        let keep = Keep { deleted, ..Keep::default() };
+        let seal = |tail| shelf.run(seal(tail, &[1, 1], &keep, &mut shelf.output())).unwrap().segments.remove(0).0;
+        let [segment, twin] = [&tail, &replica].map(seal);
+        assert_eq!(shelf.bytes(segment.object), shelf.bytes(twin.object));
+        reused.push(shelf.bytes(segment.object).chunks_exact(1000).filter(|bytes| in_log(bytes)).count());
+        let copies: Vec<Copy> = batches.iter().flatten().filter_map(|span| Copy::new(span, 1).kept(&keep)).collect();
+        for segment in [merged(&shelf, &[twin], &Keep::default()), segment] {
+            for part in &parts {
+                let words = part.split(|letter: char| !letter.is_alphanumeric()).filter(|word| !word.is_empty());
+                let search = Search::new(phrase(words.skip(part.len() / 20).take(30).collect::<Vec<_>>()), 9);
+                check(&shelf, Source::Segment(&segment), &copies, &search, &everything());
+            }
+        }
+    }
+    assert!(reused[1] > 30 && reused[0] > reused[1] + 30, "{reused:?} KB");
 }

@@ -3,6 +3,8 @@
 //! Pieces are laid out afresh, a trace at a time. That keeps a trace's text in few blocks, compresses it better, and
 //! makes its runs long. Nothing is tokenized again: the postings are a counting sort of the tail's term numbers.
 
+mod text;
+
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -15,11 +17,9 @@ use crate::names::NameList;
 use crate::prefetch::prefetch;
 use crate::recipe::{Owner, Run, SKELETON};
 use crate::row::Row;
-use crate::segment::{
-    Fingerprint, HolderWriter, RecipeWriter, RowWriter, SegmentWriter, Table, Tables, TermWriter, TextWriter,
-};
-use crate::tail::{GAP, TermIds};
-use crate::term::{CONTEXT, Lead, Term};
+use crate::segment::{Fingerprint, HolderWriter, RecipeWriter, RowWriter, SegmentWriter, Table, Tables, TermWriter};
+use crate::tail::TermIds;
+use crate::term::{CONTEXT, Term};
 use crate::{Keep, Output, Result, Segment, Tail, Written};
 
 const UNPLACED: u32 = u32::MAX;
@@ -128,6 +128,9 @@ async fn digests(tail: &Tail) -> Vec<u32> {
     digests
 }
 
+/// A piece of the tail, and whether it has a lead in the segment.
+type Placed = (u32, bool);
+
 /// Its tables are as large as the tail's, and each segment clears just what it used of them.
 struct Sealer<'a> {
     tail: &'a Tail,
@@ -141,8 +144,8 @@ struct Sealer<'a> {
     digests: Vec<u32>,
     origins: Renumbering,
     fields: Renumbering,
-    /// The segment's pieces in order, each with whether it has a lead.
-    placed: Vec<(u32, bool)>,
+    /// The segment's pieces in order.
+    placed: Vec<Placed>,
     /// The terms that occur in the segment.
     terms: Vec<u32>,
 }
@@ -150,7 +153,7 @@ struct Sealer<'a> {
 /// The state of laying out text.
 #[derive(Default)]
 struct Layout {
-    text: TextWriter,
+    position: u32,
     /// The context that the last piece gives, unless it is blank.
     after: Option<TermIds>,
 }
@@ -172,8 +175,8 @@ impl<'a> Sealer<'a> {
             let owners: Vec<Owner> = rows.iter().map(|&row| Owner::Span(spans[row as usize])).collect();
             self.lay_out(&owners, &mut layout, &mut writer).await?;
         }
-        layout.text.flush(&mut writer.tables);
-        self.write_terms(layout.text.position(), &mut writer).await?;
+        text::write(self.tail, &self.placed, &mut writer).await?;
+        self.write_terms(layout.position, &mut writer).await?;
         let fingerprints = spans.iter().map(|&span| Fingerprint::of(&self.tail.row(span, self.saved).key)).collect();
         Fingerprint::write_all(fingerprints, &mut writer).await?;
 
@@ -219,7 +222,7 @@ impl<'a> Sealer<'a> {
         first..first + stream.pieces[first..].iter().take_while(|piece| piece.start < run.extent().end).count()
     }
 
-    /// Writes the pieces that some owners are the first to use: their text, and after it their skeletons.
+    /// Places the pieces that some owners are the first to use: their text, and after it their skeletons.
     async fn lay_out(
         &mut self,
         owners: &[Owner],
@@ -233,7 +236,7 @@ impl<'a> Sealer<'a> {
                     for piece in self.pieces_of(run) {
                         let mut nanos = 30;
                         if self.starts[piece] == UNPLACED {
-                            nanos += self.place(piece as u32, layout, writer);
+                            nanos += self.place(piece as u32, layout);
                         }
                         writer.spent(nanos).await?;
                     }
@@ -244,21 +247,18 @@ impl<'a> Sealer<'a> {
     }
 
     /// Returns about how long that took.
-    fn place(&mut self, number: u32, layout: &mut Layout, writer: &mut SegmentWriter<impl Output>) -> usize {
+    fn place(&mut self, number: u32, layout: &mut Layout) -> usize {
         let stream = &self.tail.stream;
         let piece = &stream.pieces[number as usize];
         let has_lead = piece.len > 0 && layout.after != Some(piece.before);
         layout.after = (piece.len > 0).then_some(piece.after);
         let (led, own) = self.terms_of(number, has_lead);
-        let mut lead = Lead { gap: has_lead, ..Lead::default() };
-        led.iter().for_each(|&term| lead.words.push(Term::stored(stream.dictionary.term(term).bytes)));
         std::iter::once(led).chain(own).for_each(|terms| count(terms, &mut self.counts, &mut self.terms));
 
-        self.starts[number as usize] = layout.text.position() + lead.positions();
+        let start = layout.position + u32::from(has_lead) + led.len() as u32;
+        (self.starts[number as usize], layout.position) = (start, start + piece.len.max(1));
         self.placed.push((number, has_lead));
-        let (text, form) = self.tail.text(piece.text);
-        layout.text.push(&mut writer.tables, &lead, form.unwrap_or_default(), piece.len, text);
-        100 + 5 * piece.len as usize
+        50 + 3 * piece.len as usize
     }
 
     /// Gives the filter the runs of tokens.
@@ -390,8 +390,7 @@ impl<'a> Sealer<'a> {
     fn terms_of(&self, number: u32, has_lead: bool) -> (&'a [u32], impl Iterator<Item = &'a [u32]> + use<'a>) {
         let stream = &self.tail.stream;
         let piece = &stream.pieces[number as usize];
-        let missing = if has_lead { piece.before.iter().take_while(|&&term| term == GAP).count() } else { CONTEXT };
         let own = stream.terms.parts(piece.start..piece.start + piece.len);
-        (&piece.before[missing..], own.flat_map(|(_, terms)| terms.chunks(STEP)))
+        (piece.lead_terms(has_lead), own.flat_map(|(_, terms)| terms.chunks(STEP)))
     }
 }
