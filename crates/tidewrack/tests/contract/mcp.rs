@@ -82,6 +82,8 @@ fn pages_fit_their_budget_and_miss_nothing_however_long_the_text() {
     let values = pages(&team, "list_values", json!({"trace_id": trace_id(1), "span_id": span_id(3)}), "skip");
     assert_eq!(joined(&values, "values").as_array().unwrap().len(), 14);
     assert_eq!(joined(&pages(&team, "list_fields", json!({}), "skip"), "fields").as_array().unwrap().len(), 15);
+    let some = pages(&team, "list_fields", json!({"contains": "SERVICE"}), "skip");
+    assert_eq!(joined(&some, "fields"), json!(["service.name"]));
 
     let parts =
         pages(&team, "read_value", json!({"trace_id": trace_id(1), "span_id": span_id(3), "field": "name"}), "offset");

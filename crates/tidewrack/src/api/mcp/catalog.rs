@@ -73,7 +73,7 @@ pub fn tools() -> Vec<Tool> {
             "list_fields",
             "Lists the field names that the team's spans have, for @field: in queries.".into(),
             [
-                ("contains".to_owned(), text("Only names that contain this text.")),
+                ("contains".to_owned(), text("Only names that contain this text, in any case.")),
                 ("skip".to_owned(), json!({"type": "integer", "description": "The previous page's next_skip."})),
             ],
             &[],

@@ -195,8 +195,9 @@ async fn list_fields(team: &Team, given: FieldArguments, room: usize) -> Result<
     let work = team.admit_read(true).await?;
     let fields = team.node().fields(&team.caller, &work).await?;
     let page = async move {
-        let (wanted, skip) = (given.contains.unwrap_or_default(), given.skip.unwrap_or(0));
-        let mut fields: Vec<_> = fields.into_iter().filter(|field| field.contains(&wanted)).skip(skip).collect();
+        let (wanted, skip) = (given.contains.unwrap_or_default().to_lowercase(), given.skip.unwrap_or(0));
+        let mut fields: Vec<_> =
+            fields.into_iter().filter(|field| field.to_lowercase().contains(&wanted)).skip(skip).collect();
         fields.iter_mut().for_each(|field| clip(field, 1000));
         let keep = fitting(&fields, room);
         skipping((keep < fields.len()).then(|| skip + keep), json!({"fields": fields[..keep]}))
