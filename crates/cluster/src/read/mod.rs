@@ -14,7 +14,10 @@ mod snapshot;
 mod trace;
 mod warm;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicUsize},
+};
 
 pub use catalog::Catalog;
 use parking_lot::Mutex;
@@ -36,6 +39,8 @@ pub struct Reading {
     known_fields: Mutex<BTreeSet<(TeamId, u64)>>,
     routes: route::Routes,
     warming: warm::Queue,
+    /// How many sources were searched here since upkeep last looked.
+    pub searched: AtomicUsize,
 }
 
 impl Default for Reading {
@@ -46,6 +51,7 @@ impl Default for Reading {
             known_fields: Mutex::default(),
             routes: route::Routes::default(),
             warming: warm::Queue::default(),
+            searched: AtomicUsize::new(0),
         }
     }
 }

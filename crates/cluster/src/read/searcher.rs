@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -194,6 +194,7 @@ impl Core {
             let large = ask.segments().filter(|segment| is_large(&segment.hot()));
             large.for_each(|segment| self.reading.warming.hurry((segment.object, segment.hot())));
         }
+        self.reading.searched.fetch_add(ask.targets.len(), Relaxed);
         let each = stream::iter(&ask.targets).map(|target| self.answer_one(&ask.question, target, work));
         let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();
         let mut gathered = Gathered::new(&self.engine, work, &ask.question.operation, places(&ask.targets));

@@ -42,7 +42,7 @@ pub async fn defer_merges(core: Arc<Core>) {
     }
 }
 
-/// An output that holds up the merge which writes to it.
+/// An output that holds up the job which writes to it.
 pub struct Deferring<O>(pub O, pub watch::Receiver<bool>);
 
 impl<O: Output> Output for Deferring<O> {

@@ -3,6 +3,7 @@
 //! A group's leader decides what is due, and other nodes do it. Every step is checked by the ledger, so a leader that
 //! is deposed or a worker that is presumed dead can waste effort and nothing more.
 
+mod burst;
 mod collector;
 mod deferral;
 mod leader;
@@ -45,6 +46,8 @@ pub struct Upkeep {
     merge_slots: [Arc<Semaphore>; 2],
     /// Whether merges stand aside for writes.
     deferring: watch::Sender<bool>,
+    /// Whether seals stand aside for searches.
+    bursting: watch::Sender<bool>,
     /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
     seal_slots: [Semaphore; 2],
     /// For each group, the last checkpoint that this node stored.
@@ -68,6 +71,7 @@ impl Upkeep {
             merging_bytes: merging,
             merge_slots: [2 * config.cores + 2, (config.cores - 1).max(1)].map(|slots| Arc::new(Semaphore::new(slots))),
             deferring: watch::Sender::new(false),
+            bursting: watch::Sender::new(false),
             seal_slots: [32, config.cores + 1].map(Semaphore::new),
             checkpoints: (0..groups).map(|_| tokio::sync::Mutex::default()).collect(),
             bucket_checked: tokio::sync::Mutex::default(),
@@ -88,5 +92,6 @@ pub fn start(core: &Arc<Core>) {
     core.serve::<worker::Running>();
     core.serve::<Checkpointed>();
     core.keep_running(deferral::defer_merges(core.clone()));
+    core.keep_running(burst::defer_seals(core.clone()));
     core.keep_running(leader::lead(core.clone()));
 }
