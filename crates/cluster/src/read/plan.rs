@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin, sync::Arc, time:
 
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use tidewrack_index::{Facets, Hit, Order, Search, Segment, directory::can_prune};
-use tidewrack_spans::SpanKey;
+use tidewrack_spans::{SpanKey, Status};
 use tokio::{sync::OnceCell, time::timeout};
 
 use super::{
@@ -30,6 +30,9 @@ const WAVE: usize = 32;
 /// The same for phrases of these lengths, whose candidates often hold no match.
 const VAGUE_WAVE: usize = 160;
 const VAGUE_TOKENS: RangeInclusive<usize> = 4..=8;
+/// Directories know nothing of errors and durations, which few spans have. With such a filter a wave has this many spans
+/// for each missing hit, in this many segments at most.
+const FILTERED: (u64, usize) = (1_000, 512);
 /// In a wave, a segment counts once more for each so much text. A large one costs megabytes, and holds more hits.
 const TEXT_PER_SEGMENT: u64 = 512 << 20;
 
@@ -107,7 +110,7 @@ impl<'a> Plan<'a> {
             }
             room.cover(hits_memory(best.kept()))?;
             let size = wave_size(searched, missing_before.saturating_sub(best.missing()), best.missing());
-            let size = if self.is_vague() { size.max(VAGUE_WAVE) } else { size };
+            let size = size.max(self.least_wave(&unread, best.missing()));
             // The others stay: by trace, a page can lose a hit again, and then reaches further.
             let next = unread.iter().copied().filter(|&segment| may_enter(&best, segment));
             let (next, taken) = take_wave(next.map(|segment| (segment, self.segment(segment).text_bytes)), size);
@@ -160,9 +163,16 @@ impl<'a> Plan<'a> {
         self.candidates.get().and_then(|candidates| candidates.get(source as usize)) != Some(&false)
     }
 
-    /// Whether many candidates may hold no match. Keys of a long phrase can lie apart, but a pasted passage has rare ones.
-    fn is_vague(&self) -> bool {
-        self.search.query.positive_phrases().iter().any(|phrase| VAGUE_TOKENS.contains(&phrase.tokens.len()))
+    /// How wide a wave must be because many of its candidates may hold no hit.
+    fn least_wave(&self, unread: &[u32], missing: usize) -> usize {
+        let Search { query, filter, .. } = &self.search;
+        // Keys of a long phrase can lie apart, but a pasted passage has rare ones.
+        let is_vague = query.positive_phrases().iter().any(|phrase| VAGUE_TOKENS.contains(&phrase.tokens.len()));
+        let is_filtered = filter.status == Some(Status::Error) || filter.min_duration_ns > 0;
+        // Without text to look for, a segment is searched in its tables, and another wave costs no round.
+        let wanted = if is_filtered && !query.phrases().is_empty() { FILTERED.0 * missing as u64 } else { 0 };
+        let spans = unread.iter().take(FILTERED.1).map(|&segment| self.segment(segment).spans);
+        holding(spans, wanted).max(if is_vague { VAGUE_WAVE } else { 0 })
     }
 
     /// The segments of the probe, and their number of spans.
@@ -253,6 +263,12 @@ fn weight(text: u64) -> usize {
     1 + (text / TEXT_PER_SEGMENT) as usize
 }
 
+/// How many of the first segments, given by their spans, it takes to hold `wanted` spans.
+fn holding(spans: impl Iterator<Item = u32>, wanted: u64) -> usize {
+    let before = spans.scan(0, |sum, spans| Some(std::mem::replace(sum, *sum + u64::from(spans))));
+    before.take_while(|&before| before < wanted).count()
+}
+
 /// The first of some segments, given with their text, that weigh `size` together, and what they do weigh.
 fn take_wave(mut segments: impl Iterator<Item = (u32, u64)>, size: usize) -> (Vec<u32>, usize) {
     let (mut wave, mut taken) = (Vec::new(), 0);
@@ -272,8 +288,8 @@ fn wave_size(searched: usize, found: usize, missing: usize) -> usize {
         (0, _) => (WAVE + missing.min(8 * WAVE)).max(2 * WAVE * usize::from(missing == 0)),
         // The page is full, but these overlap it in time.
         (_, 0) => 8 * searched,
-        // Twice what the rate so far suggests.
-        _ => WAVE + 4 * missing * searched / (2 * found).max(1),
+        // Twice what the rate so far suggests. But matches come in clumps, and the last few can be far off.
+        _ => (WAVE + 4 * missing * searched / (2 * found).max(1)).max(2 * searched),
     }
 }
 
@@ -285,5 +301,18 @@ mod tests {
     fn a_wave_has_fewer_segments_if_they_are_large_and_never_none() {
         let wave = |text, size| take_wave((0..3000).map(|segment| (segment, text)), size).0.len();
         assert_eq!([wave(1 << 20, VAGUE_WAVE), wave(2 << 30, VAGUE_WAVE), wave(3 << 30, 1)], [160, 32, 1]);
+    }
+
+    #[test]
+    fn a_page_that_always_lacks_one_hit_takes_few_waves() {
+        let totals =
+            std::iter::successors(Some(wave_size(0, 0, 20)), |&searched| Some(searched + wave_size(searched, 19, 1)));
+        assert_eq!(totals.take_while(|&searched| searched < 3000).count(), 4);
+    }
+
+    #[test]
+    fn it_takes_many_small_segments_or_one_large_to_hold_some_spans() {
+        let count = |spans, wanted| holding(std::iter::repeat_n(spans, 500), wanted);
+        assert_eq!([count(50, 0), count(50, 20_000), count(3, 20_000), count(1 << 20, 20_000)], [0, 400, 500, 1]);
     }
 }
