@@ -25,6 +25,8 @@ const HEAD_START: Duration = Duration::from_millis(250);
 /// The longest pause of a client that has more than `LARGE` bytes in our memory. Others get the connection's patience.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 const LARGE: usize = 1 << 20;
+/// A busy runtime looks at its sockets only every 61 turns, which would be megabytes. A yield makes it look.
+const STRETCH: usize = 128 << 10;
 const LONGEST_UPLOAD: Duration = Duration::from_secs(120);
 
 /// Refuses a body of this length if it is over the limit.
@@ -62,7 +64,11 @@ pub async fn receive(
             // Growing by steps would copy a large body, and hold it twice meanwhile.
             body.reserve_exact(if len > 4 * LARGE { MAX_COMPRESSED_BYTES - body.len() } else { len });
         }
+        let before = body.len();
         body.extend_from_slice(&std::mem::take(&mut part));
+        if before / STRETCH < len / STRETCH {
+            tokio::task::yield_now().await;
+        }
 
         let give_up =
             (start + LONGEST_UPLOAD).min(Instant::now() + if len > LARGE { LONGEST_PAUSE } else { LONGEST_UPLOAD });
