@@ -43,10 +43,10 @@ const LONGEST_HINT: Duration = Duration::from_secs(4);
 
 /// Refusing costs CPU too, and clients that ignore hints could make it take all there is. So once a team's refusals
 /// are booked this far ahead, they get only one part in so many of the cores. That holds back each of its connections,
-/// but for no longer than this, and no more than so many.
+/// but for no longer than this, and no more than so many of those that have buffers.
 const FLOODING: Duration = Duration::from_secs(1);
 const REFUSING_SHARE: u32 = 10;
-const LONGEST_LINGER: Duration = Duration::from_secs(1);
+const LONGEST_LINGER: Duration = Duration::from_secs(2);
 const MOST_LINGERING: usize = 2048;
 /// What a refusal costs a node, sockets included: by the usual way, and by the shortest.
 const USUAL_REFUSAL: Duration = Duration::from_micros(50);
@@ -101,8 +101,9 @@ struct Control {
     /// When the last of those refused is due back: of all, and of each team.
     all_due_back: Instant,
     due_back: Map<u32, Instant>,
-    /// When the next refusal of a flood is due, if they are all evenly spaced.
+    /// When the next refusal of a flood is due, if they are all evenly spaced: of all, and of each team.
     next_refusal: Instant,
+    teams_next_refusal: Map<u32, Instant>,
     seed: u64,
 }
 
@@ -134,6 +135,7 @@ impl Control {
     fn hint(&mut self, team: u32, wait: Duration, spacing: Duration, now: Instant) -> Overloaded {
         if self.due_back.len() >= 4096 {
             self.due_back.retain(|_, due| *due > now);
+            self.teams_next_refusal.retain(|_, due| *due > now);
         }
         let run = self.refusing.filter(|(_, last)| now - *last < FORGET_AFTER);
         self.refusing = Some((run.map_or(now, |(first, _)| first), now));
@@ -151,9 +153,14 @@ impl Control {
         if self.due_back.get(&team).is_none_or(|due| *due < now + FLOODING) {
             return Duration::ZERO;
         }
-        let next = self.next_refusal.max(now) + cost * REFUSING_SHARE / self.shape.cores as u32;
-        self.next_refusal = next.min(now + REFUSAL_BURST + LONGEST_LINGER);
-        (self.next_refusal - now).saturating_sub(REFUSAL_BURST)
+        let book = |next: &mut Instant, spacing| {
+            *next = ((*next).max(now) + spacing).min(now + REFUSAL_BURST + LONGEST_LINGER);
+            (*next - now).saturating_sub(REFUSAL_BURST)
+        };
+        let spacing = |cost| cost * REFUSING_SHARE / self.shape.cores as u32;
+        // Cheap refusals let a crowd have more of them, but not one team, whose flood must leave the sockets to others.
+        let own = book(self.teams_next_refusal.entry(team).or_insert(now), spacing(USUAL_REFUSAL));
+        own.max(book(&mut self.next_refusal, spacing(cost)))
     }
 }
 
@@ -180,6 +187,7 @@ impl Door {
             all_due_back: now,
             due_back,
             next_refusal: now,
+            teams_next_refusal: Map::default(),
             seed,
         };
         let places = Budget::with_urgency(shape.size(places), EXPECTED_WAIT_LIMIT);
@@ -202,7 +210,15 @@ impl Door {
             None if self.has_room_to_wait(account) => timeout(WAIT_LIMIT, self.places.acquire(account, 1)).await.ok(),
             None => None,
         };
-        let Some(permit) = permit else { return Err(self.refuse(account, USUAL_REFUSAL).await) };
+        let Some(permit) = permit else {
+            let (refusal, linger) = self.refuse(account, USUAL_REFUSAL);
+            if !linger.is_zero()
+                && let Ok(_room) = self.lingering.try_acquire()
+            {
+                sleep(linger).await;
+            }
+            return Err(refusal);
+        };
         account.admitted();
         let (door, account, inside) = (self.clone(), account.clone(), self.places.usage().used);
         Ok(Place { door, account, inside, since: Instant::now(), _permit: permit })
@@ -221,16 +237,11 @@ impl Door {
         !self.places.has_room(account, 1) && !self.has_room_to_wait(account)
     }
 
-    pub async fn refuse(&self, account: &Account, cost: Duration) -> Overloaded {
+    /// A refusal, and how long to hold it back.
+    pub fn refuse(&self, account: &Account, cost: Duration) -> (Overloaded, Duration) {
         self.refused.fetch_add(1, Relaxed);
         let refusal = self.hint(account, Duration::ZERO);
-        let linger = self.control.lock().linger(account.team, cost, Instant::now());
-        if !linger.is_zero()
-            && let Ok(_room) = self.lingering.try_acquire()
-        {
-            sleep(linger).await;
-        }
-        refusal
+        (refusal, self.control.lock().linger(account.team, cost, Instant::now()))
     }
 
     fn has_room_to_wait(&self, account: &Account) -> bool {

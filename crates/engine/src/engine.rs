@@ -171,10 +171,10 @@ impl Engine {
     }
 
     /// Refuses a search or scan that its door would refuse at once, and leaves any other to come there. This is for
-    /// a caller whose refusals are cheap, so it holds back fewer of them.
-    pub async fn refusal(&self, team: u32, scan: bool) -> Option<Overloaded> {
+    /// a caller whose refusals are cheap, and who holds each back itself for the time given.
+    pub fn refusal(&self, team: u32, scan: bool) -> Option<(Overloaded, Duration)> {
         let (door, account) = (if scan { &self.0.scans } else { &self.0.searches }, self.account(team, Class::Search));
-        if door.is_closed_to(&account) { Some(door.refuse(&account, CHEAP_REFUSAL).await) } else { None }
+        door.is_closed_to(&account).then(|| door.refuse(&account, CHEAP_REFUSAL))
     }
 
     /// An account that passes no door: for upkeep, and for parts of a request that another node admitted.

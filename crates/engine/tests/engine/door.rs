@@ -145,3 +145,27 @@ async fn only_a_storm_of_refusals_is_slowed_down() {
         assert_eq!(late * 20 > refused.len(), slowed, "{late} of {} at {rate} a second", refused.len());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_team_is_held_back_sooner_than_a_crowd_and_however_many_wait() {
+    for (teams, held) in [(40, false), (1, true)] {
+        let (engine, mut inside) = (engine(limits()), Vec::new());
+        for team in 0..teams {
+            while let Ok(work) = engine.admit(team, Class::Search).await {
+                inside.push(work);
+            }
+        }
+        let (mut waiting, mut longest) = (tokio::task::JoinSet::new(), Duration::ZERO);
+        for index in 0..24_000 {
+            let (engine, team) = (engine.clone(), index % teams);
+            match engine.refusal(team, false) {
+                Some((_, linger)) => longest = longest.max(linger),
+                None => _ = waiting.spawn(async move { engine.admit(team, Class::Search).await.is_ok() }),
+            }
+            if index % 8 == 0 {
+                sleep(ms(1)).await;
+            }
+        }
+        assert_eq!(longest, if held { ms(2000) } else { ms(0) }, "{teams} teams");
+    }
+}

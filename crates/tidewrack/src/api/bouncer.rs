@@ -2,7 +2,7 @@
 //!
 //! It knows one plain form of request, and can only refuse. Anything else goes the usual way, to the same door.
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
 use tidewrack_cluster::{Node, Scope};
@@ -18,10 +18,11 @@ pub struct Bouncer {
 }
 
 impl Bouncer {
-    /// The whole reply, if `bytes` are exactly one search and its door refuses it.
-    pub async fn refuse(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+    /// The whole reply and how long to hold it back, if `bytes` are exactly one search and its door refuses it.
+    pub fn refuse(&self, bytes: &[u8]) -> Option<(Vec<u8>, Duration)> {
         let ((team, scan), start) = (self.identify(bytes)?, Instant::now());
-        let error = Error::from(self.node.engine().refusal(team, scan).await?);
+        let (refusal, linger) = self.node.engine().refusal(team, scan)?;
+        let error = Error::from(refusal);
         self.timings.observe(search::PATH.into(), error.status, start);
         let (status, seconds, body) =
             (error.status, error.retry_seconds()?, serde_json::to_string(&error.body()).ok()?);
@@ -30,7 +31,7 @@ impl Bouncer {
             "HTTP/1.1 {status}\r\ncontent-type: application/json\r\nretry-after: {seconds}\r\n\
              content-length: {len}\r\ndate: {date}\r\n\r\n{body}"
         );
-        Some(reply.into_bytes())
+        Some((reply.into_bytes(), linger))
     }
 
     /// A valid search's team, and whether it is a scan.

@@ -58,11 +58,15 @@ pub async fn serve(stream: TcpStream, server: Arc<Server>) {
         if socket.unread.starts_with(PREFACE) {
             return Box::pin(serve_http2(socket, &server)).await;
         }
-        if let Some(bouncer) = &server.bouncer
-            && let Some(refusal) = Box::pin(bouncer.refuse(&socket.unread)).await
-        {
+        if let Some((refusal, linger)) = server.bouncer.as_ref().and_then(|bouncer| bouncer.refuse(&socket.unread)) {
             socket.unread = Bytes::new();
-            let Some(()) = parked(&server, socket.send(&refusal)).await else { return };
+            let reply = async {
+                if !linger.is_zero() {
+                    sleep(linger).await;
+                }
+                socket.send(&refusal).await
+            };
+            let Some(()) = parked(&server, reply).await else { return };
             continue;
         }
         let Some(idle) = Box::pin(serve_http1(socket, &server)).await else { return };
