@@ -4,24 +4,28 @@
 //! request many times over, and that takes the CPU which it needs to catch up.
 
 use std::{
+    collections::BTreeMap,
     sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tidewrack_engine::{Class, Overloaded, Work};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Caller, Node};
+use crate::{Caller, Node, ledger::TeamId};
 
 /// An upload that has not passed the door by then is refused, which leaves it time to be saved within five seconds.
 pub const PATIENCE: Duration = Duration::from_millis(2_500);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// One upload may be kept for each so many bytes of ingest memory. It has a connection, and that has its buffer.
 const MEMORY_EACH: usize = 1 << 20;
+/// A team's uploads of this size or more may be read in vain at so many bytes a second.
+const WASTE: (usize, f64) = (8 << 20, 40e6);
 
-/// How many uploads are being kept.
+/// How many uploads are being kept, and until when each team's large ones are.
 #[derive(Default)]
-pub struct Kept(AtomicUsize);
+pub struct Kept(AtomicUsize, Mutex<BTreeMap<TeamId, Instant>>);
 
 struct Keeping<'a>(&'a Kept);
 
@@ -29,6 +33,10 @@ impl Kept {
     fn keep(&self, most: usize) -> Option<Keeping<'_>> {
         let (others, keeping) = (self.0.fetch_add(1, Ordering::Relaxed), Keeping(self));
         (others < most).then_some(keeping)
+    }
+
+    fn is_paused(&self, team: TeamId, bytes: usize) -> bool {
+        bytes >= WASTE.0 && self.1.lock().get(&team).is_some_and(|until| Instant::now() < *until)
     }
 }
 
@@ -39,17 +47,30 @@ impl Drop for Keeping<'_> {
 }
 
 impl Node {
-    /// Passes the ingest door with a request whose body is on its way, trying for a few seconds.
-    pub async fn admit_upload(&self, caller: &Caller) -> Result<Work, Overloaded> {
+    /// Notes an upload that was refused only after it had been read. Reading takes the thread that serves every team's
+    /// sockets, so after a large one the team's next are kept for a while.
+    pub fn read_in_vain(&self, caller: &Caller, bytes: usize) {
+        if bytes >= WASTE.0 {
+            let (mut paused, now) = (self.0.writing.uploads.1.lock(), Instant::now());
+            paused.retain(|_, until| now < *until);
+            let until = paused.entry(caller.team).or_insert(now);
+            *until = (*until + Duration::from_secs_f64(bytes as f64 / WASTE.1)).min(now + PATIENCE - LONGEST_PAUSE);
+        }
+    }
+
+    /// Passes the ingest door with a request whose body of `bytes` is on its way, trying for a few seconds.
+    pub async fn admit_upload(&self, caller: &Caller, bytes: usize) -> Result<Work, Overloaded> {
         let (engine, deadline) = (&self.0.engine, Instant::now() + PATIENCE);
         let arrival = engine.work(caller.team, Class::Ingest);
         let mut refusal = Overloaded { retry_after: LONGEST_PAUSE };
         loop {
             let past = arrival.past();
-            refusal = match timeout_at(deadline, engine.admit(caller.team, Class::Ingest)).await.or(Err(refusal))? {
-                Ok(work) => return Ok(work.inherit(past)),
-                Err(refusal) => refusal,
-            };
+            if !self.0.writing.uploads.is_paused(caller.team, bytes) {
+                match timeout_at(deadline, engine.admit(caller.team, Class::Ingest)).await.or(Err(refusal))? {
+                    Ok(work) => return Ok(work.inherit(past)),
+                    Err(newest) => refusal = newest,
+                }
+            }
             let _keeping = self.0.writing.uploads.keep(engine.shares().ingest / MEMORY_EACH).ok_or(refusal)?;
             timeout_at(deadline, sleep(refusal.retry_after.min(LONGEST_PAUSE))).await.or(Err(refusal))?;
         }

@@ -158,7 +158,7 @@ fn an_upload_that_finds_the_door_full_is_kept_for_a_while() {
                 inside.push(work);
             }
             let began = Instant::now();
-            assert!(node.admit_upload(&caller).await.is_err());
+            assert!(node.admit_upload(&caller, 0).await.is_err());
             let kept = began.elapsed();
             assert!((2_000..=2_600).contains(&kept.as_millis()), "{kept:?}");
 
@@ -166,8 +166,14 @@ fn an_upload_that_finds_the_door_full_is_kept_for_a_while() {
                 wait(1_900).await;
                 drop(inside);
             };
-            let (admitted, ()) = tokio::join!(node.admit_upload(&caller), make_room);
+            let (admitted, ()) = tokio::join!(node.admit_upload(&caller, 0), make_room);
             assert!(admitted.unwrap().arrived().elapsed() >= Duration::from_millis(1_900), "its wait still counts");
+
+            node.read_in_vain(&caller, 40_000_000);
+            for (bytes, millis) in [(1_000_000, 0..100), (40_000_000, 900..1_600)] {
+                let kept = node.admit_upload(&caller, bytes).await.unwrap().arrived().elapsed();
+                assert!(millis.contains(&kept.as_millis()), "{bytes} bytes were kept for {kept:?}");
+            }
         };
         world.any().ask(upload).await.unwrap();
     });

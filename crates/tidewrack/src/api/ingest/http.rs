@@ -80,11 +80,15 @@ async fn accept(api: &Api, version: Version, headers: &HeaderMap, body: Body) ->
     // HTTP/2 can stop a refused upload, and one that waited would take its connection's window from the others.
     let work = match version {
         Version::HTTP_2 => team.admit(Class::Ingest).await?,
-        _ => team.node().admit_upload(&team.caller).await?,
+        _ => team.node().admit_upload(&team.caller, declared.unwrap_or(0)).await?,
     };
     let mut parts = body.into_data_stream();
     let (body, hold) = receive(Bytes::new(), &mut parts, declared, format, (&api.memory, &work)).await?;
     // No bytes at all are an empty request in any format.
     let format = if body.is_empty() { Format { json: false, compression: None } } else { format };
-    save(&team, &work, body, format, hold).await
+    let (bytes, saved) = (body.len(), save(&team, &work, body, format, hold).await);
+    if saved.as_ref().is_err_and(|error| error.status == StatusCode::TOO_MANY_REQUESTS) {
+        team.node().read_in_vain(&team.caller, bytes);
+    }
+    saved
 }
