@@ -79,7 +79,7 @@ pub struct Options {
     #[arg(long, default_value_t = 10.0)]
     times: f64,
     /// The most searches that a flood or a crowd has in flight, each on a connection of its own.
-    #[arg(long, default_value_t = 15_000)]
+    #[arg(long, default_value_t = 10_000)]
     connections: usize,
     /// The size of the huge trace.
     #[arg(long, value_parser = parse_bytes, default_value = "1GB")]
