@@ -2,6 +2,7 @@
 
 use std::{
     net::TcpListener,
+    ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::{
@@ -54,12 +55,16 @@ pub struct Ports {
 
 impl Ports {
     pub fn claim() -> Ports {
+        Ports::claim_within(22_000..22_800)
+    }
+
+    pub fn claim_within(ports: Range<u16>) -> Ports {
         let listen = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |base: u16| {
             let claim = listen(base + 31)?;
             (base..base + 31).all(|port| listen(port).is_some()).then_some(Ports { base, _claim: claim })
         };
-        eventually("free ports", || (22_000..22_800).step_by(32).find_map(claim))
+        eventually("free ports", || ports.clone().step_by(32).find_map(claim))
     }
 }
 

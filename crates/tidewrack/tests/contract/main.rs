@@ -16,6 +16,7 @@ mod ingest;
 mod mcp;
 mod memory;
 mod outage;
+mod release;
 mod search;
 mod spans;
 mod traces;

@@ -1,0 +1,76 @@
+//! Opens the folder that a cluster of the first release left when it was killed. It has every stored format at once,
+//! with the names of files and objects, and the hashes of keys and spans, which samples of single formats lack.
+//!
+//! If this fails, users' data no longer opens. `TIDEWRACK_WRITE_SAMPLES=<folder>` has today's code make a new sample.
+
+use std::{fs, path::Path, process::Command};
+
+use serde_json::{Value, json};
+
+use crate::{
+    client::*,
+    cluster::{Cluster, Ports, Process, eventually, up_argv},
+};
+
+/// A node's peer port is its identity, so the sample needs the ports that it was made with.
+const BASE_PORT: u16 = 22_816;
+const OPTIONS: [&str; 4] = ["--nodes", "1", "--ledger-groups", "1"];
+
+fn finished(number: u64, output: &str) -> Value {
+    with(span(1, number, output), json!({"endTimeUnixNano": "99000000000"}))
+}
+
+fn first_request() -> [Value; 3] {
+    [span(1, 1, "sealed café"), span(1, 2, "still running"), span(2, 3, "deleted")]
+}
+
+fn start(dir: &Path) -> (Process, Cluster) {
+    let ports = Ports::claim_within(BASE_PORT..BASE_PORT + 1);
+    (Process::spawn(&up_argv(dir, &ports, &OPTIONS), &Value::Null, None), Cluster::attach(dir.into(), ports))
+}
+
+/// Leaves sealed and unsealed spans, a replacement of a sealed one, and a deleted trace.
+fn make(dir: &Path) {
+    let (up, cluster) = start(dir);
+    let created = cluster.admin().post("/v1/admin/teams", json!({"name": "acme"})).ok();
+    let team = cluster.client(created["api_key"].as_str().unwrap());
+    let objects = || fs::read_dir(dir.join("store/tidewrack")).unwrap().flatten();
+    eventually("the list of voters", || objects().find(|file| file.file_name().to_string_lossy().ends_with("voters")));
+    team.save(first_request());
+    cluster.flush();
+    team.save([finished(2, "replaced at last"), span(1, 4, "unsealed 你好")]);
+    team.delete(&trace_path(2)).ok();
+    cluster.kill(0);
+    drop(up);
+    fs::write(dir.join("api-key"), &team.key).unwrap();
+    fs::remove_dir_all(dir.join("node-0/cache")).unwrap();
+    for transient in ["cluster.json", "node-0.log", "store.log", "up.lock", "node-0/.lock", "store/.lock"] {
+        fs::remove_file(dir.join(transient)).unwrap();
+    }
+}
+
+#[test]
+fn a_cluster_of_the_first_release_resumes() {
+    let mut sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/cluster-v1");
+    if let Some(folder) = std::env::var_os("TIDEWRACK_WRITE_SAMPLES") {
+        sample = Path::new(&folder).join("cluster-v1");
+        make(&sample);
+    }
+    let dir = tempfile::tempdir().unwrap();
+    assert!(Command::new("cp").arg("-R").arg(sample.join(".")).arg(dir.path()).status().unwrap().success());
+    let (_up, cluster) = start(dir.path());
+    let team = cluster.client(&fs::read_to_string(sample.join("api-key")).unwrap());
+    let standing = [span(1, 1, "sealed café"), finished(2, "replaced at last"), span(1, 4, "unsealed 你好")];
+    let check = || {
+        assert_eq!(spans_of(&team.get(&trace_path(1)).ok()), standing);
+        let queries = ["", "\"sealed café\"", "\"at last\"", "你好", "running OR deleted"];
+        assert_eq!(queries.map(|q| team.count(q)), [3, 1, 1, 1, 0]);
+    };
+    check();
+    team.save(first_request());
+    cluster.fresh_and_sealed(check);
+    let admin = cluster.admin();
+    admin.post("/v1/admin/compact", json!({})).ok();
+    eventually("one segment", || (admin.get("/v1/admin/status").ok()["teams"]["acme"]["segments"] == 1).then_some(()));
+    check();
+}

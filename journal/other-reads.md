@@ -1,0 +1,36 @@
+# Reads besides the burst
+
+Every feature was timed through HTTP, MCP, the command line and the page, on a small corpus, one of a few large segments and one of
+thousands of tiny ones. [The figures](../docs/performance.md#other-reads) showed no cost in MCP, and about 5 ms for starting a
+command. Two things stood out.
+
+## The page's counts
+
+They came after 760-840 ms on 3,000 segments, where the same count over HTTP took 215. The histogram's interval needs the first and
+the last match, so the page made three searches in a row. It now asks for the last match beside the first page. On ten large
+segments the counts then followed the hits by a median of 61 ms instead of 136; on 3,000 they come after about 550 ms in all.
+
+Letting the server choose the interval would save the third round too (not built). Searchers would have to count in fine buckets
+and the coordinator merge them, for a number that the reader sees last.
+
+## Counts while a deletion is pending
+
+A segment can be counted from its footer if all its rows are visible. Any pending deletion switched that off for every segment of
+the team, and a team that deletes steadily always has one. The list of fields then read every span's recipe. The corpus of tiny
+segments hid this, since those are read whole anyway.
+
+| 86,000 spans in 10 segments, tables cached | no deletion | pending, before | pending, now |
+|---|---|---|---|
+| the list of fields | 2-4 ms | 19 ms | 2.5 ms |
+| a count of everything | 1 ms | 11 ms | 1 ms |
+
+The times are small, but they grew with the team and not with the deletion. A segment now looks the deleted traces up in its own
+table of traces. The coordinator could have asked the directories instead (not built), but that adds a read of cold pages, while
+the table is among those that searchers keep. A segment that does hold the trace is still read row by row: 42 ms for the list of
+fields of a team with 238,000 spans in five segments.
+
+## Left as it is
+
+- A part of a value loads its whole span, 26 ms for 18 MB. Paging through that in MCP's 30 KB parts is 600 such loads, but
+  `find` goes straight to the text.
+- Deleting one trace rewrote 520 MB of a large segment, in 31 s. That is the price of segments that never change.
