@@ -30,11 +30,11 @@ rows scan a byte at a time. The tokenizer, which sees only the distinct pieces, 
 
 **It never decodes.** The obvious cutter unescapes each nested string to find the strings inside it, and then maps
 offsets back. But escaping turns a run of `k` backslashes before a quote into `2k + 1`, so the number of trailing one
-bits in the run's length is the quote's level. Masks over 64-byte blocks find the quotes, and only strings over 1.5 KB
+bits in the run's length is the quote's level. Masks over 64-byte blocks find the quotes, and only strings over 1 KB
 are looked into. This fails when an encoder writes a quote or a backslash in hex (`\u0022`, as .NET does). Such a nested
 string is detected and left as one piece: it is still shared when it recurs whole, and its tokens are still right.
 
-**It hashes places, not bytes.** Within 512 to 1,536 bytes after the last cut, it takes the safe place whose 16
+**It hashes places, not bytes.** Within 256 to 1,024 bytes after the last cut, it takes the safe place whose 16
 preceding bytes hash highest. Line ends are tried first, then spaces and `+,-./` (which cuts base64), then any safe
 separator or the start of a CJK letter. A threshold on the hash would need to know the density of safe places, which
 runs from one in three bytes to one in hundreds. A maximum does not.
@@ -48,7 +48,7 @@ piece was stored twice. Distinct share (with context), and thousands of piece re
 | string cut after / before, from this length | window | aider | tau-bench | generated |
 |---|---|---|---|---|
 | 128 / never | 512-1536 | 32.6%, 114 | 9.9%, 55 | 28.0%, 361 |
-| **128 / 128** | **512-1536** | **29.3%, 136** | **8.4%, 77** | **27.7%, 399** |
+| **128 / 128** | 512-1536 | 29.3%, 136 | 8.4%, 77 | 27.7%, 399 |
 | 128 / 512 | 512-1536 | 29.8%, 127 | 9.4%, 65 | 27.8%, 378 |
 | 256 / 256 | 512-1536 | 29.6%, 131 | 9.8%, 63 | 27.7%, 369 |
 | 128 / 256 | 512-1536 | 29.4%, 133 | 8.8%, 69 | 27.7%, 383 |
@@ -57,7 +57,8 @@ piece was stored twice. Distinct share (with context), and thousands of piece re
 
 Each reference that cutting both ends adds saves about 20 bytes of distinct text on tau-bench and
 120 on aider; a distinct byte is tokenized, indexed and compressed, while a reference is one hash
-look-up. The smaller window helps only aider, and adds 40% more references, and so seams, on generated traces.
+look-up. The smaller window helps only aider, and adds 40% more references, and so seams, on generated traces. We took
+it later all the same, for what real traces store ([ingest-cost.md](ingest-cost.md)).
 
 ## How a piece decodes alone
 

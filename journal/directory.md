@@ -99,7 +99,7 @@ token. Two details were not in the plan:
 Hashes are dealt into 256 buckets, so every sort fits the cache and no step is long. Most are repeats, and a table of
 recent ones, probed without a branch, took a third to a half off the cost. A larger table won in isolation and lost inside
 a seal, where it shares the cache: 16K entries cost a sixth less than 64K there. Filters are still about a tenth of ingest's
-CPU.
+CPU, though segments that will be merged again get simpler ones ([ingest-cost.md](ingest-cost.md)).
 
 Memory has a ceiling, 224 MB, whatever the segment's size. Past it the hashes lose low bits, which adds false positives and
 never a miss. The last row above is there already. At the extreme, 150 million tokens in random order peaked at 174 MB, and

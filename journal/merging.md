@@ -14,7 +14,7 @@ streaming merge reads an input of up to 512 KB in one request, and one path is l
 
 1. Rows decide what is kept. Only if an input loses a span are its recipes read, to see which text is still used.
 2. Text is copied, newest input first. A piece that was already written, or is unused, is skipped. A block that
-   survives whole is copied without compressing it again.
+   survives whole is copied without compressing it again, and for that it may keep a few repeats.
 3. Lists are merged by term. Inputs follow each other in the output, so a term's lists are joined, never sorted.
 4. Rows are merged and recipes moved. The holders are built afresh from the recipes, so no merge reads them.
 
@@ -36,9 +36,9 @@ generations of 450,000. Repeats are either close together, as when a trace is in
 The heap leaves out the 24 MB of reads in flight. The generator makes about 17% of its text distinct, so the bounded
 table loses little. Most of the gain is not text at all, but the filter, which falls from 3.2% to 1.9%.
 
-A merge costs about as much as a seal, which we had not expected of something that copies. The filter is the reason: it
-holds runs of words, which postings can't give back, so all kept text is decompressed, tokenized and hashed again. In a
-profile of the whole write path, building filters took about a quarter.
+A merge costs more than a seal, which we had not expected of something that copies. The filter is the reason: it
+holds runs of words, which postings can't give back, so all kept text is decompressed, tokenized and hashed again. See
+[ingest-cost.md](ingest-cost.md).
 
 ## Memory
 

@@ -120,7 +120,8 @@ a 20 MB token never enters a footer.
 | 128 KB, 1 | 2.86% | 6.26% | 794 |
 
 Level 3 made a seal of typical traces a quarter slower. Larger blocks are the cheapest way to store less, but every
-snippet decompresses one, and the burst asks for 12,000.
+snippet decompresses one, and the burst asks for 12,000. So only text that compresses well gets them; see
+[ingest-cost.md](ingest-cost.md), which also has what the sizes below have lost since.
 
 ## What is stored
 

@@ -22,7 +22,7 @@ already short. In a tail of 40 MB of distinct text:
 | count of a common word | 1.9 ms |
 
 The dictionary keeps each term's count and first position, so the scan for a rare term starts there and stops at the
-last one. Tokens of up to eight bytes are their own key. Lookups are done a piece at a time, after touching all their
+last one. Tokens of up to twelve bytes are their own key. Lookups are done a piece at a time, after fetching all their
 slots, so that the cache misses of one-off ids overlap.
 
 ## Two levels of identity
@@ -32,20 +32,20 @@ So preparing a batch finds *texts*, by their bytes alone, and indexing turns tex
 text once per extent, and depends on no token. Texts are compared byte for byte. Long strings are remembered by a
 seeded 128-bit hash, since their escaped form is not kept. Nothing that is written depends on a seed.
 
-| ns per input byte | prepare | index | seal | log record, as a share of input |
+| ns per input byte, in the first version | prepare | index | seal | log record, as a share of input |
 |---|---|---|---|---|
 | real | 1.4 | 0.8 | 1.9 | 4.1% |
 | typical | 1.4 | 1.2 | 3.4 | 6.8% |
 | no repetition | 5.6 | 6.1 | 19.1 | 33.7% |
 
-Indexing takes about 6 ns a distinct byte, so rebuilding a full tail takes about a quarter of a second. The profile is
-flat: zstd 16%, the filter's keys 15%, the dictionary 8%, tokenizing 5%.
+[ingest-cost.md](ingest-cost.md) has what was gained since. Indexing now takes about 3 ns a distinct byte, so a full tail
+takes an eighth of a second.
 
 The record's zstd level, on typical traces: -1 gives 8.1%, **1** gives 6.7%, and 3 gives 6.4% but made preparing 38%
 slower. Level -1 was not measurably faster, and each byte goes to at least two other machines.
 
-We had hoped that sealing could reuse the record's compression. It can't, because it reorders text by trace. That makes
-a trace one round and few requests (18 on average in a 4 GB segment), and spans come back at over 500 MB a second.
+Sealing reorders text by trace. That makes a trace one round and few requests (18 on average in a 4 GB segment), and spans
+come back at over 500 MB a second. So it can reuse the record's compression only for long stretches of one span.
 
 ## What went wrong
 
@@ -61,6 +61,6 @@ compare the hits themselves.
 
 ## Limits
 
-- A tail takes about 2.5 times its distinct text in memory, and about 330 bytes for each span with no text.
+- A tail takes about 2.8 times its distinct text in memory, and about 330 bytes for each span with no text.
 - Some steps outlast a millisecond. Cutting one value, or lifting one string, is a single step: 91 ms for 20 MB of
   Chinese, and up to 16 ms in 4 GB of typical traces. Doubling the dictionary is another, of up to about 20 ms.
