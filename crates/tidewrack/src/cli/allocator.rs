@@ -15,22 +15,27 @@ use libmimalloc_sys::{
 const USUAL_DELAY_MS: c_long = 2_500;
 /// A block of this many KiB gets memory of its own from the system, and gives it back at once. A tail's are smaller.
 const HUGE_KIB: c_long = 96 << 10;
-/// How fast a busy node can touch new memory, in bytes a millisecond. It sets how soon to look again.
-const FASTEST_GROWTH: u64 = 4 << 20;
+/// How fast a busy node can touch new memory, in bytes a millisecond: at least, and for each core. It sets how soon
+/// to look again.
+const FASTEST_GROWTH: (u64, u64) = (4 << 20, 1 << 20);
+/// What each core can touch while one thread gives memory back.
+const ROOM_PER_CORE: u64 = 16 << 20;
 
 /// Watches the process's resident memory from a thread of its own.
-pub fn keep_under(limit: u64) -> io::Result<()> {
+pub fn keep_under(limit: u64, cores: u64) -> io::Result<()> {
     let statm = File::open("/proc/self/statm")?;
     resident(&statm)?;
     set(mi_option_arena_purge_immediate_size, HUGE_KIB);
     set(mi_option_remap_threshold, HUGE_KIB);
-    let (tight, critical) = (limit - limit / 8, limit - limit / 14);
+    let room = (cores * ROOM_PER_CORE).clamp(limit / 8, limit / 2);
+    let (tight, critical) = (limit - room, limit - room * 4 / 7);
+    let growth = FASTEST_GROWTH.0.max(cores * FASTEST_GROWTH.1);
     let watch = move || {
         while let Ok(before) = resident(&statm) {
             purge(before > tight);
             let now = resident(&statm).unwrap_or(before);
             set(mi_option_purge_delay, if now > critical { 0 } else { USUAL_DELAY_MS });
-            thread::sleep(Duration::from_millis((tight.saturating_sub(now) / FASTEST_GROWTH).clamp(5, 250)));
+            thread::sleep(Duration::from_millis((tight.saturating_sub(now) / growth).clamp(5, 250)));
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)

@@ -154,7 +154,7 @@ impl Args {
             "a node needs 1GiB of memory, and {} is here for it",
             ByteSize(memory)
         );
-        if let Err(error) = super::allocator::keep_under(memory) {
+        if let Err(error) = super::allocator::keep_under(memory, self.cores() as u64) {
             tracing::warn!(%error, "can't watch resident memory, so freed memory may take it over the limit");
         }
         let disk_cache = self.tuning.disk_cache.unwrap_or(DEFAULT_DISK_CACHE);
