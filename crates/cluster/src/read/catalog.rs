@@ -59,40 +59,43 @@ impl Catalog {
 }
 
 pub struct Searchers {
-    nodes: Vec<(u64, Addr)>,
+    /// Each with its hash, and whether it may be asked.
+    nodes: Vec<(u64, Addr, bool)>,
     /// The stored bytes that fall to each.
     share: u64,
 }
 
 impl Searchers {
     fn new(nodes: impl Iterator<Item = Addr>, stored: u64) -> Self {
-        let nodes: Vec<_> = nodes.map(|node| (Placement::hash(&node), node)).collect();
+        let nodes: Vec<_> = nodes.map(|node| (Placement::hash(&node), node, true)).collect();
         Self { share: (stored / nodes.len().max(1) as u64).max(LEAST_SHARE), nodes }
     }
 
-    /// Those that pass the test, or `None` if none does.
-    pub fn only(&self, test: impl Fn(&Addr) -> bool) -> Option<Self> {
-        let nodes: Vec<_> = self.nodes.iter().filter(|(_, node)| test(node)).cloned().collect();
-        (!nodes.is_empty()).then_some(Self { nodes, share: self.share })
+    /// The same, but only those that pass the test may be asked.
+    pub fn only(&self, test: impl Fn(&Addr) -> bool) -> Self {
+        let nodes = self.nodes.iter().map(|(hash, node, _)| (*hash, node.clone(), test(node)));
+        Self { nodes: nodes.collect(), share: self.share }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Addr> {
-        self.nodes.iter().map(|(_, node)| node)
+        self.nodes.iter().map(|(_, node, _)| node)
     }
 
     /// A segment has an owner for each share that it holds. Most searches of the team read its largest segments, so a
-    /// single owner would limit them however large the cluster is.
+    /// single owner would limit them however large the cluster is. A stand-in is cold, and comes only if none is left.
     pub fn owners(&self, segment: Object) -> Vec<&Addr> {
-        let key = mix(segment.id as u64, (segment.id >> 64) as u64);
-        let scored = self.nodes.iter().map(|(hash, node)| (Reverse(mix(*hash, key)), node));
-        match (segment.len / self.share) as usize {
-            0 | 1 => scored.min().map(|(_, node)| node).into_iter().collect(),
-            count => {
-                let mut scored: Vec<_> = scored.collect();
-                scored.sort_unstable();
-                scored.into_iter().take(count).map(|(_, node)| node).collect()
-            }
+        let (key, count) = (mix(segment.id as u64, (segment.id >> 64) as u64), segment.len / self.share);
+        let scored = self.nodes.iter().map(|(hash, node, usable)| (Reverse(mix(*hash, key)), usable.then_some(node)));
+        let mut owners = Vec::new();
+        if count > 1 {
+            let mut scored: Vec<_> = scored.clone().collect();
+            scored.sort_unstable();
+            owners.extend(scored.into_iter().take(count as usize).filter_map(|(_, node)| node));
         }
+        if owners.is_empty() {
+            owners.extend(scored.filter(|(_, node)| node.is_some()).min().and_then(|(_, node)| node));
+        }
+        owners
     }
 
     /// The owner whose turn it is.
@@ -109,14 +112,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_segment_has_an_owner_for_each_share_and_keeps_the_others_when_one_fails() {
+    fn a_segment_has_an_owner_for_each_share_and_a_stand_in_only_when_all_fail() {
         let all = Searchers::new((0..100).map(|node| format!("n{node}:1").into()), 100 << 30);
         let segment = |gib: u64| Object { id: 7, len: gib << 30 };
         assert_eq!([0, 1, 8].map(|gib| all.owners(segment(gib)).len()), [1, 1, 8]);
         let owners = all.owners(segment(8));
         let asked: BTreeSet<_> = (0..16).filter_map(|turn| all.owner(segment(8), turn)).collect();
         assert_eq!(asked, owners.iter().copied().collect());
-        let rest = all.only(|node| node != owners[0]).expect("99 are left");
-        assert_eq!(rest.owners(segment(8))[..7], owners[1..]);
+        assert_eq!(all.only(|node| node != owners[0]).owners(segment(8)), owners[1..]);
+        assert_eq!(all.only(|node| !owners.contains(&node)).owners(segment(8)), all.owners(segment(9))[8..]);
+        assert_eq!(all.only(|_| false).owner(segment(8), 0), None);
     }
 }

@@ -103,8 +103,8 @@ impl Snapshot {
             match &target.stored {
                 Stored::Segment(segment) => {
                     let itself = Some(&self.core.me).filter(|me| !tried.contains(me));
-                    let owner = searchers.as_ref().and_then(|searchers| searchers.owner(segment.object, self.turn));
-                    let owner = owner.or(itself).ok_or_else(|| Fault::elsewhere("no searcher is left to try"))?;
+                    let owner = searchers.owner(segment.object, self.turn).or(itself);
+                    let owner = owner.ok_or_else(|| Fault::elsewhere("no searcher is left to try"))?;
                     segments.entry(owner.clone()).or_default().push(target);
                 }
                 Stored::Extent { id, .. } => {

@@ -149,9 +149,7 @@ impl Core {
         is_urgent: bool,
     ) {
         let placement = self.placement();
-        let Some(searchers) = catalog.searchers(&placement, view).only(|node| self.fit(&placement, node)) else {
-            return;
-        };
+        let searchers = catalog.searchers(&placement, view).only(|node| self.fit(&placement, node));
         let mut lists = BTreeMap::<_, Vec<_>>::new();
         for segment in segments {
             for owner in searchers.owners(segment.object) {
@@ -176,7 +174,7 @@ impl Snapshot {
             let (view, catalog) = (&current.view, current.catalog());
             let usual = catalog.searchers(&placement, view);
             let has_moved =
-                |segment: &&Segment| usual.owners(segment.object).into_iter().any(|node| failed.contains(node));
+                |segment: &&Segment| usual.owners(segment.object).into_iter().all(|node| failed.contains(node));
             let moved: Vec<_> = catalog.segments.iter().map(|sealed| &sealed.segment).filter(has_moved).collect();
             core.tell_searchers(view, catalog, moved.into_iter(), true).await;
         });
