@@ -12,7 +12,7 @@ the writer. The harness also prints how late it sent its own requests (p99 3-5 m
 ## The tail: small parts behind large spans
 
 An extent takes one part at a time, because each record refers to the text of those before it. Tools return up to 20 MB, which holds
-a lane for 100-300 ms, and one request in a hundred is enough to set the p99. That explains why it did not fall with the load.
+a lane for 100-300 ms, and one request in a hundred is enough to set the p99. That fits a p99 that did not fall with the load.
 
 Spans over 1 MiB now have lanes, and so extents, of their own (`write/split.rs`). The price is that a large span shares no text with
 its trace's small ones until their segments are merged. The alternative, interleaving parts within an extent, would need records that
@@ -45,6 +45,18 @@ is one part, the writer gets the client's own bytes, and parses and settles them
 the disk's thread, and half as many threads serve the sockets, where they had mostly woken each other. Slow peers are pinged a third
 as often.
 
+These went in together, and only two were measured apart, with `experiments/ingest/overload.sh steady 140MB` on a busy machine:
+
+| | ingest CPU on the pool | the cores' mean use | p99 |
+|---|---|---|---|
+| as it is, two runs | 97, 92 s | 80, 76% | 1,400, 650 ms |
+| every request compressed again | 104 s | 73% | 106 ms |
+| all four holders hurried | 87 s | 73% | 92 ms |
+
+Passing zstd on saves about a tenth of the pool's ingest time. Hurrying only two holders shows no gain here, where a message and an fsync
+cost little, and its worth on real machines was not measured alone. The p99 column is probably the machine: earlier runs of the same
+write path at this rate used 50-62% of the cores and had a p99 of 22-79 ms. It deserves a repeat on a quiet one.
+
 ## What sharing a call broke
 
 Both showed as slow acknowledgments around a frozen node, and neither could lose a span.
@@ -56,6 +68,13 @@ Both showed as slow acknowledgments around a frozen node, and neither could lose
 
 After those the slowest acknowledgment of a burst with a frozen node was 1,107 ms, of which 1 s is the client's own wait. The replication
 changes then passed 3,000 seeds of the simulation (53,593 faults), and a history check of five nodes with 40 faults.
+
+## A million tiny spans
+
+Saving a trace of them took 59 s, and now takes 1.5 s, with no change to the write path for it. The time was in the ledger, which holds
+every unsealed span's identity and refuses a team that is over its allowance. Three changes there bear on it, which I did not time apart: a
+crowded team's last small extent is sealed at once, where it had held the floor for a minute; a group that is alone may use all of the
+node's memory for ledgers; and each recent part has a Bloom filter.
 
 ## What is left
 

@@ -38,8 +38,29 @@ That writer has none of the traces' earlier text, and would index and replicate 
 
 **Merges stand aside** (`upkeep/deferral.rs`). A merge stops at its next write while ingest is strained. It may be kept waiting
 for 120 s, and earns that back at a third of the rate, so in a lasting overload merges run three quarters of the time and the debt
-stays bounded. Seals never wait, since only they free tails. Passed over: a smaller fair share for all upkeep, which would slow the
+stays bounded. Seals don't wait for writes, since only they free tails. Passed over: a smaller fair share for all upkeep, which would slow the
 seals too.
+
+## What each cure is worth
+
+One build had a switch for each. With the zone frozen at 170 MB/s, near all that these nodes sustain:
+
+| MB/s saved, in the 10 s from | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 503s | p99 at the end |
+|---|---|---|---|---|---|---|---|---|---|
+| all on | 107 | 151 | 188 | 210 | 191 | 172 | 170 | 6,182 | 39 ms |
+| no kept uploads, no charge to the door, no deferral | 108 | 141 | 173 | 185 | 177 | 162 | 189 | 32,309 | 42 s, and rising |
+
+With 270 MB/s offered throughout:
+
+| | mean MB/s from 50 s to 110 s | 503s | merges stood aside |
+|---|---|---|---|
+| all on | 224 | 24,439 | 463 s |
+| no kept uploads | 215 | 54,410 | 410 s |
+| no charge to the door | 188 | 18,316 | 126 s |
+
+So the charge to the door matters most here, largely because a crowded door is what holds the merges. Keeping uploads halves the
+requests that are sent in vain, but gains no throughput that these runs can show, and the run without it had the lower p99 (40 s against
+59). On loopback a wasted upload is nearly free. It stays because on the real machines it was not; that gain is unmeasured.
 
 ## Two wrong signals for "strained"
 
@@ -54,8 +75,8 @@ Its test found a last gap: a door was crowded for a second after each arrival, s
 
 ## What is left
 
-- Deferring borrows capacity and makes none. The run above ended with 22 merges due, against 2. What these six nodes sustain with
-  their merges is about 170-180 MB/s, and a zone frozen at 170 MB/s left a backlog that was still there 45 s later.
+- Deferring borrows capacity and makes none. The run above ended with 22 merges due, against 2. With their merges running, these six
+  nodes saved only 160-190 MB/s.
 - The largest team takes nearly all the delay of an overload, since the door is fair by team. Its p99 passes a minute while the
   median request waits half a second.
 - A flood of 2,000 counts a second at 130 MB/s took the p99 to 14 s. It was back at 86 ms in the first whole 10 s after the flood.

@@ -35,7 +35,7 @@ more=()
 taskset -c $((core + 3))-$((core + 5)) $bin/tidewrack-harness fleet --urls "$(IFS=,; echo "${urls[*]}")" --out "$dir/report" \
     --rate "$rate" --seconds 110 --teams 60 --connections 1800 "${more[@]}" >"$dir/out" 2>&1 &
 load=$!
-until grep -q '^ready\|^Error' "$dir/out"; do sleep 0.05; done
+until grep -qs '^ready\|^Error' "$dir/out"; do sleep 0.05; done
 if [ "$scenario" = zone ]; then
     (sleep 40; kill -STOP "${nodes[2]}" "${nodes[5]}"; sleep 25; kill -CONT "${nodes[2]}" "${nodes[5]}") &
 fi
