@@ -1,4 +1,4 @@
-# Scaling to a hundred machines, and a thousand
+# Scaling to a hundred machines
 
 Each section is a bottleneck in the order that it was met. The machines are virtual, with two cores each and tunnelled
 links; their speed differs by up to 2x and changes from minute to minute, so a difference of a tenth means nothing. The
@@ -150,3 +150,45 @@ With 900 processes on one machine the cluster formed in 7 s and a node idled at 
 heartbeats a second, and weighed every member for every seat in every round. Beyond 128 members, sections of 32 now report through a deputy
 (`members/beat.rs`), and a node whose deputy is silent or out of touch goes to the leader itself. Gossip would spread the cost further, but
 the roster has one author anyway, and a failure would take several rounds to reach it.
+
+## 10. One owner for the largest segment
+
+Section 8's runs ended after four minutes. In a run of ten, a burst of 1,800 at 380 s had a p99 of 8 s, where the same burst earlier had
+had 490 ms. The mean node was at 0.85 cores. Two nodes were saturated, with 83 MB/s coming in from the store and hundreds of steps queued:
+merges had by then made segments of gigabytes of input, most searches of a team read its largest ones, and each had one owner. Hashing evens
+out many small things and does nothing for a few large ones.
+
+| Option | |
+|---|---|
+| A busy searcher sends the question back, and the next in rank takes it | Not built. It also handles a slow machine, but the next is cold just when speed matters, and when all are busy it only adds calls |
+| More owners while the team's coordinators are crowded | Not built. Also cold, for the whole of a 3 s burst |
+| An owner for each searcher's share of the team's bytes that the segment holds (`read/catalog.rs`) | Kept. It needs no signal, and tables are fetched ahead. Where nodes hold many segments each, it changes nothing |
+
+| p99, ms; two runs on the same machines | 600 | 1,800 | 3,600 |
+|---|---|---|---|
+| one owner | 454-764 | 8,027 | 7,221 |
+| an owner for each share | 447-532 | 809-1,180 | 5,302 |
+
+The price is in the caches: each owner fetches the common words' lists for itself, and the median rare phrase went from 2.6 to 3.7 MB. At
+3,600 the nodes now have CPU to spare, and the test store's machine that holds the hottest object sends 400 MB/s. Fewer bytes for a rare
+phrase is the next step; more machines for the store would not help, since an object is on one.
+
+## 11. A zone lost in mid-burst (not solved)
+
+With 33 of 100 nodes cut off halfway through a burst, the top-20 p99 was 4.4 s. Silent peers were given up after 0.46 s, and segment searches
+took at most 1 s. The wait was for tails: half of the slow ones were rebuilt in 0.6 s, but four nodes took up to 3.9 s. Three of those I
+looked at were receiving 50-80 MB/s, most of it from the store, and at 12 ms of CPU for each MB that left the rebuilding a quarter of a core. I put it
+down to the tables that stand-ins fetch after a failure. A segment that still has an owner now gets no stand-in. That change has not been
+measured on separate machines.
+
+It can't be enough for 1.5 s: a client waits 1 s on a lost node, and a full tail takes about half a second to rebuild on an idle core. That
+would take a standby tail on a second holder, which doubles the indexing of every write for a rare event.
+
+## 12. A thousand machines (no result)
+
+One attempt could not get the machines. A second got 920 nodes, 40 stores and 40 load machines, and lost them when their paid time ran out,
+before any log or report had been copied back. So it is not known whether that cluster formed. The only observation is that no load machine
+had yet seen the five seeds ready when the command that started everything returned, 96 s after it was given.
+
+For the next attempt: a command takes 90-100 s to reach a thousand machines, so put the load's start five minutes after the nodes', and let
+it wait for the cluster and not for a time. Getting the machines takes ten minutes of their time, and the run about eight more.
