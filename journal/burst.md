@@ -53,12 +53,79 @@ on a node, and hedging a slow searcher later (`read/scatter.rs`), since a cold s
 Narrower counts buy cold top-20s about 100 ms that they don't need, and take the counts to their limit of 2 s. A later hedge
 showed no gain of its own, and a frozen node needs the early one.
 
+## Waves that were too timid
+
+A later wave was sized from the rate of hits so far. When a page lacked one or two hits, that gave about 40 segments, again
+and again, because matches come in clumps: `word NOT "common phrase"` made 15 rounds with empty caches. Now each wave is at
+least twice all before it, so 3,000 segments take five waves at most.
+
+A search for errors or slow spans had the same fault from the start. Directories know nothing of those filters, and one
+generated span in fifty is an error, so a first wave of 52 small segments never filled the page. It now holds 1,000 spans
+for each missing hit. On the same twelve searches the median went from 498 to 372 ms, and from 413 requests to 527. The
+slowest did not improve. A directory key for errors would add little, since two thirds of segments of 50 spans hold one.
+
+One passage in a burst of 1,800 read 1,520 segments for two matches. We guessed that its six keys all lay in boilerplate, and
+tried giving two of them to its very ends, as the guards inside a segment do. On 2,400 passages that changed the segments
+read from 60,319 to 60,423, and no search gained more than nine. It was dropped, and that outlier remains unexplained.
+
+Paging was left as it is. Ten pages of a common phrase take 1.5 s on 3,000 small segments when no tail holds them, but that
+is 150 ms a page, for the postings of a few more segments and then the snippets. Reading ahead would spend requests on every
+search for the few that page.
+
 ## Large segments
 
-With nothing cached, a large segment's tables each cost a round. Fetching them all when a search first comes to it (26aeec7)
-moved the cold median from 251 ms to 197, but the p99 only from 707 to 696, and the segments differed a little between the
-two runs (shared machine). It was taken back: it reads megabytes a segment and does nothing for the tail. That tail is rare
-phrases of common words, which take up to ten rounds inside one segment, warm or cold. It is the next thing to fix.
+On segments of 4-11 GB the top-20 p99 was 664 ms, and 1,563 with a node frozen. Rare phrases of common words took up to ten
+rounds inside one segment. Most of the cure is there ([segment-format.md](segment-format.md)), and in keeping the tables
+cached ([caches.md](caches.md)). Postings for frequent pairs were built and left out ([pairs.md](pairs.md)). The plan changed
+in three ways:
+
+- **A segment counts once more in a wave for each 512 MiB of its text.** A wave of 160 is cheap among small segments, and
+  gigabytes among large ones.
+- **A searcher of a large segment is hedged after 600 ms**, not 270. The second searcher is cold and needs five rounds and
+  megabytes, so the early hedge never won.
+- **Tables are fetched beside a segment's first search.** We had tried that once (26aeec7) and taken it back: it moved the
+  cold median from 251 ms to 197, but the p99 only from 707 to 696. That was the right result and the wrong conclusion. The
+  rounds of rare phrases set the p99 then, and hid the rest.
+
+The p99 is now 473 ms, and was 395 on another seed. Rare phrases still set it, at three rounds of which one reads megabytes.
+
+## Recovery takes the burst's CPU
+
+With empty caches, the first burst of a run had a p99 of 555 ms, and the second and third 1,395 and 1,788. Only the later
+ones follow a restart with unsealed spans. Without ingest all three took about 510 ms. A cold burst makes 60,000-80,000
+requests and needs half of eight cores. A restart or a failure also has every open extent sealed at once, and with ingest
+that filled the rest. Searches then passed 1 s, and their clients sent them again.
+
+Our first guess was an inversion of priorities. Express threads run above the pool's others and serve any team that is
+behind, and the seals of 40 small teams are all behind. Keeping upkeep off those threads did nothing. The shares are fair
+only within one pool, and most of a cold burst's CPU is outside it, in sockets.
+
+So seals now stand aside altogether while a node searches many sources a second (`upkeep/burst.rs`).
+
+| top-20 p99, ms, of three bursts on 7 shared cores | as it was | with the change |
+|---|---|---|
+| no upkeep on express threads: empty caches, 480 searches | 642, 672 | 654, 933 |
+| the same: a node frozen | 1,414 | 1,592 |
+| **seals stand aside (kept)**: empty caches, 600 searches | 1,216 | 650 |
+| the same: a node frozen | 1,439 | 1,444 |
+
+Those runs are noisy. On a machine of its own, at 30 GB, the cold p99 went from 1,496 ms to 906, with another seed. That is
+inside the goal, though one burst of the three took 1,076.
+
+The price is that a lost replica is repaired up to 4 s later. The wait ends when tails fill half their memory, and it is
+earned back only while the node is quiet, so a lasting load of searches delays sealing once and not in proportion.
+
+A frozen node gained nothing, because its row has a floor. The client waits 1 s on the frozen node, which alone knows of the
+search, and then asks another. A fifth of a burst's searches do that, so the p99 is 1 s plus the 95th percentile of a search
+with a third of its tables cold.
+
+## A stall that we could not explain
+
+In two of about thirty runs on a machine of their own, one burst stalled for 6-9 s, acknowledgments included, and the run
+failed. No answer was wrong. Both were the first run on a new corpus, and in both the host reported that the machine's cores
+had waited 60-95 s for its own, against under 3 s in the other runs of that hour. So we take it for the host. The same two
+shapes, with new seeds, did not stall again. A first burst on a machine with a load average of about 60 also once stalled for
+1.2 s.
 
 ## Two ideas for ingest that failed
 
