@@ -118,6 +118,11 @@ impl Engine {
         self.0.reader.memory.give_way(bytes);
     }
 
+    /// Has the pool's threads call `chore` after each slice of work. Only the first one given counts.
+    pub fn after_each_slice(&self, chore: fn()) {
+        self.0.pool.iter().for_each(|pool| pool.after_each_slice(chore));
+    }
+
     /// The CPU time that a class has used so far. An inline engine measures none.
     pub fn cpu_spent(&self, class: Class) -> std::time::Duration {
         self.0.pool.as_ref().map_or_else(Default::default, |pool| pool.usage().1[class as usize])

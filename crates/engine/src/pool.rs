@@ -8,7 +8,13 @@
 //! In a crowd of teams, one team's share is too thin for a costly request to finish before it is overdue, and all that
 //! it was given would be wasted. So then every other turn goes to the oldest request, once that is old.
 
-use std::{cell::Cell, collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    collections::BTreeSet,
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::{Condvar, Mutex};
@@ -105,6 +111,7 @@ struct Shared {
     state: Mutex<State>,
     /// Where each kind of thread sleeps.
     idle: [Condvar; 2],
+    after_slice: OnceLock<fn()>,
 }
 
 /// The threads stop once this is dropped and the queue is empty.
@@ -118,7 +125,14 @@ impl Pool {
         let queue = FairQueue::new(HEAD_START.as_nanos());
         let (by_age, waited, spent) = Default::default();
         let state = State { queue, by_age, oldest_went: false, cores, running: 0, waited, spent, closed: false };
-        let pool = Self { shared: Arc::new(Shared { state: Mutex::new(state), idle: Default::default() }), cores };
+        let pool = Self {
+            shared: Arc::new(Shared {
+                state: Mutex::new(state),
+                idle: Default::default(),
+                after_slice: OnceLock::new(),
+            }),
+            cores,
+        };
         for (kind, name, threads) in [(Kind::Bulk, "pool", cores), (Kind::Express, "express", cores.div_ceil(2))] {
             for _ in 0..threads {
                 let (shared, runtime) = (pool.shared.clone(), runtime.clone());
@@ -145,6 +159,10 @@ impl Pool {
         let (task, result) = async_task::Builder::new().propagate_panic(true).spawn(|()| future, WithInfo(schedule));
         task.schedule();
         result
+    }
+
+    pub fn after_each_slice(&self, chore: fn()) {
+        _ = self.shared.after_slice.set(chore);
     }
 
     /// Moves a refused request to the front of its team. Its tasks need a turn each to be dropped, and hold memory.
@@ -211,6 +229,9 @@ impl Shared {
             let cpu = thread_cpu().saturating_sub(before);
             account.spend_cpu(cpu);
             drop(served);
+            if let Some(chore) = self.after_slice.get() {
+                chore();
+            }
 
             let mut state = self.state.lock();
             state.running -= 1;

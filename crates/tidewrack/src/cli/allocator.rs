@@ -4,7 +4,16 @@
 //! third of a small node's limit. Giving it back at once costs half as much CPU again in page faults. So it is kept
 //! while there is room, and given back the sooner the less room there is. See `journal/allocator.md`.
 
-use std::{ffi::c_long, fs::File, io, os::unix::fs::FileExt, thread, time::Duration};
+use std::{
+    cell::Cell,
+    ffi::c_long,
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
 
 use libmimalloc_sys::{
     mi_collect, mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_remap_threshold, mi_option_set,
@@ -21,6 +30,9 @@ const FASTEST_GROWTH: (u64, u64) = (4 << 20, 1 << 20);
 /// What each core can touch while one thread gives memory back.
 const ROOM_PER_CORE: u64 = 16 << 20;
 
+/// Counts the times that the process was seen to be short of room.
+static SHORTAGES: AtomicU32 = AtomicU32::new(0);
+
 /// Watches the process's resident memory from a thread of its own.
 pub fn keep_under(limit: u64, cores: u64) -> io::Result<()> {
     let statm = File::open("/proc/self/statm")?;
@@ -34,11 +46,21 @@ pub fn keep_under(limit: u64, cores: u64) -> io::Result<()> {
         while let Ok(before) = resident(&statm) {
             purge(before > tight);
             let now = resident(&statm).unwrap_or(before);
+            SHORTAGES.fetch_add((now > tight).into(), Relaxed);
             set(mi_option_purge_delay, if now > critical { 0 } else { USUAL_DELAY_MS });
             thread::sleep(Duration::from_millis((tight.saturating_sub(now) / growth).clamp(5, 250)));
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// Gives back what the allocator keeps for this thread, if room has been short since it last did. No other thread can.
+pub fn tidy_thread() {
+    thread_local!(static SEEN: Cell<u32> = const { Cell::new(0) });
+    let shortages = SHORTAGES.load(Relaxed);
+    if SEEN.replace(shortages) != shortages {
+        purge(true);
+    }
 }
 
 fn resident(statm: &File) -> io::Result<u64> {

@@ -92,7 +92,12 @@ fn run(command: Command) -> Result<()> {
 }
 
 fn runtime(threads: usize) -> io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name("io").enable_all().build()
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name("io")
+        .on_thread_park(allocator::tidy_thread)
+        .enable_all()
+        .build()
 }
 
 /// Parses an option whose values are the words that the HTTP API uses.
