@@ -97,6 +97,30 @@ With three nodes on one core, answers fell to 42-70% of capacity at 50x, admitte
 Moving connections that keep being refused to a second reactor, which looks at them every 4 ms, saved no CPU that could be
 measured (`experiments/refusals`).
 
+What is left is arithmetic. At 50x there are 49 refusals for each answer, so 90% needs a request that costs 440 refusals,
+or about 10 ms. On a node with one core, sockets took 27% of it at that load, over half of that in the kernel. Holding
+refusals back helps only against a client that runs out of connections.
+
+## A flood that really is ten times capacity
+
+The floods of cheap searches had 3,000 connections, and held-back refusals kept those busy, so they never sent 10x. I took that
+for a flaw in the figure only. With 15,000 connections it broke the promise: a node held back 2,048 refusals, and answered the
+rest at full speed on the one thread that serves its sockets.
+
+| three nodes sharing three cores | other teams' median |
+|---|---|
+| 2,048 held back, for up to 1 s | 3.7x, 4.4x and 7.0x on a quiet machine; 16x on a busy one |
+| any number held back, for up to 2 s; 2,800 a second and core for one team | 2.6x on the busy one |
+| the same, with 2,000 a second (chosen) | 1.6x on the busy one |
+
+The last two are single runs. With a core for each node, the first design gave 1.3-1.5x, but the flood's own answers halved.
+The cap was there because a held refusal had a connection's buffers. One that comes straight from the socket has none, so it
+now waits as a parked connection and has that bound. The flood again can't send 10x, but now because of the node.
+
+Requests of a million spans had the same effect by another way (2.1-2.8x). Each was read whole, refused for the ledger's backlog
+and sent again, at nearly 2 GB/s. Yielding to the other sockets after each 128 KiB did not cure it (2.2x). Keeping a team's large
+uploads unread for a while, after one was read in vain, did (1.3x). Only HTTP/1 uploads that state their length are kept.
+
 ## A large request is all or nothing
 
 Of six requests of 256 MiB sent at once, one should be saved. On a loaded machine all six were refused once, and with twelve

@@ -29,3 +29,19 @@ use, and the peak matched that of giving back at once. The thread also returns m
 alone does only as a side effect of allocating.
 
 In the thread's rows the delay is 1 s, and zstd's C allocations go through mimalloc too, so that there is one heap to watch.
+
+## Many cores
+
+All of that was measured with two cores. With 32 and 1GiB, the contract's tests of memory passed the limit in about half of
+their runs, by up to 240 MiB. A sample of the heap showed 127-596 MiB in use at those moments.
+
+| | peaks of the tests, MiB |
+|---|---|
+| as above | 951-1,264 |
+| purging starts 16 MiB earlier for each core, at half the limit at the earliest | 801-1,003 |
+| that, and mimalloc told not to retain or reclaim pages | 811-1,064 |
+| the earlier start, and **each thread purges its own pages** after the watcher has seen a shortage | 589-654 |
+
+Many threads touch memory faster than one gives it back, and a thread's own pages are out of any other's reach. The cost falls
+on a node with many cores and little memory, which purges from half its limit on. That cost was not measured.
+
