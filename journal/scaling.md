@@ -190,5 +190,15 @@ One attempt could not get the machines. A second got 920 nodes, 40 stores and 40
 before any log or report had been copied back. So it is not known whether that cluster formed. The only observation is that no load machine
 had yet seen the five seeds ready when the command that started everything returned, 96 s after it was given.
 
-For the next attempt: a command takes 90-100 s to reach a thousand machines, so put the load's start five minutes after the nodes', and let
-it wait for the cluster and not for a time. Getting the machines takes ten minutes of their time, and the run about eight more.
+That hint was worth following on one machine. Section 9's 900 processes had formed in 7 s, but their seeds could use all 32 cores. With the five
+seeds sharing one core, 808 of 920 nodes were still not ready after 74 s, and the number had stopped falling. Every newcomer asked all 32 groups for
+its extents at once, each question sent five more to find the leader, and one timeout threw away the other 31 answers. Nodes that found no root leader
+also polled all five seeds six times a second.
+
+Now the root leader lists eight newcomers a round, a newcomer asks four groups at a time and keeps their answers, and the search for a leader backs off.
+The 920 were then ready in 40 s. In the simulation, 140 newcomers give a seed at most 2,149 calls in a second, against 8,209. I chose a fixed pace over
+"admit more when the last are ready", because a newcomer can wait for a seal that needs a node that is not yet listed. Whether this is what the thousand
+machines met, I don't know.
+
+For the next attempt: a command takes 90-100 s to reach a thousand machines, so put the load's start five minutes after the nodes'. Getting the
+machines takes ten minutes of their time, and the run about ten more.

@@ -141,6 +141,16 @@ impl Core {
         false
     }
 
+    /// How long the search for a leader may rest, so that a crowd of nodes doesn't keep the voters from electing one.
+    fn longest_pause(&self) -> Duration {
+        if self.is_listed() || self.config.seeds.contains(&self.me) {
+            BEAT.min(EAGER * (1 + self.placement().roster.members.len() / SECTION.1) as u32)
+        } else {
+            // It can't know how many others are waiting.
+            2 * BEAT
+        }
+    }
+
     /// Whether the roster has this life of the node as up.
     pub fn is_listed(&self) -> bool {
         self.placement()
@@ -155,6 +165,7 @@ pub async fn beat(core: Arc<Core>) {
     // Whom to try, from the back.
     let mut candidates: Vec<Addr> = Vec::new();
     let mut told: Vec<Addr> = Vec::new();
+    let mut pause = EAGER;
     loop {
         if let Some(deputy) = core.deputy(&core.placement())
             && core.report_to(&deputy, true, &mut told).await
@@ -173,11 +184,12 @@ pub async fn beat(core: Arc<Core>) {
             }
             candidates.sort_by_key(|node| core.network.suspect(node));
             candidates.reverse();
-            sleep(EAGER).await;
+            sleep(pause).await;
+            pause = core.longest_pause().min(2 * pause);
             continue;
         };
         if core.report_to(&node, false, &mut told).await {
-            candidates = vec![node];
+            (candidates, pause) = (vec![node], EAGER);
             let forming = !core.is_listed() || core.members.starting.lock().is_some();
             sleep(if forming && core.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;
         }

@@ -2,7 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::{ready, try_join_all};
+use futures::{
+    StreamExt,
+    future::{ready, try_join_all},
+};
+use tidewrack_mesh::Addr;
 use tokio::time::sleep;
 
 use crate::{
@@ -13,6 +17,7 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(200);
+const GROUPS_AT_ONCE: usize = 4;
 
 pub async fn join(core: Arc<Core>) {
     core.persist(|| core.form()).await;
@@ -22,13 +27,13 @@ pub async fn join(core: Arc<Core>) {
             .await;
         // The disk may be old or empty, so the node may lack batches that it once confirmed. Closing those extents
         // fixes what they hold; sealing them is the repair.
-        let mut doubtful = core.persist(|| core.held_extents()).await;
+        let mut doubtful = core.held_extents().await;
         for extents in doubtful.chunks(32) {
             let close = |held: &Held| core.propose(held.team, TeamCommand::Close { extent: held.extent });
             core.persist(|| try_join_all(extents.iter().map(close))).await;
         }
         while !doubtful.is_empty() {
-            let mut now = core.persist(|| core.held_extents()).await;
+            let mut now = core.held_extents().await;
             now.retain(|held| doubtful.iter().any(|old| (old.team, old.extent) == (held.team, held.extent)));
             now.retain(|held| core.journal.len(stream(held.team, held.extent)) < held.batches);
             doubtful = now;
@@ -56,18 +61,23 @@ impl Core {
         }
     }
 
-    async fn held_extents(&self) -> Outcome<Vec<Held>> {
-        self.extents(Some(self.me.clone())).await
+    /// The extents that this node holds. It asks a few groups at a time, and none again that has answered.
+    async fn held_extents(&self) -> Vec<Held> {
+        let ask = |group| self.persist(move || self.extents_in(group, Some(self.me.clone())));
+        futures::stream::iter(0..self.charter.groups).map(ask).buffered(GROUPS_AT_ONCE).concat().await
     }
 
     /// Every group's extents, or those of one holder.
-    pub async fn extents(&self, holder: Option<tidewrack_mesh::Addr>) -> Outcome<Vec<Held>> {
-        let mut all = Vec::new();
-        for answer in self.query_all(Query::Extents { holder }).await? {
-            let Answer::Extents(extents) = answer else { return Err(Fault::garbled()) };
-            all.extend(extents);
-        }
-        Ok(all)
+    pub async fn extents(&self, holder: Option<Addr>) -> Outcome<Vec<Held>> {
+        let each = try_join_all((0..self.charter.groups).map(|group| self.extents_in(group, holder.clone()))).await?;
+        Ok(each.into_iter().flatten().collect())
+    }
+
+    async fn extents_in(&self, group: u32, holder: Option<Addr>) -> Outcome<Vec<Held>> {
+        let Answer::Extents(extents) = self.query(group, Query::Extents { holder }).await? else {
+            return Err(Fault::garbled());
+        };
+        Ok(extents)
     }
 
     pub fn readiness(&self) -> Result<(), String> {

@@ -29,6 +29,8 @@ const ROUND: Duration = Duration::from_millis(250);
 pub const SILENCE: Duration = Duration::from_millis(3_500);
 /// Voters move for balance once no member has changed for this long.
 const CALM: Duration = Duration::from_secs(5);
+/// The nodes that have just started which one round lists. Each then asks every group, and hundreds would swamp them.
+const NEWCOMERS: usize = 8;
 
 /// What the root leader remembers from round to round.
 struct Term {
@@ -109,9 +111,15 @@ impl Core {
         let mut recent: Vec<_> = heard.iter().filter(|(_, heard)| heard.at.elapsed() < SILENCE / 2).collect();
         // Of those that ask to rest, the slowest may.
         recent.sort_by_key(|(_, heard)| Reverse(heard.beat.lag));
-        let mut spare = None;
+        let (mut spare, mut newcomers) = (None, 0);
         for (node, heard) in recent {
             let (listed, mut profile) = (roster.members.get(node), heard.beat.profile.clone());
+            if listed.is_none_or(|member| member.profile.boot != profile.boot) {
+                newcomers += 1;
+                if newcomers > NEWCOMERS {
+                    continue;
+                }
+            }
             if profile.resting && !listed.is_some_and(|member| member.profile.resting) {
                 let spare =
                     spare.get_or_insert_with(|| Placement::new(roster.clone(), self.charter.replicas).can_spare());

@@ -56,6 +56,29 @@ fn no_node_takes_everyones_heartbeats_and_only_those_that_fail_are_listed_as_dow
 }
 
 #[test]
+fn a_crowd_of_new_nodes_joins_without_swamping_the_seeds() {
+    play_placed(
+        5,
+        Config { ledger_groups: 32, ..calm() },
+        |_, _| (),
+        async |world| {
+            let (calls, began) = (Arc::new(Mutex::new(BTreeMap::<_, usize>::new())), tokio::time::Instant::now());
+            let count = calls.clone();
+            world.sim.intercept(move |message| {
+                let second = (message.to.clone(), began.elapsed().as_secs());
+                *count.lock().entry(second).or_default() += usize::from(!message.is_reply);
+                Verdict::Pass
+            });
+            let crowd: Vec<_> = (0..NODES).map(|_| world.add_machine()).collect();
+            crowd.iter().for_each(|machine| world.boot(machine));
+            world.until("all are ready", async || crowd.iter().all(|one| one.ready().is_ok()).then_some(())).await;
+            let most = calls.lock().values().copied().max().unwrap();
+            assert!(most < 3_000, "a node got {most} calls in a second");
+        },
+    );
+}
+
+#[test]
 fn pages_of_a_team_with_many_writers_are_exact() {
     let config = Config { writer_rate: Some(1), ..calm() };
     play_placed(
