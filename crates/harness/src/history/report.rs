@@ -75,6 +75,8 @@ pub struct Report {
     outages: BTreeMap<(Kind, bool), Vec<(Outage, f64)>>,
     /// How long each small request to a node without a majority was kept waiting.
     refusals: Vec<f64>,
+    /// The same for every small request to a node that a fault spared, whatever its answer.
+    replies: Vec<f64>,
 }
 
 impl Report {
@@ -100,7 +102,12 @@ impl Report {
             // Those that the end of the fault overtook were not refused, but may still have waited too long.
             let waited = |attempt: &Attempt| seconds(attempt.end.min(fault.lifted) - attempt.start);
             let refusals = Vec::from_iter(small_attempts(history).filter(is_cut_off).map(waited));
-            let slowest = refusals.iter().copied().fold(0.0, f64::max);
+            let is_spared = |attempt: &&Attempt| {
+                !fault.victims.contains(&attempt.node) && (previous_end..fault.recovered).contains(&attempt.start)
+            };
+            let took = |attempt: &Attempt| seconds(attempt.end - attempt.start);
+            let replies = Vec::from_iter(small_attempts(history).filter(is_spared).map(took));
+            let slowest = refusals.iter().chain(&replies).copied().fold(0.0, f64::max);
             let slow = outage.search > SEARCH_GOAL || outage.write > WRITE_GOAL || outage.dropped > 0;
             if (single && slow) || slowest > REFUSAL_GOAL {
                 let Fault { kind, victims, began, lifted, recovered, .. } = fault;
@@ -110,6 +117,7 @@ impl Report {
             }
             previous_end = fault.recovered;
             self.refusals.extend(refusals);
+            self.replies.extend(replies);
             self.outages
                 .entry((fault.kind, single))
                 .or_default()
@@ -139,12 +147,11 @@ impl Report {
             "any single failure",
             self.outages.iter().filter(|((_, single), _)| *single).flat_map(|(_, all)| all),
         );
-        let late = self.refusals.iter().filter(|&&took| took > REFUSAL_GOAL).count();
-        let slowest = self.refusals.iter().copied().fold(0.0, f64::max);
-        println!(
-            "without a majority: {} requests, the longest kept {slowest:.2} s, {late} over 5 s",
-            self.refusals.len()
-        );
+        for (name, times) in [("without a majority", &self.refusals), ("on the nodes spared", &self.replies)] {
+            let late = times.iter().filter(|&&took| took > REFUSAL_GOAL).count();
+            let slowest = times.iter().copied().fold(0.0, f64::max);
+            println!("{name}: {} requests, the longest kept {slowest:.2} s, {late} over 5 s", times.len());
+        }
     }
 }
 

@@ -86,11 +86,20 @@ impl Draft {
         self.id.key().0 + u64::from(self.stage) * NANOS
     }
 
+    /// Words that only equal drafts share.
+    fn own_words(&self) -> String {
+        let Identity { chapter, trace, span } = self.id;
+        words(
+            Rng::new(&[chapter.into(), trace.into(), span.into(), self.stage.into(), self.size as u64]),
+            self.size / 2,
+        )
+    }
+
     /// The span to send. Half of its text is shared with the rest of its trace.
     pub fn span(&self, copy: CopyId) -> Span {
         let (start, trace, span) = self.id.key();
         let shared = words(Rng::new(&[trace as u64]), self.size / 2);
-        let mut own = words(Rng::new(&[copy.0 as u64, copy.1 as u64]), self.size / 2);
+        let mut own = self.own_words();
         let state = if self.stage == 0 { "still running" } else { "running still" };
         let _ = write!(own, "{EVERYWHERE} c{} {state}", self.id.chapter);
         Span {
@@ -135,6 +144,27 @@ pub fn records(batch: usize, drafts: &[Draft]) -> Vec<Record> {
     drafts.iter().enumerate().map(record).collect()
 }
 
+/// A phrase from anywhere in one draft's own words. It is too long to stand in another span by chance.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Quote {
+    /// Its size must be at least [`Quote::LEAST_SIZE`].
+    pub draft: Draft,
+    /// Chooses the place and the length.
+    pub seed: u64,
+}
+
+impl Quote {
+    /// The size from which a draft has enough words of its own.
+    pub const LEAST_SIZE: usize = 100;
+
+    fn phrase(&self) -> String {
+        let (text, mut rng) = (self.draft.own_words(), Rng::new(&[self.seed]));
+        let words = Vec::from_iter(text.split_ascii_whitespace());
+        let length = rng.between(6, 40).min(words.len());
+        format!("\"{}\"", words[rng.below(words.len() - length + 1)..][..length].join(" "))
+    }
+}
+
 /// What a read asks for. The default is all of a team's spans, newest first.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Scope {
@@ -144,6 +174,8 @@ pub struct Scope {
     pub trace: Option<u8>,
     /// Only spans with the phrase "still running", or only those without. A replacement changes which it is.
     pub running: Option<bool>,
+    /// Only the copies that hold this phrase. The query is then the phrase alone.
+    pub quote: Option<Quote>,
     /// The order.
     pub oldest_first: bool,
 }
@@ -151,18 +183,27 @@ pub struct Scope {
 impl Scope {
     /// A whole trace, in the order of trace reads.
     pub fn trace(chapter: u32, trace: u8) -> Scope {
-        Scope { chapters: Some((chapter, chapter)), trace: Some(trace), running: None, oldest_first: true }
+        Scope { chapters: Some((chapter, chapter)), trace: Some(trace), oldest_first: true, ..Scope::default() }
+    }
+
+    /// The one span that a phrase was taken from.
+    pub fn quote(quote: Quote) -> Scope {
+        let chapter = quote.draft.id.chapter;
+        Scope { chapters: Some((chapter, chapter)), quote: Some(quote), ..Scope::default() }
     }
 
     /// Whether some copy of this span could match.
     pub fn covers(&self, id: Identity) -> bool {
         self.chapters.is_none_or(|(first, last)| (first..=last).contains(&id.chapter))
             && self.trace.is_none_or(|trace| trace == id.trace)
+            && self.quote.is_none_or(|quote| quote.draft.id == id)
     }
 
     /// Whether this copy matches.
     pub fn matches(&self, draft: &Draft) -> bool {
-        self.covers(draft.id) && self.running.is_none_or(|running| running == (draft.stage == 0))
+        self.covers(draft.id)
+            && self.running.is_none_or(|running| running == (draft.stage == 0))
+            && self.quote.is_none_or(|quote| quote.draft == *draft)
     }
 
     /// The search that asks for it. Small pages get snippets, and searches of some chapters a count.
@@ -174,13 +215,14 @@ impl Scope {
             Some(false) => "NOT \"still running\"",
         };
         let trace = self.chapters.zip(self.trace).map(|((chapter, _), trace)| trace_id(chapter, trace));
+        let words = || format!("({}) {state}", self.chapters.map_or(EVERYWHERE.into(), chapters));
         Search {
             limit,
             order: if self.oldest_first { Order::Oldest } else { Order::Newest },
             count: self.chapters.is_some() && limit.is_multiple_of(2),
             snippets: limit <= 20,
             trace_id: trace.map(|id| hex::encode(id.to_be_bytes())),
-            ..Search::new(format!("({}) {state}", self.chapters.map_or(EVERYWHERE.into(), chapters)))
+            ..Search::new(self.quote.map_or_else(words, |quote| quote.phrase()))
         }
     }
 }

@@ -4,10 +4,10 @@ use super::Promise::*;
 use super::*;
 use crate::history::faults::Kind;
 use crate::history::record::{Batch, CopyId, Count, Deletion, Fault, KeyLife, Page, Read};
-use crate::history::spans::{Draft, Identity, Scope};
+use crate::history::spans::{Draft, Identity, Quote, Scope};
 
 type During = (Time, Time);
-const CHAPTER: Scope = Scope { chapters: Some((0, 0)), trace: None, running: None, oldest_first: true };
+const CHAPTER: Scope = Scope { chapters: Some((0, 0)), trace: None, running: None, quote: None, oldest_first: true };
 
 fn attempt((start, end): During, status: u16) -> Attempt {
     Attempt { start, end, status, ..Attempt::default() }
@@ -103,6 +103,20 @@ fn a_replaced_copy_stops_matching() {
     finished().read((5, 6), &[]).with(running).breaks(&[]);
     finished().read((5, 6), &[(0, 0)]).with(running).breaks(&[Durable]);
     finished().read((5, 6), &[(1, 0)]).with(running).breaks(&[Exact]);
+}
+
+#[test]
+fn a_quote_finds_its_span_until_that_is_replaced() {
+    let quote = |history: &mut History| {
+        history.reads[0].scope = Scope::quote(Quote { draft: history.batches[0].drafts[0], seed: 0 });
+    };
+    let saved = || new().write((1, 2), 200, &[(0, 0), (2, 0)]);
+    saved().read((5, 6), &[(0, 0)]).with(quote).breaks(&[]);
+    saved().read((5, 6), &[]).with(quote).breaks(&[Durable]);
+    saved().read((5, 6), &[(0, 0), (0, 1)]).with(quote).breaks(&[Exact]);
+    let replaced = || saved().write((3, 4), 200, &[(0, 1)]);
+    replaced().read((5, 6), &[]).with(quote).breaks(&[]);
+    replaced().read((5, 6), &[(0, 0)]).with(quote).breaks(&[Durable]);
 }
 
 #[test]

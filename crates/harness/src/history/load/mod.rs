@@ -72,6 +72,7 @@ impl Load {
             for rest in [None, None, Some(4_000), Some(400_000)] {
                 clients.spawn(self.clone().read_forever(team, rest, rng()));
             }
+            clients.spawn(self.clone().quote_forever(team, rng()));
             clients.spawn(self.clone().delete_forever(team, rng()));
             for node in 0..self.nodes() {
                 clients.spawn(self.clone().probe_forever(Probe::Search, node, team, rng()));

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::{Load, SILENCE, nap};
 use crate::client::{Call, Hit, Reply, Search};
 use crate::history::record::{Attempt, CopyId, Count, Page, Read};
-use crate::history::spans::{self, Draft, Scope, TRACES};
+use crate::history::spans::{self, Draft, Quote, Scope, TRACES};
 use crate::otlp;
 use crate::rng::Rng;
 
@@ -148,6 +148,7 @@ impl Load {
             let scope = Scope {
                 chapters: Some((chapter.saturating_sub(1), chapter + 1)),
                 trace: None,
+                quote: None,
                 running: *rng.pick(&[None, None, Some(true), Some(false)]),
                 oldest_first: rng.chance(0.5),
             };
@@ -161,6 +162,23 @@ impl Load {
                 5..7 => self.count(team, rng.pick::<&str>(&["", spans::EVERYWHERE]), node).await,
                 kind => _ = self.read_trace(team, chapter, rng.below(TRACES.into()) as u8, kind == 7, node).await,
             }
+        }
+    }
+
+    /// Searches for phrases from inside spans: mostly long ones, and mostly those that are not sealed yet.
+    pub(super) async fn quote_forever(self: Arc<Self>, team: usize, mut rng: Rng) {
+        while self.is_running() {
+            nap(&mut rng, 100).await;
+            let least = *rng.pick(&[Quote::LEAST_SIZE, 30_000, 30_000, 1 << 20]);
+            let draft = {
+                let batches = &self.history.lock().batches;
+                let reach = if rng.chance(0.6) { batches.len().min(300) } else { batches.len() };
+                let earlier = batches.iter().rev().skip(rng.below(reach + 1)).filter(|batch| batch.team == team);
+                earlier.flat_map(|batch| &batch.drafts).find(|draft| draft.size >= least).copied()
+            };
+            let Some(draft) = draft else { continue };
+            let scope = Scope::quote(Quote { draft, seed: rng.bits() });
+            self.search_once(team, scope, rng.between(99, 100), rng.below(self.nodes()), SILENCE).await;
         }
     }
 

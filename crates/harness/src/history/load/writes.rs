@@ -51,6 +51,9 @@ impl Load {
         if rng.chance(0.003) {
             // Large enough for a node to split the request.
             drafts.iter_mut().take(3).for_each(|draft| draft.size = rng.between(1 << 20, 4 << 20));
+        } else if rng.chance(0.04) {
+            // The size of a model call, whose text is logged and sealed in another way than a short one's.
+            drafts.iter_mut().take(3).for_each(|draft| draft.size = rng.log_normal(60e3, 0.8) as usize);
         }
         if rng.chance(0.35) {
             drafts.extend(self.revisions(team, rng));
