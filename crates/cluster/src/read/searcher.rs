@@ -67,7 +67,6 @@ pub struct Question {
     /// Spans that start earlier have expired. A search has that in its filter too.
     pub retain_from: u64,
     pub operation: Operation,
-    pub past: Past,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +75,8 @@ pub struct Ask {
     pub targets: Vec<Arc<Target>>,
     /// Whether it goes where the next such question will go too, unlike a hedge.
     pub is_first_choice: bool,
+    /// As of this sending, so that a searcher that takes over has only the time that is left.
+    pub past: Past,
 }
 
 impl Ask {
@@ -144,7 +145,7 @@ impl Call for Ask {
     type Reply = Told;
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let work = core.engine.work(self.question.team, Class::Search).inherit(self.question.past);
+        let work = core.engine.work(self.question.team, Class::Search).inherit(self.past);
         // With so little to gather, a turn on the pool would cost more than it shares out.
         let is_small = self.targets.len() <= 2 && !self.is_bulky();
         let inner = work.clone();

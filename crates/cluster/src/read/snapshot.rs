@@ -184,7 +184,6 @@ impl Snapshot {
             deleted: view.deleted_since(0),
             retain_from: view.settings.retain_from,
             operation,
-            past: self.work.past(),
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use tidewrack_cluster::Error;
 
 use super::*;
@@ -126,6 +127,32 @@ fn slow_steps_do_not_add_up_to_a_late_refusal() {
             [&first, &second].into_iter().for_each(|other| world.sim.resume(&other.addr));
         };
         assert_eq!(tokio::join!(world.spans_via(&reader), resume).0, None);
+    });
+}
+
+/// A large team's deadline is far off, so only the patience with the store keeps the five seconds.
+#[test]
+fn a_searcher_that_takes_over_does_not_wait_for_the_store_all_over_again() {
+    play(5, Config { segment_max_spans: 1, ..calm() }, async |world| {
+        for first in (1..1_500).step_by(100) {
+            world.save(TEAM, &Vec::from_iter((first..first + 100).map(span))).await;
+            world.flush().await;
+        }
+        world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("data"));
+        let mut one_segment = Question::everything();
+        (one_segment.filter.start, one_segment.filter.end) = (span(700).key.start, Some(span(701).key.start));
+        let machines = world.machines();
+        for (victim, after_ms) in machines.iter().flat_map(|victim| [(victim, 2_200), (victim, 2_950)]) {
+            world.restart_all().await;
+            wait(2_000).await;
+            let others = machines.iter().filter(|other| other.addr != victim.addr);
+            let searches = join_all(others.map(|via| world.search(TEAM, via, one_segment.clone())));
+            let fail = async {
+                wait(after_ms).await;
+                world.sim.power_loss(&victim.addr);
+            };
+            assert!(tokio::join!(searches, fail).0.iter().all(Option::is_none));
+        }
     });
 }
 
