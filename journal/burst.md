@@ -87,7 +87,9 @@ in three ways:
   cold median from 251 ms to 197, but the p99 only from 707 to 696. That was the right result and the wrong conclusion. The
   rounds of rare phrases set the p99 then, and hid the rest.
 
-The p99 is now 473 ms, and was 395 on another seed. Rare phrases still set it, at three rounds of which one reads megabytes.
+The p99 is now 473 ms. Other seeds gave 395, and 553 with the store and the load on the nodes' seven cores, so the margin is
+thin. Rare phrases still set it, at three or four rounds of which one reads megabytes. Pairs would spare most of them a round,
+and are the next step if this row must have more slack.
 
 ## Recovery takes the burst's CPU
 

@@ -20,7 +20,8 @@ come on top. Seals write none: their lists are short.
 ## Measured
 
 One segment of 5 GB of generated input, and 200 of the burst's searches of each kind, replayed on one thread with the
-tables cached. Bytes and rounds are exact. Times are thread CPU time on a shared machine.
+tables cached. Bytes and rounds are exact. Times are thread CPU time on a shared machine. The two builds with pairs gave the
+same answers as each other. Pairs were not run in a cluster, or on real traces.
 
 | | **no pairs (kept)** | of 64 words | of 256 words |
 |---|---|---|---|
@@ -40,7 +41,8 @@ it.
 ## Why they stay out
 
 - **They spend what is short to buy what is not.** They add 13% to the bytes stored and a fifth to each merge, for every
-  team, whether it ever searches. Stored bytes and ingest's CPU are at or short of their goals. The burst meets its own.
+  team, whether it ever searches. Stored bytes and ingest's CPU are at or short of their goals. The burst meets its own,
+  though narrowly: 473 ms on large segments.
 - **The test flatters them.** Its rare phrases are drawn from a team's 200 commonest words, so 256 words cover every one. A
   phrase with one word outside the set keeps that word's list, and was cheap already.
 - **A merge's memory would grow with its text**, since the lists are written last. Bounding that takes a spill, or pairs
