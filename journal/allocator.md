@@ -29,6 +29,7 @@ use, and the peak matched that of giving back at once. The thread also returns m
 alone does only as a side effect of allocating.
 
 In the thread's rows the delay is 1 s, and zstd's C allocations go through mimalloc too, so that there is one heap to watch.
+The delay has since become 10 s, so that a seal finds the pages of the one before still there.
 
 ## Many cores
 
