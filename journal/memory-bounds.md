@@ -22,7 +22,7 @@ single runs on a shared machine, and say which way a change went, no more.
 | Each seal that ended pinned the tails of all that waited, rebuilt ones too | 330 MB against a share of 124; peak 1,041 MiB | only a tail that is being kept is kept longer |
 | A request that the ledger would refuse was parsed first, just when marks took the most | 141 MB | it is refused once its spans are counted |
 
-After the last two the peak was 916 MiB. The allocator keeps freed memory up to 896 MiB ([allocator.md](allocator.md)), so
+After the last two the peak was 916 MiB, and 901 in a second run. The allocator keeps freed memory up to 896 MiB ([allocator.md](allocator.md)), so
 a peak near that says little about what was in use.
 
 For the last two I suspected the marks' copies, which are the largest thing that has no permit. A sampling allocator, built
@@ -52,3 +52,8 @@ quiet group took an hour to reach. A log that has not been purged for a minute n
 The next soak seemed to grow too, from 143 to 202 MiB in ten minutes, and then fell to 126. The live heap, without the cache,
 stayed near 20 MB throughout. The harness read memory after a rest of 3 s, and the allocator keeps what was freed for 10 s.
 It now rests for 12.
+
+That did not make it flat. With floods of tiny spans added, the figure went from 182 MiB after 4 minutes to 232 after 31. In ten
+minutes of such a run the sampled heap stayed near 50 MB apart from the cache, and in it only the fingerprints of sealed spans,
+which have a bound, were seen to grow. So I suspect fragmentation around the cache's long-lived pages, but have not shown it. Two
+things to try: a run of some hours, and cache pages from one arena of their own.
