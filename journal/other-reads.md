@@ -16,7 +16,7 @@ and the coordinator merge them, for a number that the reader sees last.
 ## Counts while a deletion is pending
 
 A segment can be counted from its footer if all its rows are visible. Any pending deletion switched that off for every segment of
-the team, and a team that deletes steadily always has one. The list of fields then read every span's recipe. The corpus of tiny
+the team, and a team that deletes steadily always has one. The list of fields then read the spans' recipes. The corpus of tiny
 segments hid this, since those are read whole anyway.
 
 | 86,000 spans in 10 segments, tables cached | no deletion | pending, before | pending, now |
