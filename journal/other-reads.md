@@ -8,7 +8,8 @@ command. Two things stood out.
 
 They came after 760-840 ms on 3,000 segments, where the same count over HTTP took 215. The histogram's interval needs the first and
 the last match, so the page made three searches in a row. It now asks for the last match beside the first page. On ten large
-segments the counts then followed the hits by a median of 61 ms instead of 136; on 3,000 they come after about 550 ms in all.
+segments the counts then followed the hits by a median of 61 ms instead of 136; on 3,000 they came after 545 ms in all. The published run shared
+its three cores with a history check, and has 996.
 
 Letting the server choose the interval would save the third round too (not built). Searchers would have to count in fine buckets
 and the coordinator merge them, for a number that the reader sees last.
