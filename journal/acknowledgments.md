@@ -67,7 +67,8 @@ Both showed as slow acknowledgments around a frozen node, and neither could lose
   without a likely majority is retired before its next write.
 
 After those the slowest acknowledgment of a burst with a frozen node was 1,107 ms, of which 1 s is the client's own wait. The replication
-changes then passed 3,000 seeds of the simulation (53,593 faults), and a history check of five nodes with 40 faults.
+changes then passed 3,000 seeds of the simulation (53,593 faults), and a history check of five nodes with 40 faults; later builds passed 1,000
+more seeds and 48 more faults.
 
 ## A million tiny spans
 
@@ -78,5 +79,12 @@ node's memory for ledgers; and each recent part has a Bloom filter.
 
 ## What is left
 
-Above about two thirds of the peak the p99 passes 50 ms. Most slow parts then spend their time outside the writer's stages, on the way
-from the gateway, and they come in bunches. [docs/performance.md](../docs/performance.md#acknowledgments) has the current figures.
+[docs/performance.md](../docs/performance.md#acknowledgments) has the current figures. The medians meet both goals, and one run in three
+misses each.
+
+- With about 80% of the cores in use the p99 is 43-123 ms. Most slow parts then spend their time outside the writer's stages, on the way
+  from the gateway, and they come in bunches. The sockets' thread takes over a third of a node's CPU, with a flat profile.
+- Indexing is most of the time of a 20 MB span of Chinese. Acknowledging before it is indexed would only move that wait to the team's
+  next searches, so it was not built.
+- One team loads more slowly than forty. A wide team's requests are cut into a part for each slot, and each part has its own calls.
+  Whether that or the harness's one generating thread is the limit is not known.
