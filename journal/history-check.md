@@ -40,6 +40,20 @@ messages pass while spans queue, and then drops the queues with the disk.
 With the barrier skipped, the first stale answer came after 168 s in both of two runs. That a cut-off node answers at all
 showed after 26 and 28 s. So `Majority` earns its place as a rule of its own.
 
+## Spans of a realistic size
+
+After the log's records began to share their zstd frames with segments, and tails got a filter, neither this check nor the
+simulation reached that code in the ordinary way. Frames begin at 16 KiB of new text, and the spans here had under 600 bytes or
+over 1 MB; the simulation's have under 128. The words that were searched for stood at the end of a span. So one request in 25 now
+has spans of about 60 KB, and a reader quotes 6-40 words from anywhere in a span. A span's own words follow from its draft and no
+longer from its place in a batch, so that the checker knows which copies a quote matches without reading any text.
+
+A fourth bug was planted for this: the tail's filter forgets 8 of every 64 blocks. It gave 203 violations in 60 s. Queries of the
+old kinds caught it too, so that run shows that the filter is reached, and not that the quotes were needed.
+
+The early acknowledgment was planted again, in the new replication. A run of 13 mixed faults, with one `lag-and-wipe`, **missed
+it**. A run of that fault alone caught it at the first. So one short run says little about durability.
+
 ## Partitions without root
 
 Network namespaces drop real packets, but many containers forbid them. A proxy works anywhere, and can also fail in ways
@@ -89,3 +103,38 @@ still answers them, so nothing is excused. The SDK probe sends none, because SDK
 
 Looking for a cause in the product found a real one too. A node opened its ports before it had read its disk and the bucket, and
 accepted nothing meanwhile. That was a few fsyncs on a slow disk, and unbounded with an empty disk and no bucket. It now refuses.
+
+## A refusal that came late, and that nothing timed
+
+The 5 s were timed only on nodes without a majority. The promise also covers data that is out of reach, so the report now times
+every small request to a node that a fault spared. Its first five-node run showed one of 5.07 s, and 16 more store outages with a
+wipe gave 5.4, 5.5 and 5.7 s.
+
+The search had waited two seconds on a searcher that was waiting for the store. That searcher was killed, and the next one was
+told the request's age as of the first sending, so it waited its whole 3 s again. The deadline of 4.7 s should have ended that, but
+it grows by a second for each 8 MiB that the team stores. The simulation's teams are all smaller, so it saw only the deadline. A
+scenario with 1,500 segments showed 5.5 s. The age now goes with each sending; that scenario passes, and so did 55 such faults
+on real processes, at 4.70 s or less.
+
+One way remains, from reading the code and not from a run. A read that begins when its request is over 3.5 s old gets the whole 3 s,
+so that long scans are not hurried. A large team's search that is that old when it first needs a silent store is refused late.
+
+## Floods on shared cores
+
+Overload's figures give each node its own cores. With three nodes on four cores, as `tidewrack up` runs them, cheap searches took
+the quiet teams' cached median past 2x in four runs of five, and 20 MB spans in both. `up` rounds each node's share up to two cores,
+but `--cores 1` gave 1.65x, 2.14x and 2.22x, so that is only a part of it. During the cheap flood the threads that serve sockets ran
+for 1.55 cores and stood in the kernel's queue for another 0.95, and the pool's ran for 2.3 and stood for 2.8. The likely cause is
+that a node's fair queues order only its own work, while a quiet search waits behind the other nodes' threads at every hop. Nothing
+was changed. Having `up` pin its nodes apart is the first thing to try, and its cost to bursts would have to be measured.
+
+## Readiness is slower than it was
+
+Nodes were once ready within 2.8 s of any fault, on machines of their own. Now many take 5-8 s, also with cores to spare. A node
+that lost records waits for their extents to be sealed, and seals now stand aside for up to 4 s during a burst of searches, which
+would fit. That was not confirmed. Service goes on meanwhile, but the node counts as failed for that much longer.
+
+The same rule may be what stops writes in a crash loop. With `--faults kill-all --seed 70309` the nodes were up for 2-3 s at a time, and
+from the sixth kill on one team's writes were refused as overloaded, for the 48 s until the run ended. Nothing was lost, and the last
+flush succeeded. Each start leaves unsealed extents, each of those is one more source for every search, and each start renews the
+4 s. With `--cores 16`, which makes a burst eight times as hard to reach, no write waited over 8.1 s. That is one run of each.
