@@ -7,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
-use crate::node::Core;
+use crate::{ledger::View, node::Core};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// A node is in a burst while it searches this many sources a round for each core.
@@ -18,6 +18,9 @@ const SOURCES: usize = 25;
 const CREDIT: u32 = 40;
 /// A burst goes on for this many rounds after it was last seen.
 const LINGER: u32 = 3;
+/// With more closed extents than this a team's seals don't wait. Every start renews the credit, so restarts could
+/// otherwise pile them up until the ledger refuses the team's writes.
+const BACKLOG: usize = 8;
 
 struct Burst {
     credit: u32,
@@ -37,6 +40,12 @@ impl Burst {
     }
 }
 
+/// Says when a seal of this team must stand aside.
+pub fn signal(bursting: &watch::Sender<bool>, view: &View) -> watch::Receiver<bool> {
+    let closed = view.extents.values().filter(|extent| extent.closed && !extent.saved.is_empty()).count();
+    if closed > BACKLOG { watch::channel(false).1 } else { bursting.subscribe() }
+}
+
 pub async fn defer_seals(core: Arc<Core>) {
     let mut burst = Burst::NONE;
     loop {
@@ -52,6 +61,26 @@ pub async fn defer_seals(core: Arc<Core>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ledger::{Content, Extent};
+
+    #[test]
+    fn a_team_with_a_backlog_is_sealed_even_in_a_burst() {
+        let (bursting, mut view) = (watch::Sender::new(true), View::default());
+        let extent = Extent {
+            replicas: Vec::new(),
+            roster: 0,
+            opened: 0,
+            deletions: 0,
+            closed: true,
+            saved: vec![1],
+            content: Content::NONE,
+        };
+        for id in 0..=BACKLOG as u64 {
+            assert!(*signal(&bursting, &view).borrow());
+            view.extents.insert(id, Arc::new(extent.clone()));
+        }
+        assert!(!*signal(&bursting, &view).borrow());
+    }
 
     #[test]
     fn seals_stand_aside_for_a_burst_and_not_for_a_lasting_load() {

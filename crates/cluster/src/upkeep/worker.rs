@@ -225,12 +225,13 @@ impl Taken {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
         }
         let _slot = self.core.upkeep.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
-        self.core.upkeep.bursting.subscribe().wait_for(|bursting| !bursting).await.ok();
+        let mut bursting = super::burst::signal(&self.core.upkeep.bursting, view);
+        bursting.wait_for(|bursting| !bursting).await.ok();
         let tail = async || self.core.tail(self.team, id, extent.saved.len() as u32).await;
         // The tail is let go in between, so that it can be dropped while this waits for memory.
         let memory = index::seal_memory(&*tail().await?);
         let _memory = self.work.reserve(memory + UPLOAD_MEMORY.min(memory)).await?;
-        let (tail, mut out) = (tail().await?, Deferring(self.uploader(job), self.core.upkeep.bursting.subscribe()));
+        let (tail, mut out) = (tail().await?, Deferring(self.uploader(job), bursting));
         let written = self.work.run(async move {
             let written = index::seal(&tail, &extent.visible(), &keep, &mut out).await?;
             drop(tail);
