@@ -52,10 +52,13 @@ fn a_connection_outlives_its_refusals_and_only_the_full_door_refuses() {
     };
     let count = search(&team.key, r#"{"q": "sealed", "count": true}"#);
     signal("STOP", &cluster.file["store"]["pid"]);
-    let mut stuck = Vec::from_iter((0..100).map(|_| team.connect()));
+    let mut stuck = Vec::from_iter((0..99).map(|_| team.connect()));
     stuck.iter_mut().for_each(|raw| raw.send(&count));
-    let mut raw = team.connect();
-    assert_eq!(stuck[99].status(), 429);
+    let (mut last, mut raw) = (team.connect(), team.connect());
+    // Requests on different connections reach the door in any order, so the last is sent once it is known to be full.
+    eventually("a full door", || (cluster.metric(r#"tidewrack_door_refusals_total{door="scan"}"#) > 0.0).then_some(()));
+    last.send(&count);
+    assert_eq!(last.status(), 429);
     for (request, status) in [
         (&count, 429),
         (&count, 429),
