@@ -23,26 +23,30 @@ const MEMORY_EACH: usize = 1 << 20;
 /// A team's uploads of this size or more may be read in vain at so many bytes a second.
 const WASTE: (usize, f64) = (8 << 20, 40e6);
 
-/// How many uploads are being kept, and until when each team's large ones are.
+/// The uploads that wait outside the door.
 #[derive(Default)]
-pub struct Kept(AtomicUsize, Mutex<BTreeMap<TeamId, Instant>>);
+pub struct Kept {
+    count: AtomicUsize,
+    /// Until when each team's large ones wait even if the door has room.
+    paused_until: Mutex<BTreeMap<TeamId, Instant>>,
+}
 
 struct Keeping<'a>(&'a Kept);
 
 impl Kept {
     fn keep(&self, most: usize) -> Option<Keeping<'_>> {
-        let (others, keeping) = (self.0.fetch_add(1, Ordering::Relaxed), Keeping(self));
+        let (others, keeping) = (self.count.fetch_add(1, Ordering::Relaxed), Keeping(self));
         (others < most).then_some(keeping)
     }
 
     fn is_paused(&self, team: TeamId, bytes: usize) -> bool {
-        bytes >= WASTE.0 && self.1.lock().get(&team).is_some_and(|until| Instant::now() < *until)
+        bytes >= WASTE.0 && self.paused_until.lock().get(&team).is_some_and(|until| Instant::now() < *until)
     }
 }
 
 impl Drop for Keeping<'_> {
     fn drop(&mut self) {
-        self.0.0.fetch_sub(1, Ordering::Relaxed);
+        self.0.count.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -51,7 +55,7 @@ impl Node {
     /// sockets, so after a large one the team's next are kept for a while.
     pub fn read_in_vain(&self, caller: &Caller, bytes: usize) {
         if bytes >= WASTE.0 {
-            let (mut paused, now) = (self.0.writing.uploads.1.lock(), Instant::now());
+            let (mut paused, now) = (self.0.writing.uploads.paused_until.lock(), Instant::now());
             paused.retain(|_, until| now < *until);
             let until = paused.entry(caller.team).or_insert(now);
             *until = (*until + Duration::from_secs_f64(bytes as f64 / WASTE.1)).min(now + PATIENCE - LONGEST_PAUSE);
