@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -73,6 +73,22 @@ impl Shape {
     pub const BULK: Shape = Shape { request_bytes: 1_000_000, compress: false, in_flight: 96 };
 }
 
+/// Gives each instant one wall time, whenever it is asked.
+#[derive(Debug, Clone, Copy)]
+pub struct Clock(Instant, Duration);
+
+impl Clock {
+    /// One that agrees with the machine's now.
+    pub fn start() -> anyhow::Result<Clock> {
+        Ok(Clock(Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?))
+    }
+
+    /// In Unix nanoseconds.
+    pub fn at(&self, instant: Instant) -> u64 {
+        (self.1 + (instant - self.0)).as_nanos() as u64
+    }
+}
+
 type Log = Arc<Mutex<Vec<Sent>>>;
 
 /// Streams that are being sent.
@@ -85,12 +101,17 @@ pub struct Feed {
 impl Feed {
     /// Starts sending.
     pub fn start(sources: Vec<Source>, shape: Shape) -> Feed {
+        Feed::start_dated(sources, shape, None)
+    }
+
+    /// The same. With a clock, spans are moved to start when their request is due, so that retention can expire them.
+    pub fn start_dated(sources: Vec<Source>, shape: Shape, clock: Option<Clock>) -> Feed {
         let places = Arc::new(Semaphore::new(shape.in_flight));
         let mut feed = Feed { logs: Vec::new(), stop: watch::Sender::new(false), tasks: Vec::new() };
         for (index, source) in sources.into_iter().enumerate() {
             let (log, phase) = (Log::default(), Rng::new(&[index as u64]).unit());
             feed.logs.push(log.clone());
-            feed.tasks.push(tokio::spawn(run(source, shape, phase, places.clone(), log, feed.stop.subscribe())));
+            feed.tasks.push(tokio::spawn(run(source, shape, clock, phase, places.clone(), log, feed.stop.subscribe())));
         }
         feed
     }
@@ -130,6 +151,7 @@ impl Feed {
 async fn run(
     source: Source,
     shape: Shape,
+    clock: Option<Clock>,
     phase: f64,
     places: Arc<Semaphore>,
     log: Log,
@@ -145,6 +167,12 @@ async fn run(
         let prepare = move || {
             let mut batch = stream.batch(bytes, until);
             batch.spans.iter_mut().for_each(|record| record.span.attributes.extend(needles.clone()));
+            if let Some(start) = clock.map(|clock| clock.at(due)) {
+                for Record { span, .. } in &mut batch.spans {
+                    span.end_time_unix_nano = start + (span.end_time_unix_nano - span.start_time_unix_nano);
+                    span.start_time_unix_nano = start;
+                }
+            }
             let size = Size { spans: batch.spans.len() as u64, bytes: batch.bytes };
             (stream, batch.ends, size, Export::new(&batch.spans, shape.compress))
         };

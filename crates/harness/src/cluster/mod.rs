@@ -301,6 +301,14 @@ impl Cluster {
         self.client.team(self.admin_token(), name).await
     }
 
+    /// Sets how long a team's spans are kept.
+    pub async fn set_retention(&self, team: &Team, retention: Duration) -> anyhow::Result<()> {
+        let path = format!("/v1/admin/teams/{}/retention", team.name);
+        let call = Call::post(path, self.admin_token(), &serde_json::json!({"seconds": retention.as_secs()}));
+        self.client.json::<serde_json::Value>(&Call { method: hyper::Method::PUT, ..call }).await?;
+        Ok(())
+    }
+
     /// Its status.
     pub async fn status(&self) -> anyhow::Result<Status> {
         self.client.status(self.admin_token()).await

@@ -109,7 +109,8 @@ struct Template {
 
 /// Ingest requests of a new team. The bodies take turns, and each time their spans get new trace ids.
 pub struct Exports {
-    team: Team,
+    /// Who sends them.
+    pub team: Team,
     templates: Vec<Template>,
     spans_each: u64,
     sent: AtomicU64,

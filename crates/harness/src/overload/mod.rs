@@ -5,15 +5,18 @@ mod loads;
 mod scenarios;
 mod trials;
 mod watch;
+mod writers;
 
 use std::time::{Duration, Instant};
 
 use clap::ValueEnum;
 
 use self::trials::Stage;
+use self::writers::Writers;
 use crate::bench::Bench;
 use crate::cluster::Setup;
 use crate::corpus::Recipe;
+use crate::figures::mb;
 use crate::units::parse_bytes;
 
 /// Something that is done to the cluster.
@@ -91,10 +94,19 @@ pub struct Options {
     /// What those teams write in a second.
     #[arg(long, value_parser = parse_bytes, default_value = "3MB")]
     soak_rate: u64,
+    /// Hold the corpus level: those teams keep their spans for this many minutes, and a flood's go once they are counted.
+    #[arg(long, requires = "soak_minutes")]
+    soak_retention: Option<f64>,
     #[command(flatten)]
     recipe: Recipe,
     #[command(flatten)]
     setup: Setup,
+}
+
+impl Options {
+    fn retention(&self) -> Option<Duration> {
+        self.soak_retention.map(|minutes| Duration::from_secs_f64(minutes * 60.0))
+    }
 }
 
 /// Runs the scenarios and prints their figures. A wrong answer, a lost span, a dead node or one over its memory limit
@@ -124,11 +136,13 @@ async fn round(stage: &Stage<'_>, scenarios: &[Scenario]) -> anyhow::Result<()> 
 }
 
 async fn soak(stage: &Stage<'_>, scenarios: &[Scenario], length: Duration) -> anyhow::Result<()> {
-    let (start, writers) = (Instant::now(), scenarios::Writers::start(stage, 30, stage.options.soak_rate).await?);
+    let (start, writers) = (Instant::now(), Writers::start(stage, 30, stage.options.soak_rate).await?);
     while start.elapsed() < length {
         round(stage, scenarios).await?;
         let memory = watch::resting_memory(&stage.bench.cluster).await?;
-        println!("after {:.1} minutes: {memory}", start.elapsed().as_secs_f64() / 60.0);
+        let (minutes, corpus) = (start.elapsed().as_secs_f64() / 60.0, stage.bench.cluster.status().await?.sum());
+        let (stored, segments) = (mb(corpus.stored_bytes), corpus.segments);
+        println!("after {minutes:.1} minutes, with {stored:.0} MB stored in {segments} segments: {memory}");
     }
     writers.stop(stage).await
 }

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
 use prost::Message;
 use rayon::prelude::*;
@@ -21,10 +20,11 @@ use super::drive::Pace;
 use super::loads::{Exports, Load, Searches, TraceReads};
 use super::trials::Stage;
 use super::watch::peak_during;
-use crate::client::{Call, Client, Export, Failure, PATIENCE, Search, Team};
+use super::writers::Writers;
+use crate::client::{Call, Export, Failure, PATIENCE, Search};
 use crate::commands::{exact::require_same, ingest::lone_span};
-use crate::feed::{self, Feed, Shape, Source};
-use crate::figures::{self, mb, spread};
+use crate::feed::{self, Shape};
+use crate::figures::{self, spread};
 use crate::generate::{self, EPOCH, Model, Stream, Writer};
 use crate::otlp::{self, Origin, Record};
 use crate::queries::{self, Ask, Drawer, Kind};
@@ -363,42 +363,4 @@ async fn unavailable(stage: &Stage<'_>) -> anyhow::Result<()> {
         stage.verify(load).await?;
     }
     Ok(())
-}
-
-/// New teams that all write steadily.
-pub struct Writers(Vec<Team>, Feed);
-
-impl Writers {
-    /// Starts them, at `rate` bytes a second in all.
-    pub async fn start(stage: &Stage<'_>, teams: u32, rate: u64) -> anyhow::Result<Writers> {
-        let teams: Vec<Team> = stream::iter(0..teams).map(|_| stage.new_team()).buffered(16).try_collect().await?;
-        let (client, model): (Client, _) = (stage.client(), Model { agents: 2, ..stage.options.recipe.model });
-        let rate = Some(rate as f64 / teams.len() as f64);
-        let source = |(number, team): (usize, &Team)| {
-            let stream = Stream::new(model, 4000 + number as u32);
-            Source { team: team.clone(), clients: vec![client.clone()], stream, until: u64::MAX, rate, needle: None }
-        };
-        let sources = block_in_place(|| teams.par_iter().enumerate().map(source).collect());
-        Ok(Writers(teams, Feed::start(sources, Shape { request_bytes: 50_000, compress: false, in_flight: 2048 })))
-    }
-
-    /// Stops them, and checks that each has exactly the spans that it sent.
-    pub async fn stop(self, stage: &Stage<'_>) -> anyhow::Result<()> {
-        let logs = self.1.stop().await?;
-        let requests = || logs.iter().flatten();
-        let (bytes, refusals): (u64, u32) =
-            (requests().map(|it| it.size.bytes).sum(), requests().map(|it| it.refusals).sum());
-        let times = spread(&figures::acknowledgments(requests()));
-        println!("  {} teams wrote {:.0} MB, with {refusals} refusals; acknowledged at {times}", logs.len(), mb(bytes));
-        let check = |(team, log): (Team, &Vec<feed::Sent>)| {
-            let sent: u64 = log.iter().map(|sent| sent.size.spans).sum();
-            async move {
-                let total = stage.bench.cluster.client.search(&team, &Search::count("")).await.result?.total;
-                ensure!(total == Some(sent), "{} sent {sent} spans and has {total:?}", team.name);
-                Ok(())
-            }
-        };
-        stream::iter(self.0.into_iter().zip(&logs)).map(check).buffered(16).try_collect::<()>().await?;
-        stage.bench.cluster.settle().await.map(drop)
-    }
 }

@@ -145,6 +145,10 @@ impl<'a> Stage<'a> {
         if matches!(load, Load::Exports(_)) && self.options.soak_minutes.is_none() {
             self.bench.cluster.settle().await?;
         }
+        if let (Load::Exports(exports), Some(retention)) = (load, self.options.retention()) {
+            // Generated spans are old, so they all expire now.
+            self.bench.cluster.set_retention(&exports.team, retention).await?;
+        }
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use hyper::Method;
-use serde_json::{Value, json};
+use serde_json::Value;
 use tokio::time::sleep;
 
 use super::interfaces::{User, Via};
@@ -50,9 +50,7 @@ pub async fn run(bench: &mut Bench) -> anyhow::Result<()> {
     );
 
     let (stored, started) = (status(bench).await?.stored_bytes, Instant::now());
-    let path = format!("/v1/admin/teams/{}/retention", team.name);
-    let retain = Call::post(path, bench.cluster.admin_token(), &json!({"seconds": 1}));
-    client.json::<Value>(&Call { method: Method::PUT, ..retain }).await?;
+    bench.cluster.set_retention(team, Duration::from_secs(1)).await?;
     while count(bench).await? > 0 {
         ensure!(started.elapsed() < PATIENCE, "expired spans are still counted");
         sleep(POLL).await;
