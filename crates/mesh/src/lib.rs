@@ -1,5 +1,6 @@
 //! What joins machines into a cluster: disks, calls between nodes, and Raft groups.
 
+mod blocking;
 mod disk;
 mod journal;
 mod net;
@@ -7,6 +8,7 @@ pub mod raft;
 #[cfg(feature = "sim")]
 pub mod sim;
 
+pub use blocking::before_blocking_work;
 pub use disk::{Disk, DiskFuture, FileInfo, LocalDisk};
 pub use journal::{Journal, JournalError};
 pub use net::{Addr, Handler, Lane, MAX_BODY, NetConfig, NetError, Network, TcpNetwork};

@@ -109,9 +109,11 @@ impl DiskCache {
         let (shared, run) = (self.shared.clone(), run.clone());
         let read = async {
             let reader = self.readers.acquire(account, 1).await;
+            // The allocator would keep pages of every size for each blocking thread that made one.
+            let mut stored = Vec::with_capacity(run.stored_len());
             let blocking = tokio::task::spawn_blocking(move || {
                 let _reader = reader;
-                let mut stored = vec![0; run.stored_len()];
+                stored.resize(run.stored_len(), 0);
                 if shared.file.read_exact_at(&mut stored, slot * STORED_PAGE as u64).is_ok() && run.verify(&stored) {
                     return Some(stored);
                 }

@@ -49,8 +49,7 @@ impl LocalDisk {
         act: impl FnOnce(&LocalDisk, &Path) -> io::Result<T> + Send + 'static,
     ) -> DiskFuture<T> {
         let (disk, path) = (self.clone(), self.folder.join(name));
-        let task = tokio::task::spawn_blocking(move || act(&disk, &path).map_err(at(&path)));
-        async move { task.await? }.boxed()
+        crate::blocking::spawn(move || act(&disk, &path).map_err(at(&path))).boxed()
     }
 
     fn create(&self, path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {

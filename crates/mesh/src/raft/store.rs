@@ -32,7 +32,7 @@ const UNWRITTEN_WEIGHT: usize = 64 << 20;
 pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
     match Handle::current().runtime_flavor() {
         RuntimeFlavor::CurrentThread => work(),
-        _ => tokio::task::spawn_blocking(work).await?,
+        _ => crate::blocking::spawn(work).await,
     }
 }
 

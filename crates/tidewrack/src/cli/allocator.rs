@@ -12,7 +12,7 @@ use std::{
     os::unix::fs::FileExt,
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use libmimalloc_sys::{
@@ -29,9 +29,13 @@ const HUGE_KIB: c_long = 96 << 10;
 const FASTEST_GROWTH: (u64, u64) = (4 << 20, 1 << 20);
 /// What each core can touch while one thread gives memory back.
 const ROOM_PER_CORE: u64 = 16 << 20;
+/// How often threads hand in their empty pages. Each would keep one or more of every size, which add up to tens of MiB.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// Counts the times that the process was seen to be short of room.
 static SHORTAGES: AtomicU32 = AtomicU32::new(0);
+/// Counts periods of [`TIDY_EVERY`], so that threads need not read the clock.
+static PERIODS: AtomicU32 = AtomicU32::new(0);
 
 /// Watches the process's resident memory from a thread of its own.
 pub fn keep_under(limit: u64, cores: u64) -> io::Result<()> {
@@ -42,11 +46,13 @@ pub fn keep_under(limit: u64, cores: u64) -> io::Result<()> {
     let room = (cores * ROOM_PER_CORE).clamp(limit / 8, limit / 2);
     let (tight, critical) = (limit - room, limit - room * 4 / 7);
     let growth = FASTEST_GROWTH.0.max(cores * FASTEST_GROWTH.1);
+    let started = Instant::now();
     let watch = move || {
         while let Ok(before) = resident(&statm) {
             purge(before > tight);
             let now = resident(&statm).unwrap_or(before);
             SHORTAGES.fetch_add((now > tight).into(), Relaxed);
+            PERIODS.store(started.elapsed().div_duration_f64(TIDY_EVERY) as u32, Relaxed);
             set(mi_option_purge_delay, if now > critical { 0 } else { USUAL_DELAY_MS });
             thread::sleep(Duration::from_millis((tight.saturating_sub(now) / growth).clamp(5, 250)));
         }
@@ -54,12 +60,14 @@ pub fn keep_under(limit: u64, cores: u64) -> io::Result<()> {
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
-/// Gives back what the allocator keeps for this thread, if room has been short since it last did. No other thread can.
+/// Gives back what the allocator keeps for this thread, which no other thread can: now and then, and at once if room
+/// has been short.
 pub fn tidy_thread() {
-    thread_local!(static SEEN: Cell<u32> = const { Cell::new(0) });
-    let shortages = SHORTAGES.load(Relaxed);
-    if SEEN.replace(shortages) != shortages {
-        purge(true);
+    thread_local!(static SEEN: Cell<(u32, u32)> = const { Cell::new((0, 0)) });
+    let (shortages, periods) = (SHORTAGES.load(Relaxed), PERIODS.load(Relaxed));
+    let (seen_shortages, seen_periods) = SEEN.replace((shortages, periods));
+    if (seen_shortages, seen_periods) != (shortages, periods) {
+        purge(seen_shortages != shortages);
     }
 }
 

@@ -169,6 +169,7 @@ impl Args {
         tracing::info!(version = env!("CARGO_PKG_VERSION"), cores = limits.cores, memory = %ByteSize(memory), "starting");
         let engine = Engine::new(limits, store).context("can't start the engine")?;
         engine.after_each_slice(super::allocator::tidy_thread);
+        tidewrack_mesh::before_blocking_work(super::allocator::tidy_thread);
         let listen = SocketAddr::new(ip, self.peer_port);
         let peers =
             NetConfig { listen, advertise: self.address(), secret: secret.to_owned(), tls: self.tuning.peer_tls };
