@@ -21,6 +21,7 @@ mod peer;
 mod random;
 mod read;
 mod rescue;
+mod sweeper;
 mod tails;
 mod upkeep;
 mod views;

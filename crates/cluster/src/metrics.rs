@@ -22,6 +22,7 @@ pub struct Metrics {
     pub tail_replays: Counter,
     pub tail_bytes: Gauge,
     pub journal_bytes: Gauge,
+    pub fingerprint_bytes: Gauge,
 }
 
 impl Metrics {
@@ -46,5 +47,6 @@ impl Metrics {
         }
         registry.register("tail_bytes", "Memory of unsealed extents", self.tail_bytes.clone());
         registry.register("journal_bytes", "Disk used by unsealed extents", self.journal_bytes.clone());
+        registry.register("fingerprint_bytes", "Memory for recognizing resent spans", self.fingerprint_bytes.clone());
     }
 }

@@ -118,6 +118,7 @@ impl Node {
         read::start(&core);
         upkeep::start(&core);
         core.keep_running(crate::ledger_memory::make_room(core.clone()));
+        core.keep_running(crate::sweeper::sweep(core.clone()));
         Ok(Self(core))
     }
 

@@ -1,6 +1,7 @@
 //! A node's budgets, put together.
 
 use std::{
+    collections::BTreeSet,
     io,
     ops::Range,
     path::PathBuf,
@@ -197,8 +198,13 @@ impl Engine {
         lacks
     }
 
-    /// Drops a deleted object from the caches.
-    pub fn forget(&self, id: u128, len: u64) {
-        self.0.reader.forget(id, len);
+    /// The objects that have a page in a cache. This looks at every page in memory, so it is work for the pool.
+    pub fn cached_objects(&self) -> BTreeSet<u128> {
+        self.0.reader.cached_objects()
+    }
+
+    /// Drops objects from the caches. This too looks at every page in memory.
+    pub fn forget(&self, objects: &BTreeSet<u128>) {
+        self.0.reader.forget(objects);
     }
 }

@@ -12,6 +12,7 @@ use super::{
     Answer, Change, Command, Done, Held, Query, Refusal, TeamCommand, TeamId, Tick, View,
     account::{Account, Deleted},
     commit::Context,
+    object_maker,
 };
 use crate::{
     TeamStatus,
@@ -203,6 +204,11 @@ impl Ledger {
         view.is_none_or(|view| extent < view.next_id && !view.extents.contains_key(&extent))
     }
 
+    /// Whether no view lists the object and no job can commit it. That stays true in every later state.
+    pub fn is_garbage(&self, object: u128) -> bool {
+        self.accounts.get(&object_maker(object).0).is_some_and(|account| !account.view.may_need(object))
+    }
+
     fn extents(&self, holder: Option<&Addr>) -> Vec<Held> {
         let all = self.views().flat_map(|(view, _)| view.extents.iter().map(|(&id, extent)| (view.team, id, extent)));
         all.filter(|(_, _, extent)| holder.is_none_or(|holder| extent.replicas.contains(holder)))
@@ -248,6 +254,9 @@ impl Machine for Ledger {
             Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),
             Query::Sealed(extents) => {
                 Answer::Sealed(extents.iter().copied().filter(|&(team, id)| self.is_sealed(team, id)).collect())
+            }
+            Query::Garbage(objects) => {
+                Answer::Garbage(objects.iter().copied().filter(|&id| self.is_garbage(id)).collect())
             }
             Query::Durable => Answer::Durable(self.durable),
         })

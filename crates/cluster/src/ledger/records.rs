@@ -242,6 +242,8 @@ pub enum Query {
     Durable,
     /// Which of these extents, by team and number, no holder needs any more.
     Sealed(Vec<(TeamId, u64)>),
+    /// Which of these objects no view will list again.
+    Garbage(Vec<u128>),
 }
 
 /// The answer to the query of the same name.
@@ -256,6 +258,7 @@ pub enum Answer {
     Extents(Vec<Held>),
     Durable(u64),
     Sealed(Vec<(TeamId, u64)>),
+    Garbage(Vec<u128>),
 }
 
 /// An extent, in brief.

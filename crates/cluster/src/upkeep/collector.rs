@@ -3,7 +3,7 @@
 //! An object is garbage when a committed state neither lists it nor has a job that could still commit it. That stays
 //! true in every later state, so a leader that is deposed or slow still deletes only garbage.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::ready};
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     bucket,
     fault::{Fault, Outcome},
-    ledger::{Ledger, object_maker},
+    ledger::Ledger,
     node::Core,
     peer::{Call, Service},
 };
@@ -81,12 +81,9 @@ impl Collector {
         self.collected = through;
 
         if self.sweeps.first().is_some_and(|&due| due <= now) {
-            let views: BTreeMap<_, _> = ledger.views().map(|(view, _)| (view.team, view)).collect();
             let waiting: Vec<_> = ledger.retired.iter().filter(|&&(at, _)| at >= through).map(|&(_, id)| id).collect();
-            let orphan = |id: &u128| {
-                views.get(&object_maker(*id).0).is_some_and(|view| !view.may_need(*id)) && !waiting.contains(id)
-            };
-            if !views.is_empty() {
+            let orphan = |id: &u128| ledger.is_garbage(*id) && !waiting.contains(id);
+            if ledger.views().next().is_some() {
                 let listed = self.core.engine.store().list();
                 self.delete(listed.try_filter(|id| ready(orphan(id))).try_collect().await?).await?;
             }

@@ -7,6 +7,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,11 +15,12 @@ use parking_lot::Mutex;
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::{Fingerprints, pause};
 use tidewrack_spans::SpanKey;
+use tokio::time::Instant;
 
 use super::cpu_if;
 use crate::{
     fault::{Fault, Outcome},
-    ledger::{Advice, Copy, Sealed, TeamId, Version, View},
+    ledger::{Advice, Copy, Sealed, TeamId, Version, View, object_maker},
     node::Core,
     objects::{USUAL_MEMORY, metered},
 };
@@ -33,9 +35,11 @@ const CATCH_UP: usize = 16;
 const READS_AT_ONCE: usize = 64;
 /// So many looks at fingerprints take less than the hop to the CPU pool.
 const FEW_PROBES: usize = 256;
+/// A team that has not written here for this long loses its checker and its fingerprints.
+const IDLE: Duration = Duration::from_secs(5 * 60);
 
 /// Segments that hold every copy saved up to `through`. They need not be the newest.
-struct Checker {
+pub struct Checker {
     layout: u64,
     through: u64,
     segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
@@ -43,7 +47,8 @@ struct Checker {
 
 #[derive(Default)]
 pub struct Checkers {
-    published: Mutex<BTreeMap<TeamId, Arc<Checker>>>,
+    /// Each with the time that a write last used it.
+    published: Mutex<BTreeMap<TeamId, (Arc<Checker>, Instant)>>,
     refreshing: Mutex<BTreeSet<TeamId>>,
     prints: Mutex<Prints>,
 }
@@ -69,24 +74,58 @@ impl Prints {
         if self.young_bytes > budget / 2 {
             *self = Self { generations: [BTreeMap::new(), std::mem::take(&mut self.generations[0])], young_bytes: 0 };
         }
-        self.young_bytes += prints.memory() + 128;
+        self.young_bytes += Self::cost(&prints);
         self.generations[0].insert(segment, prints);
+    }
+
+    fn retain(&mut self, keep: impl Fn(u128) -> bool) {
+        self.generations.iter_mut().for_each(|generation| generation.retain(|&segment, _| keep(segment)));
+        self.young_bytes = self.generations[0].values().map(|prints| Self::cost(prints)).sum();
+    }
+
+    fn cost(prints: &Fingerprints) -> usize {
+        prints.memory() + 128
     }
 }
 
 impl Checkers {
-    pub fn publish(&self, view: &View) {
+    /// Returns the team's newest checker, which may be of a later view.
+    pub fn publish(&self, view: &View) -> Arc<Checker> {
         let new =
             Arc::new(Checker { layout: view.layout, through: view.sealed_through(), segments: view.segments.clone() });
         let mut published = self.published.lock();
-        let checker = published.entry(view.team).or_insert_with(|| new.clone());
+        let (checker, _) = published.entry(view.team).or_insert_with(|| (new.clone(), Instant::now()));
         if (new.layout, new.through) > (checker.layout, checker.through) {
             *checker = new;
         }
+        checker.clone()
     }
 
     fn get(&self, team: TeamId) -> Option<Arc<Checker>> {
-        self.published.lock().get(&team).cloned()
+        self.published.lock().get(&team).map(|(checker, _)| checker.clone())
+    }
+
+    fn for_write(&self, team: TeamId) -> Option<Arc<Checker>> {
+        let mut published = self.published.lock();
+        let (checker, used) = published.get_mut(&team)?;
+        *used = Instant::now();
+        Some(checker.clone())
+    }
+
+    /// The memory that fingerprints take.
+    pub fn memory(&self) -> usize {
+        self.prints.lock().generations.iter().flat_map(BTreeMap::values).map(|prints| Prints::cost(prints)).sum()
+    }
+
+    /// Drops the checkers of idle teams, and the fingerprints that no checker has or is about to have.
+    pub fn forget_idle(&self) {
+        let (mut published, refreshing) = (self.published.lock(), self.refreshing.lock());
+        published.retain(|_, (_, used)| used.elapsed() < IDLE);
+        self.prints.lock().retain(|segment| {
+            let (team, _) = object_maker(segment);
+            refreshing.contains(&team)
+                || published.get(&team).is_some_and(|(checker, _)| checker.segments.contains_key(&segment))
+        });
     }
 }
 
@@ -101,7 +140,7 @@ impl Core {
         let keys: Arc<[SpanKey]> = spans.iter().map(|(key, _)| *key).collect();
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
         let (checkers, work) = (&self.writing.checkers, &self.engine.work(team, Class::Search));
-        if let Some(checker) = checkers.get(team).filter(|checker| checker.through >= advice.floor) {
+        if let Some(checker) = checkers.for_write(team).filter(|checker| checker.through >= advice.floor) {
             if checker.layout < advice.layout {
                 self.refresh_checker(team);
             }
@@ -110,9 +149,9 @@ impl Core {
                 outcome => return outcome,
             }
         }
-        checkers.publish(&self.latest(team).await?.view);
+        let checker = checkers.publish(&self.latest(team).await?.view);
         self.refresh_checker(team);
-        self.check(&*checkers.get(team).ok_or_else(Fault::garbled)?, &keys, work).await
+        self.check(&checker, &keys, work).await
     }
 
     async fn check(

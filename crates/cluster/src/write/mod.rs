@@ -36,7 +36,7 @@ pub struct Writing {
     couriers: Mutex<BTreeMap<Addr, Arc<courier::Courier>>>,
     uploads: uploads::Kept,
     inflating: writer::Inflating,
-    checkers: duplicates::Checkers,
+    pub checkers: duplicates::Checkers,
     inflow: inflow::Inflow,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     pub at_this_writer: pressure::Pressure,

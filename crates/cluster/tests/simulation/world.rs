@@ -101,13 +101,18 @@ impl Machine {
 
     /// One of the node's counters since it last started.
     pub fn counter(&self, name: &str) -> u64 {
+        self.metric(&format!("{name}_total"))
+    }
+
+    /// One line of the node's metrics, by its name and labels.
+    pub fn metric(&self, name: &str) -> u64 {
         let (mut registry, mut text) = (Registry::default(), String::new());
         if let Some((node, process)) = self.node().zip(self.process()) {
             node.register(&mut registry);
             process.look(|| prometheus_client::encoding::text::encode(&mut text, &registry).unwrap());
         }
-        let prefix = format!("tidewrack_{name}_total ");
-        text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap_or(0)
+        let prefix = format!("tidewrack_{name} ");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse::<f64>().ok()).unwrap_or(0.0) as u64
     }
 }
 

@@ -93,8 +93,12 @@ impl DiskCache {
         self.shared.ring.lock().first_absent(id, pages).is_none()
     }
 
-    pub fn forget(&self, id: u128, pages: Range<u64>) {
-        self.shared.ring.lock().forget(id, pages);
+    pub fn objects(&self) -> Vec<u128> {
+        self.shared.ring.lock().objects().collect()
+    }
+
+    pub fn forget(&self, id: u128) {
+        self.shared.ring.lock().forget(id, 0..u64::MAX);
     }
 
     /// Reads verified pages if the kernel has them in memory, which needs no other thread.

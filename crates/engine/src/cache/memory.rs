@@ -6,11 +6,12 @@
 //! are not using, and gives it back before a reservation returns.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, HashSet, VecDeque},
     hash::BuildHasher,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -37,7 +38,7 @@ struct Entry {
 
 #[derive(Default)]
 struct Queue {
-    /// Oldest first. It may also hold keys of pages that were forgotten.
+    /// Oldest first.
     keys: VecDeque<Key>,
     len: usize,
     by_team: Map<u32, usize>,
@@ -81,7 +82,7 @@ impl Shard {
             };
             let queue = &mut self.queues[from];
             let key = queue.keys.pop_front()?;
-            let Some(entry) = self.entries.get_mut(&key).filter(|entry| entry.queue == from) else { continue };
+            let entry = self.entries.get_mut(&key)?;
             if entry.chances > 0 {
                 entry.chances -= 1;
                 entry.queue = from.max(PROTECTED);
@@ -100,13 +101,11 @@ impl Shard {
         None
     }
 
-    fn remove(&mut self, key: &Key) {
-        let Some(entry) = self.entries.remove(key) else { return };
-        let queue = &mut self.queues[entry.queue];
-        queue.subtract(entry.team);
-        if queue.keys.len() > 2 * queue.len + 64 {
-            queue.keys.retain(|key| self.entries.contains_key(key));
+    fn forget(&mut self, objects: &BTreeSet<u128>) {
+        for (_, entry) in self.entries.extract_if(|(id, _), _| objects.contains(id)) {
+            self.queues[entry.queue].subtract(entry.team);
         }
+        self.queues.iter_mut().for_each(|queue| queue.keys.retain(|(id, _)| !objects.contains(id)));
     }
 }
 
@@ -147,7 +146,7 @@ impl MemoryCache {
 
     fn shard(&self, key: &Key) -> &Mutex<Shard> {
         // The maps use this hasher's lowest and highest bits.
-        &self.shards[(foldhash::fast::FixedState::default().hash_one(key) >> 32) as usize % SHARDS]
+        &self.shards[(FixedState::default().hash_one(key) >> 32) as usize % SHARDS]
     }
 
     fn change(&self, shard: &Mutex<Shard>, change: impl FnOnce(&mut Shard)) {
@@ -194,8 +193,16 @@ impl MemoryCache {
         });
     }
 
-    pub fn remove(&self, key: Key) {
-        self.change(self.shard(&key), |shard| shard.remove(&key));
+    /// The objects that have a page here.
+    pub fn objects(&self) -> BTreeSet<u128> {
+        let mut objects = HashSet::with_hasher(FixedState::default());
+        self.shards.iter().for_each(|shard| objects.extend(shard.lock().entries.keys().map(|&(id, _)| id)));
+        objects.into_iter().collect()
+    }
+
+    /// Drops every page of these objects.
+    pub fn forget(&self, objects: &BTreeSet<u128>) {
+        self.shards.iter().for_each(|shard| self.change(shard, |shard| shard.forget(objects)));
     }
 
     /// Notes a reservation, and frees what the cache had borrowed of it.

@@ -126,6 +126,12 @@ impl Ring {
         }
     }
 
+    /// The objects that have a run here, in order.
+    pub fn objects(&self) -> impl Iterator<Item = u128> {
+        let first_from = |id: u128| self.by_page.range((id, 0)..).next().map(|(&(id, _), _)| id);
+        std::iter::successors(first_from(0), move |id| first_from(id.checked_add(1)?))
+    }
+
     /// Drops every run that holds any of these pages.
     pub fn forget(&mut self, id: u128, pages: Range<u64>) {
         let first = self.holding(id, pages.start).map(|(slot, _)| slot);

@@ -63,6 +63,20 @@ fn borrowed_memory_is_given_back_at_once() {
     assert_eq!(cache.capacity(), 4352 * PAGE);
 }
 
+#[test]
+fn forgetting_an_object_frees_its_pages_in_every_queue_and_no_others() {
+    let (cache, now) = (cache(), Instant::now());
+    for team in [1, 2] {
+        read(&cache, team, 0..500, Reuse::Always, now);
+        read(&cache, team, 500..1000, Reuse::Maybe, now);
+    }
+    let full = cache.bytes();
+    cache.forget(&[1].into());
+    assert_eq!((cache.objects(), cache.bytes()), ([2].into(), full / 2));
+    assert_eq!(read(&cache, 2, 0..1000, Reuse::Never, now), 1000);
+    assert_eq!(read(&cache, 1, 0..50_000, Reuse::Maybe, now), 0);
+}
+
 fn write(ring: &mut Ring, team: u32, pages: Range<u64>, reuse: Reuse, now: Instant) -> Option<(u64, Range<u64>)> {
     let pages = ring.first_absent(team.into(), pages)?;
     let slot = ring.make_room(pages.end - pages.start, team, reuse, now)?;
@@ -77,6 +91,8 @@ fn on_disk_a_scan_spares_other_teams_and_what_is_always_needed() {
     write(&mut ring, 2, 0..100, Reuse::Always, now);
     (10..2000).for_each(|run| assert!(write(&mut ring, 2, run * 10..run * 10 + 10, Reuse::Maybe, now).is_some()));
     assert_eq!((ring.first_absent(1, 0..100), ring.first_absent(2, 0..110)), (None, Some(100..110)));
+    ring.forget(1, 0..u64::MAX);
+    assert_eq!(Vec::from_iter(ring.objects()), [2]);
 }
 
 proptest! {

@@ -6,6 +6,7 @@ mod hedge;
 mod prefetch;
 
 use std::{
+    collections::BTreeSet,
     ops::Range,
     sync::{
         Arc,
@@ -22,7 +23,7 @@ pub(crate) use prefetch::{Prefetch, Wanted};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Class, PAGE, Spawned, StoreError,
+    Class, Spawned, StoreError,
     account::{Account, Phase},
     cache::{DiskCache, MemoryCache},
     page::{Run, pages_of, payloads},
@@ -120,11 +121,16 @@ impl Reader {
             && !pages_of(range).all(|page| self.memory.with((id, page), Reuse::Never, now, |_| ()))
     }
 
-    pub fn forget(&self, id: u128, len: u64) {
-        let pages = 0..len.div_ceil(PAGE as u64);
-        pages.clone().for_each(|page| self.memory.remove((id, page)));
+    pub fn cached_objects(&self) -> BTreeSet<u128> {
+        let mut objects = self.memory.objects();
+        objects.extend(self.disk.iter().flat_map(DiskCache::objects));
+        objects
+    }
+
+    pub fn forget(&self, objects: &BTreeSet<u128>) {
+        self.memory.forget(objects);
         if let Some(disk) = &self.disk {
-            disk.forget(id, pages);
+            objects.iter().for_each(|&id| disk.forget(id));
         }
     }
 }

@@ -82,7 +82,9 @@ async fn cached_pages_need_no_wait_until_they_are_forgotten() {
     store.take_reads();
     engine.prefetch(1, 1, LEN, 10 * PAGE as u64..200 * PAGE as u64);
     assert_eq!(read(&work, &[1, 10, 199], Reuse::Maybe).now_or_never(), Some(Ok(Duration::ZERO)));
-    engine.forget(1, LEN);
+    assert_eq!(engine.cached_objects(), [1].into());
+    engine.forget(&[1].into());
+    assert!(engine.cached_objects().is_empty());
     assert_eq!(read(&work, &[1], Reuse::Maybe).await, Ok(LATENCY));
     assert_eq!(store.take_reads().len(), 1);
 }

@@ -2,6 +2,7 @@
 //!
 //! A test can't ask which node leads or writes, so most try every node in every part.
 
+mod caches;
 mod large;
 mod log;
 mod operations;

@@ -1,0 +1,50 @@
+//! Drops what a node has cached of objects that merges, deletions and retention have replaced.
+//!
+//! Eviction would get to them only once the caches were full, and to their tables last of all. So a node's memory would
+//! follow all that it had ever read, and not what is stored.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use tidewrack_engine::Class;
+use tokio::time::sleep;
+
+use crate::{
+    ledger::{Answer, Query, object_maker},
+    node::Core,
+};
+
+const ROUND: Duration = Duration::from_secs(15);
+
+pub async fn sweep(core: Arc<Core>) {
+    let mut garbage = BTreeSet::new();
+    loop {
+        sleep(ROUND).await;
+        core.writing.checkers.forget_idle();
+        core.metrics.fingerprint_bytes.set(core.writing.checkers.memory() as i64);
+        let (engine, work) = (core.engine.clone(), core.engine.work(0, Class::Upkeep));
+        let cached = work.run(async move {
+            // A round later than it could be, for the searches that planned before the swap.
+            if !garbage.is_empty() {
+                engine.forget(&garbage);
+            }
+            engine.cached_objects()
+        });
+        garbage = garbage_among(&core, cached.await).await;
+    }
+}
+
+/// The objects of a group that does not answer are asked about again in the next round.
+async fn garbage_among(core: &Core, objects: BTreeSet<u128>) -> BTreeSet<u128> {
+    let mut groups = BTreeMap::<u32, Vec<_>>::new();
+    objects.into_iter().for_each(|id| groups.entry(core.group_of(object_maker(id).0)).or_default().push(id));
+    let ask = async |(group, objects)| match core.query(group, Query::Garbage(objects)).await {
+        Ok(Answer::Garbage(objects)) => objects,
+        _ => Vec::new(),
+    };
+    join_all(groups.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
