@@ -48,6 +48,8 @@ const FLOODING: Duration = Duration::from_secs(1);
 const REFUSING_SHARE: u32 = 10;
 const LONGEST_LINGER: Duration = Duration::from_secs(2);
 const MOST_LINGERING: usize = 2048;
+/// Refusals that are being held back are slow whatever they get, so they get so many times less.
+const HELD_BACK_SPARING: u32 = 3;
 /// What a refusal costs a node, sockets included: by the usual way, and by the shortest.
 const USUAL_REFUSAL: Duration = Duration::from_micros(50);
 pub(crate) const CHEAP_REFUSAL: Duration = Duration::from_micros(18);
@@ -153,8 +155,9 @@ impl Control {
         if self.due_back.get(&team).is_none_or(|due| *due < now + FLOODING) {
             return Duration::ZERO;
         }
-        let book = |next: &mut Instant, spacing| {
-            *next = ((*next).max(now) + spacing).min(now + REFUSAL_BURST + LONGEST_LINGER);
+        let book = |next: &mut Instant, spacing: Duration| {
+            let sparing = if *next > now + REFUSAL_BURST { HELD_BACK_SPARING } else { 1 };
+            *next = ((*next).max(now) + spacing * sparing).min(now + REFUSAL_BURST + LONGEST_LINGER);
             (*next - now).saturating_sub(REFUSAL_BURST)
         };
         let spacing = |cost| cost * REFUSING_SHARE / self.shape.cores as u32;

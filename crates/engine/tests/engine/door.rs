@@ -147,6 +147,30 @@ async fn only_a_storm_of_refusals_is_slowed_down() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refusals_that_were_held_back_stay_so_until_they_are_far_fewer() {
+    let (engine, mut inside) = (engine(limits()), Vec::new());
+    while let Ok(work) = engine.admit(1, Class::Search).await {
+        inside.push(work);
+    }
+    let mut waiting = tokio::task::JoinSet::new();
+    // Two cores give a team 4 refusals a millisecond at once, and a third as many when held back.
+    for (each_ms, held) in [(3, false), (8, true), (3, true), (1, false)] {
+        let mut last = None;
+        for _ in 0..10_000 {
+            for _ in 0..each_ms {
+                let engine = engine.clone();
+                match engine.refusal(1, false) {
+                    Some((_, linger)) => last = Some(linger),
+                    None => _ = waiting.spawn(async move { engine.admit(1, Class::Search).await.is_ok() }),
+                }
+            }
+            tokio::time::advance(ms(1)).await;
+        }
+        assert_eq!(last.map(|linger| !linger.is_zero()), Some(held), "{each_ms} a millisecond");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_team_is_held_back_sooner_than_a_crowd_and_however_many_wait() {
     for (teams, held) in [(40, false), (1, true)] {
         let (engine, mut inside) = (engine(limits()), Vec::new());
