@@ -146,9 +146,13 @@ impl Engine {
         Account::new(class, team, self.next_number())
     }
 
+    fn refused(&self) {
+        self.0.pool.iter().for_each(|pool| pool.refused());
+    }
+
     async fn pass(&self, door: &Arc<Door>, team: u32, class: Class) -> Result<Work, Overloaded> {
         let account = self.account(team, class);
-        let place = door.admit(&account).await?;
+        let place = door.admit(&account).await.inspect_err(|_| self.refused())?;
         Ok(Work::new(self.clone(), account, Some(place)))
     }
 
@@ -180,7 +184,7 @@ impl Engine {
     /// a caller whose refusals are cheap, and who holds each back itself for the time given.
     pub fn refusal(&self, team: u32, scan: bool) -> Option<(Overloaded, Duration)> {
         let (door, account) = (if scan { &self.0.scans } else { &self.0.searches }, self.account(team, Class::Search));
-        door.is_closed_to(&account).then(|| door.refuse(&account, CHEAP_REFUSAL))
+        door.is_closed_to(&account).then(|| door.refuse(&account, CHEAP_REFUSAL)).inspect(|_| self.refused())
     }
 
     /// An account that passes no door: for upkeep, and for parts of a request that another node admitted.

@@ -16,6 +16,7 @@ mod metrics;
 mod page;
 mod pool;
 mod read;
+mod restraint;
 mod shares;
 mod store;
 mod work;

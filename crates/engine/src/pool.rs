@@ -7,6 +7,8 @@
 //!
 //! In a crowd of teams, one team's share is too thin for a costly request to finish before it is overdue, and all that
 //! it was given would be wasted. So then every other turn goes to the oldest request, once that is old.
+//!
+//! A flood is also [made to rest](crate::restraint) while it delays other teams outside the pool.
 
 use std::{
     cell::Cell,
@@ -25,6 +27,7 @@ use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
     fair::{Class, FairQueue, Ticket},
+    restraint::Restraint,
 };
 
 /// A task that keeps waking itself is polled again for this long before it goes back to the queue.
@@ -63,6 +66,7 @@ struct State {
     by_age: BTreeSet<(Instant, Ticket)>,
     /// Whether the last turn went to the oldest.
     oldest_went: bool,
+    restraint: Restraint,
     cores: usize,
     running: usize,
     waited: Duration,
@@ -83,20 +87,29 @@ impl State {
         self.queue.teams_waiting(Class::Search) + self.queue.teams_waiting(Class::Ingest) > self.cores + CROWD
     }
 
+    /// Whether express threads serve it when it is behind. Upkeep's slices are long, and nobody waits for them.
+    fn may_hurry(&self, class: Class, team: u32) -> bool {
+        class != Class::Upkeep && !self.restraint.is_flood(class, team)
+    }
+
     /// The next job for a kind of thread, and whether its turn is one of its team's.
-    fn pop(&mut self, kind: Kind) -> Option<(Job, bool)> {
+    fn pop(&mut self, kind: Kind, now: Instant) -> Option<(Job, bool)> {
         let crowded = self.is_crowded();
         // Most teams of a crowd are behind, and express threads would starve the others and delay the sockets.
         if crowded && kind == Kind::Express {
             return None;
         }
-        let oldest = self.by_age.first().filter(|(arrived, _)| crowded && !self.oldest_went && arrived.elapsed() > OLD);
+        let oldest = self.by_age.first().filter(|(arrived, _)| crowded && !self.oldest_went && now - *arrived > OLD);
         let (job, ticket, in_turn) = match oldest {
             Some(&(_, ticket)) => (self.queue.withdraw(ticket)?, ticket, false),
             None => {
                 let ticket = match kind {
-                    Kind::Bulk => self.queue.heads().next()?.0,
-                    Kind::Express => self.queue.head_behind()?,
+                    Kind::Bulk => {
+                        let resting = self.restraint.resumes(now).is_some();
+                        let rests = |next: &Ticket| resting && self.restraint.is_flood(next.class, next.team);
+                        self.queue.heads().find(|(next, _)| !rests(next))?.0
+                    }
+                    Kind::Express => self.queue.head_behind(|class, team| self.may_hurry(class, team))?,
                 };
                 (self.queue.take(ticket)?, ticket, true)
             }
@@ -124,7 +137,9 @@ impl Pool {
     pub fn new(cores: usize, runtime: &Handle) -> io::Result<Self> {
         let queue = FairQueue::new(HEAD_START.as_nanos());
         let (by_age, waited, spent) = Default::default();
-        let state = State { queue, by_age, oldest_went: false, cores, running: 0, waited, spent, closed: false };
+        let restraint = Restraint::new(cores, Instant::now());
+        let state =
+            State { queue, by_age, oldest_went: false, restraint, cores, running: 0, waited, spent, closed: false };
         let pool = Self {
             shared: Arc::new(Shared {
                 state: Mutex::new(state),
@@ -176,6 +191,16 @@ impl Pool {
         self.shared.state.lock().queue.len_of(class, team) > LONG_QUEUE * self.cores
     }
 
+    /// Notes that a door has refused a request.
+    pub fn refused(&self) {
+        self.shared.state.lock().restraint.refused = true;
+    }
+
+    /// How long floods have been made to rest.
+    pub fn rested(&self) -> Duration {
+        self.shared.state.lock().restraint.rested
+    }
+
     /// The pool's use now, and the CPU time that each class has had.
     pub fn usage(&self) -> (Usage, [Duration; 3]) {
         let state = self.shared.state.lock();
@@ -209,14 +234,15 @@ impl Shared {
             return;
         }
         state.push(job);
-        let behind = state.queue.is_behind(account.class, account.team) && !state.is_crowded();
+        let (class, team) = (account.class, account.team);
+        let behind = state.queue.is_behind(class, team) && state.may_hurry(class, team) && !state.is_crowded();
         drop(state);
         if !(behind && self.idle[Kind::Express as usize].notify_one()) {
             self.idle[Kind::Bulk as usize].notify_one();
         }
     }
 
-    fn serve(&self, kind: Kind) {
+    fn serve(self: &Arc<Self>, kind: Kind) {
         if kind == Kind::Bulk {
             lower_priority();
         }
@@ -224,7 +250,7 @@ impl Shared {
             let account = job.waiting.account.clone();
             let served = account.enter(Phase::Served);
             drop(job.waiting);
-            let before = thread_cpu();
+            let (start, before) = (Instant::now(), thread_cpu());
             let awake = run_slice(job.task).map(|task| Job::new(task, &account));
             let cpu = thread_cpu().saturating_sub(before);
             account.spend_cpu(cpu);
@@ -243,26 +269,40 @@ impl Shared {
             if let Some(job) = awake {
                 state.push(job);
             }
+            let now = Instant::now();
+            if state.restraint.served(account.class, account.team, (now - start, cpu), now) {
+                drop(state);
+                tokio::spawn(self.clone().probe(now));
+            }
         }
+    }
+
+    async fn probe(self: Arc<Self>, sent: Instant) {
+        // A new task may jump the runtime's queue. One that yields has to wait for all of it.
+        tokio::task::yield_now().await;
+        let lag = sent.elapsed();
+        self.state.lock().restraint.probed(lag);
     }
 
     fn next(&self, kind: Kind) -> Option<(Job, bool)> {
         let mut state = self.state.lock();
         loop {
-            let job = state.pop(kind);
+            let now = Instant::now();
+            let job = state.pop(kind, now);
             // An express thread may leave behind the task that it was woken for, or that it has just put back.
             if kind == Kind::Express && state.queue.len() > 0 {
                 self.idle[Kind::Bulk as usize].notify_one();
             }
             if let Some((job, in_turn)) = job {
                 state.running += 1;
-                state.waited += job.since.elapsed();
+                state.waited += now - job.since;
                 return Some((job, in_turn));
             }
-            if state.closed {
-                return None;
+            match state.restraint.resumes(now).filter(|_| kind == Kind::Bulk && state.queue.len() > 0) {
+                Some(until) => _ = self.idle[kind as usize].wait_until(&mut state, until.into_std()),
+                None if state.closed => return None,
+                None => self.idle[kind as usize].wait(&mut state),
             }
-            self.idle[kind as usize].wait(&mut state);
         }
     }
 }

@@ -54,8 +54,8 @@ pub(crate) struct Flow {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
     number: u64,
-    class: Class,
-    team: u32,
+    pub class: Class,
+    pub team: u32,
     work: u64,
 }
 
@@ -201,10 +201,10 @@ impl<T> FairQueue<T> {
         lane.served < self.clock || lane.teams.get(&team).is_none_or(|team| team.served < lane.clock)
     }
 
-    /// The next item of a team that [is behind](Self::is_behind).
-    pub fn head_behind(&self) -> Option<Ticket> {
+    /// The next item of a team that [is behind](Self::is_behind), among those that are `wanted`.
+    pub fn head_behind(&self, wanted: impl Fn(Class, u32) -> bool) -> Option<Ticket> {
         self.classes().into_iter().find_map(|class| {
-            let &(_, team) = self.lanes[class as usize].waiting.first()?;
+            let &(_, team) = self.lanes[class as usize].waiting.iter().find(|(_, team)| wanted(class, *team))?;
             self.is_behind(class, team).then(|| self.head(class, team))?.map(|(ticket, _)| ticket)
         })
     }

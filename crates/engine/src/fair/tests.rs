@@ -61,9 +61,9 @@ fn a_newcomer_goes_first_for_its_credit_and_no_longer() {
     let (flood, quiet) = (flow(Class::Search, 1, 1, 0), flow(Class::Search, 2, 2, 0));
     (0..2000).for_each(|_| _ = queue.push(flood, (flood, 10)));
     (0..1000).for_each(|_| _ = serve(&mut queue));
-    assert!(queue.head_behind().is_none());
+    assert!(queue.head_behind(|_, _| true).is_none());
     (0..1000).for_each(|_| _ = queue.push(quiet, (quiet, 10)));
-    assert_eq!(queue.head_behind().unwrap().team, 2);
+    assert_eq!(queue.head_behind(|_, _| true).unwrap().team, 2);
     let order: Vec<u32> = (0..10).map(|_| serve(&mut queue).0.team).collect();
     assert_eq!(order, [2, 2, 2, 2, 2, 2, 1, 2, 1, 2]);
 }

@@ -13,6 +13,7 @@ mod store;
 use std::sync::Arc;
 
 use object_store::memory::InMemory;
+use prometheus_client::{encoding::text::encode, registry::Registry};
 use tidewrack_engine::{Class, Engine, Limits, Store};
 
 const MIB: usize = 1 << 20;
@@ -37,4 +38,11 @@ async fn upload(engine: &Engine, id: u128, len: usize) -> Vec<u8> {
     }
     assert_eq!(upload.finish().await, Ok(len as u64));
     bytes
+}
+
+fn metric(engine: &Engine, name: &str) -> f64 {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    engine.register(&mut registry);
+    encode(&mut text, &registry).unwrap();
+    text.lines().find_map(|line| line.strip_prefix("tidewrack_")?.strip_prefix(name)?.trim().parse().ok()).expect(name)
 }

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use prometheus_client::{encoding::text::encode, registry::Registry};
 use tidewrack_engine::{Class, Limits};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{MIB, engine, limits};
+use crate::{MIB, engine, limits, metric};
 
 #[tokio::test]
 async fn shares_fit_the_largest_request_and_leave_slack() {
@@ -96,11 +95,8 @@ async fn a_request_waits_under_two_seconds_in_all_but_upkeep_waits_on() {
     let _held = upkeep.reserve(usize::MAX).await.unwrap();
     assert!(timeout(Duration::from_secs(3600), upkeep.reserve(MIB)).await.is_err());
 
-    let (mut registry, mut text) = (Registry::default(), String::new());
-    engine.register(&mut registry);
-    encode(&mut text, &registry).unwrap();
-    assert!(text.contains("tidewrack_overdue_refusals_total{class=\"ingest\"} 1"), "{text}");
-    assert!(text.contains("budget_waiting{budget=\"upkeep_bytes\"} 0"), "{text}");
+    assert_eq!(metric(&engine, r#"overdue_refusals_total{class="ingest"}"#), 1.0);
+    assert_eq!(metric(&engine, r#"budget_waiting{budget="upkeep_bytes"}"#), 0.0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -120,14 +116,10 @@ async fn a_waiter_that_leaves_takes_nothing_and_blocks_nobody() {
 
 #[tokio::test]
 async fn the_cache_gives_way_to_an_overdraft_while_it_lasts() {
-    let (engine, mut registry) = (engine(limits()), Registry::default());
-    engine.register(&mut registry);
+    let engine = engine(limits());
     let [usual, less, again] = [0, 100 * MIB, 0].map(|overdraft| {
         engine.set_overdraft(overdraft);
-        let mut text = String::new();
-        encode(&mut text, &registry).unwrap();
-        let limit = text.lines().find_map(|line| line.strip_prefix("tidewrack_cache_limit_bytes{cache=\"memory\"} "));
-        limit.unwrap().parse::<f64>().unwrap() as usize
+        metric(&engine, r#"cache_limit_bytes{cache="memory"}"#) as usize
     });
     assert_eq!((usual - less, again), (100 * MIB, usual));
 }

@@ -6,14 +6,14 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{FutureExt, future::join_all};
 use tidewrack_engine::{Class, Engine, Limits};
 use tokio::{sync::oneshot, task::JoinSet};
 
-use crate::{engine, limits};
+use crate::{engine, limits, metric};
 
 fn threaded() -> Engine {
     engine(Limits { inline: false, cores: 1, ..limits() })
@@ -87,6 +87,31 @@ async fn a_team_with_one_task_gets_as_much_as_one_with_two_hundred() {
     };
     // In order of arrival the flood would get 200 steps for each of ours.
     assert!(engine.work(2, Class::Search).run(counted).await < 10 * 20_000);
+}
+
+#[tokio::test]
+async fn a_flood_rests_while_the_runtime_is_late_and_goes_on_after_each_rest() {
+    let (engine, steps, start) = (threaded(), Arc::new(AtomicU64::new(0)), Instant::now());
+    let (work, counted) = (engine.work(1, Class::Search), steps.clone());
+    let flood = tokio::spawn(async move { work.run(compute(u64::MAX, counted)).await });
+    let be_late = async || {
+        assert!(start.elapsed() < Duration::from_secs(120), "the flood took no rest, or never woke from one");
+        std::thread::sleep(Duration::from_millis(2));
+        tokio::task::yield_now().await;
+    };
+    let rested = || metric(&engine, r#"flood_rest_seconds_total{budget="cpu_threads"}"#);
+    while rested() == 0.0 {
+        engine.work(2, Class::Search).run(async {}).await;
+        for _ in 0..100 {
+            be_late().await;
+        }
+    }
+    // Nothing else is queued from here on, so only the end of a rest can wake the pool.
+    let (rested_before, steps_before) = (rested(), steps.load(Relaxed));
+    while rested() < rested_before + 0.01 || steps.load(Relaxed) == steps_before {
+        be_late().await;
+    }
+    flood.abort();
 }
 
 #[tokio::test(flavor = "multi_thread")]

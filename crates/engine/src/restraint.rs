@@ -1,0 +1,239 @@
+//! Slows a flood while it delays the threads that serve every team's sockets.
+//!
+//! The pool is fair, but a search also crosses the runtime about ten times, and that serves in order of arrival. A flood
+//! gives it work in step with what the pool gets done, and leaves the kernel no idle core to wake it on. So while other
+//! teams search and the runtime is late, the flood rests between its slices. The door sees that as queueing.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::{Map, fair::Class};
+
+const WINDOW: Duration = Duration::from_millis(250);
+/// The pool is flooded once a few sources have dominated it for this long, which outlasts an incident's burst.
+const LASTING: Duration = Duration::from_secs(4);
+/// Time counts for so much more while requests are refused, which a burst's are not.
+const WITH_REFUSALS: u32 = 8;
+/// A team that has searched this lately is likely to do so again.
+const LATELY: Duration = Duration::from_secs(10);
+const PROBE_EVERY: Duration = Duration::from_millis(2);
+/// The runtime is late if a task takes longer than this to get two turns. The steps aim at one probe in six.
+const LATE: Duration = Duration::from_micros(400);
+const STEP_UP: f64 = 0.015;
+const STEP_DOWN: f64 = 0.003;
+/// The longest rest for each unit of CPU. The runtime may be late for reasons that no rest can cure.
+const MOST_REST: f64 = 2.0;
+/// Shorter rests are saved up.
+const SHORTEST_REST: Duration = Duration::from_micros(500);
+
+/// A team's searches, or its ingest with the sealing and merging that follow.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Source {
+    team: u32,
+    searches: bool,
+}
+
+impl Source {
+    fn of(class: Class, team: u32) -> Self {
+        Self { team, searches: class == Class::Search }
+    }
+}
+
+/// Decides who rests and for how long. It has no clock or thread of its own.
+pub(crate) struct Restraint {
+    cores: u32,
+    window_start: Instant,
+    /// How long each source has kept a thread in this window.
+    kept: Map<Source, Duration>,
+    /// Whether a door has refused anyone in this window.
+    pub refused: bool,
+    /// When each team last searched.
+    searched: Map<u32, Instant>,
+    /// By how much time the dominated windows lead the others.
+    lead: Duration,
+    /// Empty unless the pool is flooded, and there is another team to spare.
+    floods: Vec<Source>,
+    next_probe: Instant,
+    /// The rest for each unit of CPU.
+    ratio: f64,
+    owed: Duration,
+    resume: Instant,
+    /// The sum of all rests.
+    pub rested: Duration,
+}
+
+impl Restraint {
+    pub fn new(cores: usize, now: Instant) -> Self {
+        Self {
+            cores: cores as u32,
+            window_start: now,
+            kept: Map::default(),
+            refused: false,
+            searched: Map::default(),
+            lead: Duration::ZERO,
+            floods: Vec::new(),
+            next_probe: now,
+            ratio: 0.0,
+            owed: Duration::ZERO,
+            resume: now,
+            rested: Duration::ZERO,
+        }
+    }
+
+    /// Notes a slice that kept a thread for `wall`, and used `cpu`. Returns whether to [probe](Self::probed) the runtime.
+    pub fn served(&mut self, class: Class, team: u32, (wall, cpu): (Duration, Duration), now: Instant) -> bool {
+        let source = Source::of(class, team);
+        // A merge alone is no flood.
+        if class != Class::Upkeep || self.kept.contains_key(&source) {
+            *self.kept.entry(source).or_default() += wall;
+        }
+        if now - self.window_start >= WINDOW {
+            self.end_window(now);
+        }
+        if !self.is_flood(class, team) {
+            return false;
+        }
+        self.owed += cpu.mul_f64(self.ratio) / self.cores;
+        if self.owed >= SHORTEST_REST {
+            self.rested += self.owed;
+            self.resume = self.resume.max(now) + std::mem::take(&mut self.owed);
+        }
+        let due = now >= self.next_probe;
+        if due {
+            self.next_probe = now + PROBE_EVERY;
+        }
+        due
+    }
+
+    /// Learns how long a task took to get two turns on the runtime.
+    pub fn probed(&mut self, lag: Duration) {
+        self.ratio = (self.ratio + if lag > LATE { STEP_UP } else { -STEP_DOWN }).clamp(0.0, MOST_REST);
+    }
+
+    pub fn is_flood(&self, class: Class, team: u32) -> bool {
+        self.floods.contains(&Source::of(class, team))
+    }
+
+    /// When the floods' rest ends, if they are resting.
+    pub fn resumes(&self, now: Instant) -> Option<Instant> {
+        Some(self.resume).filter(|resume| now < *resume)
+    }
+
+    /// Sources that each had a quarter of a window dominate it if together they had two thirds of it, and a third of
+    /// what the pool could have given.
+    fn end_window(&mut self, now: Instant) {
+        let length = now - std::mem::replace(&mut self.window_start, now);
+        let weight = if std::mem::take(&mut self.refused) { WITH_REFUSALS } else { 1 };
+        self.searched.extend(self.kept.keys().filter(|source| source.searches).map(|source| (source.team, now)));
+        self.searched.retain(|_, at| now - *at < LATELY);
+        let all: Duration = self.kept.values().sum();
+        let (loud, kept): (Vec<Source>, Vec<Duration>) = self.kept.drain().filter(|(_, kept)| *kept * 4 > all).unzip();
+        let theirs: Duration = kept.into_iter().sum();
+        if theirs * 3 > all * 2 && theirs.mul_f64(1.0 + self.ratio) * 3 > length * self.cores {
+            // Ingest comes in waves, so a flood is remembered through a lull.
+            self.lead = (self.lead + length * weight).min(LASTING * 3 / 2);
+            self.floods = loud;
+        } else {
+            self.lead = self.lead.saturating_sub(length);
+        }
+        let is_other = |team: &u32| self.floods.iter().all(|flood| flood.team != *team);
+        if self.lead < LASTING || !self.searched.keys().any(is_other) {
+            self.floods.clear();
+            (self.ratio, self.resume) = (0.0, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLICE: Duration = Duration::from_millis(1);
+    const SECOND: Duration = Duration::from_secs(1);
+    const SEARCHES: (Class, u32) = (Class::Search, 1);
+    const INGEST: (Class, u32) = (Class::Ingest, 1);
+
+    /// One thread, on which team 9 may search ten times a second.
+    struct Bench {
+        restraint: Restraint,
+        now: Instant,
+        lag: Duration,
+        others: bool,
+        refusals: bool,
+    }
+
+    impl Bench {
+        fn new() -> Bench {
+            let now = Instant::now();
+            Bench { restraint: Restraint::new(1, now), now, lag: LATE * 2, others: true, refusals: true }
+        }
+
+        /// Has the sources take turns for a while, and returns the share of it in which they ran.
+        fn run(&mut self, sources: &[(Class, u32)], time: Duration) -> f64 {
+            let (end, mut slices) = (self.now + time, 0);
+            while self.now < end {
+                if self.others && slices % 100 == 0 {
+                    self.restraint.served(Class::Search, 9, (SLICE / 10, SLICE / 10), self.now);
+                }
+                self.restraint.refused |= self.refusals;
+                self.now = self.restraint.resumes(self.now).unwrap_or(self.now) + SLICE;
+                let (class, team) = sources[slices as usize % sources.len()];
+                if self.restraint.served(class, team, (SLICE, SLICE), self.now) {
+                    self.restraint.probed(self.lag);
+                }
+                slices += 1;
+            }
+            (SLICE * slices).div_duration_f64(time)
+        }
+    }
+
+    #[test]
+    fn a_flood_rests_while_the_runtime_is_late_but_keeps_a_third() {
+        for sources in [&[SEARCHES][..], &[INGEST, (Class::Upkeep, 1)], &[SEARCHES, INGEST, (Class::Search, 2)]] {
+            let mut bench = Bench::new();
+            bench.run(sources, 2 * SECOND);
+            assert!((0.32..0.35).contains(&bench.run(sources, SECOND)), "{sources:?}");
+            assert!(!bench.restraint.is_flood(Class::Search, 9));
+            bench.lag = LATE / 2;
+            bench.run(sources, 3 * SECOND);
+            assert_eq!(bench.run(sources, SECOND), 1.0);
+        }
+    }
+
+    #[test]
+    fn a_teams_ingest_does_not_make_its_searches_rest() {
+        let mut bench = Bench::new();
+        bench.run(&[INGEST], 2 * SECOND);
+        assert_eq!([INGEST, SEARCHES].map(|(class, team)| bench.restraint.is_flood(class, team)), [true, false]);
+    }
+
+    #[test]
+    fn a_lone_team_a_crowd_and_a_merge_never_rest() {
+        assert_eq!(Bench { others: false, ..Bench::new() }.run(&[SEARCHES, INGEST], 20 * SECOND), 1.0);
+        assert_eq!(Bench::new().run(&[1, 2, 3, 4, 5].map(|team| (Class::Search, team)), 20 * SECOND), 1.0);
+        assert_eq!(Bench::new().run(&[(Class::Upkeep, 1)], 20 * SECOND), 1.0);
+    }
+
+    #[test]
+    fn a_burst_that_is_not_refused_rests_only_if_it_lasts() {
+        let mut bench = Bench { refusals: false, ..Bench::new() };
+        assert_eq!(bench.run(&[SEARCHES], 3 * SECOND), 1.0);
+        bench.run(&[SEARCHES], 3 * SECOND);
+        assert!(bench.run(&[SEARCHES], SECOND) < 0.35);
+    }
+
+    #[test]
+    fn a_flood_is_free_again_once_the_others_or_its_load_have_gone() {
+        let mut bench = Bench::new();
+        bench.run(&[SEARCHES], 2 * SECOND);
+        bench.others = false;
+        bench.run(&[SEARCHES], LATELY + SECOND);
+        assert_eq!(bench.run(&[SEARCHES], SECOND), 1.0);
+
+        (bench.others, bench.refusals) = (true, false);
+        assert!(bench.run(&[SEARCHES], 2 * SECOND) < 0.9);
+        bench.now += 10 * SECOND;
+        assert_eq!(bench.run(&[SEARCHES], 3 * SECOND), 1.0);
+    }
+}
