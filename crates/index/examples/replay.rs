@@ -1,12 +1,13 @@
 //! Replays searches against one large segment, on one thread and with the store in memory, and counts their rounds.
 //!
 //! ```text
-//! tidewrack-harness generate --size 11GB --out /dev/stdout | replay build FILE
-//! replay search FILE < SAMPLES
+//! tidewrack-harness export --size 5GB --teams 1 --out FOLDER
+//! replay build FILE [PAIR_BYTES] < FOLDER/*.spans
+//! replay search FILE < FOLDER/searches.jsonl
 //! ```
 //!
-//! `build` merges OTLP requests, each after its 4-byte big-endian length, into one segment. `search` takes the output of
-//! `tidewrack-harness burst --samples`, and repeats the searches of the largest team with their snippets.
+//! `build` merges OTLP requests, each after its 4-byte big-endian length, into one segment. `search` repeats the searches
+//! with their snippets, and checks their totals.
 
 #![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
 
@@ -23,8 +24,9 @@ use tidewrack_spans::{otlp, query::Query};
 
 const TAIL_TEXT: usize = 40 << 20;
 
-fn build(file: &str) {
-    let (shelf, keep, mut input) = (Shelf::default(), Keep::default(), BufReader::new(std::io::stdin().lock()));
+fn build(file: &str, pair_bytes: Option<usize>) {
+    let keep = Keep { pair_bytes, ..Keep::default() };
+    let (shelf, mut input) = (Shelf::default(), BufReader::new(std::io::stdin().lock()));
     let (mut tail, mut sealed, mut len) = (Tail::new(), Vec::new(), [0; 4]);
     let mut more = true;
     while more {
@@ -54,12 +56,16 @@ fn build(file: &str) {
     std::fs::write(format!("{file}.json"), serde_json::to_vec(&segment).unwrap()).unwrap();
 }
 
+fn visible() -> Visible {
+    Visible { snapshot: 1, ..Visible::default() }
+}
+
 /// The cost of a search and its snippets, and their CPU time in microseconds.
 fn cost(shelf: &Shelf, segment: &Segment, search: &Search, is_hot: bool) -> (Cost, u64) {
     shelf.cache_only(is_hot.then(|| (segment.object, segment.hot())));
     let (source, start) = (Source::Segment(segment), cpu_time());
     let ((), cost) = shelf.measure(async {
-        let found = source.search(shelf, search, &Visible { snapshot: 1, ..Visible::default() }).await.unwrap();
+        let found = source.search(shelf, search, &visible()).await.unwrap();
         let places: Vec<_> = found.hits.into_iter().map(|hit| hit.place).collect();
         source.snippets(shelf, &search.query, &places).await.unwrap();
     });
@@ -73,10 +79,11 @@ fn search(file: &str) {
     let mut kinds = BTreeMap::<String, Vec<Query>>::new();
     for line in std::io::stdin().lines() {
         let shot: serde_json::Value = serde_json::from_str(&line.unwrap()).unwrap();
-        if shot["sample"]["team"] == 0 {
-            let query = Query::parse(shot["search"]["q"].as_str().unwrap()).unwrap();
-            kinds.entry(shot["sample"]["label"].as_str().unwrap().into()).or_default().push(query);
-        }
+        let query = Query::parse(shot["search"]["q"].as_str().unwrap()).unwrap();
+        let count = Search { count: true, ..Search::new(query.clone(), 0) };
+        let total = shelf.run(Source::Segment(&segment).search(&shelf, &count, &visible())).unwrap().total;
+        assert!(shot["total"].as_u64().is_none_or(|expected| total == expected), "{query} has {total} matches");
+        kinds.entry(shot["kind"].as_str().unwrap().into()).or_default().push(query);
     }
     println!("searches by rounds (0, 1, 2, ...), then mean / p99 of requests, KB read, KB claimed and µs");
     for (name, limit, order, is_hot) in [
@@ -110,8 +117,10 @@ fn search(file: &str) {
 
 fn main() {
     match &std::env::args().collect::<Vec<_>>()[1..] {
-        [command, file] if command == "build" => build(file),
+        [command, file, rest @ ..] if command == "build" => {
+            build(file, rest.first().map(|bytes| bytes.parse().unwrap()))
+        }
         [command, file] if command == "search" => search(file),
-        _ => eprintln!("usage: replay build FILE < REQUESTS, or replay search FILE < SAMPLES"),
+        _ => eprintln!("usage: replay build FILE [PAIR_BYTES] < REQUESTS, or replay search FILE < SEARCHES"),
     }
 }

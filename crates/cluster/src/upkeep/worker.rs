@@ -214,6 +214,7 @@ impl Taken {
             retain_from: view.settings.retain_from,
             max_spans: self.core.upkeep.caps.spans,
             memory: self.core.upkeep.caps.memory,
+            pair_bytes: None,
         };
         (keep, unsealed.first().map_or(view.sequence, |first| first - 1))
     }

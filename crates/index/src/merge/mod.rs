@@ -4,12 +4,14 @@
 //!
 //! 1. [`census`]: the rows decide which copies stay, and their recipes which text is still used.
 //! 2. [`text`]: pieces are copied, newest input first, without the unused and without those already written. So the
-//!    newest rows use only the start of the stream, and a search for them can stop there.
+//!    newest rows use only the start of the stream, and a search for them can stop there. A large merge
+//!    collects [`pairs`] on the way.
 //! 3. [`terms`]: lists are merged, their positions moved by the [`remap`] that the text pass made.
 //! 4. [`tables`]: rows are merged, recipes moved, and the holders built from them.
 
 mod census;
 mod feed;
+mod pairs;
 mod remap;
 mod tables;
 mod terms;
@@ -21,6 +23,7 @@ use futures::future::try_join_all;
 
 use self::census::Census;
 use self::feed::Inputs;
+use self::pairs::Collector;
 use crate::budget::Claim;
 use crate::directory::{Detail, Keys};
 use crate::keep::Keeper;
@@ -77,11 +80,13 @@ impl Shares {
         let sum = |of: fn(&Segment) -> u64| inputs.iter().map(of).sum::<u64>() as usize;
         let largest_block = inputs.iter().map(|input| input.layout.largest_block as usize).max().unwrap_or(0);
         let pieces = sum(|input| input.layout.pieces.into());
-        // The table of written pieces is gone before the holders are built.
+        // The table of written pieces and the pairs are gone before the holders are built.
+        let footers = sum(|input| input.layout.footer_len.into());
+        let text_pass = text::memory(pieces) + pairs::memory(positions_at_most(inputs), footers, largest_block);
         let tables_pass = HolderWriter::MEMORY + 3 * sum(|input| input.layout.resident_len) / 2;
         let fixed = Tables::memory(sum(|input| input.object.len) as u64)
             + 4 * largest_block
-            + text::memory(pieces).max(tables_pass)
+            + text_pass.max(tables_pass)
             + remap::PIECE_MEMORY * pieces
             + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * sum(|input| input.spans.into());
         let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()))
@@ -142,11 +147,13 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
     writer.keys.limit(filter_detail(inputs, keep));
-    let (remaps, positions) = text::copy(&readers, &census.inputs, &mut writer).await?;
-    terms::merge(&readers, &remaps, positions, &mut writer).await?;
+    let pair_bytes = keep.pair_bytes.unwrap_or_else(|| pairs::budget(positions_at_most(inputs)));
+    let mut pairs = Collector::new(&readers.readers, pair_bytes).await;
+    let (remaps, positions) = text::copy(&readers, &census.inputs, pairs.as_mut(), &mut writer).await?;
+    terms::merge(&readers, &remaps, positions, pairs, &mut writer).await?;
     let rows = census.fingerprints.len() as u32;
     Fingerprint::write_all(census.fingerprints, &mut writer).await?;
     let (fields, origins) = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
-    written.segments.push((writer.finish(&fields, origins).await?, writer.write_filter().await?));
+    written.segments.push(writer.finish(&fields, origins).await?.write_filter().await?);
     Ok(written)
 }

@@ -7,8 +7,10 @@ use std::collections::binary_heap::PeekMut;
 use bytes::Bytes;
 
 use super::feed::{Feed, Inputs};
+use super::pairs::Collector;
 use super::remap::Remap;
 use crate::codec::{Cursor, corrupt};
+use crate::segment::pairs::is_pair;
 use crate::segment::{Entries, SegmentWriter, Table, TermWriter, decode_positions};
 use crate::term::Term;
 use crate::{Io, Output, Result};
@@ -40,8 +42,11 @@ impl<I: Io> Source<'_, I> {
         while self.positions.is_empty() && !entries.0.is_empty() {
             let (shared, rest, chunk) = entries.next_entry()?;
             self.term = self.term.with_suffix(shared, rest);
-            decode_positions(chunk, &mut self.positions)?;
-            self.remap.move_positions(&mut self.positions);
+            // The output has pairs of its own words.
+            if !is_pair(self.term.as_bytes()) {
+                decode_positions(chunk, &mut self.positions)?;
+                self.remap.move_positions(&mut self.positions);
+            }
         }
         self.used = self.block.len() - entries.0.0.len();
         Ok(!self.positions.is_empty())
@@ -53,8 +58,13 @@ pub(super) async fn merge<I: Io>(
     opened: &Inputs<'_, I>,
     remaps: &[Remap],
     positions: u32,
+    pairs: Option<Collector>,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<()> {
+    let mut terms = TermWriter::new(positions);
+    if let Some(pairs) = pairs {
+        pairs.write(&mut terms, writer).await?;
+    }
     let (mut sources, mut heap) = (Vec::new(), BinaryHeap::new());
     for (feed, remap) in opened.feeds(Table::Terms).await?.into_iter().zip(remaps) {
         let mut source =
@@ -64,7 +74,6 @@ pub(super) async fn merge<I: Io>(
         }
         sources.push(source);
     }
-    let mut terms = TermWriter::new(positions);
     while let Some(mut least) = heap.peek_mut() {
         let source = &mut sources[least.0.1];
         if !source.positions.is_sorted_by(|a, b| a < b) {

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::census::Kept;
 use super::feed::Inputs;
+use super::pairs::Collector;
 use super::remap::{Fate, Remap};
 use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
@@ -119,26 +120,39 @@ struct Read {
     context: Context,
     /// `None` if nothing uses it.
     identity: Option<Identity>,
+    /// Where its tokens are among the block's ranks.
+    ranks: Range<usize>,
 }
 
-struct Copier {
+struct Copier<'a> {
     text: TextWriter,
     seen: Seen,
     tokenizer: Tokenizer,
     digests: Vec<u32>,
+    pairs: Option<&'a mut Collector>,
+    /// If there are pairs, the rank of each token of the block.
+    ranks: Vec<u16>,
 }
 
 /// Writes the output's text. Returns where each input's positions went, and how many positions there are.
 pub(super) async fn copy<I: Io>(
     opened: &Inputs<'_, I>,
     kept: &[Kept],
+    pairs: Option<&mut Collector>,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<(Vec<Remap>, u32)> {
     let pieces: usize = opened.readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
     let young = HashMap::with_capacity_and_hasher(pieces.min(GENERATION), Default::default());
     let seed = foldhash::quality::RandomState::default().hash_one(0);
     let seen = Seen { young, old: HashMap::default(), seed, key: Vec::new() };
-    let mut copier = Copier { text: TextWriter::default(), seen, tokenizer: Tokenizer::new(), digests: Vec::new() };
+    let mut copier = Copier {
+        text: TextWriter::default(),
+        seen,
+        tokenizer: Tokenizer::new(),
+        digests: Vec::new(),
+        pairs,
+        ranks: Vec::new(),
+    };
     let (mut remaps, mut block) = (Vec::new(), TextBlock::default());
     for (feed, kept) in opened.feeds(Table::Text).await?.into_iter().zip(kept) {
         let mut feed = feed.in_turn();
@@ -159,7 +173,7 @@ pub(super) async fn copy<I: Io>(
     Ok((remaps, copier.text.position()))
 }
 
-impl Copier {
+impl Copier<'_> {
     fn copy_block(
         &mut self,
         input: &mut Input,
@@ -168,6 +182,7 @@ impl Copier {
         writer: &mut SegmentWriter<impl Output>,
     ) -> Result<()> {
         let pieces = block.pieces()?;
+        self.ranks.clear();
         let read = pieces.iter().map(|piece| self.read(input, piece, &mut writer.keys)).collect::<Result<Vec<_>>>()?;
         let is_repeat = |read: &Read| read.identity.is_some_and(|identity| self.seen.has(&identity));
         let repeats: usize =
@@ -175,7 +190,7 @@ impl Copier {
         let keeps_repeats = repeats <= block.len() / TOLERATED && read.iter().all(|read| read.identity.is_some());
 
         let (mut kept, mut position, mut is_intact) = (Vec::with_capacity(pieces.len()), self.text.position(), true);
-        for (piece, Read { stored, context, identity }) in pieces.iter().zip(&read) {
+        for (piece, Read { stored, context, identity, ranks }) in pieces.iter().zip(&read) {
             let lead = input.lead_for(piece, stored, context);
             let start = position + lead.positions();
             if start.saturating_add(piece.tokens) >= MAX_POSITIONS {
@@ -200,6 +215,7 @@ impl Copier {
                 is_intact &= lead.gap == stored.gap && lead.positions() == stored.positions();
                 position = start + piece.tokens.max(1);
                 input.kept_end = Some(piece.extent().end);
+                self.pairs.iter_mut().for_each(|pairs| pairs.add_piece(&lead, start, &self.ranks[ranks.clone()]));
                 kept.push((piece, lead));
             }
             input.position = piece.extent().end;
@@ -223,9 +239,14 @@ impl Copier {
             input.context = Context::default();
         }
         stored.words.as_slice().iter().for_each(|word| input.context.push(*word));
-        let (context, is_used) = (input.context, input.uses(piece));
+        let (context, is_used, first) = (input.context, input.uses(piece), self.ranks.len());
         self.read_tokens(piece, &mut input.context, is_used.then_some(keys))?;
-        Ok(Read { stored, context, identity: is_used.then(|| self.seen.identity(&context, piece)) })
+        Ok(Read {
+            stored,
+            context,
+            identity: is_used.then(|| self.seen.identity(&context, piece)),
+            ranks: first..self.ranks.len(),
+        })
     }
 
     /// Moves the context past a piece, and gives its tokens to `keys`.
@@ -235,7 +256,7 @@ impl Copier {
         if piece.tokens == 0 {
             return Ok(());
         }
-        let digests = &mut self.digests;
+        let (digests, ranks, pairs) = (&mut self.digests, &mut self.ranks, self.pairs.as_deref());
         digests.clear();
         digests.extend(context.as_slice().iter().map(Term::digest));
         let mut left = piece.tokens as usize;
@@ -245,7 +266,11 @@ impl Copier {
             #[inline(always)]
             |token| {
                 left = left.wrapping_sub(1);
-                digests.push(Keys::digest(token));
+                let digest = Keys::digest(token);
+                digests.push(digest);
+                if let Some(pairs) = pairs {
+                    ranks.push(pairs.rank(token, digest));
+                }
                 if left < CONTEXT {
                     context.push(Term::of_token(token.bytes));
                 }

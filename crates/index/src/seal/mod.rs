@@ -190,16 +190,16 @@ impl<'a> Sealer<'a> {
 
         let mut fields = NameList::default();
         self.fields.old.iter().for_each(|&field| fields.push(self.tail.fields.get(field)));
-        let segment = writer.finish(&fields, origins.len() as u32).await?;
-        writer.keys.limit(filter_detail(std::slice::from_ref(&segment), keep));
-        if writer.keys.has_runs() {
-            self.add_runs(&mut writer).await?;
+        let mut finished = writer.finish(&fields, origins.len() as u32).await?;
+        finished.keys.limit(filter_detail(std::slice::from_ref(&finished.segment), keep));
+        if finished.keys.has_runs() {
+            self.add_runs(&mut finished.keys).await;
         }
         self.placed.drain(..).for_each(|(piece, _)| self.starts[piece as usize] = UNPLACED);
         self.terms.drain(..).for_each(|term| self.counts[term as usize] = 0);
         self.origins.clear();
         self.fields.clear();
-        Ok((segment, writer.write_filter().await?))
+        finished.write_filter().await
     }
 
     /// The rows with each trace's together, oldest first. Traces that end last come first, as in a merge, so the
@@ -262,28 +262,27 @@ impl<'a> Sealer<'a> {
     }
 
     /// Gives the filter the runs of tokens.
-    async fn add_runs(&mut self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+    async fn add_runs(&mut self, keys: &mut Keys) {
         if self.digests.is_empty() {
             self.digests = digests(self.tail).await;
         }
-        let mut digests = Vec::new();
+        let (mut digests, mut pace) = (Vec::new(), Pace::default());
         for &(number, has_lead) in &self.placed {
             let (led, own) = self.terms_of(number, has_lead);
             if has_lead {
-                writer.keys.add_run(&digests);
+                keys.add_run(&digests);
                 digests.clear();
             }
             for terms in std::iter::once(led).chain(own) {
                 digests.extend(terms.iter().map(|&term| self.digests[term as usize]));
                 if digests.len() >= STEP / 4 {
-                    writer.keys.add_run(&digests);
+                    keys.add_run(&digests);
                     digests.drain(..digests.len() - CONTEXT);
                 }
-                writer.spent(10 + 10 * terms.len()).await?;
+                pace.spent(10 + 10 * terms.len()).await;
             }
         }
-        writer.keys.add_run(&digests);
-        Ok(())
+        keys.add_run(&digests);
     }
 
     async fn write_terms(&mut self, positions: u32, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {

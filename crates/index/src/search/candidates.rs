@@ -310,9 +310,9 @@ impl<'a> Sieve<'a> {
             keep_found(&mut self.agreeing, &found);
         } else {
             self.agreeing.resize(found.len(), (u16::MAX, u16::MAX));
-            let limit = probe.shift.unsigned_abs() as u16 - 1;
+            let limit = probe.furthest.unsigned_abs() as u16 - 1;
             for ((before, after), _) in self.agreeing.iter_mut().zip(found).filter(|(_, found)| !found) {
-                let side = if probe.shift < 0 { before } else { after };
+                let side = if probe.furthest < 0 { before } else { after };
                 *side = limit.min(*side);
             }
         }
@@ -337,7 +337,7 @@ impl<'a> Sieve<'a> {
     }
 
     fn finish(self) -> Candidates {
-        let is_whole = self.unread.is_empty() && self.phrase.probes.len() == self.phrase.terms.len();
+        let is_whole = self.unread.is_empty() && self.phrase.is_probed_whole();
         let proof = if is_whole { self.proof } else { Proof::Partial };
         if self.agreeing.is_empty() {
             return Candidates { whole: self.anchors, partial: Vec::new(), proof };

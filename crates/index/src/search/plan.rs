@@ -1,6 +1,6 @@
 //! A query, bound to one source's terms and fields.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use tidewrack_spans::query::{Phrase, Query};
 
@@ -56,7 +56,7 @@ pub(super) struct PhrasePlan {
     pub before: u32,
     /// How many stand after it.
     pub after: u32,
-    /// The window's tokens, rarest first, and then other tokens, rarest first.
+    /// The lists within the window, shortest first, and then those of other tokens, shortest first.
     pub probes: Vec<Probe>,
     /// By number, the fields that it may match in.
     pub fields: Option<Vec<bool>>,
@@ -64,32 +64,60 @@ pub(super) struct PhrasePlan {
     pub shown: Option<u32>,
 }
 
+/// The list of a token, or of it and the one before it.
 #[derive(Debug, Clone)]
 pub(super) struct Probe {
     pub list: List,
     /// Where the token stands from the anchor.
     pub shift: i32,
+    /// The same, but of the token before it if that is in the list and before the window. If the list lacks a position,
+    /// some token this far from the anchor or nearer disagrees.
+    pub furthest: i32,
+}
+
+/// The lists that a source has of one token of a phrase.
+#[derive(Debug, Clone)]
+pub(super) struct Lists {
+    pub word: List,
+    /// Of the token before it and itself.
+    pub pair: Option<List>,
+}
+
+/// The shortest list that vouches for a token, and the first and last token that it stands for.
+fn shortest(lists: &[Lists], at: usize) -> (&List, RangeInclusive<usize>) {
+    let ending_at = |end: usize| Some((lists.get(end)?.pair.as_ref()?, end.checked_sub(1)?..=end));
+    let pairs = [at, at + 1].into_iter().filter_map(ending_at);
+    pairs.min_by_key(|(list, _)| list.count).unwrap_or((&lists[at].word, at..=at))
 }
 
 impl PhrasePlan {
     /// The plan of the phrase whose tokens have these lists, in any field. `None` if there are none.
-    pub fn new(lists: &[List]) -> Option<PhrasePlan> {
+    pub fn new(lists: &[Lists]) -> Option<PhrasePlan> {
         let window = rarest_window(lists, CONTEXT + 1)?;
         let anchor = window.end - 1;
-        let mut chosen: Vec<(&List, i32)> = lists.iter().zip(-(anchor as i32)..).collect();
+        let probe = |at| {
+            let (list, tokens) = shortest(lists, at);
+            let [first, shift] = [tokens.start(), tokens.end()].map(|&at| at as i32 - anchor as i32);
+            Probe { list: list.clone(), shift, furthest: if *tokens.start() < window.start { first } else { shift } }
+        };
+        let mut probes: Vec<Probe> = (0..lists.len()).map(probe).collect();
         if lists.len() > SHORT_PHRASE {
             // A token that is far from the anchor is often in another run, where it says nothing.
-            let cost = |(list, shift): &(&List, i32)| list.count.ilog2() + shift.unsigned_abs().max(4).ilog2();
-            let mut others = chosen.split_off(window.end);
-            others.extend(chosen.drain(..window.start));
-            chosen.extend(others.into_iter().min_by_key(cost));
+            let cost = |probe: &Probe| probe.list.count.ilog2() + probe.shift.unsigned_abs().max(4).ilog2();
+            let mut others = probes.split_off(window.end);
+            others.extend(probes.drain(..window.start));
+            probes.extend(others.into_iter().min_by_key(cost));
         }
-        let mut probes: Vec<Probe> =
-            chosen.into_iter().map(|(list, shift)| Probe { list: list.clone(), shift }).collect();
-        probes.sort_by_key(|probe| (!probe.in_window(), probe.list.count));
+        probes.sort_by_key(|probe| (!probe.in_window(), probe.list.count, probe.shift));
+        probes.dedup_by_key(|probe| (probe.list.term, probe.shift));
         let (before, after) = (anchor as u32, (lists.len() - 1 - anchor) as u32);
-        let terms = lists.iter().map(|list| list.term).collect();
+        let terms = lists.iter().map(|lists| lists.word.term).collect();
         Some(PhrasePlan { terms, before, after, probes, fields: None, shown: None })
+    }
+
+    /// Whether its probes vouch for all its tokens.
+    pub fn is_probed_whole(&self) -> bool {
+        self.terms.len() <= SHORT_PHRASE
     }
 
     /// About how many positions are read to find it in the whole stream.
@@ -101,7 +129,7 @@ impl PhrasePlan {
 
 impl Probe {
     pub fn in_window(&self) -> bool {
-        (-(CONTEXT as i32)..=0).contains(&self.shift)
+        (-(CONTEXT as i32)..=0).contains(&self.furthest)
     }
 }
 
@@ -189,7 +217,7 @@ impl Plan {
             Node::Not(_) => ANY,
             Node::Leaf(leaf) => match &self.leaves[*leaf] {
                 Leaf::Phrase(phrase) => {
-                    let times = [32, 2].get(phrase.terms.len() - 1).filter(|_| phrase.fields.is_none());
+                    let times = [32, 2].get(phrase.probes.len() - 1).filter(|_| phrase.fields.is_none());
                     u64::from(phrase.probes[0].list.count) * times.unwrap_or(&1)
                 }
                 Leaf::Field(_) => ANY,
@@ -262,7 +290,9 @@ impl<R: Reader> Planner<'_, R> {
             return None;
         }
         let list = |token: &String| self.reader.list(Term::of_token(token.as_bytes()));
-        let lists: Vec<List> = phrase.tokens.iter().map(list).collect::<Option<_>>()?;
+        let words: Vec<List> = phrase.tokens.iter().map(list).collect::<Option<_>>()?;
+        let pair = |at: usize| self.reader.pair(&words[at.checked_sub(1)?], &words[at]);
+        let lists: Vec<_> = (0..words.len()).map(|at| Lists { word: words[at].clone(), pair: pair(at) }).collect();
         let shown = self.shown.iter().position(|&shown| std::ptr::eq(shown, phrase)).map(|index| index as u32);
         let plan = PhrasePlan { fields, shown, ..PhrasePlan::new(&lists)? };
         let anchor = plan.before as usize;
@@ -276,10 +306,10 @@ impl<R: Reader> Planner<'_, R> {
         let (mut parts, third) = (vec![whole], lists.len() / 3);
         for end in [0..third, lists.len() - third..lists.len()].into_iter().filter(|end| !end.contains(&anchor)) {
             let width = if self.guards == Guards::Strong { CONTEXT + 1 } else { 2 };
-            let guard = &lists[end.clone()][rarest_window(&lists[end], width)?];
+            let guard = PhrasePlan::new(&lists[end.clone()][rarest_window(&lists[end], width)?])?;
             self.is_weakly_guarded = self.guards == Guards::Cheap;
-            if self.guards == Guards::Strong || guard.iter().all(|list| list.count <= CHEAP_GUARD) {
-                parts.push(self.leaf(Leaf::Phrase(PhrasePlan::new(guard)?)));
+            if self.guards == Guards::Strong || guard.probes.iter().all(|probe| probe.list.count <= CHEAP_GUARD) {
+                parts.push(self.leaf(Leaf::Phrase(guard)));
             }
         }
         if self.guards == Guards::Strong {
@@ -292,11 +322,13 @@ impl<R: Reader> Planner<'_, R> {
     }
 }
 
-fn rarest_window(lists: &[List], width: usize) -> Option<Range<usize>> {
+fn rarest_window(lists: &[Lists], width: usize) -> Option<Range<usize>> {
     let width = width.min(lists.len()).max(1);
     // The rarest token bounds the work, so it counts most.
-    let commonness = |window: &[List]| {
-        let logs = window.iter().map(|list| list.count.ilog2());
+    let commonness = |window: &[Lists]| {
+        // Boilerplate has short lists of pairs too. A passage is told from it by its rare words.
+        let list = |at: usize| if lists.len() > SHORT_PHRASE { &window[at].word } else { shortest(window, at).0 };
+        let logs = (0..window.len()).map(|at| list(at).count.ilog2());
         logs.clone().sum::<u32>() + 4 * logs.min().unwrap_or(0)
     };
     let (first, _) = lists.windows(width).enumerate().min_by_key(|(_, window)| commonness(window))?;

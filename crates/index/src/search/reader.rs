@@ -109,6 +109,11 @@ pub(crate) trait Reader: Sync {
     /// `None` if the term is known to be absent.
     fn list(&self, term: Term) -> Option<List>;
 
+    /// The positions at which the term of one list follows that of another, if the source has a list of them.
+    fn pair(&self, _first: &List, _second: &List) -> Option<List> {
+        None
+    }
+
     /// The part of `anchors` in which a phrase's window may end, as far as that is known without a read. `window` has
     /// the list of each of its tokens, and where that stands from the anchor.
     fn narrow<'l>(&self, _window: impl Iterator<Item = (i32, &'l List)>, anchors: &[Range<u32>]) -> Vec<Range<u32>> {

@@ -87,13 +87,17 @@ pub(super) fn candidate_bytes(phrase: &PhrasePlan) -> usize {
 mod tests {
     use super::*;
     use crate::search::List;
+    use crate::search::plan::Lists;
     use crate::term::Term;
 
     const LENGTH: u32 = 1 << 29;
 
     /// A phrase of words with lists of these lengths.
     fn phrase(counts: &[u32]) -> PhrasePlan {
-        let list = |&count: &u32| List { term: Term::of_token(b"word"), count, at: (count, count) };
+        let list = |&count: &u32| Lists {
+            word: List { term: Term::of_token(b"word"), count, at: (count, count) },
+            pair: None,
+        };
         PhrasePlan::new(&counts.iter().map(list).collect::<Vec<_>>()).unwrap()
     }
 

@@ -1,7 +1,7 @@
 //! The footer: an index of every table's blocks, searched in place.
 //!
 //! ```text
-//! footer = version:u8  origins:varint  (offset:varint  grid)*tables  term keys:bytes
+//! footer = version:u8  origins:varint  (offset:varint  grid)*tables  term keys:bytes  [pairs]
 //! ```
 //!
 //! A table's grid has a row for each block: its key, where it ends, and two more numbers.
@@ -22,6 +22,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::grid::{Grid, partition_point, write_grid};
+use super::pairs::Pairs;
 use crate::Result;
 use crate::codec::{Cursor, MAX_RAW_BYTES, corrupt, put_bytes, put_varint};
 
@@ -85,6 +86,7 @@ pub(crate) struct Footer {
     pub origins: u32,
     tables: Vec<(u64, Grid<4>)>,
     term_keys: Range<usize>,
+    pub(super) pairs: Option<Pairs>,
     object_len: u64,
 }
 
@@ -99,11 +101,13 @@ impl Footer {
         for _ in 0..TABLES {
             tables.push((rest.u64()?, Grid::read(&bytes, &mut rest)?));
         }
-        let term_keys = bytes.len() - rest.bytes()?.len()..bytes.len();
+        let keys_len = rest.bytes()?.len();
+        let keys_end = bytes.len() - rest.0.len();
+        let pairs = (!rest.is_empty()).then(|| Pairs::read(&bytes, &mut rest)).transpose()?;
         if !rest.is_empty() {
             return Err(corrupt("a footer is too long"));
         }
-        Ok(Footer { bytes, origins, tables, term_keys, object_len })
+        Ok(Footer { bytes, origins, tables, term_keys: keys_end - keys_len..keys_end, pairs, object_len })
     }
 
     #[inline]

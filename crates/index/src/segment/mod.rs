@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cold   text          each distinct piece once, in zstd blocks          (text.rs)
-//!        terms         (term, positions), sorted                         (terms.rs)
+//!        terms         (term, positions), sorted               (terms.rs, pairs.rs)
 //!        fingerprints  of the spans' keys                                (identity.rs)
 //! hot    origins       their recipes                                     (recipes.rs)
 //!        rows          one for each copy of a span, in order of key      (rows.rs)
@@ -23,6 +23,7 @@ mod grid;
 mod holders;
 mod identity;
 mod open;
+pub(crate) mod pairs;
 mod reader;
 mod recipes;
 mod rows;

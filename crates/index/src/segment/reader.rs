@@ -236,6 +236,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.footer.list(term)
     }
 
+    fn pair(&self, first: &List, second: &List) -> Option<List> {
+        self.footer.pair(first, second, self.positions())
+    }
+
     async fn load(&self, wanted: &[(&List, Vec<Range<u32>>)], blocks: &mut Blocks<'_, I>) -> Result<()> {
         let mut numbers = Vec::new();
         for (list, ranges) in wanted {

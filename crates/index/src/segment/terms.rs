@@ -16,7 +16,7 @@ use std::ops::Range;
 use super::footer::Footer;
 use super::frame::{self, FRAME, Frame};
 use super::grid::partition_point;
-use super::{SegmentWriter, Table, Tables};
+use super::{SegmentWriter, Table, Tables, pairs};
 use crate::codec::{Cursor, put_varint};
 use crate::search::List;
 use crate::term::Term;
@@ -73,7 +73,9 @@ impl TermWriter {
         if *term != self.term {
             self.end_chunk(tables);
             (self.term, self.goes_on) = (*term, false);
-            writer.keys.add_term(term.as_bytes());
+            if !pairs::is_pair(term.as_bytes()) {
+                writer.keys.add_term(term.as_bytes());
+            }
         }
         while let Some((&position, rest)) = positions.split_first() {
             if self.first.is_none() {
@@ -240,6 +242,12 @@ pub(super) fn decode_term(block: &[u8], term: &Term, wanted: Option<&[u32]>, out
 impl Footer {
     /// The blocks that may hold a term, and a guess at the length of its list.
     pub(super) fn list(&self, term: Term) -> Option<List> {
+        // Of a list that hides in a block we know only that longer words are rarer.
+        self.list_or(term, 256 >> (term.as_bytes().len().min(12) / 2))
+    }
+
+    /// The same, with the caller's guess for a list that hides in a block.
+    pub(super) fn list_or(&self, term: Term, hidden: u64) -> Option<List> {
         let (index, bytes) = (self.index(Table::Terms), term.as_bytes());
         let last = partition_point(index.blocks(), |block| self.term_key(block) <= bytes).checked_sub(1)?;
         let is_listed = self.term_key(last) == bytes;
@@ -253,9 +261,16 @@ impl Footer {
             .ok()
             .zip(index.place(first).ok())
             .map_or(0, |(last, first)| last.end.saturating_sub(first.start));
-        // A position takes one or two bytes. Of a list that hides in a block we know only that longer words are rarer.
-        let count = if is_listed { 2 * len / 3 } else { 256 >> (bytes.len().min(12) / 2) };
+        // A position takes one or two bytes.
+        let count = if is_listed { 2 * len / 3 } else { hidden };
         Some(List { term, count: count.clamp(1, u32::MAX.into()) as u32, at: (first, last) })
+    }
+
+    /// The key and length of each block. A long list's blocks all have its term as their key.
+    pub fn term_blocks(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        let index = self.index(Table::Terms);
+        let len = move |block| index.place(block).map_or(0, |place| place.end - place.start);
+        (0..index.blocks()).map(move |block| (self.term_key(block), len(block)))
     }
 
     /// The blocks of a list that hold its positions in a range.

@@ -1,6 +1,7 @@
 //! Collects a segment's blocks, one table after another, and streams them out.
 
 use super::footer::{IndexRows, TABLES, Table, write_footer};
+use super::pairs::Pairs;
 use super::{Layout, Segment};
 use crate::budget::Pace;
 use crate::codec::compress;
@@ -21,6 +22,7 @@ pub(crate) struct Tables {
     sent: u64,
     indexes: [IndexRows; TABLES],
     pub(super) term_keys: Vec<u8>,
+    pub pairs: Option<Pairs>,
     /// The record so far.
     pub(super) segment: Segment,
     hot_at: Option<u64>,
@@ -90,6 +92,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             sent: 0,
             indexes: Default::default(),
             term_keys: Vec::new(),
+            pairs: None,
             segment: Segment::placeholder(Object { id: 0, len: 0 }),
             hot_at: None,
             nanos: 0,
@@ -114,8 +117,8 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         self.out.write(part.into()).await
     }
 
-    /// Ends the segment with its fields and footer. Only keys may be added after that.
-    pub async fn finish(&mut self, fields: &NameList, origins: u32) -> Result<Segment> {
+    /// Ends the segment with its fields and footer.
+    pub async fn finish(mut self, fields: &NameList, origins: u32) -> Result<Finished<'a, O>> {
         let mut names = Vec::new();
         fields.write(&mut names);
         fields.iter().for_each(|field| self.keys.add_field(field));
@@ -124,6 +127,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         tables.add_compressed(Table::Fields, 0, &names, None);
         let footer_at = tables.len();
         write_footer(origins, &tables.indexes, &tables.term_keys, &mut tables.pending);
+        tables.pairs.iter().for_each(|pairs| pairs.write(&mut tables.pending));
         tables.segment.layout = Layout {
             hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),
             footer_len: (tables.len() - footer_at) as u32,
@@ -133,11 +137,20 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             ..tables.segment.layout
         };
         self.send().await?;
-        Ok(Segment { object: self.out.finish().await?, ..self.tables.segment })
+        let segment = Segment { object: self.out.finish().await?, ..self.tables.segment };
+        Ok(Finished { segment, keys: self.keys, out: self.out })
     }
+}
 
-    /// Writes the finished segment's filter.
-    pub async fn write_filter(self) -> Result<Directory> {
-        self.keys.write(self.out).await
+/// A segment that is stored, and whose filter is still to be written to the same output.
+pub(crate) struct Finished<'a, O> {
+    pub segment: Segment,
+    pub keys: Keys,
+    out: &'a mut O,
+}
+
+impl<O: Output> Finished<'_, O> {
+    pub async fn write_filter(self) -> Result<(Segment, Directory)> {
+        Ok((self.segment, self.keys.write(self.out).await?))
     }
 }

@@ -6,6 +6,7 @@ mod corpus;
 mod corruption;
 mod exact;
 mod oracle;
+mod pairs;
 mod rounds;
 mod samples;
 mod shelf;

@@ -9,14 +9,18 @@ use tidewrack_index::{Keep, Mark, Search, Segment, Source, Tail, merge, seal};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
-use crate::corpus::{attribute, draft, json_array, spans, tail_of, text, with_resource};
+use crate::corpus::{attribute, draft, json_array, sealed, spans, tail_of, text, with_resource};
 use crate::oracle::{Copy, check, check_fields, everything, phrase};
+use crate::pairs::with_pairs;
 use crate::shelf::Shelf;
 
 const RECORDS: [&[u8]; 2] = [include_bytes!("../samples/v1-record-0"), include_bytes!("../samples/v1-record-1")];
 const SEGMENT: &[u8] = include_bytes!("../samples/v1-segment");
 /// The [`Segment`] as the ledger stores it.
 const SEGMENT_RECORD: &[u8] = include_bytes!("../samples/v1-segment-record");
+/// The same for a segment with lists of pairs.
+const PAIRS: &[u8] = include_bytes!("../samples/v1-pairs");
+const PAIRS_RECORD: &[u8] = include_bytes!("../samples/v1-pairs-record");
 
 /// They use every part of the formats: frames of positions and of text, leads, long tokens, each style of lifted string, numbers and bytes.
 fn batches() -> [Vec<Span>; 2] {
@@ -83,6 +87,24 @@ fn a_version_1_segment_opens_and_merges() {
     }
 }
 
+fn paired_batch() -> Vec<Span> {
+    let numbers =
+        |step: u64| (0..2000u64).map(|at| format!("{} ", (at + 2000 * step).pow(3) % 99_991 % 5)).collect::<String>();
+    spans((1..4).map(|start| draft(1, start, vec![text("note", numbers(start) + &format!("{start} end"))])).collect())
+}
+
+#[test]
+fn a_version_1_segment_with_pairs_opens() {
+    let (shelf, segment): (_, Segment) = (Shelf::default(), postcard::from_bytes(PAIRS_RECORD).unwrap());
+    shelf.put(segment.object.id, Bytes::from_static(PAIRS));
+    let copies: Vec<Copy> = paired_batch().iter().map(|span| Copy::new(span, 1)).collect();
+    let count = |number: u32| {
+        let search = Search { count: true, ..Search::new(phrase([number / 25, number / 5 % 5, number % 5]), 1) };
+        check(&shelf, Source::Segment(&segment), &copies, &search, &everything())
+    };
+    assert!((0..125).map(count).all(|matches| matches > 0));
+}
+
 #[test]
 fn todays_formats_have_the_version_of_the_samples() {
     let (shelf, batches) = (Shelf::default(), batches());
@@ -91,11 +113,15 @@ fn todays_formats_have_the_version_of_the_samples() {
     let bytes = shelf.bytes(segment.object);
     if let Some(folder) = std::env::var_os("TIDEWRACK_WRITE_SAMPLES") {
         let record = postcard::to_stdvec(&segment).unwrap();
+        let paired = with_pairs(&shelf, &[sealed(&shelf, paired_batch(), 1)], 1 << 20);
+        let (pairs, pairs_record) = (shelf.bytes(paired.object), postcard::to_stdvec(&paired).unwrap());
         let files = [
             ("record-0", &records[0][..]),
             ("record-1", &records[1]),
             ("segment", &bytes),
             ("segment-record", &record),
+            ("pairs", &pairs),
+            ("pairs-record", &pairs_record),
         ];
         for (name, bytes) in files {
             std::fs::write(std::path::Path::new(&folder).join(format!("v1-{name}")), bytes).unwrap();

@@ -1,0 +1,135 @@
+//! Segments with lists of pairs: they answer as the oracle does, and read less.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use tidewrack_index::{Keep, Search, Segment, Source, merge};
+use tidewrack_spans::otlp::Span;
+
+use crate::corpus::{draft, json_array, sealed, spans, text};
+use crate::exact::seeds;
+use crate::oracle::{Copy, check, everything, phrase};
+use crate::shelf::Shelf;
+
+/// Words under Zipf's law, so that some are heavy, some only ranked, and some neither.
+fn words(rng: &mut Rng, count: usize) -> String {
+    let word = |_| format!("w{} ", 600f64.powf(rng.f64()) as u32);
+    (0..count).map(word).collect()
+}
+
+/// Conversations of shared and new messages, some too short to be a context. Trace 0 is everywhere.
+fn batch(rng: &mut Rng, shared: &[String], first: u64) -> Vec<Span> {
+    let span = |start| {
+        let message = |_| match rng.u8(..4) {
+            0 => words(rng, 2000),
+            1 => words(rng, start as usize % 4) + &"-".repeat(200),
+            _ => shared[rng.usize(..shared.len())].clone(),
+        };
+        draft(start % 7, start, vec![text("input.value", json_array(&Vec::from_iter((0..8).map(message))))])
+    };
+    spans((first..first + 30).map(span).collect())
+}
+
+fn merged(shelf: &Shelf, inputs: &[Segment], keep: &Keep) -> Segment {
+    shelf.run(merge(shelf, inputs, keep, &mut shelf.output())).unwrap().segments.remove(0).0
+}
+
+pub fn with_pairs(shelf: &Shelf, inputs: &[Segment], bytes: usize) -> Segment {
+    merged(shelf, inputs, &Keep { pair_bytes: Some(bytes), ..Keep::default() })
+}
+
+#[test]
+fn phrases_match_the_oracle_under_any_budget_and_after_another_merge() {
+    for seed in seeds(0, 4) {
+        let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(seed));
+        let shared: Vec<String> = (0..20).map(|_| words(&mut rng, 60)).collect();
+        let batches = [0, 20, 40].map(|first| batch(&mut rng, &shared, 1 + 3 * first));
+        let inputs = batches.clone().map(|batch| sealed(&shelf, batch, 1));
+        let budget = [1 << 20, 200_000, 100_000, 40_000][seed as usize % 4];
+        let keep = Keep { deleted: vec![batches[0][0].key.trace], pair_bytes: Some(budget), ..Keep::default() };
+        let segment = merged(&shelf, &[with_pairs(&shelf, &inputs[..2], 1 << 20), inputs[2].clone()], &keep);
+
+        let all: Vec<Copy> = batches.iter().flatten().map(|span| Copy::new(span, 1)).collect();
+        let kept: Vec<Copy> = all.iter().filter_map(|copy| copy.kept(&keep)).collect();
+        let mut matched = 0;
+        for len in (2..=14).cycle().take(400) {
+            let value = all[rng.usize(..all.len())].values.iter().find(|value| value.field == "input.value").unwrap();
+            let tokens: Vec<&str> = value.spaced.split_whitespace().collect();
+            let Some(tokens) = rng.choice(tokens.windows(len)) else { continue };
+            let mut tokens = tokens.to_vec();
+            if rng.u8(..3) == 0 {
+                tokens[rng.usize(..len)] = ["w1", "w2", "w40", "w500"][rng.usize(..4)];
+            }
+            let search = Search { count: rng.bool(), ..Search::new(phrase(tokens), 3) };
+            matched += usize::from(check(&shelf, Source::Segment(&segment), &kept, &search, &everything()) > 0);
+        }
+        assert!((150..380).contains(&matched), "{matched}");
+    }
+}
+
+#[test]
+fn pairs_match_across_seams_only_where_pieces_are_neighbours() {
+    for seed in seeds(0, 6) {
+        let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(seed));
+        let mut some = |count: usize| Vec::from_iter((0..count).map(|_| ["a", "b", "c"][rng.usize(..3)]));
+        let messages: Vec<String> = (0..20).map(|at| some(at % 7).join(" ") + &"-".repeat(200)).collect();
+        // This makes the words frequent, and holds none of the pairs.
+        let filler: String = some(6000).iter().zip(0..).map(|(word, at)| format!("{word} {at} ")).collect();
+        let mut span = |start| {
+            let count = rng.usize(1..5);
+            let value = Vec::from_iter((0..count).map(|_| messages[rng.usize(..20)].clone()));
+            draft(start, start, vec![text("note", json_array(&value)), text("first", &value[0])])
+        };
+        let mut batches = [1, 51].map(|first| spans((first..first + 50).map(&mut span).collect())).to_vec();
+        batches.push(spans(vec![draft(0, 0, vec![text("filler", filler)])]));
+        let inputs: Vec<Segment> = batches.iter().map(|batch| sealed(&shelf, batch.clone(), 1)).collect();
+        let segment = with_pairs(&shelf, &inputs, 1 << 20);
+
+        let copies: Vec<Copy> = batches[..2].iter().flatten().map(|span| Copy::new(span, 1)).collect();
+        let values = copies.iter().flat_map(|copy| &copy.values).filter(|value| value.field == "note");
+        let values: Vec<Vec<&str>> = values.map(|value| value.spaced.split_whitespace().collect()).collect();
+        let phrases: BTreeSet<_> =
+            (2..8).flat_map(|len| values.iter().flat_map(move |value| value.windows(len))).collect();
+        assert!(phrases.len() > 200);
+        for tokens in phrases {
+            let search = Search { count: true, ..Search::new(phrase(tokens), 0) };
+            assert!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()) > 0);
+        }
+    }
+}
+
+#[test]
+fn a_phrase_of_common_words_reads_less_and_pairs_keep_to_their_budget() {
+    let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(1));
+    let batch = spans((1..=10).map(|start| draft(1, start, vec![text("note", words(&mut rng, 100_000))])).collect());
+    let inputs = [sealed(&shelf, batch, 1)];
+    let [plain, few, all] = [0, 400_000, 1 << 30].map(|bytes| with_pairs(&shelf, &inputs, bytes));
+    assert!((plain.object.len + 1..plain.object.len + 400_000).contains(&few.object.len));
+    assert!(all.object.len > plain.object.len + 400_000);
+    let search = Search { count: true, ..Search::new(phrase(["w1", "w4", "w2", "w3"]), 0) };
+    let [plain, few, all] = [plain, few, all].map(|segment| {
+        shelf.cache_only(Some((segment.object, segment.hot())));
+        let (found, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
+        (found.unwrap().total, cost.bytes)
+    });
+    assert!(plain.0 > 0 && plain.0 == few.0 && plain.0 == all.0);
+    assert!(all.1 < plain.1 / 5 && few.1 < plain.1 / 2, "{plain:?} {few:?} {all:?}");
+}
+
+#[test]
+fn the_words_of_a_deleted_trace_are_not_named() {
+    let batch = spans(vec![
+        draft(1, 1, vec![text("note", words(&mut Rng::with_seed(1), 5000))]),
+        draft(
+            2,
+            2,
+            vec![text("note", (0..5000).map(|at| format!("secret secret w{} ", at % 999)).collect::<String>())],
+        ),
+    ]);
+    let (shelf, trace) = (Shelf::default(), batch[1].key.trace);
+    let inputs = [sealed(&shelf, batch, 1)];
+    for (deleted, is_named) in [(vec![], true), (vec![trace], false)] {
+        let segment = merged(&shelf, &inputs, &Keep { deleted, pair_bytes: Some(1 << 20), ..Keep::default() });
+        assert_eq!(shelf.bytes(segment.object).windows(8).any(|bytes| bytes == b"secret\0\0"), is_named);
+    }
+}
