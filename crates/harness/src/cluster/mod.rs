@@ -433,6 +433,11 @@ impl Cluster {
         self.past_cpu + self.pids().filter_map(process::cpu_seconds).sum::<f64>()
     }
 
+    /// The CPU time of each node so far, or 0 where it is not a running local process.
+    pub fn cpu_of_nodes(&self) -> Vec<f64> {
+        self.nodes().iter().map(|node| node.pid.and_then(process::cpu_seconds).unwrap_or(0.0)).collect()
+    }
+
     /// For each node, how long its threads have waited for a core. If that rivals their CPU time, cores are short.
     pub fn starved_seconds(&self) -> Vec<f64> {
         self.nodes().iter().map(|node| node.pid.and_then(process::starved_seconds).unwrap_or(0.0)).collect()

@@ -5,6 +5,7 @@
 //! acknowledgment; the searches, by a scan of its lanes; and at the end, that each lane holds exactly the spans that
 //! were acknowledged. For a team in one lane the scan is a full check. For a larger one it sees only its own part.
 
+mod costs;
 mod lanes;
 mod report;
 
@@ -20,6 +21,7 @@ use tokio::time::{sleep_until, timeout};
 
 pub use report::{PoolOptions, pool};
 
+use self::costs::Readings;
 use self::lanes::Lane;
 use self::report::{PERIOD, Report};
 use crate::client::{Client, Failure, PATIENCE, Search, Team};
@@ -94,6 +96,9 @@ pub struct Options {
     /// The most that this machine scans to check searches. Smaller lanes come first.
     #[arg(long, value_parser = parse_bytes, default_value = "20GB")]
     scan: u64,
+    /// First leave local nodes alone for this many seconds, and then measure their CPU for as long again.
+    #[arg(long, conflicts_with = "urls", value_parser = clap::value_parser!(u64).range(1..))]
+    idle: Option<u64>,
     #[command(flatten)]
     setup: Setup,
 }
@@ -304,8 +309,15 @@ fn start_time(options: &Options) -> anyhow::Result<Instant> {
 
 /// Runs this machine's part, writes its report, and prints its own figures.
 pub async fn run(options: &Options) -> anyhow::Result<()> {
+    let opening = Instant::now();
     let cluster = Cluster::open(&options.setup).await?;
+    if options.setup.urls.is_empty() && !options.setup.attach {
+        println!("{} nodes were ready in {:.1?}", cluster.nodes().len(), opening.elapsed());
+    }
     let mut machine = Machine::new(options, &cluster).await?;
+    if let Some(seconds) = options.idle {
+        costs::idle(&cluster, seconds).await;
+    }
     let (phases, sources) = block_in_place(|| anyhow::Ok((machine.phases()?, machine.sources())))?;
     let mut flooder = None;
     if options.flood_at.is_some() {
@@ -323,11 +335,12 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let (cpu, shape) =
         (own_cpu(), Shape { request_bytes: options.request_size, compress: true, in_flight: connections.max(64) });
     let feed = Feed::start(sources, shape);
-    let (shots, flood, needles, statuses, ()) = tokio::join!(
+    let (shots, flood, needles, statuses, readings, ()) = tokio::join!(
         try_join_all(phases.iter().map(|phase| machine.fire(phase, start))),
         machine.flood(flooder, start),
         machine.needles(&feed, start),
         watch(&cluster, options, start),
+        Readings::take(&cluster, start, seconds),
         feed.stop_at(start + Duration::from_secs(seconds)),
     );
     let logs = feed.finish().await?;
@@ -345,6 +358,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     report.samples.values_mut().flatten().for_each(|sample| sample.team = machine.lanes[sample.team].team);
     std::fs::write(&options.out, serde_json::to_vec(&report)?)
         .with_context(|| format!("writing {}", options.out.display()))?;
+    let bursts = report.samples.iter().filter(|(phase, _)| phase.starts_with("burst"));
+    let searches: Vec<&Sample> = bursts.flat_map(|(_, samples)| samples).collect();
+    readings.print(report.acknowledged.bytes as f64 / seconds as f64, &options.burst_at, &searches);
     report::print(&[report])?;
     cluster.check_health()
 }
