@@ -25,6 +25,9 @@ const TAILS_FIRST: Duration = Duration::from_millis(10);
 const FEW_TAILS: usize = 5;
 /// The first segments are searched beside the directory read: this many at most, and fewer if they hold enough spans.
 const PROBE: (usize, u64) = (3, 2_000);
+/// If the tails show that those won't fill the page, a team's large segments join them, unless it has more than this.
+/// Directories rule a large segment out for few phrases, so waiting for them would only add a round.
+const FEW_LARGE: usize = 4;
 /// A wave has at least this many segments, because another wave costs far more time than a few more reads.
 const WAVE: usize = 32;
 /// The same for phrases of these lengths, whose candidates often hold no match.
@@ -86,7 +89,13 @@ impl<'a> Plan<'a> {
         }
 
         let mut unread = self.segments.clone();
-        let (probe, probed_spans) = self.take_probe(&mut unread, |segment| may_enter(&best, segment));
+        let (mut probe, probed_spans) = self.take_probe(&mut unread, |segment| may_enter(&best, segment));
+        let (_, spacing) = self.hints(&best, &awaited, &self.segments);
+        if u64::from(spacing) * best.missing() as u64 > probed_spans {
+            let others = unread.iter().filter(|&&segment| may_enter(&best, segment));
+            probe.extend(few_large(others.map(|&segment| (segment, self.segment(segment).text_bytes))));
+            unread.retain(|segment| !probe.contains(segment));
+        }
         awaited.extend(&probe);
         running.push(wave(probe, self.hints(&best, &awaited, &unread)));
         let mut pruning = pin!(self.candidates());
@@ -263,6 +272,12 @@ fn weight(text: u64) -> usize {
     1 + (text / TEXT_PER_SEGMENT) as usize
 }
 
+/// The large ones among some segments, given with their text, or none if they are many.
+fn few_large(segments: impl Iterator<Item = (u32, u64)>) -> Vec<u32> {
+    let large = segments.filter(|&(_, text)| weight(text) > 1).map(|(segment, _)| segment);
+    Some(Vec::from_iter(large.take(FEW_LARGE + 1))).filter(|large| large.len() <= FEW_LARGE).unwrap_or_default()
+}
+
 /// How many of the first segments, given by their spans, it takes to hold `wanted` spans.
 fn holding(spans: impl Iterator<Item = u32>, wanted: u64) -> usize {
     let before = spans.scan(0, |sum, spans| Some(std::mem::replace(sum, *sum + u64::from(spans))));
@@ -301,6 +316,13 @@ mod tests {
     fn a_wave_has_fewer_segments_if_they_are_large_and_never_none() {
         let wave = |text, size| take_wave((0..3000).map(|segment| (segment, text)), size).0.len();
         assert_eq!([wave(1 << 20, VAGUE_WAVE), wave(2 << 30, VAGUE_WAVE), wave(3 << 30, 1)], [160, 32, 1]);
+    }
+
+    #[test]
+    fn large_segments_join_the_probe_only_if_they_are_few() {
+        let every =
+            |step| few_large((0..100).map(|segment| (segment, if segment % step == 9 { 1 << 30 } else { 1 << 20 })));
+        assert_eq!([every(50), every(10), every(9)], [vec![9, 59], vec![], vec![]]);
     }
 
     #[test]
