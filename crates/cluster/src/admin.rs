@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
+use tidewrack_engine::{Past, Work};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::TraceId;
 use tokio::time::{Instant, sleep};
@@ -17,6 +18,7 @@ use crate::{
         root::{RootCommand, Standing},
     },
     node::Core,
+    read::{DEADLINE, in_time},
     upkeep::{Assign, Checkpointed},
     views::Current,
 };
@@ -51,16 +53,18 @@ impl Node {
     pub async fn authenticate(&self, api_key: &str, needs: Scope) -> Result<Caller> {
         let team =
             api_key.strip_prefix("tw_").and_then(|rest| rest.split_once('_')).and_then(|(team, _)| team.parse().ok());
-        let caller = Caller { team: team.ok_or(Fault::Ledger(Refusal::NoKey))?, key: hash(api_key) };
+        let team = team.ok_or(Fault::Ledger(Refusal::NoKey))?;
+        let mut caller = Caller { team, key: hash(api_key), past: Past::default() };
         let known = self.0.keys.0.lock().get(&caller.key).copied();
         let scope = match known {
             Some(scope) => scope,
             None => {
-                let query = Query::Key { team: caller.team, key: caller.key };
+                let (query, began) = (Query::Key { team, key: caller.key }, Instant::now());
                 let Answer::Key(scope) = self.0.query(self.0.group_of(caller.team), query).await? else {
                     return Err(Fault::garbled().into());
                 };
                 self.0.keys.0.lock().insert(caller.key, scope);
+                caller.past = Past::aged(began.elapsed());
                 scope
             }
         };
@@ -72,8 +76,9 @@ impl Node {
     }
 
     /// Hides a trace from every later request, and keeps its spans from ever being saved again.
-    pub async fn delete_trace(&self, caller: &Caller, trace: TraceId) -> Result<()> {
-        self.0.propose(caller.team, TeamCommand::Delete { key: caller.key, trace }).await?;
+    pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
+        let delete = self.0.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
+        in_time(work.arrived() + DEADLINE, delete).await?;
         Ok(())
     }
 

@@ -63,6 +63,9 @@ pub struct Caller {
     /// The team's number, which is its account in the engine.
     pub team: u32,
     pub(crate) key: [u8; 32],
+    /// How long the key took to look up. The request's [`Work`](tidewrack_engine::Work) must inherit it.
+    #[serde(skip)]
+    pub past: tidewrack_engine::Past,
 }
 
 /// One search.

@@ -22,8 +22,10 @@ pub(crate) const WAIT_LIMIT: Duration = Duration::from_millis(1900);
 
 /// By this age a request has given up on data that doesn't come, so that it can be refused within 5 s.
 const GIVING_UP: Duration = Duration::from_millis(4500);
-/// A wait that begins with less than this left belongs to a request with much real work, which is not hurried.
+/// With less than this left, one slow read is no reason to give up: the request may have much real work.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+/// Past this age a refusal would be late anyway, so nothing is gained by haste.
+const LAST_REFUSAL: Duration = Duration::from_millis(4900);
 
 /// Where each level of service ends. A cached top-20 stays in the first and a cold one in the first three.
 const LEVELS: [Duration; 5] = [
@@ -63,8 +65,17 @@ impl Stats {
 /// What a request has been through, for a node that is given a part of it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Past {
-    age: Duration,
-    waited: Duration,
+    /// Since it arrived.
+    pub age: Duration,
+    /// How much of that counts toward the limit on waiting for turns.
+    pub waited: Duration,
+}
+
+impl Past {
+    /// That of a request which has waited for no turn.
+    pub fn aged(age: Duration) -> Self {
+        Self { age, waited: Duration::ZERO }
+    }
 }
 
 /// What one piece of a request is doing.
@@ -181,6 +192,15 @@ impl Account {
     pub fn patience(&self, usual: Duration) -> Duration {
         let left = GIVING_UP.saturating_sub(self.arrived().elapsed());
         if left < LEAST_PATIENCE { usual } else { left.min(usual) }
+    }
+
+    /// For a read that begins too late for [`Self::patience`] to refuse it in time: when to start watching the whole
+    /// store for a `silence` that would.
+    pub fn last_look(&self, silence: impl FnOnce() -> Duration) -> Option<(Instant, Duration)> {
+        let (arrived, now) = (self.arrived(), Instant::now());
+        let silence = (self.class != Class::Upkeep && now + LEAST_PATIENCE > arrived + GIVING_UP).then(silence)?;
+        let from = now.max(arrived + GIVING_UP.saturating_sub(silence));
+        (from + silence <= arrived + LAST_REFUSAL).then_some((from, silence))
     }
 
     /// Counts one piece of the request as being in `phase` until the guard drops.

@@ -21,6 +21,7 @@ use std::{
 
 pub use catalog::Catalog;
 use parking_lot::Mutex;
+pub use snapshot::{DEADLINE, in_time};
 use tokio::sync::Semaphore;
 pub use trace::TraceReader;
 

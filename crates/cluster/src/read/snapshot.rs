@@ -71,7 +71,9 @@ pub struct Snapshot {
 impl Snapshot {
     /// Takes the newest snapshot, or an earlier one that a cursor names.
     pub async fn take(core: &Arc<Core>, caller: &Caller, work: &Work, sequence: Option<u64>) -> Outcome<Self> {
-        let current = core.view_for(caller).await?;
+        // A large team's request has more time for its data, but not for finding a majority.
+        let (usual, now) = (work.arrived() + DEADLINE, Instant::now());
+        let current = in_time(if now < usual { usual } else { now + ELECTION }, core.view_for(caller)).await?;
         let (view, placement) = (&current.view, core.placement());
         let sequence = sequence.unwrap_or(view.sequence);
         if !(view.settings.horizon..=view.sequence).contains(&sequence) {
@@ -104,8 +106,7 @@ impl Snapshot {
         sequence: Option<u64>,
         read: impl Fn(Arc<Self>) -> F,
     ) -> Outcome<T> {
-        let mut snapshot =
-            Arc::new(in_time(work.arrived() + DEADLINE, Self::take(core, caller, work, sequence)).await?);
+        let mut snapshot = Arc::new(Self::take(core, caller, work, sequence).await?);
         let deadline = snapshot.deadline();
         let plans = async {
             for replans in 0.. {
@@ -125,12 +126,9 @@ impl Snapshot {
             return Err(fault);
         }
         self.core.metrics.replans.inc();
-        let began = self.work.arrived();
-        // A large team's request has more time for its data, but not for finding a majority.
-        let limit = (began + DEADLINE).max(Instant::now() + ELECTION);
-        let newer = in_time(limit, Self::take(&self.core, &self.caller, &self.work, Some(self.sequence))).await?;
+        let newer = Self::take(&self.core, &self.caller, &self.work, Some(self.sequence)).await?;
         if newer.current.view.layout == self.current.view.layout {
-            if began.elapsed() > PATIENCE {
+            if self.work.arrived().elapsed() > PATIENCE {
                 return Err(fault);
             }
             sleep(Duration::from_millis(100)).await;

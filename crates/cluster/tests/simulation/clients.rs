@@ -85,7 +85,7 @@ impl World {
     }
 
     /// Sends a request as the HTTP layer would. `None` is a broken connection, or a refusal to try again after.
-    async fn request<T, F>(
+    pub async fn request<T, F>(
         &self,
         (team, via): (usize, &Machine),
         class: Class,
@@ -96,10 +96,9 @@ impl World {
         F: Future<Output = Result<T>> + Send,
     {
         let key = self.clients.key(team);
-        let authenticate = async move |node: Node| node.authenticate(&key, Scope::Full).await;
-        let caller = self.in_time(via, class, authenticate).await?.unwrap();
         let request = async move |node: Node| {
-            let work = node.engine().admit(caller.team, class).await?;
+            let caller = node.authenticate(&key, Scope::Full).await?;
+            let work = node.engine().admit(caller.team, class).await?.inherit(caller.past);
             serve(node, caller, work).await
         };
         self.in_time(via, class, request).await
@@ -151,7 +150,7 @@ impl World {
     pub async fn delete(&self, team: usize, via: &Machine, trace: TraceId) -> bool {
         let sent = self.now();
         self.clients.history(team).deletions.entry(trace).or_insert((sent, NEVER));
-        let delete = async move |node: Node, caller, _| node.delete_trace(&caller, trace).await;
+        let delete = async move |node: Node, caller, work| node.delete_trace(&caller, &work, trace).await;
         let deleted = self.request((team, via), Class::Ingest, delete).await.map(Result::unwrap).is_some();
         if deleted {
             let now = self.now();

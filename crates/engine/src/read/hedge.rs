@@ -18,7 +18,8 @@ const MOST_SAVED: u32 = 200 * READS_PER_HEDGE;
 pub(super) struct Hedging {
     latencies: Vec<Duration>,
     observed: usize,
-    delay: Duration,
+    /// How long nearly all reads take.
+    pub delay: Duration,
     /// In reads.
     saved: u32,
 }

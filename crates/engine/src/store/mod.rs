@@ -133,11 +133,13 @@ impl Store {
         self.endpoints.iter().map(|endpoint| Store { endpoints: Arc::new([endpoint.clone()]) })
     }
 
+    pub(crate) fn endpoint_of(&self, id: u128) -> usize {
+        ((xxh3_64(&id.to_le_bytes()) >> 8) % self.endpoints.len() as u64) as usize
+    }
+
     /// An object's endpoint, and its name under that endpoint's prefix.
     fn name(&self, id: u128) -> (usize, String) {
-        let hash = xxh3_64(&id.to_le_bytes());
-        let index = ((hash >> 8) % self.endpoints.len() as u64) as usize;
-        (index, format!("data/{:02x}/{id:032x}", hash as u8))
+        (self.endpoint_of(id), format!("data/{:02x}/{id:032x}", xxh3_64(&id.to_le_bytes()) as u8))
     }
 
     fn locate(&self, id: u128) -> (usize, Path) {

@@ -57,13 +57,13 @@ impl Team {
 
     /// Passes the door.
     pub async fn admit(&self, class: Class) -> Result<Work> {
-        Ok(self.node().engine().admit(self.caller.team, class).await?)
+        Ok(self.node().engine().admit(self.caller.team, class).await?.inherit(self.caller.past))
     }
 
     /// Passes the door for reads; if `scan`, the one for reads that can't stop early.
     pub async fn admit_read(&self, scan: bool) -> Result<Work> {
         if scan {
-            Ok(self.node().engine().admit_scan(self.caller.team).await?)
+            Ok(self.node().engine().admit_scan(self.caller.team).await?.inherit(self.caller.past))
         } else {
             self.admit(Class::Search).await
         }

@@ -92,8 +92,8 @@ async fn read_span(
 async fn delete_trace(State(api): State<Api>, headers: HeaderMap, trace: Result<InPath<String>>) -> Result<Json<Done>> {
     let team = Team::authenticate(&api, &headers, Scope::Full).await?;
     let trace = parse(&trace?.0)?;
-    let _turn = team.admit(Class::Ingest).await?;
-    team.node().delete_trace(&team.caller, trace).await?;
+    let work = team.admit(Class::Ingest).await?;
+    team.node().delete_trace(&team.caller, &work, trace).await?;
     Ok(Json(Done {}))
 }
 

@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
-use tidewrack_cluster::Error;
+use tidewrack_cluster::{Error, Node};
+use tidewrack_engine::Class;
 
 use super::*;
 use crate::{bucket::Verb, clients::Pager};
@@ -130,15 +131,73 @@ fn slow_steps_do_not_add_up_to_a_late_refusal() {
     });
 }
 
-/// A large team's deadline is far off, so only the patience with the store keeps the five seconds.
-#[test]
-fn a_searcher_that_takes_over_does_not_wait_for_the_store_all_over_again() {
-    play(5, Config { segment_max_spans: 1, ..calm() }, async |world| {
+/// Plays a scenario with a large team, whose deadline is far off, and a store that answers no read.
+fn play_large_and_silent(nodes: usize, scenario: impl AsyncFnOnce(&World)) {
+    play(nodes, Config { segment_max_spans: 1, ..calm() }, async |world| {
         for first in (1..1_500).step_by(100) {
             world.save(TEAM, &Vec::from_iter((first..first + 100).map(span))).await;
             world.flush().await;
         }
         world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("data"));
+        scenario(world).await;
+    });
+}
+
+impl World {
+    /// Whether a trace is refused that is asked for after other waits. `World::request` checks the five seconds.
+    async fn refuses_trace_after(&self, via: &Machine, waited_ms: u64) -> bool {
+        let read = async move |node: Node, caller, work| {
+            wait(waited_ms).await;
+            node.read_trace(&caller, &work, span(1).key.trace, None).await?.next().await.map(drop)
+        };
+        self.request((TEAM, via), Class::Search, read).await.is_none()
+    }
+}
+
+#[test]
+fn a_large_team_that_needs_a_silent_store_only_late_is_refused_in_time() {
+    play_large_and_silent(3, async |world| {
+        for waited_ms in [3_600, 4_000, 4_400] {
+            world.restart_all().await;
+            assert!(world.refuses_trace_after(&world.any(), waited_ms).await);
+        }
+    });
+}
+
+#[test]
+fn the_lookup_of_a_new_key_counts_toward_the_five_seconds() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("data"));
+        for via in world.machines() {
+            world.restart_all().await;
+            world.sim.intercept(|message| only_if(is(message, Service::TeamGroups), Verdict::Hold));
+            let resume = async {
+                wait(2_200).await;
+                world.sim.intercept(|_| Verdict::Pass);
+            };
+            assert_eq!(tokio::join!(world.spans_via(&via), resume).0, None);
+        }
+    });
+}
+
+#[test]
+fn a_read_or_deletion_of_a_trace_that_has_waited_is_refused_in_time_without_a_majority() {
+    play_every_cast(calm(), async |world, [lonely, _, _]| {
+        world.save_via(&lonely, &[span(1)]).await;
+        world.isolate(&lonely);
+        assert!(world.refuses_trace_after(&lonely, 3_000).await);
+        let delete = async |node: Node, caller, work| {
+            wait(3_000).await;
+            node.delete_trace(&caller, &work, Version::new(2, 1, 0).key.trace).await
+        };
+        assert_eq!(world.request((TEAM, &lonely), Class::Ingest, delete).await, None);
+    });
+}
+
+#[test]
+fn a_searcher_that_takes_over_does_not_wait_for_the_store_all_over_again() {
+    play_large_and_silent(5, async |world| {
         let mut one_segment = Question::everything();
         (one_segment.filter.start, one_segment.filter.end) = (span(700).key.start, Some(span(701).key.start));
         let machines = world.machines();
