@@ -12,7 +12,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewrack_engine::{Class, Work};
+use tidewrack_engine::{Class, Past, Work};
 use tidewrack_index::{Fingerprints, pause};
 use tidewrack_spans::SpanKey;
 use tokio::time::Instant;
@@ -133,13 +133,14 @@ impl Core {
     /// Returns the sequence number checked through, and the standing sealed copy of each span that has one.
     pub(super) async fn find_sealed(
         self: &Arc<Self>,
-        team: TeamId,
+        part: &Work,
         advice: &Advice,
         spans: &[(SpanKey, Version)],
     ) -> Outcome<(u64, Vec<(u32, Copy)>)> {
+        let (team, past) = (part.team(), Past::aged(part.arrived().elapsed()));
         let keys: Arc<[SpanKey]> = spans.iter().map(|(key, _)| *key).collect();
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
-        let (checkers, work) = (&self.writing.checkers, &self.engine.work(team, Class::Search));
+        let (checkers, work) = (&self.writing.checkers, &self.engine.work(team, Class::Search).inherit(past));
         if let Some(checker) = checkers.for_write(team).filter(|checker| checker.through >= advice.floor) {
             if checker.layout < advice.layout {
                 self.refresh_checker(team);

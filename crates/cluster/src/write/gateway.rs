@@ -15,11 +15,12 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
     sync::{RwLock, Semaphore},
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::{
     Packed, cpu_if,
+    pressure::Pressure,
     split::{self, PART_BYTES, Piece},
     uploads,
     writer::Write,
@@ -34,8 +35,14 @@ use crate::{
 
 /// Leaves time to refuse within five seconds.
 const PATIENCE: Duration = Duration::from_millis(4_400);
-/// A large request gets another second for each of these many bytes or spans.
+/// A request's parts have had their turns by this age, apart from the time that their earlier parts may take.
+pub const TURNS: Duration = Duration::from_millis(3_300);
+/// A part may wait this long for its turn even if the request is older.
+const LEAST_TURN: Duration = Duration::from_millis(200);
+/// Spans may take a second for each of these many bytes, or of their number.
 const SLOWEST: (usize, usize) = (2 << 20, 10_000);
+/// The usual patience covers this much of that, and a larger request gets the rest on top.
+const COVERED: Duration = Duration::from_secs(2);
 /// Meanwhile it gives the ledger this long to show that it has a majority, which is longer than an election takes.
 const PROBE: Duration = Duration::from_millis(2_800);
 /// The first probe has this long even if the request's own waits have left it less.
@@ -61,6 +68,8 @@ pub struct Gate {
     advised: AtomicBool,
     closed_until: Mutex<Option<Instant>>,
     in_flight: Semaphore,
+    /// How long its latest requests took, once they had been read.
+    saving: Pressure,
 }
 
 /// One try at saving a request.
@@ -72,6 +81,10 @@ struct Attempt {
     /// The request as it came, until that turns out not to be one part.
     packed: Option<Packed>,
     request: u64,
+    /// When the request came, without the time that its client took to send it.
+    arrived: Instant,
+    /// When its first parts must have had their turns.
+    turn_by: Instant,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
     /// Whether an earlier try was refused, so that writers should look at the ledger before they write.
@@ -104,8 +117,9 @@ impl Node {
         let bytes: usize = spans.iter().map(|span| span.body.len()).sum();
         // Its waits so far count toward the five seconds. The time that a slow client took to send it does not.
         let spent = work.arrived().elapsed().min(uploads::PATIENCE + work.stats().queued);
-        let usual = Instant::now() + PATIENCE.saturating_sub(spent);
-        let deadline = usual + Duration::from_secs((bytes / SLOWEST.0 + spans.len() / SLOWEST.1) as u64);
+        let began = Instant::now();
+        let (arrived, usual) = (began - spent, began + PATIENCE.saturating_sub(spent));
+        let deadline = usual + time_for(bytes, spans.len()).saturating_sub(COVERED);
         let spans = cpu_if(spans.len() > 256, work, async move {
             split::settle(&mut spans);
             Arc::new(spans)
@@ -114,14 +128,15 @@ impl Node {
         let saved = timeout_at(deadline, async {
             tokio::select! {
                 biased;
-                saved = self.0.save(caller, work, &spans, packed) => saved,
+                saved = self.0.save(caller, work, arrived, &spans, packed) => saved,
                 fault = self.0.majority_lost(caller.team, usual), if deadline > usual => Err(fault),
             }
         });
-        let saved = saved.await;
+        let (saved, gate) = (saved.await, self.0.gate(caller.team));
         if !matches!(saved, Ok(Ok(()))) {
-            self.0.gate(caller.team).advised.store(false, Ordering::Relaxed);
+            gate.advised.store(false, Ordering::Relaxed);
         }
+        gate.saving.note(began.elapsed());
         saved.unwrap_or_else(|_| Err(Fault::unavailable("the spans were not saved in time")))?;
         self.0.metrics.saved_spans.inc_by(spans.len() as u64);
         Ok(())
@@ -135,8 +150,14 @@ impl Core {
             advised: AtomicBool::new(false),
             closed_until: Mutex::default(),
             in_flight: Semaphore::new(IN_FLIGHT),
+            saving: Pressure::default(),
         };
         self.writing.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
+    }
+
+    /// How long the team's requests are taking to be saved.
+    pub(super) fn time_to_save(&self, team: TeamId) -> Duration {
+        self.gate(team).saving.usual()
     }
 
     /// Ends if the team's ledger group does not answer by `by`, or stops answering later. So a request with more time
@@ -157,6 +178,7 @@ impl Core {
         self: &Arc<Self>,
         caller: &Caller,
         work: &Work,
+        arrived: Instant,
         spans: &Arc<Vec<Span>>,
         packed: Option<Packed>,
     ) -> Outcome<()> {
@@ -179,6 +201,8 @@ impl Core {
                 gate: gate.clone(),
                 packed: packed.clone(),
                 request,
+                arrived,
+                turn_by: if again { Instant::now() } else { arrived } + TURNS,
                 staged: false,
                 again,
                 company: RwLock::default(),
@@ -228,7 +252,12 @@ impl Attempt {
             self.propose(TeamCommand::Stage { request, spans: spans.len() as u64, parts: Vec::new() }).await?;
         }
         let (count, at_once) = (pieces.len(), if self.staged { PARTS_AT_ONCE } else { pieces.len() });
-        let written = stream::iter(pieces).map(|piece| self.save_piece(piece, count > 1, spans, &writers));
+        let mut before = (0, 0);
+        let written = stream::iter(pieces).map(|piece| {
+            let turn_by = self.turn_by + time_for(before.0, before.1);
+            before = (before.0 + piece.bytes, before.1 + piece.spans.len());
+            self.save_piece(piece, turn_by, count > 1, spans, &writers)
+        });
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let began = Instant::now();
@@ -252,23 +281,26 @@ impl Attempt {
     async fn save_piece(
         &self,
         piece: Piece,
+        turn_by: Instant,
         has_others: bool,
         spans: &[Span],
         writers: &[Addr],
     ) -> Outcome<Option<Arc<Part>>> {
         if !self.staged {
-            return Ok(Some(self.write(&piece, spans, writers).await?));
+            return Ok(Some(self.write(&piece, turn_by, spans, writers).await?));
         }
         let beside_others = self.company.read().await;
-        let mut outcome = self.write(&piece, spans, writers).await;
+        let mut outcome = self.write(&piece, turn_by, spans, writers).await;
         drop(beside_others);
         // Giving up would waste all the other parts, and it may be only those that this one waited for.
-        if has_others && is_refused(&outcome) {
-            let _alone = self.company.write().await;
-            let until = Instant::now() + PERSISTENCE.0;
+        if has_others
+            && is_refused(&outcome)
+            && let Ok(_alone) = timeout_at(turn_by, self.company.write()).await
+        {
+            let until = turn_by.min(Instant::now() + PERSISTENCE.0);
             while is_refused(&outcome) && Instant::now() < until {
                 sleep(PERSISTENCE.1).await;
-                outcome = self.write(&piece, spans, writers).await;
+                outcome = self.write(&piece, turn_by, spans, writers).await;
             }
         }
         self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![outcome?] }).await?;
@@ -276,11 +308,12 @@ impl Attempt {
     }
 
     /// Offers a piece to its own writer, or else the next.
-    async fn write(&self, piece: &Piece, spans: &[Span], writers: &[Addr]) -> Outcome<Arc<Part>> {
+    async fn write(&self, piece: &Piece, turn_by: Instant, spans: &[Span], writers: &[Addr]) -> Outcome<Arc<Part>> {
+        let turn_by = turn_by.max(Instant::now() + LEAST_TURN);
         let turn = self.gate.in_flight.acquire_many(piece.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
         // A small request that waits longer would be written, and then run out of time before its commit.
-        let turn = if self.staged { Ok(turn.await) } else { timeout(TURN_PATIENCE, turn).await };
-        let turn = turn.map_err(|_| Error::Overloaded(Duration::from_secs(1)))?;
+        let limit = if self.staged { turn_by } else { turn_by.min(Instant::now() + TURN_PATIENCE) };
+        let turn = timeout_at(limit, turn).await.map_err(|_| Error::Overloaded(Duration::from_secs(1)))?;
         let write = Write {
             team: self.caller.team,
             lane: piece.slot.lane,
@@ -288,12 +321,14 @@ impl Attempt {
             advice: self.gate.advice.lock().clone(),
             staged: self.staged.then_some(self.request),
             again: self.again,
+            age: Duration::ZERO,
+            turn_by: turn_by - self.arrived,
         };
         let spans = Arc::new(piece.spans.iter().map(|&at| spans[at as usize].clone()).collect());
         let first = writers.iter().position(|node| *node == piece.slot.node).unwrap_or(0);
         let mut outcome = Err(Fault::unavailable("no node takes writes"));
         for (tries, node) in writers.iter().cycle().skip(first).take(writers.len().min(4)).enumerate() {
-            outcome = self.write_at(node, write.clone(), &spans).await;
+            outcome = self.write_at(node, Write { age: self.arrived.elapsed(), ..write.clone() }, &spans).await;
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
             // next writer has none of the traces' earlier text.
             let spill = is_refused(&outcome) && tries == 0 && self.core.writing.at_all_writers.usual() < CROWDED;
@@ -324,6 +359,11 @@ impl Attempt {
         }
         Ok(part)
     }
+}
+
+/// The longest that so many bytes and spans should take, in whole seconds.
+fn time_for(bytes: usize, spans: usize) -> Duration {
+    Duration::from_secs((bytes / SLOWEST.0 + spans / SLOWEST.1) as u64)
 }
 
 fn is_refused<T>(outcome: &Outcome<T>) -> bool {

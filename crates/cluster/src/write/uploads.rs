@@ -10,13 +10,16 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewrack_engine::{Class, Overloaded, Work};
+use tidewrack_engine::{Class, Overloaded, Past, Work};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::gateway::TURNS;
 use crate::{Caller, Node, ledger::TeamId};
 
 /// An upload that has not passed the door by then is refused, which leaves it time to be saved within five seconds.
 pub const PATIENCE: Duration = Duration::from_millis(2_500);
+/// So that its waits for memory end in time too, all but this much of the time that it was kept counts toward their limit.
+const UNCOUNTED: Duration = Duration::from_millis(1_400);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// One upload may be kept for each so many bytes of ingest memory. It has a connection, and that has its buffer.
 const MEMORY_EACH: usize = 1 << 20;
@@ -64,11 +67,15 @@ impl Node {
 
     /// Passes the ingest door with a request whose body of `bytes` is on its way, trying for a few seconds.
     pub async fn admit_upload(&self, caller: &Caller, bytes: usize) -> Result<Work, Overloaded> {
-        let (engine, deadline) = (&self.0.engine, Instant::now() + PATIENCE);
-        let arrival = engine.work(caller.team, Class::Ingest);
+        let engine = &self.0.engine;
+        let arrival = engine.work(caller.team, Class::Ingest).inherit(caller.past);
+        // One that is let in too late would be written in part, and refused all the same.
+        let patience = TURNS.saturating_sub(self.0.time_to_save(caller.team)).clamp(LONGEST_PAUSE, PATIENCE);
+        let deadline = arrival.arrived() + patience;
         let mut refusal = Overloaded { retry_after: LONGEST_PAUSE };
         loop {
-            let past = arrival.past();
+            let age = arrival.arrived().elapsed();
+            let past = Past { age, waited: age.saturating_sub(UNCOUNTED) };
             if !self.0.writing.uploads.is_paused(caller.team, bytes) {
                 match timeout_at(deadline, engine.admit(caller.team, Class::Ingest)).await.or(Err(refusal))? {
                     Ok(work) => return Ok(work.inherit(past)),

@@ -7,12 +7,12 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Work};
+use tidewrack_engine::{Class, Past, Work};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore, oneshot},
-    time::{Instant, timeout},
+    time::{Instant, timeout_at},
 };
 
 use super::{
@@ -60,6 +60,10 @@ pub struct Write {
     /// The staged request that the part belongs to.
     pub staged: Option<u64>,
     pub again: bool,
+    /// The request's age as this is sent.
+    pub age: Duration,
+    /// The age at which the part is refused if it is still waiting for its turn.
+    pub turn_by: Duration,
 }
 
 /// Where a part's time at its writer went, in order.
@@ -104,16 +108,25 @@ impl Call for Forward {
     async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(write, form) = self;
         let _place = core.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-        let work = core.engine.work(write.team, Class::Ingest);
+        let work = core.work_on(&write);
         // Small parts are covered by the slack in the budgets, and must not queue behind a flood of large ones.
         let large = form.inflated().filter(|&bytes| bytes > 1 << 20).map_or(0, |bytes| bytes.min(INFLATING_BYTES));
-        let _memory = if large > 0 { core.writing.inflating.0.acquire_many(large as u32).await.ok() } else { None };
+        let memory = timeout_at(work.arrived() + write.turn_by, core.writing.inflating.0.acquire_many(large as u32));
+        let _memory = if large > 0 { memory.await.map_err(busy)?.ok() } else { None };
         let spans = Arc::new(work.run(async move { wire::unpack(form, payload) }).await?);
         Ok((core.unless_cut_off(write.team, core.write(write, &spans, &work)).await?, Vec::new()))
     }
 }
 
+fn busy<E>(_: E) -> Error {
+    Error::Overloaded(Duration::from_secs(1))
+}
+
 impl Core {
+    fn work_on(&self, write: &Write) -> Work {
+        self.engine.work(write.team, Class::Ingest).inherit(Past::aged(write.age))
+    }
+
     pub(super) async fn write_at(
         self: &Arc<Self>,
         node: &Addr,
@@ -124,7 +137,7 @@ impl Core {
     ) -> Outcome<(Part, Stages)> {
         if *node == self.me {
             let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-            let work = self.engine.work(write.team, Class::Ingest);
+            let work = self.work_on(&write);
             return self.write(write, spans, &work).await;
         }
         let (shared, compress) = (spans.clone(), wire::is_remote(node));
@@ -154,7 +167,7 @@ impl Core {
                 identities
             });
             let identities = identities.await;
-            let checked = self.find_sealed(write.team, &write.advice, &identities).await?;
+            let checked = self.find_sealed(work, &write.advice, &identities).await?;
             Outcome::Ok((identities, checked, began.elapsed()))
         };
         let append = async {
@@ -179,10 +192,10 @@ impl Core {
     async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Appended> {
         let began = Instant::now();
         let lane = self.writing.lanes.lock().entry((write.team, write.lane)).or_default().clone();
-        let busy = |_| Error::Overloaded(Duration::from_secs(1));
         let patience = TURN_PATIENCE.0 + Duration::from_secs((write.bytes / TURN_PATIENCE.1) as u64);
-        let mut lane = timeout(patience, lane.lock_owned()).await.map_err(busy)?;
-        self.room_in_tails(write.team).await?;
+        let turn_by = work.arrived() + write.turn_by;
+        let mut lane = timeout_at(turn_by.min(began + patience), lane.lock_owned()).await.map_err(busy)?;
+        timeout_at(turn_by, self.room_in_tails(write.team)).await.map_err(busy)??;
         let waited = began.elapsed();
         lane.iter().filter(|own| self.is_broken(own)).for_each(|own| self.retire(own));
         let claim = loop {

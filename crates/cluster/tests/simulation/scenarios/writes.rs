@@ -5,8 +5,9 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use tidewrack_cluster::{Node, Scope};
-use tidewrack_engine::Class;
+use futures::FutureExt;
+use tidewrack_cluster::{Caller, Node, Scope};
+use tidewrack_engine::{Class, Work};
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
@@ -147,16 +148,83 @@ fn a_request_with_extra_time_for_its_size_is_refused_as_soon_without_a_majority(
     assert!(saved.contains(&false), "only a gateway that is the writer itself is done in time");
 }
 
+impl World {
+    /// How long it takes to refuse these spans, if they were kept at the door for the longest time.
+    async fn refusal_of_kept(&self, via: &Machine, spans: impl Iterator<Item = Version>) -> Option<Duration> {
+        let (origin, began) = (Arc::default(), Instant::now());
+        let spans = spans.map(|span| span.span(&origin)).collect();
+        let upload = async |node: Node, caller, work| {
+            wait(2_500).await;
+            node.ingest(&caller, &work, spans, None).await
+        };
+        self.request((TEAM, via), Class::Ingest, upload).await.is_none().then(|| began.elapsed())
+    }
+}
+
+#[test]
+fn a_large_upload_that_was_kept_does_not_wait_long_for_a_busy_writer_too() {
+    let refusals = play_every_cast(calm(), async |world, [gateway, _, _]| {
+        // The first part holds its lane while the ledger is slow to open an extent.
+        let mut has_begun = false;
+        world.sim.intercept(move |message| {
+            has_begun |= is(message, Service::Write);
+            only_if(has_begun && is(message, Service::TeamGroups), Verdict::Hold)
+        });
+        let took = world.refusal_of_kept(&gateway, (1..12_000).map(span)).await;
+        world.let_everything_pass();
+        took
+    });
+    let refusals: Vec<_> = refusals.into_iter().flatten().collect();
+    assert!(refusals.len() >= 4 && refusals.iter().all(|took| took.as_millis() < 3_600), "{refusals:?}");
+}
+
+#[test]
+fn a_large_resend_that_was_kept_is_refused_in_time_if_the_store_is_silent() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Get && path.starts_with("data"));
+        world.restart_all().await;
+        assert!(world.refusal_of_kept(&world.any(), (1..40_000).map(span)).await.is_some());
+    });
+}
+
+#[test]
+fn an_upload_is_kept_less_long_while_its_teams_writes_are_slow() {
+    play(3, calm(), async |world| {
+        let (gateway, key) = (world.any(), world.clients.key(TEAM));
+        world.save_via(&gateway, &[span(1)]).await;
+        world.sim.intercept(|message| only_if(is(message, Service::Append), Verdict::Hold));
+        let spans: Vec<_> = (2..10).map(|id| [span(id)]).collect();
+        let resume = async {
+            wait(1_400).await;
+            world.let_everything_pass();
+        };
+        tokio::join!(futures::future::join_all(spans.iter().map(|one| world.write(TEAM, &gateway, one))), resume);
+        let upload = async move |node: Node| {
+            let (caller, _inside) = fill_the_door(&node, &key).await;
+            let began = Instant::now();
+            assert!(node.admit_upload(&caller, 0).await.is_err());
+            began.elapsed()
+        };
+        let kept = gateway.ask(upload).await.unwrap();
+        assert!((1_500..2_000).contains(&kept.as_millis()), "{kept:?}");
+    });
+}
+
+async fn fill_the_door(node: &Node, key: &str) -> (Caller, Vec<Work>) {
+    let (caller, mut inside) = (node.authenticate(key, Scope::Write).await.unwrap(), Vec::new());
+    while let Some(Ok(work)) = node.engine().admit(caller.team, Class::Ingest).now_or_never() {
+        inside.push(work);
+    }
+    (caller, inside)
+}
+
 #[test]
 fn an_upload_that_finds_the_door_full_is_kept_for_a_while() {
     play(3, calm(), async |world| {
         let key = world.clients.key(TEAM);
         let upload = async move |node: Node| {
-            let caller = node.authenticate(&key, Scope::Write).await.unwrap();
-            let mut inside = Vec::new();
-            while let Ok(work) = node.engine().admit(caller.team, Class::Ingest).await {
-                inside.push(work);
-            }
+            let (caller, inside) = fill_the_door(&node, &key).await;
             let began = Instant::now();
             assert!(node.admit_upload(&caller, 0).await.is_err());
             let kept = began.elapsed();
