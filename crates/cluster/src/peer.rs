@@ -41,6 +41,7 @@ pub enum Service {
     Running,
     Checkpoint,
     Seats,
+    Hurry,
 }
 
 impl Service {

@@ -100,6 +100,12 @@ impl Placement {
         holders
     }
 
+    /// The order in which an extent's other holders stand in for its writer. Records, searches and the seal all follow
+    /// it, so the first has every batch, and is the only one to rebuild the tail.
+    pub fn succession(holder: &Addr, extent: u64) -> u64 {
+        mix(Self::hash(holder), extent)
+    }
+
     /// How many of `others` share the node's zone.
     pub fn neighbours(&self, node: &Addr, others: &[Addr]) -> usize {
         let zone = |node| self.roster.members.get(node).map(|member| &member.profile.zone);

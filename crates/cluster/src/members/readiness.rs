@@ -1,6 +1,6 @@
 //! What a node does between its start and counting as a working member.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt,
@@ -38,7 +38,8 @@ pub async fn join(core: Arc<Core>) {
             now.retain(|held| core.journal.len(stream(held.team, held.extent)) < held.batches);
             doubtful = now;
             core.note_starting(format!("waiting for {} extents that this disk lacks to be sealed", doubtful.len()));
-            sleep(RETRY).await;
+            let holders = doubtful.iter().flat_map(|held| &held.replicas).filter(|node| !core.network.suspect(node));
+            futures::join!(core.hurry_seals(holders.collect::<BTreeSet<_>>()), sleep(RETRY));
         }
         *core.members.starting.lock() = None;
         tracing::info!("joined the cluster");

@@ -1,15 +1,25 @@
 //! Makes seals stand aside for the few seconds of a burst of searches.
 //!
-//! A failure or a restart has every open extent sealed at once, just when searches find the caches empty too.
+//! A failure or a restart has every open extent sealed at once, just when searches find the caches empty too. But a
+//! node doesn't keep a repair waiting: whoever waits for one of its seals tells it to [`Hurry`].
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use tokio::{sync::watch, time::sleep};
+use bytes::Bytes;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidewrack_mesh::Addr;
+use tokio::time::{Instant, sleep};
 
-use crate::{ledger::View, node::Core};
+use super::credit::Credit;
+use crate::{
+    fault::Outcome,
+    node::Core,
+    peer::{Call, Service},
+};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// A node is in a burst while it searches this many sources a round for each core.
@@ -18,42 +28,61 @@ const SOURCES: usize = 25;
 const CREDIT: u32 = 40;
 /// A burst goes on for this many rounds after it was last seen.
 const LINGER: u32 = 3;
-/// With more closed extents than this a team's seals don't wait. Every start renews the credit, so restarts could
-/// otherwise pile them up until the ledger refuses the team's writes.
-const BACKLOG: usize = 8;
+/// A call to hurry holds for this long, within which it is repeated.
+const HURRIED: Duration = Duration::from_secs(1);
 
 struct Burst {
-    credit: u32,
+    credit: Credit,
     /// Rounds since the last busy one.
     quiet: u32,
 }
 
 impl Burst {
-    const NONE: Burst = Burst { credit: CREDIT, quiet: u32::MAX };
+    fn new() -> Self {
+        Self { credit: Credit::new(CREDIT, 1), quiet: u32::MAX }
+    }
 
     /// Whether seals stand aside for the next round.
     fn defers(&mut self, is_busy: bool) -> bool {
         self.quiet = if is_busy { 0 } else { self.quiet.saturating_add(1) };
-        let (is_on, had_credit) = (self.quiet <= LINGER, self.credit > 0);
-        self.credit = if is_on { self.credit.saturating_sub(1) } else { CREDIT.min(self.credit + 1) };
-        is_on && had_credit
+        let is_on = self.quiet <= LINGER;
+        if !is_on {
+            self.credit.earn();
+        }
+        is_on && self.credit.spend()
     }
 }
 
-/// Says when a seal of this team must stand aside.
-pub fn signal(bursting: &watch::Sender<bool>, view: &View) -> watch::Receiver<bool> {
-    let closed = view.extents.values().filter(|extent| extent.closed && !extent.saved.is_empty()).count();
-    if closed > BACKLOG { watch::channel(false).1 } else { bursting.subscribe() }
+/// Tells a node that one of its seals is waited for. That frees them all, since the others may hold its slot and memory.
+#[derive(Serialize, Deserialize)]
+pub struct Hurry;
+
+impl Call for Hurry {
+    const SERVICE: Service = Service::Hurry;
+    type Reply = ();
+
+    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        *core.upkeep.hurried.lock() = Some(Instant::now());
+        Ok(((), Vec::new()))
+    }
+}
+
+impl Core {
+    /// It is only a hint, so failures are ignored.
+    pub async fn hurry_seals(&self, nodes: impl IntoIterator<Item = &Addr>) {
+        join_all(nodes.into_iter().map(|node| self.call(node, &Hurry))).await;
+    }
 }
 
 pub async fn defer_seals(core: Arc<Core>) {
-    let mut burst = Burst::NONE;
+    let mut burst = Burst::new();
     loop {
         sleep(ROUND).await;
         let is_busy = core.reading.searched.swap(0, Relaxed) >= SOURCES * core.config.cores;
         // Only sealing frees tails.
         let has_room = (core.metrics.tail_bytes.get() as usize) < core.tails.budget / 2;
-        let defers = burst.defers(is_busy) && has_room;
+        let is_hurried = core.upkeep.hurried.lock().is_some_and(|at| at.elapsed() < HURRIED);
+        let defers = burst.defers(is_busy) && has_room && !is_hurried;
         core.upkeep.bursting.send_if_modified(|was| std::mem::replace(was, defers) != defers);
     }
 }
@@ -61,30 +90,10 @@ pub async fn defer_seals(core: Arc<Core>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::{Content, Extent};
-
-    #[test]
-    fn a_team_with_a_backlog_is_sealed_even_in_a_burst() {
-        let (bursting, mut view) = (watch::Sender::new(true), View::default());
-        let extent = Extent {
-            replicas: Vec::new(),
-            roster: 0,
-            opened: 0,
-            deletions: 0,
-            closed: true,
-            saved: vec![1],
-            content: Content::NONE,
-        };
-        for id in 0..=BACKLOG as u64 {
-            assert!(*signal(&bursting, &view).borrow());
-            view.extents.insert(id, Arc::new(extent.clone()));
-        }
-        assert!(!*signal(&bursting, &view).borrow());
-    }
 
     #[test]
     fn seals_stand_aside_for_a_burst_and_not_for_a_lasting_load() {
-        let mut burst = Burst::NONE;
+        let mut burst = Burst::new();
         let mut deferred = |is_busy, rounds| (0..rounds).filter(|_| burst.defers(is_busy)).count() as u32;
         assert_eq!(deferred(false, 100), 0);
         assert_eq!(deferred(true, 30) + deferred(false, 100), 30 + LINGER);

@@ -6,35 +6,33 @@ use bytes::Bytes;
 use tidewrack_index::{self as index, Object, Output};
 use tokio::{sync::watch, time::sleep};
 
+use super::credit::Credit;
 use crate::node::Core;
 
 const ROUND: Duration = Duration::from_millis(250);
 /// Merges stand aside while the usual write waits this long.
 const STRAINED: Duration = Duration::from_millis(15);
-/// They do so for this long at most, which bounds the debt that an overload leaves.
-const CREDIT: Duration = Duration::from_secs(120);
+/// They do so for this many rounds at most, which bounds the debt that an overload leaves.
+const CREDIT: u32 = 480;
 /// They earn a round of that for each so many in which they may run. In a lasting overload, that is when they do.
 const EARNING: u32 = 3;
 
-/// How much longer merges may be kept waiting.
-struct Credit(Duration);
-
-impl Credit {
-    /// Whether merges stand aside for the next round.
-    fn defers(&mut self, strained: bool) -> bool {
-        let defers = strained && self.0 >= ROUND;
-        self.0 = if defers { self.0 - ROUND } else { CREDIT.min(self.0 + ROUND / EARNING) };
-        defers
+/// Whether merges stand aside for the next round.
+fn defers(credit: &mut Credit, strained: bool) -> bool {
+    let defers = strained && credit.spend();
+    if !defers {
+        credit.earn();
     }
+    defers
 }
 
 pub async fn defer_merges(core: Arc<Core>) {
-    let mut credit = Credit(CREDIT);
+    let mut credit = Credit::new(CREDIT, EARNING);
     loop {
         sleep(ROUND).await;
         // A door that has narrowed keeps the writers' queues short, so a lasting overload shows only there.
         let strained = core.writing.at_this_writer.usual() > STRAINED || core.engine.is_ingest_crowded();
-        let defers = credit.defers(strained && core.upkeep.is_merging());
+        let defers = defers(&mut credit, strained && core.upkeep.is_merging());
         if defers {
             core.metrics.merge_deferral.inc_by(ROUND.as_millis() as u64);
         }
@@ -77,15 +75,15 @@ mod tests {
     async fn a_merge_stops_at_its_next_write_until_it_may_go_on() {
         let deferring = watch::Sender::new(true);
         let mut out = Deferring(Bin(0), deferring.subscribe());
-        assert!(tokio::time::timeout(CREDIT, out.write("lost".into())).await.is_err());
+        assert!(tokio::time::timeout(ROUND * CREDIT, out.write("lost".into())).await.is_err());
         deferring.send_replace(false);
         assert!(out.write("ab".into()).await.is_ok() && out.0.0 == 2);
     }
 
     #[test]
     fn merges_stand_aside_for_a_short_overload_and_get_most_of_a_long_one() {
-        let mut credit = Credit(CREDIT);
-        let mut deferred = |strained, rounds| (0..rounds).filter(|_| credit.defers(strained)).count();
+        let mut credit = Credit::new(CREDIT, EARNING);
+        let mut deferred = |strained, rounds| (0..rounds).filter(|_| defers(&mut credit, strained)).count();
         assert_eq!(deferred(false, 100), 0);
         assert_eq!(deferred(true, 480), 480);
         assert!((200..=250).contains(&deferred(true, 1_000)));

@@ -5,6 +5,7 @@
 
 mod burst;
 mod collector;
+mod credit;
 mod deferral;
 mod leader;
 mod planner;
@@ -48,6 +49,8 @@ pub struct Upkeep {
     deferring: watch::Sender<bool>,
     /// Whether seals stand aside for searches.
     bursting: watch::Sender<bool>,
+    /// When they were last told not to.
+    hurried: Mutex<Option<Instant>>,
     /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
     seal_slots: [Semaphore; 2],
     /// For each group, the last checkpoint that this node stored.
@@ -72,6 +75,7 @@ impl Upkeep {
             merge_slots: [2 * config.cores + 2, (config.cores - 1).max(1)].map(|slots| Arc::new(Semaphore::new(slots))),
             deferring: watch::Sender::new(false),
             bursting: watch::Sender::new(false),
+            hurried: Mutex::default(),
             seal_slots: [32, config.cores + 1].map(Semaphore::new),
             checkpoints: (0..groups).map(|_| tokio::sync::Mutex::default()).collect(),
             bucket_checked: tokio::sync::Mutex::default(),
@@ -90,6 +94,7 @@ impl Upkeep {
 pub fn start(core: &Arc<Core>) {
     core.serve::<worker::Assign>();
     core.serve::<worker::Running>();
+    core.serve::<burst::Hurry>();
     core.serve::<Checkpointed>();
     core.keep_running(deferral::defer_merges(core.clone()));
     core.keep_running(burst::defer_seals(core.clone()));

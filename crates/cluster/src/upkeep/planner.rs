@@ -1,6 +1,10 @@
 //! A leader's round: gives up jobs whose workers are gone, and finds workers for the seals and merges that are due.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tidewrack_mesh::Addr;
@@ -12,7 +16,7 @@ use super::{
 };
 use crate::{
     fault::{Fault, Outcome},
-    ledger::{Extent, Inputs, TeamCommand, TeamId, View},
+    ledger::{Extent, Inputs, Job, TeamCommand, TeamId, View},
     members::Placement,
     node::Core,
 };
@@ -23,13 +27,16 @@ const SILENCE: (Duration, Duration) = (Duration::from_millis(800), Duration::fro
 /// The writer retires an extent by itself. The leader steps in when it is this much overdue.
 const OVERDUE: Duration = Duration::from_secs(3);
 const MERGES_PER_TEAM: usize = 8;
+/// With more closed extents than this a team's seals don't wait out a burst. Every start renews the time for which they
+/// may, so restarts could otherwise pile extents up until the ledger refuses the team's writes.
+const BACKLOG: usize = 8;
 
 pub async fn plan(core: Arc<Core>, group: u32) {
     let seals = async {
         let mut silent = BTreeMap::new();
         loop {
             sleep(ROUND).await;
-            futures::join!(core.start_seals(group), core.check_jobs(group, &mut silent));
+            futures::join!(core.start_seals(group), core.check_jobs(group, &mut silent), core.hurry_repairs(group));
         }
     };
     let merges = async {
@@ -73,8 +80,24 @@ impl Core {
         stream::iter(due).for_each_concurrent(64, seal).boxed().await;
     }
 
-    /// Offers a job to each of the nodes in turn, healthy ones first.
-    pub async fn assign(&self, call: Assign, nodes: Vec<Addr>) -> Outcome<()> {
+    /// Hurries the seals of extents that have lost a holder, and of teams with a backlog.
+    async fn hurry_repairs(&self, group: u32) {
+        let (placement, mut workers) = (self.placement(), BTreeSet::new());
+        for (view, _) in self.ledgers.leading(group).iter().flat_map(|ledger| ledger.views()) {
+            let closed = view.extents.values().filter(|extent| extent.closed && !extent.saved.is_empty()).count();
+            let presses = |extent: &Arc<Extent>| closed > BACKLOG || is_at_risk(extent, &placement);
+            let is_repair =
+                |job: &&Job| matches!(job.inputs, Inputs::Extent(id) if view.extents.get(&id).is_some_and(presses));
+            workers.extend(view.jobs.values().filter(is_repair).map(|job| job.worker.clone()));
+        }
+        self.hurry_seals(&workers).await;
+    }
+
+    /// Offers a job to each of the nodes in turn, healthy ones first. For a seal they are the holders, writer first.
+    pub async fn assign(&self, call: Assign, mut nodes: Vec<Addr>) -> Outcome<()> {
+        if let (Inputs::Extent(id), [_writer, others @ ..]) = (&call.inputs, &mut nodes[..]) {
+            others.sort_by_key(|holder| Placement::succession(holder, *id));
+        }
         let mut outcome = Err(Fault::elsewhere("no node takes the job"));
         for node in self.healthy_first(&self.placement(), nodes) {
             outcome = self.call(&node, &call).await;

@@ -226,7 +226,7 @@ impl Taken {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
         }
         let _slot = self.core.upkeep.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
-        let mut bursting = super::burst::signal(&self.core.upkeep.bursting, view);
+        let mut bursting = self.core.upkeep.bursting.subscribe();
         bursting.wait_for(|bursting| !bursting).await.ok();
         let tail = async || self.core.tail(self.team, id, extent.saved.len() as u32).await;
         // The tail is let go in between, so that it can be dropped while this waits for memory.

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     fault::{Fault, Outcome},
     ledger::{Answer, Query},
-    members::{Placement, mix},
+    members::Placement,
     node::Core,
     peer::{Call, Service},
     tails::{stream, team_of},
@@ -88,8 +88,9 @@ fn hurry_the_quickest(own: &Own) -> Duration {
     let mut others: Vec<_> = others.map(|holder| (holder.courier.delay(), holder)).collect();
     others.sort_by_key(|&(delay, _)| delay);
     let needed = others.iter().take(PROMPT).next_back().map_or(Duration::ZERO, |&(delay, _)| delay);
-    others
-        .sort_by_key(|(delay, holder)| (*delay > 2 * needed + SLOW_MARGIN, mix(Placement::hash(&holder.node), own.id)));
+    others.sort_by_key(|(delay, holder)| {
+        (*delay > 2 * needed + SLOW_MARGIN, Placement::succession(&holder.node, own.id))
+    });
     others.iter().take(PROMPT).for_each(|(_, holder)| holder.courier.hurry());
     needed
 }

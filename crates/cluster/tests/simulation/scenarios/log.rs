@@ -6,7 +6,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use super::*;
+use super::{operations::time_until, *};
 use crate::bucket::Verb;
 
 #[test]
@@ -156,6 +156,84 @@ fn a_node_is_not_ready_until_what_its_disk_lost_is_safe() {
         }
         world.start_all().await;
         assert_eq!(world.spans().await, [span(1)]);
+    });
+}
+
+impl World {
+    /// Runs `then` in a burst that has just begun: every node searches some hundred segments all the time.
+    async fn in_a_burst<T>(&self, then: impl Future<Output = T>) -> T {
+        let search = async |via: Rc<Machine>| loop {
+            let question = Question { limit: 0, ..Question::everything() };
+            self.search(TEAM, &via, question).await;
+            wait(20).await;
+        };
+        tokio::select! {
+            biased;
+            _ = futures::future::join_all(self.machines().into_iter().map(search)) => unreachable!(),
+            done = async { wait(400).await; then.await } => done,
+        }
+    }
+
+    async fn seal_many_segments(&self) {
+        self.save(TEAM, &Vec::from_iter((1..=200).map(span))).await;
+        self.flush().await;
+    }
+}
+
+#[test]
+fn a_burst_holds_up_a_flush_but_not_a_node_that_has_lost_its_disk() {
+    play_every_cast(Config { segment_max_spans: 1, ..calm() }, async |world, [wiped, other, _]| {
+        world.seal_many_segments().await;
+        world.save(TEAM, &[span(201)]).await;
+        let flush = world.in_a_burst(time_until(async || other.ask(async |node| node.flush().await).await.is_some()));
+        assert!(flush.await > seconds(3));
+
+        wait(5_000).await;
+        world.save(TEAM, &[span(202)]).await;
+        world.sim.disk(&wiped.addr).wipe();
+        world.boot(&wiped);
+        let ready = world.in_a_burst(time_until(async || wiped.ready().is_ok())).await;
+        assert!(ready < Duration::from_millis(2_500), "{ready:?}");
+    });
+}
+
+#[test]
+fn a_burst_does_not_hold_up_the_seal_of_an_extent_that_has_lost_a_holder() {
+    play_every_cast(Config { segment_max_spans: 1, ..calm() }, async |world, [lost, other, _]| {
+        world.seal_many_segments().await;
+        world.save(TEAM, &[span(201)]).await;
+        let seals = world.total("seals") - lost.counter("seals");
+        world.sim.power_loss(&lost.addr);
+        wait(3_000).await;
+        let is_down = async || {
+            let status = other.ask(async |node| node.status().await).await?.ok()?;
+            status.nodes.iter().any(|node| !node.up).then_some(())
+        };
+        let sealing = async {
+            world.until("the node is listed as down", is_down).await;
+            time_until(async || world.total("seals") > seals).await
+        };
+        let took = world.in_a_burst(sealing).await;
+        assert!(took < Duration::from_millis(1_800), "{took:?}");
+        assert!(world.spans_via(&other).await.unwrap().contains(&span(201)));
+    });
+}
+
+/// Each start renews the time for which seals stand aside, and no life is as long as that.
+#[test]
+fn a_crash_loop_under_searches_piles_up_no_extents() {
+    play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
+        world.seal_many_segments().await;
+        for id in 201..240 {
+            world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+            world.restart_all().await;
+            let life = async {
+                assert!(world.write(TEAM, &world.any(), &[span(id)]).await, "write {id} was refused");
+                world.bucket.release();
+                wait(1_500).await;
+            };
+            world.in_a_burst(life).await;
+        }
     });
 }
 
