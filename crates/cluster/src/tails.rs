@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Deref,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -17,7 +18,7 @@ use tidewrack_engine::Class;
 use tidewrack_index::Tail;
 use tokio::{
     sync::{Notify, OwnedRwLockReadGuard, RwLock, Semaphore},
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use crate::{
@@ -33,6 +34,8 @@ const REPLAY_BYTES: usize = 2 << 20;
 const ROOM_PATIENCE: Duration = Duration::from_millis(700);
 /// How long a replay waits for other tails to be let go. It goes ahead then, since only sealing frees memory for good.
 const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
+/// Nothing signals that a tail has become spare by its age.
+const SPARE_POLL: Duration = Duration::from_millis(100);
 
 /// Names an extent in the journal and among the tails.
 pub fn stream(team: TeamId, extent: u64) -> u128 {
@@ -49,6 +52,29 @@ pub struct Held {
     memory: AtomicUsize,
 }
 
+/// A tail that can't be dropped or added to while this is held.
+pub struct InUse {
+    tail: OwnedRwLockReadGuard<Tail>,
+    /// Dropped after the tail.
+    _release: Release,
+}
+
+struct Release(Arc<Notify>);
+
+impl Drop for Release {
+    fn drop(&mut self) {
+        self.0.notify_waiters();
+    }
+}
+
+impl Deref for InUse {
+    type Target = Tail;
+
+    fn deref(&self) -> &Tail {
+        &self.tail
+    }
+}
+
 struct Entry {
     held: Arc<Held>,
     used: Instant,
@@ -60,6 +86,8 @@ pub struct Tails {
     pub budget: usize,
     entries: Mutex<BTreeMap<u128, Entry>>,
     freed: Notify,
+    /// A tail is no longer in use. That is far too frequent to wake writes for.
+    released: Arc<Notify>,
     replays: Semaphore,
 }
 
@@ -67,7 +95,12 @@ impl Tails {
     pub fn new(budget: usize) -> Self {
         // A tail that is being built can't be dropped, so only as many are as the budget has room for.
         let replays = Semaphore::new((budget >> 26).clamp(2, 16));
-        Self { budget, entries: Mutex::default(), freed: Notify::new(), replays }
+        Self { budget, entries: Mutex::default(), freed: Notify::new(), released: Arc::default(), replays }
+    }
+
+    /// What tails may take for a while: those of quiet teams, and those that are in use.
+    fn ceiling(&self) -> usize {
+        self.budget + self.budget / 2
     }
 
     /// An extent's tail, which is empty if the node had none. An `open` one stays until [`Self::spare`].
@@ -98,6 +131,7 @@ impl Tails {
     pub fn remove(&self, stream: u128) {
         self.entries.lock().remove(&stream);
         self.freed.notify_waiters();
+        self.released.notify_waiters();
     }
 
     pub fn streams(&self) -> Vec<u128> {
@@ -145,43 +179,43 @@ impl Core {
             let freed = self.tails.freed.notified();
             let teams = self.trim_tails();
             let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
-            if total <= budget || (own <= budget / 4 / teams.len() && total < budget + budget / 2) {
+            if total <= budget || (own <= budget / 4 / teams.len() && total < self.tails.ceiling()) {
                 break;
             }
             if Instant::now() >= deadline {
                 return Err(Error::Overloaded(Duration::from_secs(1)).into());
             }
-            timeout(Duration::from_millis(100), freed).await.ok();
+            timeout(SPARE_POLL, freed).await.ok();
         }
         Ok(())
     }
 
     /// An extent's tail with at least its first `batches`, or an error: never just what this node happens to have.
-    pub async fn tail(
-        self: &Arc<Self>,
-        team: TeamId,
-        extent: u64,
-        batches: u32,
-    ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
+    pub async fn tail(self: &Arc<Self>, team: TeamId, extent: u64, batches: u32) -> Outcome<InUse> {
+        let in_use = |tail| InUse { tail, _release: Release(self.tails.released.clone()) };
         let stream = stream(team, extent);
         let held = self.tails.entry(stream, false);
         let tail = held.tail.clone().read_owned().await;
         if tail.indexed_batches() >= batches {
-            return Ok(tail);
+            return Ok(in_use(tail));
         }
         drop(tail);
         if self.journal.len(stream) < batches {
             return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.me)));
         }
         // A task of its own, because a tail can't be left halfway through a record.
-        tokio::spawn(self.clone().replay(stream, held, batches)).await.map_err(Fault::elsewhere)?
+        tokio::spawn(self.clone().replay(stream, held, batches)).await.map_err(Fault::elsewhere)?.map(in_use)
     }
 
     /// A tail that is in use can't be dropped, and one search may use all of a team's. Open ones stop short of this.
     async fn room_to_replay(&self) {
-        let is_full = |bytes: usize| bytes > self.tails.budget + self.tails.budget / 2;
-        while is_full(self.metrics.tail_bytes.get() as usize) && is_full(self.trim_tails().values().sum()) {
-            sleep(Duration::from_millis(5)).await;
+        let is_full = |bytes: usize| bytes > self.tails.ceiling();
+        loop {
+            let released = self.tails.released.notified();
+            if !is_full(self.metrics.tail_bytes.get() as usize) || !is_full(self.trim_tails().values().sum()) {
+                return;
+            }
+            timeout(SPARE_POLL, released).await.ok();
         }
     }
 
@@ -225,6 +259,8 @@ impl Core {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -77,29 +77,41 @@ impl Searchers {
         Self { nodes: nodes.collect(), share: self.share }
     }
 
-    pub fn nodes(&self) -> impl Iterator<Item = &Addr> {
-        self.nodes.iter().map(|(_, node, _)| node)
+    /// Those that may not be asked.
+    pub fn failed(&self) -> impl Iterator<Item = &Addr> {
+        self.nodes.iter().filter(|(_, _, usable)| !usable).map(|(_, node, _)| node)
+    }
+
+    /// Each searcher's rank for a segment, with the searcher if it may be asked.
+    fn ranks(&self, segment: Object) -> impl Iterator<Item = (Reverse<u64>, Option<&Addr>)> {
+        let key = mix(segment.id as u64, (segment.id >> 64) as u64);
+        self.nodes.iter().map(move |(hash, node, usable)| (Reverse(mix(*hash, key)), usable.then_some(node)))
+    }
+
+    fn first(&self, segment: Object) -> Option<&Addr> {
+        self.ranks(segment).filter(|(_, node)| node.is_some()).min()?.1
     }
 
     /// A segment has an owner for each share that it holds. Most searches of the team read its largest segments, so a
     /// single owner would limit them however large the cluster is. A stand-in is cold, and comes only if none is left.
     pub fn owners(&self, segment: Object) -> Vec<&Addr> {
-        let (key, count) = (mix(segment.id as u64, (segment.id >> 64) as u64), segment.len / self.share);
-        let scored = self.nodes.iter().map(|(hash, node, usable)| (Reverse(mix(*hash, key)), usable.then_some(node)));
-        let mut owners = Vec::new();
+        let (count, mut owners) = (segment.len / self.share, Vec::new());
         if count > 1 {
-            let mut scored: Vec<_> = scored.clone().collect();
-            scored.sort_unstable();
-            owners.extend(scored.into_iter().take(count as usize).filter_map(|(_, node)| node));
+            let mut ranks: Vec<_> = self.ranks(segment).collect();
+            ranks.sort_unstable();
+            owners.extend(ranks.into_iter().take(count as usize).filter_map(|(_, node)| node));
         }
         if owners.is_empty() {
-            owners.extend(scored.filter(|(_, node)| node.is_some()).min().and_then(|(_, node)| node));
+            owners.extend(self.first(segment));
         }
         owners
     }
 
     /// The owner whose turn it is.
     pub fn owner(&self, segment: Object, turn: u64) -> Option<&Addr> {
+        if segment.len / self.share <= 1 {
+            return self.first(segment);
+        }
         let owners = self.owners(segment);
         owners.get(turn as usize % owners.len().max(1)).copied()
     }

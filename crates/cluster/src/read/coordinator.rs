@@ -25,7 +25,6 @@ use crate::{
 
 /// What a hit and its snippets usually take, while it is merged and sent.
 const HIT_MEMORY: usize = 1536;
-const KNOWN_FIELDS: usize = 100_000;
 /// The most fields of one query that are looked for in the team's spans.
 const FIELDS_CHECKED: usize = 16;
 
@@ -114,16 +113,12 @@ impl Snapshot {
         let names: BTreeSet<_> = fields.filter(|fields| !fields.is_alias()).map(|fields| fields.name()).collect();
         let check = async |name: &str| {
             let key = (team, xxh3_64(name.as_bytes()));
-            if known.lock().contains(&key) {
+            if known.contains(&key) {
                 return Outcome::Ok(None);
             }
             let search = plain_search(Query::HasField(name.into()), Filter::default(), Order::Newest, 1);
             if Plan::new(self, search).page().await?.is_empty() {
                 return Ok(Some(name.to_owned()));
-            }
-            let mut known = known.lock();
-            if known.len() == KNOWN_FIELDS {
-                known.clear();
             }
             known.insert(key);
             Ok(None)

@@ -7,6 +7,7 @@ mod coordinator;
 mod cursor;
 mod gathered;
 mod plan;
+mod recent;
 mod route;
 mod scatter;
 mod searcher;
@@ -15,12 +16,12 @@ mod trace;
 mod warm;
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
 };
 
 pub use catalog::Catalog;
-use parking_lot::Mutex;
+use recent::Recent;
 pub use snapshot::{DEADLINE, in_time};
 use tokio::sync::Semaphore;
 pub use trace::TraceReader;
@@ -31,13 +32,14 @@ use crate::{ledger::TeamId, node::Core};
 const HEDGES: usize = 16;
 /// Marks that one node's searches have on their way to searchers at most, unless one source has more. Each takes 48 bytes.
 const MARKS: usize = 250_000;
+const KNOWN_FIELDS: usize = 100_000;
 
 /// The read path's state on one node.
 pub struct Reading {
     hedges: Semaphore,
     marks: Semaphore,
     /// Hashes of fields that a team is known to have sent.
-    known_fields: Mutex<BTreeSet<(TeamId, u64)>>,
+    known_fields: Recent<(TeamId, u64)>,
     routes: route::Routes,
     warming: warm::Queue,
     /// How many sources were searched here since upkeep last looked.
@@ -49,7 +51,7 @@ impl Default for Reading {
         Self {
             hedges: Semaphore::new(HEDGES),
             marks: Semaphore::new(MARKS),
-            known_fields: Mutex::default(),
+            known_fields: Recent::new(KNOWN_FIELDS, Duration::MAX),
             routes: route::Routes::default(),
             warming: warm::Queue::default(),
             searched: AtomicUsize::new(0),

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Error,
     fault::{Fault, Outcome},
-    members::{Placement, mix},
+    members::Placement,
 };
 
 /// Two rounds of reads and a retry. The second searcher starts cold, so a later hedge would rarely be in time.
@@ -97,7 +97,10 @@ impl Snapshot {
     /// other holder gets each extent alone: it may have one and lack another.
     fn assign(&self, targets: Vec<Arc<Target>>, tried: &[Addr]) -> Outcome<Vec<(Addr, Vec<Arc<Target>>)>> {
         let healthy = |node: &Addr| self.core.healthy(&self.placement, node);
-        let searchers = self.searchers.only(|node| !tried.contains(node) && self.core.fit(&self.placement, node));
+        let mut searchers = self.searchers();
+        if !tried.is_empty() {
+            searchers = Arc::new(searchers.only(|node| !tried.contains(node) && self.core.fit(&self.placement, node)));
+        }
         let (mut alone, mut tails, mut segments) =
             (Vec::new(), BTreeMap::<Addr, Vec<_>>::new(), BTreeMap::<Addr, Vec<_>>::new());
         for target in targets {
@@ -111,7 +114,8 @@ impl Snapshot {
                 Stored::Extent { id, .. } => {
                     // The writer has the tail in memory. Failing that, all coordinators pick the same holder to rebuild it.
                     let holders = self.extent(target.tag).map_or(&[][..], |extent| &extent.replicas).iter().enumerate();
-                    let rank = |&(at, node): &(usize, &Addr)| (!healthy(node), at > 0, mix(Placement::hash(node), *id));
+                    let rank =
+                        |&(at, node): &(usize, &Addr)| (!healthy(node), at > 0, Placement::succession(node, *id));
                     let holder = holders.filter(|(_, node)| !tried.contains(node)).min_by_key(rank);
                     let (at, holder) =
                         holder.ok_or_else(|| Fault::Moved(format!("no holder of extent {id} can answer")))?;

@@ -33,6 +33,8 @@ const PATIENCE: Duration = Duration::from_millis(1_500);
 const REPLANS: usize = 8;
 /// A search's place at the door covers this many marks.
 const FEW_MARKS: usize = 4_096;
+/// A cached search has all its waves within this time, and so looks at its searchers' health once.
+const HEALTH_KEPT: Duration = Duration::from_millis(20);
 /// Time enough for a group to replace its leader.
 const ELECTION: Duration = Duration::from_secs(1);
 /// A request meets several waits, each with a limit of its own. Together they must leave time to refuse within five seconds.
@@ -55,7 +57,8 @@ pub struct Snapshot {
     pub sequence: u64,
     pub current: Current,
     pub placement: Arc<Placement>,
-    pub searchers: Searchers,
+    /// With the time that their health was looked at.
+    searchers: Mutex<(Arc<Searchers>, Instant)>,
     /// Picks among the owners of a large segment.
     pub turn: u64,
     caller: Caller,
@@ -82,11 +85,12 @@ impl Snapshot {
         if !view.settings.lost.is_empty() {
             return Err(Refusal::Repairing.into());
         }
+        let searchers = current.catalog().searchers(&placement, view).only(|node| core.fit(&placement, node));
         Ok(Self {
             core: core.clone(),
             work: work.clone(),
             sequence,
-            searchers: current.catalog().searchers(&placement, view),
+            searchers: Mutex::new((Arc::new(searchers), Instant::now())),
             turn: core.random.number(),
             extents: view.extents.iter().map(|(&id, extent)| (id, extent.clone(), extent.bounds())).collect(),
             caller: *caller,
@@ -141,6 +145,15 @@ impl Snapshot {
         let unsealed: u64 = self.extents.iter().map(|(_, extent, _)| extent.content.bytes).sum();
         let bytes = self.current.catalog().stored + unsealed;
         self.work.arrived() + DEADLINE + Duration::from_secs(bytes / SLOWEST.0 + u64::from(self.segments()) / SLOWEST.1)
+    }
+
+    /// The team's searchers, of which the fit ones may be asked.
+    pub fn searchers(&self) -> Arc<Searchers> {
+        let (searchers, at) = &mut *self.searchers.lock();
+        if at.elapsed() > HEALTH_KEPT {
+            (*searchers, *at) = (Arc::new(searchers.only(|node| self.core.fit(&self.placement, node))), Instant::now());
+        }
+        searchers.clone()
     }
 
     pub fn segments(&self) -> u32 {

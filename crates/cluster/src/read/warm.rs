@@ -4,7 +4,7 @@
 //! burst that meets a failure, so a team's first search also has the stand-ins fetch what the failed searcher had.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Catalog, snapshot::Snapshot};
+use super::{Catalog, recent::Recent, snapshot::Snapshot};
 use crate::{
     fault::Outcome,
     ledger::{TeamId, View, object_maker},
@@ -46,41 +46,25 @@ pub fn is_large(tables: &Range<u64>) -> bool {
     tables.end - tables.start >= LARGE_TABLES
 }
 
-/// What was done lately.
-struct Recent<T> {
-    done: BTreeSet<T>,
-    since: Instant,
-}
-
-impl<T> Default for Recent<T> {
-    fn default() -> Self {
-        Self { done: BTreeSet::new(), since: Instant::now() }
-    }
-}
-
-impl<T: Ord> Recent<T> {
-    /// Notes it, and returns whether it is new.
-    fn insert(&mut self, work: T) -> bool {
-        if self.done.len() == QUEUE || self.since.elapsed() > REMEMBERED {
-            *self = Self::default();
-        }
-        self.done.insert(work)
-    }
-}
-
-#[derive(Default)]
 pub struct Queue {
     waiting: Mutex<VecDeque<Tables>>,
     added: Notify,
-    hurried: Mutex<Recent<u128>>,
+    hurried: Recent<u128>,
     /// Each team with the failed searchers whose stand-ins were told.
-    failovers: Mutex<Recent<(TeamId, Vec<Addr>)>>,
+    failovers: Recent<(TeamId, Vec<Addr>)>,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        let (hurried, failovers) = (Recent::new(QUEUE, REMEMBERED), Recent::new(QUEUE, REMEMBERED));
+        Self { waiting: Mutex::default(), added: Notify::new(), hurried, failovers }
+    }
 }
 
 impl Queue {
     /// Puts tables that searches are about to need at the head of the queue.
     pub fn hurry(&self, tables: Tables) {
-        if self.hurried.lock().insert(tables.0.id) {
+        if self.hurried.insert(tables.0.id) {
             let mut waiting = self.waiting.lock();
             waiting.truncate(QUEUE - 1);
             waiting.push_front(tables);
@@ -165,8 +149,8 @@ impl Snapshot {
     /// If some of the team's searchers have failed, has their segments' tables fetched by those that stand in.
     pub fn warm_stand_ins(&self) {
         let (core, team) = (&self.core, self.current.view.team);
-        let failed: Vec<_> = self.searchers.nodes().filter(|node| !core.fit(&self.placement, node)).cloned().collect();
-        if failed.is_empty() || !core.reading.warming.failovers.lock().insert((team, failed.clone())) {
+        let failed: Vec<_> = self.searchers().failed().cloned().collect();
+        if failed.is_empty() || !core.reading.warming.failovers.insert((team, failed.clone())) {
             return;
         }
         let (core, current, placement) = (core.clone(), self.current.clone(), self.placement.clone());
