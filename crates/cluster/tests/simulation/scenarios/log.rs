@@ -214,7 +214,8 @@ fn a_burst_does_not_hold_up_the_seal_of_an_extent_that_has_lost_a_holder() {
             time_until(async || world.total("seals") > seals).await
         };
         let took = world.in_a_burst(sealing).await;
-        assert!(took < Duration::from_millis(1_800), "{took:?}");
+        // A beat to hear of it, two of the leader's rounds, and the seal itself.
+        assert!(took < seconds(3), "{took:?}");
         assert!(world.spans_via(&other).await.unwrap().contains(&span(201)));
     });
 }
@@ -225,12 +226,13 @@ fn a_crash_loop_under_searches_piles_up_no_extents() {
     play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
         world.seal_many_segments().await;
         for id in 201..240 {
-            world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+            // No seal begins before the searches do.
+            world.sim.intercept(|message| only_if(is(message, Service::Assign), Verdict::Lose));
             world.restart_all().await;
             let life = async {
+                world.let_everything_pass();
                 assert!(world.write(TEAM, &world.any(), &[span(id)]).await, "write {id} was refused");
-                world.bucket.release();
-                wait(1_500).await;
+                wait(2_000).await;
             };
             world.in_a_burst(life).await;
         }
