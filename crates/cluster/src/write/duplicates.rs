@@ -13,7 +13,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Class, Past, Work};
-use tidewrack_index::{Fingerprints, pause};
+use tidewrack_index::{Fingerprint, Fingerprints, pause};
 use tidewrack_spans::SpanKey;
 use tokio::time::Instant;
 
@@ -173,8 +173,12 @@ impl Core {
             let (ranges, shared): (Vec<_>, _) = (segments.iter().map(|sealed| covered(sealed)).collect(), keys.clone());
             let suspects = cpu_if(segments.len() * keys.len() > FEW_PROBES, work, async move {
                 let (mut suspects, mut probes) = (Vec::<Vec<usize>>::new(), 0);
+                // In order of hash, each look finds in the cache most of what the last one read.
+                let mut hashes: Vec<_> = shared.iter().map(Fingerprint::of).zip(0..).collect();
+                hashes.sort_unstable();
                 for (prints, range) in prints.iter().zip(ranges) {
-                    suspects.push(range.filter(|&at| prints.may_hold(&shared[at])).collect());
+                    let held = hashes.iter().filter(|(hash, at)| range.contains(at) && prints.contains(*hash));
+                    suspects.push(held.map(|&(_, at)| at).collect());
                     probes += 1 + shared.len();
                     if probes > FEW_PROBES {
                         probes = 0;

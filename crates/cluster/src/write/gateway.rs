@@ -136,7 +136,13 @@ impl Node {
         if !matches!(saved, Ok(Ok(()))) {
             gate.advised.store(false, Ordering::Relaxed);
         }
-        gate.saving.note(began.elapsed());
+        // A backlog is refused at once, which says nothing of the writers.
+        if saved != Ok(Err(Refusal::Backlog.into())) {
+            gate.saving.note(began.elapsed());
+        }
+        if !matches!(saved, Ok(Ok(()))) && arrived.elapsed() > TURNS {
+            tracing::debug!(team = caller.team, bytes, ?spent, took = ?began.elapsed(), ?saved, "a refusal was late");
+        }
         saved.unwrap_or_else(|_| Err(Fault::unavailable("the spans were not saved in time")))?;
         self.0.metrics.saved_spans.inc_by(spans.len() as u64);
         Ok(())

@@ -11,6 +11,8 @@ use crate::budget::{self, Claim};
 use crate::{Io, Output, Result, Reuse, Saved};
 
 const BLOCK_KEYS: usize = 64 << 10;
+/// How far a guess at a fingerprint's place is usually off, at most.
+const NEAR: usize = 8;
 
 /// The hash of a key, to look it up in many segments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,7 +55,16 @@ impl Fingerprints {
 
     /// [`Fingerprints::may_hold`], for a key that is already hashed.
     pub fn contains(&self, fingerprint: Fingerprint) -> bool {
-        self.0.binary_search(&fingerprint).is_ok()
+        // Hashes are spread evenly, so two corrected guesses come near it, where halving would miss the cache ten times.
+        let (all, mut at) = (&self.0[..], 0);
+        let Some(last) = all.len().checked_sub(1) else { return false };
+        let place = |Fingerprint(hash)| ((u128::from(hash) * all.len() as u128) >> 64) as usize;
+        for _ in 0..3 {
+            at = (at + place(fingerprint)).saturating_sub(place(all[at])).min(last);
+        }
+        let (from, to) = (at.saturating_sub(NEAR), last.min(at + NEAR));
+        let is_near = (all[from]..=all[to]).contains(&fingerprint);
+        if is_near { &all[from..=to] } else { all }.binary_search(&fingerprint).is_ok()
     }
 
     /// The memory that they take.
@@ -110,5 +121,20 @@ impl Segment {
         };
         reader.visit(Table::Rows, &blocks, look).await?;
         Ok(standing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fingerprints_are_found_however_they_are_spread() {
+        let spreads: [fn(u64) -> u64; 3] = [|at| xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()), |at| at, |at| !at];
+        for (spread, len) in spreads.into_iter().flat_map(|spread| [0, 1, 9, 5_000].map(|len| (spread, len))) {
+            let mut all = Fingerprints((0..len).map(|at| Fingerprint(spread(2 * at))).collect());
+            all.0.sort();
+            assert!((0..2 * len + 9).all(|at| all.contains(Fingerprint(spread(at))) == (at % 2 == 0 && at < 2 * len)));
+        }
     }
 }
