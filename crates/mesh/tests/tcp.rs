@@ -193,6 +193,35 @@ async fn a_closed_port_fails_the_call_and_is_probed_until_it_opens() {
 }
 
 #[tokio::test]
+async fn many_suspects_share_one_rate_of_probes_and_all_recover() {
+    let (a, dials, mut peers) = (node().await, Arc::new(AtomicUsize::new(0)), Vec::new());
+    let (started, (stop, stopped)) = (std::time::Instant::now(), watch::channel(false));
+    for _ in 0..60 {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (addr, dials, mut stopped) =
+            (Addr::from(listener.local_addr().unwrap().to_string()), dials.clone(), stopped.clone());
+        let hang_up = tokio::spawn(async move {
+            loop {
+                tokio::select! {
+                    _ = listener.accept() => dials.fetch_add(1, Ordering::Relaxed),
+                    _ = stopped.changed() => return node_on(listener, "the secret", false),
+                };
+            }
+        });
+        assert!(a.call(&addr, ECHO, Lane::Call, Bytes::new()).await.is_err() && a.suspect(&addr));
+        peers.push((addr, hang_up));
+    }
+    until(|| dials.load(Ordering::Relaxed) >= 200).await;
+    // At the full rate there would be 600 a second.
+    assert!(dials.load(Ordering::Relaxed) as f64 <= 70.0 + 75.0 * started.elapsed().as_secs_f64());
+    stop.send_replace(true);
+    for (addr, peer) in peers {
+        let _peer = peer.await.unwrap();
+        until(|| !a.suspect(&addr)).await;
+    }
+}
+
+#[tokio::test]
 async fn silence_in_either_direction_fails_waiting_calls() {
     let (a, b) = (node().await, node().await);
     b.serve(OTHER, handler(|_| pending()));

@@ -7,6 +7,7 @@ mod peer;
 mod server;
 mod tcp;
 mod tls;
+mod turns;
 
 use std::fmt;
 use std::sync::Arc;

@@ -16,11 +16,12 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::{Kind, exchange};
 use super::handshake::Credentials;
 use super::link::{Link, Ticket};
+use super::turns::Turns;
 use super::{Addr, Lane, NetError};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -43,6 +44,7 @@ pub(super) const IDLE: Duration = Duration::from_secs(120);
 pub(super) struct Peer {
     addr: Addr,
     credentials: Arc<Credentials>,
+    turns: Arc<Turns>,
     state: Mutex<State>,
     called: Notify,
 }
@@ -58,6 +60,8 @@ struct State {
     silence: u32,
     ticks: u32,
     ticks_since_call: u32,
+    /// When a suspect may next be dialled for a probe.
+    turn: Option<Instant>,
 }
 
 impl State {
@@ -82,8 +86,8 @@ async fn connect(addr: &Addr) -> io::Result<TcpStream> {
 }
 
 impl Peer {
-    pub fn new(addr: Addr, credentials: Arc<Credentials>) -> Peer {
-        Peer { addr, credentials, state: Mutex::default(), called: Notify::new() }
+    pub fn new(addr: Addr, credentials: Arc<Credentials>, turns: Arc<Turns>) -> Peer {
+        Peer { addr, credentials, turns, state: Mutex::default(), called: Notify::new() }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -188,11 +192,22 @@ impl Peer {
         }
         let slow = state.ticks_since_call > EAGER_PROBE_TICKS;
         let ticks = if state.suspect { state.ticks } else { state.silence };
-        if ticks.is_multiple_of(if slow && state.suspect { SLOW_PROBE_TICKS } else { TICKS_PER_PING }) {
+        if ticks.is_multiple_of(if slow && state.suspect { SLOW_PROBE_TICKS } else { TICKS_PER_PING })
+            && self.may_ping(state)
+        {
             // The control lane is never full, so its answer is the quickest. Opening it is also the probe.
             self.link(state, Lane::Control).outbox.signal(Kind::Ping);
         }
         true
+    }
+
+    /// A suspect with no connection waits for its turn, unless that is due before its next ping. Calls never wait.
+    fn may_ping(&self, state: &mut State) -> bool {
+        if !state.suspect || state.links.iter().flatten().any(|link| !link.is_closed()) {
+            return true;
+        }
+        state.turn.get_or_insert_with(|| self.turns.book());
+        state.turn.take_if(|turn| *turn <= Instant::now() + TICKS_PER_PING * TICK).is_some()
     }
 
     /// Returns whether anything arrived since the last tick, and whether calls are waiting.

@@ -16,6 +16,7 @@ use super::handshake::Credentials;
 use super::link::Ticket;
 use super::peer::Peer;
 use super::server::{self, Services};
+use super::turns::Turns;
 use super::{Addr, Handler, Lane, MAX_BODY, NetError, Network};
 
 /// When a large cluster starts, every node dials the seeds at once.
@@ -43,6 +44,7 @@ pub struct TcpNetwork {
 struct Shared {
     services: Arc<Services>,
     credentials: Arc<Credentials>,
+    turns: Arc<Turns>,
     /// The peers called lately, each with its watchdog.
     peers: RwLock<HashMap<Addr, (Arc<Peer>, AbortHandle)>>,
 }
@@ -64,7 +66,7 @@ impl TcpNetwork {
         let services = Arc::new(Services::new(config.advertise));
         let acceptor = tokio::spawn(server::accept(listener, credentials.clone(), services.clone())).abort_handle();
         Ok(Arc::new(TcpNetwork {
-            shared: Arc::new(Shared { services, credentials, peers: RwLock::default() }),
+            shared: Arc::new(Shared { services, credentials, turns: Arc::default(), peers: RwLock::default() }),
             acceptor,
         }))
     }
@@ -96,7 +98,7 @@ impl Shared {
         }
         let mut peers = self.peers.write();
         let (peer, _) = peers.entry(to.clone()).or_insert_with(|| {
-            let peer = Arc::new(Peer::new(to.clone(), self.credentials.clone()));
+            let peer = Arc::new(Peer::new(to.clone(), self.credentials.clone(), self.turns.clone()));
             (peer.clone(), tokio::spawn(watch_until_unused(Arc::downgrade(self), to.clone(), peer)).abort_handle())
         });
         peer.call(service, lane, body)
