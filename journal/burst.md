@@ -76,7 +76,7 @@ search for the few that page.
 
 On segments of 4-11 GB the top-20 p99 was 664 ms, and 1,563 with a node frozen. Rare phrases of common words took up to ten
 rounds inside one segment. Most of the cure is there ([segment-format.md](segment-format.md)), and in keeping the tables
-cached ([caches.md](caches.md)). Postings for frequent pairs were built and left out ([pairs.md](pairs.md)). The plan changed
+cached ([caches.md](caches.md)). Postings for frequent pairs came later ([pairs.md](pairs.md)). The plan changed
 in three ways:
 
 - **A segment counts once more in a wave for each 512 MiB of its text.** A wave of 160 is cheap among small segments, and
@@ -87,9 +87,8 @@ in three ways:
   cold median from 251 ms to 197, but the p99 only from 707 to 696. That was the right result and the wrong conclusion. The
   rounds of rare phrases set the p99 then, and hid the rest.
 
-The p99 is now 473 ms. Other seeds gave 395, and 553 with the store and the load on the nodes' seven cores, so the margin is
-thin. Rare phrases still set it, at three or four rounds of which one reads megabytes. Pairs would spare most of them a round,
-and are the next step if this row must have more slack.
+The p99 was then 473 ms. Other seeds gave 395, and 553 with the store and the load on the nodes' seven cores, so the margin was
+thin. Rare phrases still set it, at three or four rounds of which one read megabytes, until pairs were added.
 
 ## Recovery takes the burst's CPU
 

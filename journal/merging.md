@@ -52,7 +52,7 @@ allowed between reading ahead and the filter.
 | 1 GB | 98 MB | 2 GiB |
 | 4 GB | 286 MB | about 4 GiB |
 
-Everything but the filter needs about 65 MB at 4 GB. The filter is given at least two bytes a token: with one it is
+Everything but the filter needs about 65 MB at 4 GB, and [lists of pairs](pairs.md), which came later, up to half a byte a token more. The filter is given at least two bytes a token: with one it is
 both coarser and about twice as slow, and a smaller merge is the better choice. So the aim of 4 GB segments on a 1 GiB
 node is not met. Building the filter in several passes over the text would meet it, for that many times the tokenizing.
 

@@ -2,57 +2,99 @@
 
 ## The problem
 
-On segments of 4-11 GB of input the burst's top-20 p99 was 664 ms, for a goal of 500. Rare phrases of common words set it.
-Such a phrase has no rare word to lead with, so it reads several lists of millions of positions to find a handful of
-matches. A count of a common phrase reads the same lists. The known cure is a list for each pair of frequent words, as in
-Lucene's common grams. We took it for the likely fix.
+A rare phrase of common words has no rare word to lead with. On segments of 4-11 GB of input it read several lists of
+millions of positions, 4-7 MB, to find a handful of matches. That one cost had two effects. The burst's top-20 p99 there was
+509-532 ms for a goal of 500. And on 100 machines the searches a second stopped growing, because the store machine that held
+the hottest segment sent 400 MB/s ([scaling.md](scaling.md)).
 
-It was not needed for the p99. The time went into rounds, and reading the same lists in one round removed the miss
-([segment-format.md](segment-format.md)). What was left to decide was whether pairs are worth their bytes.
-
-## What was built
-
-`experiments/pairs`. A merge takes the words with the longest lists in one of its inputs, collects the positions of their
-pairs in the pass over the text that it makes anyway, and writes them after the other terms. The footer names the words. A
-phrase reads a pair's list wherever there is one. Words keep their own lists, since a search for one needs it, so the pairs
-come on top. Seals write none: their lists are short.
+The known cure is a list for each pair of frequent words, as in Lucene's common grams. We built that once for all pairs of 256
+words (`experiments/pairs/pairs.patch`) and left it out: a tenth of the bytes, but 13% more stored for every merged segment, and
+memory that grew without a bound. The question this time was which pairs buy the most for their bytes.
 
 ## Measured
 
-One segment of 5 GB of generated input, and 200 of the burst's searches of each kind, replayed on one thread with the
-tables cached. Bytes and rounds are exact. Times are thread CPU time on a shared machine. The two builds with pairs gave the
-same answers as each other. Pairs were not run in a cluster, or on real traces.
+One segment of 5 GB of generated input, and 200 searches of each kind, replayed with the tables cached
+(`crates/index/examples/replay.rs`). Bytes are exact, and include the text for snippets. A pair is one of the
+*heavy* commonest words, next to one of a larger set. The burst draws its rare phrases from 200 common words, which flatters any
+set of 256, so we added *any phrase*: 3-8 tokens from anywhere in a passage, whatever their words.
 
-| | **no pairs (kept)** | of 64 words | of 256 words |
-|---|---|---|---|
-| stored, with the filter, as a share of the input | 13.75% | 14.45% | 15.51% |
-| CPU-seconds to merge | 11.3 | 12.2 | 13.5 |
-| rare phrase: KB read, mean / p99 | 4,990 / 11,195 | 1,589 / 6,154 | 452 / 3,210 |
-| rare phrase: CPU ms, mean / p99 | 3.6 / 15.0 | 1.7 / 9.1 | 0.6 / 4.3 |
-| rare phrases that take three rounds, not two | 62% | 19% | 2% |
-| common phrase: KB, CPU ms | 555, 1.0 | 507, 1.2 | 427, 0.9 |
-| its count: KB, CPU ms | 2,340, 5.9 | 762, 3.4 | 192, 2.9 |
-| passage: KB, CPU ms | 300, 0.4 | 294, 0.4 | 236, 0.4 |
+| heavy x set | stored, more than without | rare phrase: KB, mean / p99 | in three rounds | any phrase: KB |
+|---|---|---|---|---|
+| no pairs | (12.89% of the input) | 4,418 / 10,441 | 58% | 1,699 |
+| 32 x 1,024, only the sparse pairs | 4.3% | 3,409 / 10,441 | 39% | 1,107 |
+| 128 x 512, only the sparse pairs | 4.3% | 3,177 / 10,441 | 31% | 1,143 |
+| 16 x 1,024, heavy word first only | 5.3% | 1,601 / 4,507 | 19% | 992 |
+| 32 x 256, heavy word first only | 6.0% | 1,104 / 4,566 | 8% | 993 |
+| 8 x 1,024 | 6.0% | 1,745 / 5,696 | 21% | 952 |
+| 16 x 256 | 6.6% | 987 / 3,802 | 7% | 943 |
+| **32 x 256 (kept)** | 8.6% | 616 / 2,088 | 3% | 810 |
+| 32 x 1,024 | 12.3% | 594 / 2,003 | 3% | 620 |
+| 64 x 1,024 | 15.7% | 407 / 1,627 | 1% | 440 |
 
-Pairs do what they promise for rare phrases: a tenth of the bytes and a sixth of the CPU. They do less for counts than we
-expected. The bytes fall twelvefold, but the CPU only halves, because each match must still be taken to the spans that hold
-it.
+**The wrong guess was that a rare phrase has rare pairs.** The first design kept, within a budget, the pairs that are short
+beside their commoner word (`experiments/pairs/sparse.patch`). Each of those spares megabytes for a few kilobytes. But a phrase is
+rare by its combination, and its pairs are as common as pairs are in the text. One dense pair that was left out brings back
+the list of `the`, so the p99 did not move at all. What works is to cover a few words completely. When the budget is full now,
+the least common heavy word loses all its pairs.
 
-## Why they stay out
+Keeping only one side is a little cheaper for the mean, but a phrase that ends in a heavy word keeps its whole list, and the p99
+doubles. The rest is a smooth curve, and we took the point where the rare phrase stops gaining.
 
-- **They spend what is short to buy what is not.** They add 13% to the bytes stored and a fifth to each merge, for every
-  team, whether it ever searches. Stored bytes and ingest's CPU are at or short of their goals. The burst meets its own,
-  though narrowly: 473 ms on large segments.
-- **The test flatters them.** Its rare phrases are drawn from a team's 200 commonest words, so 256 words cover every one. A
-  phrase with one word outside the set keeps that word's list, and was cheap already.
-- **A merge's memory would grow with its text**, since the lists are written last. Bounding that takes a spill, or pairs
-  in the seal, where they would cost ingest more.
+Weighed and not built:
 
-Pairs of 64 words are the fallback if the bytes read from the store ever become the limit: a third of the bytes for 5% more
-stored.
+- **Splitting a word's list by its neighbour**, in place of adding lists. By arithmetic it costs a third as much. But a search
+  for the word alone would have to join dozens of lists, could no longer read only their start, and each merge would have to
+  undo the split.
+- **Filters of hashed pairs for blocks of text.** They are about as large as coarse pair lists, and inexact, so a count would
+  still read the words' lists and a page would need a further round.
+- **Reading long lists only near candidates.** That was the first schedule ([segment-format.md](segment-format.md)). The
+  candidates are in nearly every block.
 
-## What was kept instead
+## What it costs
 
-Most of a rare phrase's CPU is decoding long lists in order to test a few candidates against them. A frame's last position
-can be summed without the running total that makes the others, in a third of the time, so frames with no candidate are now
-passed over. That took rare phrases from 4.0 to 3.3 ms, and changed no format.
+| | without | with |
+|---|---|---|
+| CPU-seconds to merge those 5 GB (indexing and sealing took 16) | 11.5 | 12.4-14.1 |
+| rare phrase: CPU ms, mean | 3.4 | 0.7 |
+| a count of a common phrase: KB, CPU ms | 2,121, 6.9 | 293, 3.3 |
+| real traces in one segment, with pairs forced: stored | 6.83% | 7.40% |
+| their rare phrase: KB for a count, and for a page | 59, 144 | 19, 104 |
+
+Only merges of 32 million tokens or more write pairs, which is about 1.1 GB of typical input. Below that the lists are no larger
+than a page's text, as the real traces show: all 139 MB of them are 2.5 million tokens. So small teams pay nothing, and neither do
+seals.
+
+The lists wait in memory until the text has been written, in at most half a byte a token. That is part of what a merge
+reserves, so a node's largest segment is somewhat smaller: with 8 GiB, 10.9 GB of input that made one segment now make two.
+
+A passage still chooses its window by its words. With pairs counted it was drawn to boilerplate, and one or two passages in 200
+took four or five rounds.
+
+The footer names the words, which are chosen before a merge drops deleted traces. So it names only those that still have a
+pair, or a deleted word would stay in the bucket.
+
+## Then the rounds
+
+In a cluster the bytes fell fourfold and the p99 by only a tenth. Latency follows rounds, and the slowest searches now
+had five or six. A team's second large segment waited for the directory, which passes a large segment for nearly any phrase.
+Searching it in vain used to cost megabytes, and is now cheap. So when the tails show that matches are rare, up to four large
+segments are searched beside the directory read (`read/plan.rs`).
+
+| 20 GB on seven shared cores, one run each | top 20: p90 | p99 | KB a search | a rare phrase |
+|---|---|---|---|---|
+| before | 378 ms | 541 ms | 1,524 | 6,904 |
+| pairs | 355 | 478 | 373 | 1,085 |
+| **pairs, and large segments in the probe** | 297 | 441 | 372 | 1,087 |
+
+## How we know that it is exact
+
+A pair's list is a function of the position stream, so it is exact wherever words are. The delicate case is a pair that reaches
+out of a phrase's window of four, where the stream may hold another value's word: it may rule a candidate out only for runs
+that reach that far. `tests/index/pairs.rs` and the random cases of `exact.rs` run with several budgets. Of four bugs planted
+afterwards they caught two, and the third now has a case of its own. The fourth, not ending a pair at a piece without tokens,
+changed no answer in any test.
+
+## Long lists that remain
+
+Most of the CPU for a word without pairs is decoding its list in order to test a few candidates. A frame's last position can be
+summed in a third of the time that all take, so frames with no candidate are passed over.

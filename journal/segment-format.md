@@ -89,7 +89,7 @@ that finds over 64 unsure rows for each hit is planned again with *guards*: phra
 very first and last words, which every match must also hold. Using those from the start would have every passage read long
 lists.
 
-Postings for frequent pairs were the other candidate; see [pairs.md](pairs.md).
+Postings for frequent pairs came later, and cut the bytes in the table above; see [pairs.md](pairs.md).
 
 ## Postings
 
