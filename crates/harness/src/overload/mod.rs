@@ -138,11 +138,13 @@ async fn round(stage: &Stage<'_>, scenarios: &[Scenario]) -> anyhow::Result<()> 
 async fn soak(stage: &Stage<'_>, scenarios: &[Scenario], length: Duration) -> anyhow::Result<()> {
     let (start, writers) = (Instant::now(), Writers::start(stage, 30, stage.options.soak_rate).await?);
     while start.elapsed() < length {
-        round(stage, scenarios).await?;
+        let (result, mean) = watch::mean_during(&stage.bench.cluster, round(stage, scenarios)).await;
+        result?;
         let memory = watch::resting_memory(&stage.bench.cluster).await?;
         let (minutes, corpus) = (start.elapsed().as_secs_f64() / 60.0, stage.bench.cluster.status().await?.sum());
         let (stored, segments) = (mb(corpus.stored_bytes), corpus.segments);
-        println!("after {minutes:.1} minutes, with {stored:.0} MB stored in {segments} segments: {memory}");
+        println!("after {minutes:.1} minutes, with {stored:.0} MB stored in {segments} segments:");
+        println!("  a node had {} MiB on average during the round; at rest {memory}", mean >> 20);
     }
     writers.stop(stage).await
 }

@@ -24,6 +24,18 @@ pub async fn peak_during<T>(cluster: &Cluster, future: impl Future<Output = T>) 
     }
 }
 
+/// Runs the future, and returns the resident memory that a node had meanwhile on average.
+pub async fn mean_during<T>(cluster: &Cluster, future: impl Future<Output = T>) -> (T, u64) {
+    let (mut future, mut samples) = (std::pin::pin!(future), Vec::new());
+    loop {
+        samples.extend((0..cluster.nodes().len()).map(|node| resident(cluster, node)));
+        tokio::select! {
+            value = &mut future => return (value, samples.iter().sum::<u64>() / samples.len() as u64),
+            () = sleep(Duration::from_millis(100)) => {}
+        }
+    }
+}
+
 /// Each node's resident memory after a rest, and what is left without the cache and the unsealed spans, which are
 /// meant to fill their shares.
 pub async fn resting_memory(cluster: &Cluster) -> anyhow::Result<String> {
