@@ -43,6 +43,8 @@ pub struct Upkeep {
     /// The KiB of upkeep's memory that merges may take. The rest is sealing's own, since only sealing frees tails.
     merging: Semaphore,
     merging_bytes: usize,
+    /// A seal that needs more than sealing's own memory holds a clone while it waits, perhaps for a merge to end.
+    large_seals_waiting: Arc<()>,
     /// For light merges and for heavy ones. A node with none free refuses, and the merge goes to another.
     merge_slots: [Arc<Semaphore>; 2],
     /// Whether merges stand aside for writes.
@@ -72,6 +74,7 @@ impl Upkeep {
             failed: Mutex::default(),
             merging: Semaphore::new(merging >> 10),
             merging_bytes: merging,
+            large_seals_waiting: Arc::default(),
             merge_slots: [2 * config.cores + 2, (config.cores - 1).max(1)].map(|slots| Arc::new(Semaphore::new(slots))),
             deferring: watch::Sender::new(false),
             bursting: watch::Sender::new(false),

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Reuse, Work};
+use tidewrack_engine::{Class, Permit, Reuse, Work};
 use tidewrack_index::{self as index, Keep, Mark, Object, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
@@ -231,7 +231,7 @@ impl Taken {
         let tail = async || self.core.tail(self.team, id, extent.saved.len() as u32).await;
         // The tail is let go in between, so that it can be dropped while this waits for memory.
         let memory = index::seal_memory(&*tail().await?);
-        let _memory = self.work.reserve(memory + UPLOAD_MEMORY.min(memory)).await?;
+        let _memory = self.reserve_for_seal(memory + UPLOAD_MEMORY.min(memory)).await?;
         let (tail, mut out) = (tail().await?, Deferring(self.uploader(job), bursting));
         let written = self.work.run(async move {
             let written = index::seal(&tail, &extent.visible(), &keep, &mut out).await?;
@@ -239,6 +239,13 @@ impl Taken {
             out.0.stored().await.map(|()| written)
         });
         Ok(outputs(written.await?, marked_through, view))
+    }
+
+    async fn reserve_for_seal(&self, memory: usize) -> Outcome<Permit> {
+        let upkeep = &self.core.upkeep;
+        let is_large = memory > self.core.engine.shares().upkeep - upkeep.merging_bytes;
+        let _waiting = is_large.then(|| upkeep.large_seals_waiting.clone());
+        Ok(self.work.reserve(memory).await?)
     }
 
     async fn merge_segments(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
