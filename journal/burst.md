@@ -113,8 +113,16 @@ So seals now stand aside altogether while a node searches many sources a second 
 Those runs are noisy. On a machine of its own, at 30 GB, the cold p99 went from 1,496 ms to 906, with another seed. That is
 inside the goal, though one burst of the three took 1,076.
 
-The price is that a lost replica is repaired up to 4 s later. The wait ends when tails fill half their memory, and it is
-earned back only while the node is quiet, so a lasting load of searches delays sealing once and not in proportion.
+The wait ends when tails fill half their memory, and it is earned back only while the node is quiet, so a lasting load of searches
+delays sealing once and not in proportion.
+
+At first repairs waited too, and that cost more than we had thought. A node with a wiped disk was ready after 3.4 s at the median and
+5.1 s at worst (`history --faults kill-all,wipe,kill`, six wipes), and it counts as failed until then. And every start renewed the wait, so
+a crash loop piled up extents until writes were refused. The first cure exempted the seals of a team with a backlog. But that was judged
+once, as a seal began, and an exempt seal could still queue for a slot or for memory behind those that stood aside. Now whoever waits
+for a seal tells its node to hurry, which frees all of that node's seals: a starting node does, and so does a group's leader for an extent
+that has lost a holder or a team with a backlog. The same wipes take 1.2 s and 2.4 s. Seals after a restart on whole disks, which is
+the case above, still stand aside.
 
 A frozen node gained nothing, because its row has a floor. The client waits 1 s on the frozen node, which alone knows of the
 search, and then asks another. A fifth of a burst's searches do that, so the p99 is 1 s plus the 95th percentile of a search

@@ -181,8 +181,31 @@ looked at were receiving 50-80 MB/s, most of it from the store, and at 12 ms of 
 down to the tables that stand-ins fetch after a failure. A segment that still has an owner now gets no stand-in. That change has not been
 measured on separate machines.
 
-It can't be enough for 1.5 s: a client waits 1 s on a lost node, and a full tail takes about half a second to rebuild on an idle core. That
-would take a standby tail on a second holder, which doubles the indexing of every write for a rare event.
+It can't be enough for 1.5 s: a client waits 1 s on a lost node, and a full tail takes about half a second to rebuild on an idle core.
+
+`experiments/zone` has the same wait on one machine, with twelve processes and one zone frozen. The eight that stay share four cores. With
+typical traces at 60 MB/s the p99 was 1,276 ms, which is the client's 1 s and one more search. With no repetition the tails are several
+times as large, and searches waited up to 1.6 s for a rebuild. Each row is one run of 540 top-20 searches a burst, with no wrong answer.
+
+| top-20 p99, ms, with no repetition | 15 s before | the zone freezes | 10 s after |
+|---|---|---|---|
+| 5d6e356 | 437 | 1,765 | 1,340 |
+| c38cfef, where the holder that searches turn to also seals | 345 | 1,872 | 1,939 |
+| the same code again | 10,053 | 4,755 | 2,865 |
+| a standby tail on a holder in another zone | 5,660 | 1,555 | 3,434 |
+| an eighth as much open text | 435 | 2,136 | 1,522 |
+| seals and merges stand aside for a rebuild | 1,344 | 1,347 | 1,329 |
+
+**These runs can't rank the designs.** The load is near all that those cores carry, the machine was shared, and the same code gave 1.9 s and
+4.8 s. So none of the last three went in. Two things do show. A standby did not get under 1.5 s, and it indexes every write twice. Less open
+text made twice as many segments, and the wait moved to those. Standing aside for a rebuild is cheap and had the best run, so it is the one to
+repeat on a quiet machine.
+
+Answering from the newest part of a tail won't do: a batch refers to the text of earlier ones, so a tail is rebuilt oldest first, and a rare
+phrase needs all of it. Rebuilding as soon as the writer goes silent would gain little, because in a burst the first search starts it then anyway.
+
+The change to stand-ins is still unmeasured. It acts only on segments of 128 MiB or more that hold two shares of their team, and these runs
+stored 1.5 GB for 40 teams in about 90 segments.
 
 ## 12. A thousand machines (no result)
 

@@ -1,0 +1,61 @@
+# A refusal within five seconds
+
+The contract gives a request that lacks a majority or its data a 503 within 5 s, whatever its size. But a count over a large
+team, or an upload of 256 MiB, may have more than 5 s of real work, so one deadline for all won't do. Such requests get a far
+deadline, and each wait on the way has to keep the promise by itself. The waits each had a limit, and the limits added up.
+
+Real processes here ran on six cores of a shared machine, with the store at 30-100 ms and 0.5% failures. Each figure is one run.
+
+## Sums that passed 5 s
+
+Each is now a scenario of the simulation. The times are simulated, with the fix switched off.
+
+| Request | Refused after | Cause |
+|---|---|---|
+| A large team's read, which first needs a silent store at 3.6 s | 6.65 s | A read that began with under 1 s left got its whole 3 s |
+| A large resend that was kept at the door, with the store silent | 5.54 s | The writer's check for resends did not know the request's age |
+| A search with a key that the node had not seen, after an election | 5.24 s | The clock started after the key's lookup |
+| A deletion that had waited 3 s, without a majority | 5.81 s | It had no overall limit. Nor had the snapshot of a trace read |
+
+The first was the hard one, because at 3.6 s a slow read looks the same as a dead store.
+
+| Option | Verdict |
+|---|---|
+| Give every read only the time that is left | A long scan always has reads under way at 4.5 s, and would always be refused |
+| Give late reads a short patience, such as 0.4 s | One slow read among thousands, or a wait for a slot, would end a scan |
+| **Refuse only if the object's endpoint answers nobody on the node** | Kept. It looks once, for 0.4 s or three times the hedging delay, and ends by 4.9 s |
+
+The first two were passed over by reasoning, and not built. Past 4.9 s a refusal is late anyway, so reads have their usual 3 s again.
+
+What is left: a request that first needs the store after 4.5 s is refused 3 s after that. So is one that meets a single silent
+object after 3.5 s while the endpoint answers for others. A missing or corrupt object is reported at once.
+
+## Late refusals in a flood of uploads
+
+`overload --only tiny-spans --size 200MB --seconds 8 --memory-limit 4GiB --nodes-apart`, on nodes of one core, had a p99 of 5.4 s for
+its refusals. That was exactly the deadline: 4.4 s, and a second for 10,000 spans. Uploads were kept for 2.5 s and let in when the
+writers needed 2-3 s more, so they were written in part and then refused.
+
+- All of an upload's waits for turns end at an age of 3.3 s. A later part also gets the time that the earlier ones may take.
+- An upload is kept only for what its team's recent saves leave of those 3.3 s, and for half a second at least.
+- The usual 4.4 s now cover the first 2 s of the allowance for size.
+
+That gave 4.4 s, which was the deadline again. In those runs the other teams' median was 60-100 times its unloaded value, and we took
+that for a regression. The old code did it too, in one run of three. The profile had the real cause of both:
+
+- **The ledger probed every unsealed part for every span.** With up to two million unsealed spans that overlap in time, a commit
+  took some 20 ms, by the profile, on the thread that serves all teams. Now 24 parts share a filter, and only the keys that pass it go on to theirs.
+- **Sealed fingerprints missed the cache.** With 3,300 keys and 150 segments of 32,768 spans, a look took 106 ns by halving, 70 by
+  interpolation, 22 by halving in order of hash, and 14 with both. In segments of a million spans order gains nothing, and
+  interpolation takes it from 507 to 290.
+
+| flood of tiny spans | refusals: p50, p99 | saved a second | other teams' median |
+|---|---|---|---|
+| before (5d6e356), three runs | 2.5 s, 5.4-5.5 s | 13-18 | 4.2x, 4.8x, 80x |
+| waits bounded, three runs | 0.8-0.9 s, 4.4-4.5 s | 14-16 | 63x, 74x, 99x |
+| with shared filters and interpolation | 0.5 s, 3.7 s | 21 | 1.67x |
+
+**With spans of 20 MB the refusals' p99 got worse.** It was 2.5 s in two runs of the old code, and 3.7, 4.4, 5.1 and 5.6 s in four with the
+waits bounded, while their median fell from 2.5 s to 1.9. Part of that is by design: one refusal in forty came at 3.3 s, for an upload that
+used to wait on, for up to 13 s. But in the run with 4.4 s no refusal took over 3.5 s in the handler, so the rest is spent before it or
+after it. Our guess, untested, is that a request on a reused connection waits behind the slow draining of the body before it.
