@@ -12,8 +12,8 @@ use super::BURST_WINDOW;
 use crate::cluster::Cluster;
 use crate::figures::{Sample, mb, percentile};
 
-/// A burst's searches are taken to be over this many seconds after the last was sent.
-const AFTERMATH: u64 = 2;
+/// A burst's searches are taken to be over two seconds after the last was sent.
+pub const BURST_SECONDS: u64 = BURST_WINDOW.as_secs() + 2;
 
 /// Each node's CPU-seconds, at every second of a run.
 pub struct Readings(Vec<Vec<f64>>);
@@ -21,6 +21,10 @@ pub struct Readings(Vec<Vec<f64>>);
 fn spread(cores: &[f64]) -> String {
     let mean = cores.iter().sum::<f64>() / cores.len() as f64;
     format!("the busiest node did {:.1} times the mean", percentile(cores.iter().copied(), 1.0) / mean)
+}
+
+fn during(burst_at: &[u64]) -> BTreeSet<u64> {
+    burst_at.iter().flat_map(|&at| at..at + BURST_SECONDS).collect()
 }
 
 impl Readings {
@@ -34,32 +38,34 @@ impl Readings {
     }
 
     /// The cores that each node kept busy over some seconds.
-    fn cores(&self, seconds: &BTreeSet<usize>) -> Vec<f64> {
-        let spent = |node: usize| seconds.iter().map(|&at| self.0[at + 1][node] - self.0[at][node]).sum::<f64>();
+    fn cores(&self, seconds: &BTreeSet<u64>) -> Vec<f64> {
+        let spent = |node: usize| {
+            seconds.iter().map(|&at| self.0[at as usize + 1][node] - self.0[at as usize][node]).sum::<f64>()
+        };
         (0..self.0[0].len()).map(|node| spent(node) / seconds.len() as f64).collect()
     }
 
-    /// Prints the cost of ingest at `rate` bytes a second, and what the bursts' searches added to the seconds before them.
-    pub fn print(&self, rate: f64, burst_at: &[u64], searches: &[&Sample]) {
-        let (seconds, lasts) = (self.0.len() - 1, (BURST_WINDOW.as_secs() + AFTERMATH) as usize);
-        let within = |of: &dyn Fn(usize) -> std::ops::Range<usize>| -> BTreeSet<usize> {
-            burst_at.iter().flat_map(|&at| of(at as usize)).filter(|&at| at < seconds).collect()
-        };
-        let bursts = within(&|at| at..at + lasts);
-        let before = &within(&|at| at.saturating_sub(lasts)..at) - &bursts;
-        let ingest = self.cores(&(&(0..seconds).collect() - &bursts));
-        let cores: f64 = ingest.iter().sum();
-        if cores > 0.0 {
-            println!("ingest: {:.1} CPU-ms a MB; {}", 1e3 * cores / mb(rate as u64), spread(&ingest));
+    /// Prints the cost of `bytes` that were sent in the first `seconds`, from those of them that had no burst.
+    pub fn print_ingest(&self, bytes: u64, seconds: u64, burst_at: &[u64]) {
+        let cores = self.cores(&(&(0..seconds).collect() - &during(burst_at)));
+        let spent = cores.iter().sum::<f64>() * seconds as f64;
+        if spent > 0.0 {
+            println!("ingest: {:.1} CPU-ms a MB; {}", 1e3 * spent / mb(bytes), spread(&cores));
         }
-        if cores > 0.0 && !before.is_empty() && !searches.is_empty() {
-            let (during, count) = (self.cores(&bursts), searches.len() as f64);
-            let added: Vec<f64> =
-                during.iter().zip(self.cores(&before)).map(|(during, before)| during - before).collect();
-            let mean = |of: fn(&Sample) -> f64| searches.iter().map(|sample| of(sample)).sum::<f64>() / count;
+    }
+
+    /// Prints what some bursts added to the seconds before them. Sealing would drown that, so they must follow ingest.
+    pub fn print_searches(&self, burst_at: &[u64], searches: &[&Sample]) {
+        let bursts = during(burst_at);
+        let before = &bursts.iter().map(|second| second.saturating_sub(BURST_SECONDS)).collect() - &bursts;
+        let added: Vec<f64> =
+            self.cores(&bursts).iter().zip(self.cores(&before)).map(|(all, idle)| all - idle).collect();
+        let (spent, count) = (added.iter().sum::<f64>() * bursts.len() as f64, searches.len() as f64);
+        let mean = |of: fn(&Sample) -> f64| searches.iter().map(|sample| of(sample)).sum::<f64>() / count;
+        if spent > 0.0 {
             println!(
-                "a search: {:.1} CPU-ms, {:.1} of them on the pools; {:.1} store reads of {:.0} KB; {}",
-                1e3 * added.iter().sum::<f64>() * bursts.len() as f64 / count,
+                "a search after ingest: {:.1} CPU-ms, {:.1} of them on the pools; {:.1} store reads of {:.0} KB; {}",
+                1e3 * spent / count,
                 mean(|sample| sample.stats.cpu_ms),
                 mean(|sample| sample.stats.store_requests as f64),
                 mean(|sample| sample.stats.store_bytes as f64 / 1e3),
@@ -72,7 +78,7 @@ impl Readings {
 /// Leaves the cluster alone for so long, then measures it for as long again and prints what its nodes use.
 pub async fn idle(cluster: &Cluster, seconds: u64) {
     sleep(Duration::from_secs(seconds)).await;
-    let cores = Readings::take(cluster, Instant::now(), seconds).await.cores(&(0..seconds as usize).collect());
+    let cores = Readings::take(cluster, Instant::now(), seconds).await.cores(&(0..seconds).collect());
     let [median, p99, most] = [0.5, 0.99, 1.0].map(|p| 100.0 * percentile(cores.iter().copied(), p));
     let over = cores.iter().filter(|&&cores| cores > 0.02).count();
     println!("idle, % of a core: median {median:.2}, p99 {p99:.2}, the busiest {most:.2}; {over} nodes are over 2");

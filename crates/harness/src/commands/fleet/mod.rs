@@ -21,7 +21,7 @@ use tokio::time::{sleep_until, timeout};
 
 pub use report::{PoolOptions, pool};
 
-use self::costs::Readings;
+use self::costs::{BURST_SECONDS, Readings};
 use self::lanes::Lane;
 use self::report::{PERIOD, Report};
 use crate::client::{Client, Failure, PATIENCE, Search, Team};
@@ -120,6 +120,10 @@ struct Machine<'a> {
     spans: Vec<Spans>,
 }
 
+fn burst_name(at: u64) -> String {
+    format!("burst at {at:>3} s")
+}
+
 impl Options {
     fn team_name(&self, team: usize) -> String {
         format!("fleet-{}-{team:03}", self.run)
@@ -142,7 +146,7 @@ impl<'a> Machine<'a> {
         let teams = stream::iter(&lanes).map(create).buffered(4).try_collect().await?;
         // Searches are drawn from what will surely have been sent by the time of the first.
         let probes_at = options.flood_at.map(|at| at.saturating_sub(options.flood_seconds));
-        let first = options.burst_at.iter().copied().chain(probes_at).min().unwrap_or(0).max(1);
+        let first = options.burst_at.iter().copied().chain(probes_at).min().unwrap_or(0).min(options.seconds).max(1);
         let spans = |lane: &Lane| {
             let team_share = lane.share * lane.lane.1 as f64;
             let agents = options.agents(team_share) as u32;
@@ -196,12 +200,8 @@ impl<'a> Machine<'a> {
     fn phases(&self) -> anyhow::Result<Vec<Phase>> {
         let Options { burst_at, searches, flood_at, flood_seconds, .. } = self.options;
         let sizes: Vec<usize> = (0..burst_at.len()).map(|i| searches[i.min(searches.len() - 1)]).collect();
-        let burst = |(&at, asks)| Phase {
-            name: format!("burst at {at:>3} s"),
-            at: Duration::from_secs(at),
-            window: BURST_WINDOW,
-            asks,
-        };
+        let burst =
+            |(&at, asks)| Phase { name: burst_name(at), at: Duration::from_secs(at), window: BURST_WINDOW, asks };
         let mut phases: Vec<Phase> = burst_at.iter().zip(self.draw(&sizes, 0, 10)?).map(burst).collect();
         if let Some(at) = flood_at.map(Duration::from_secs) {
             let window = Duration::from_secs(*flood_seconds);
@@ -340,7 +340,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         machine.flood(flooder, start),
         machine.needles(&feed, start),
         watch(&cluster, options, start),
-        Readings::take(&cluster, start, seconds),
+        Readings::take(&cluster, start, options.burst_at.iter().map(|at| at + BURST_SECONDS).fold(seconds, u64::max)),
         feed.stop_at(start + Duration::from_secs(seconds)),
     );
     let logs = feed.finish().await?;
@@ -358,9 +358,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     report.samples.values_mut().flatten().for_each(|sample| sample.team = machine.lanes[sample.team].team);
     std::fs::write(&options.out, serde_json::to_vec(&report)?)
         .with_context(|| format!("writing {}", options.out.display()))?;
-    let bursts = report.samples.iter().filter(|(phase, _)| phase.starts_with("burst"));
-    let searches: Vec<&Sample> = bursts.flat_map(|(_, samples)| samples).collect();
-    readings.print(report.acknowledged.bytes as f64 / seconds as f64, &options.burst_at, &searches);
+    readings.print_ingest(report.acknowledged.bytes, seconds, &options.burst_at);
+    let late: Vec<u64> = options.burst_at.iter().copied().filter(|&at| at >= seconds).collect();
+    readings.print_searches(&late, &Vec::from_iter(late.iter().flat_map(|&at| &report.samples[&burst_name(at)])));
     report::print(&[report])?;
     cluster.check_health()
 }
