@@ -4,8 +4,10 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use axum::http::HeaderValue;
 use futures::FutureExt;
 use tidewrack_cluster::{Node, Scope};
+use tidewrack_engine::{Class, Work};
 
 use super::{error::Error, extract, health::Timings, search, types::Search};
 
@@ -34,12 +36,22 @@ impl Bouncer {
         Some((reply.into_bytes(), linger))
     }
 
+    /// A new account for the team whose key this is, if the node knows the key already.
+    pub fn account(&self, authorization: &HeaderValue, class: Class) -> Option<Work> {
+        let scope = if class == Class::Ingest { Scope::Write } else { Scope::Read };
+        Some(self.node.engine().work(self.team(authorization.to_str().ok()?, scope)?, class))
+    }
+
+    fn team(&self, authorization: &str, scope: Scope) -> Option<u32> {
+        Some(self.node.authenticate(extract::token(authorization)?, scope).now_or_never()?.ok()?.team)
+    }
+
     /// A valid search's team, and whether it is a scan.
     fn identify(&self, bytes: &[u8]) -> Option<(u32, bool)> {
         let (authorization, body) = self.node.engine().is_refusing_searches().then(|| plain_search(bytes))??;
-        let caller = self.node.authenticate(extract::token(authorization)?, Scope::Read).now_or_never()?.ok()?;
+        let team = self.team(authorization, Scope::Read)?;
         let search: Search = serde_json::from_slice(body).ok().filter(|_| body.starts_with(b"{"))?;
-        Some((caller.team, search::request(&search).ok()?.is_scan()))
+        Some((team, search::request(&search).ok()?.is_scan()))
     }
 }
 

@@ -15,6 +15,7 @@ use tidewrack_spans::otlp::MAX_REQUEST_BYTES;
 
 use super::{
     QUANTUM, SMALL_BODY,
+    hauling::Haul,
     lobby::{Busy, Debt},
 };
 
@@ -30,6 +31,7 @@ pub struct Upload {
     open: Option<(Incoming, Busy)>,
     debts: Vec<Debt>,
     received: usize,
+    haul: Option<Haul>,
     unread: Unread,
 }
 
@@ -46,8 +48,8 @@ pub enum Unread {
 }
 
 impl Upload {
-    pub fn new(body: Incoming, busy: Busy, unread: Unread) -> Upload {
-        Upload { open: (!body.is_end_stream()).then_some((body, busy)), debts: Vec::new(), received: 0, unread }
+    pub fn new(body: Incoming, busy: Busy, haul: Option<Haul>, unread: Unread) -> Upload {
+        Upload { open: (!body.is_end_stream()).then_some((body, busy)), debts: Vec::new(), received: 0, haul, unread }
     }
 
     async fn drain(mut self) {
@@ -88,6 +90,7 @@ impl Body for Upload {
             Some(Ok(frame)) if !body.is_end_stream() => {
                 let before = this.received;
                 this.received += frame.data_ref().map_or(0, Bytes::len);
+                this.haul.iter_mut().for_each(|haul| haul.add(this.received - before));
                 if this.received / QUANTUM > before / QUANTUM {
                     this.debts.clear();
                 }
@@ -96,7 +99,7 @@ impl Body for Upload {
                 if matches!(frame, Some(Err(_))) {
                     busy.0.left_mid_body();
                 }
-                (this.debts, this.open) = (Vec::new(), None);
+                (this.debts, this.open, this.haul) = (Vec::new(), None, None);
             }
         }
         Poll::Ready(frame)
@@ -116,7 +119,9 @@ impl Drop for Upload {
         let Some((body, busy)) = self.open.take() else { return };
         match tokio::runtime::Handle::try_current() {
             Ok(runtime) if self.unread == Unread::Drain => {
-                drop(runtime.spawn(Upload::new(body, busy, Unread::Abandon).drain()));
+                let hauling = self.haul.as_ref().map(Haul::hauling).unwrap_or_default();
+                let drain = Upload::new(body, busy, self.haul.take(), Unread::Abandon).drain();
+                drop(runtime.spawn(hauling.run(Box::pin(drain))));
             }
             _ => busy.0.left_mid_body(),
         }
@@ -130,6 +135,7 @@ pub struct Download {
     rest: Bytes,
     /// Open while hyper is not asking for more, which it doesn't when the client isn't reading.
     debt: Option<Debt>,
+    haul: Option<Haul>,
     busy: Busy,
 }
 
@@ -146,8 +152,8 @@ impl AsRef<[u8]> for Unsent {
 }
 
 impl Download {
-    pub fn new(body: axum::body::Body, busy: Busy) -> Download {
-        Download { body, rest: Bytes::new(), debt: Some(busy.0.debt()), busy }
+    pub fn new(body: axum::body::Body, busy: Busy, haul: Option<Haul>) -> Download {
+        Download { body, rest: Bytes::new(), debt: Some(busy.0.debt()), haul, busy }
     }
 }
 
@@ -169,6 +175,7 @@ impl Body for Download {
         let bytes =
             if this.rest.len() > QUANTUM { this.rest.split_to(QUANTUM) } else { std::mem::take(&mut this.rest) };
         this.debt = Some(this.busy.0.debt());
+        this.haul.iter_mut().for_each(|haul| haul.add(bytes.len()));
         Poll::Ready(Some(Ok(Frame::data(Bytes::from_owner(Unsent { bytes, _debt: this.busy.0.debt() })))))
     }
 

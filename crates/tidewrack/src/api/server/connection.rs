@@ -24,6 +24,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use tidewrack_engine::Class;
 use tokio::{
     net::TcpStream,
     time::{Instant, sleep, timeout},
@@ -32,6 +33,7 @@ use tokio::{
 use super::{
     PATIENCE, QUANTUM, Server,
     bodies::{Download, Unread, Upload},
+    hauling::{Haul, Hauling},
     lobby::Client,
     socket::{Socket, Stream},
 };
@@ -69,7 +71,10 @@ pub async fn serve(stream: TcpStream, server: Arc<Server>) {
             let Some(()) = parked(&server, reply).await else { return };
             continue;
         }
-        let Some(idle) = Box::pin(serve_http1(socket, &server)).await else { return };
+        let hauling = Hauling::default();
+        let Some(idle) = hauling.clone().run(Box::pin(serve_http1(socket, server.clone(), hauling))).await else {
+            return;
+        };
         socket = idle;
     }
 }
@@ -109,13 +114,13 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
 }
 
 /// Returns the socket once it is between requests.
-async fn serve_http1(socket: Socket, server: &Server) -> Option<Socket> {
+async fn serve_http1(socket: Socket, server: Arc<Server>, hauling: Hauling) -> Option<Socket> {
     let (client, blocked) = (Arc::new(Client::default()), socket.blocked.clone());
-    let mut connection = http1::Builder::new()
-        .header_read_timeout(None)
-        .max_buf_size(QUANTUM)
-        .serve_connection(TokioIo::new(socket), Routes { router: server.router.clone(), client: client.clone() });
-    if !drive(&mut connection, http1::Connection::graceful_shutdown, Some(&blocked), &client, server).await {
+    let mut connection = http1::Builder::new().header_read_timeout(None).max_buf_size(QUANTUM).serve_connection(
+        TokioIo::new(socket),
+        Routes { server: server.clone(), client: client.clone(), hauling: Some(hauling) },
+    );
+    if !drive(&mut connection, http1::Connection::graceful_shutdown, Some(&blocked), &client, &server).await {
         return None;
     }
     let parts = connection.into_parts();
@@ -123,7 +128,7 @@ async fn serve_http1(socket: Socket, server: &Server) -> Option<Socket> {
     Some(Socket { unread: [parts.read_buf, socket.unread].concat().into(), ..socket })
 }
 
-async fn serve_http2(socket: Socket, server: &Server) {
+async fn serve_http2(socket: Socket, server: &Arc<Server>) {
     let client = Arc::new(Client::default());
     let mut connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
@@ -135,7 +140,10 @@ async fn serve_http2(socket: Socket, server: &Server) {
         .max_send_buf_size(2 * QUANTUM)
         // Data still in flight for a refused request counts as an error, and overload makes many of those.
         .max_local_error_reset_streams(None)
-        .serve_connection(TokioIo::new(socket), Routes { router: server.router.clone(), client: client.clone() });
+        .serve_connection(
+            TokioIo::new(socket),
+            Routes { server: server.clone(), client: client.clone(), hauling: None },
+        );
     drive(&mut connection, http2::Connection::graceful_shutdown, None, &client, server).await;
 }
 
@@ -199,8 +207,10 @@ async fn drive<C: Future + Unpin>(
 
 /// The router, with bodies that report to the connection.
 struct Routes {
-    router: axum::Router,
+    server: Arc<Server>,
     client: Arc<Client>,
+    /// An HTTP/2 connection may carry many teams' requests, so it stays on the runtime.
+    hauling: Option<Hauling>,
 }
 
 impl Service<Request<Incoming>> for Routes {
@@ -215,8 +225,12 @@ impl Service<Request<Incoming>> for Routes {
             _ if request.headers().contains_key(header::EXPECT) => Unread::DrainIfStarted,
             _ => Unread::Drain,
         };
-        let request = request.map(|body| Upload::new(body, self.client.busy(), unread));
-        let response = TowerToHyperService::new(self.router.clone()).call(request);
-        Box::pin(async move { Ok(response.await?.map(|body| Download::new(body, busy))) })
+        let [up, down] = [Class::Ingest, Class::Search].map(|class| {
+            let authorization = request.headers().get(header::AUTHORIZATION)?;
+            Some(Haul::new(&self.server, self.hauling.as_ref()?, authorization, class))
+        });
+        let request = request.map(|body| Upload::new(body, self.client.busy(), up, unread));
+        let response = TowerToHyperService::new(self.server.router.clone()).call(request);
+        Box::pin(async move { Ok(response.await?.map(|body| Download::new(body, busy, down))) })
     }
 }

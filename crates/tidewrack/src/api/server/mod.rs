@@ -9,6 +9,7 @@
 
 mod bodies;
 mod connection;
+mod hauling;
 mod lobby;
 mod socket;
 mod tls;
