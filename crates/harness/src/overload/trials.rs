@@ -19,6 +19,8 @@ use crate::queries::{self, Kind};
 /// The quiet teams make this many searches a second, in turn from a list this long.
 const QUIET_RATE: f64 = 30.0;
 const QUIET_SEARCHES: usize = 60;
+/// A node restrains a flood for this long after another team's search, which would understate its capacity.
+const UNTIL_ALONE: Duration = Duration::from_secs(10);
 
 /// A loaded cluster, whose largest team floods while the next few search quietly.
 pub struct Stage<'a> {
@@ -125,6 +127,9 @@ impl<'a> Stage<'a> {
     /// Measures a load's capacity, then floods with it while the quiet teams search.
     pub async fn flood(&self, load: Load, (busy, widest): (usize, usize)) -> anyhow::Result<()> {
         let load = Arc::new(load);
+        if self.options.soak_minutes.is_none() {
+            tokio::time::sleep(UNTIL_ALONE).await;
+        }
         let mut capacity = self.capacity(&load, busy).await?;
         if matches!(*load, Load::Searches(_)) {
             // Searches that wait for the store need far more in flight to keep the cores busy.
