@@ -33,6 +33,22 @@ fn a_client_that_sends_everything_first_still_hears_its_refusal_and_keeps_its_co
 }
 
 #[test]
+fn only_a_large_body_is_read_on_the_pool_and_its_connection_comes_back() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (team, charged) = (cluster.team(), || cluster.metric(r#"tidewrack_pool_cpu_seconds_total{class="ingest"}"#));
+    let mut raw = team.connect();
+    for (len, is_large) in [(100_000, false), (20_000_000, true), (20_000_000, true)] {
+        let (before, key) = (charged(), &team.key);
+        raw.send(format!("POST /v1/traces HTTP/1.1\r\nauthorization: Bearer {key}\r\ncontent-length: {len}\r\n\r\n"));
+        raw.send(vec![0; len]);
+        assert_eq!(raw.status(), 415);
+        raw.send("GET /healthz HTTP/1.1\r\n\r\n");
+        assert_eq!(raw.status(), 200);
+        assert_eq!(charged() > before, is_large, "{len} bytes");
+    }
+}
+
+#[test]
 fn a_refusal_does_not_wait_for_the_body() {
     let mut raw = SHARED.client("wrong").raw("POST /v1/traces", "content-length: 1000000\r\n");
     assert_eq!(raw.status(), 401);

@@ -70,9 +70,13 @@ impl Haul {
     }
 
     pub fn add(&mut self, bytes: usize) {
-        if self.moved <= LARGE && self.moved + bytes > LARGE {
-            let work = self.server.bouncer.as_ref().and_then(|it| it.account(&self.authorization, self.class));
-            *self.hauling.0.lock() = work;
+        if self.moved / LARGE < (self.moved + bytes) / LARGE {
+            let mut work = self.hauling.0.lock();
+            match &*work {
+                // The body holds memory until it has been moved, so it must not sink in its team's order.
+                Some(work) => work.delivered(),
+                None => *work = self.server.bouncer.as_ref().and_then(|it| it.account(&self.authorization, self.class)),
+            }
         }
         self.moved += bytes;
     }
@@ -80,7 +84,7 @@ impl Haul {
 
 impl Drop for Haul {
     fn drop(&mut self) {
-        if self.moved > LARGE {
+        if self.moved >= LARGE {
             *self.hauling.0.lock() = None;
         }
     }
