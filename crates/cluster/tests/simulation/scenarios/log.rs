@@ -226,8 +226,8 @@ fn a_crash_loop_under_searches_piles_up_no_extents() {
     play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
         world.seal_many_segments().await;
         for id in 201..240 {
-            // No seal begins before the searches do.
-            world.sim.intercept(|message| only_if(is(message, Service::Assign), Verdict::Lose));
+            // A node's first job checks whose bucket it is, so no seal gets ahead of the searches.
+            world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("named"));
             world.restart_all().await;
             let life = async {
                 world.let_everything_pass();
