@@ -46,3 +46,45 @@ their runs, by up to 240 MiB. A sample of the heap showed 127-596 MiB in use at 
 Many threads touch memory faster than one gives it back, and a thread's own pages are out of any other's reach. The cost falls
 on a node with many cores and little memory, which purges from half its limit on. That cost was not measured.
 
+
+## A growing number of threads
+
+A soak of 30 minutes grew by up to 4 MiB a minute, apart from its cache and tails, while its live heap hardly moved. I suspected that
+the cache's long-lived pages were fragmenting the heap, and meant to give them an arena of their own.
+
+To see, an uncommitted build forked at each reading. The child walked mimalloc's pages, which is unsafe beside running threads, and asked
+`mincore` how much of each was resident. mimalloc's own sampling profiler named the owners of the live bytes. These are means of three nodes at
+1 GiB, in MiB, from one run each of the soak in [docs/overload.md](../docs/overload.md#memory). The program's own pages are 38 more.
+
+| after, in minutes | | 2 | 9 | 16 | 22 | 31 |
+|---|---|---|---|---|---|---|
+| before | live, without cache and tails | 35 | 33 | 43 | 44 | 47 |
+| | **unused parts of the allocator's pages** | **88** | **134** | **144** | **179** | **193** |
+| | stacks, and freed pages awaiting a purge | 14 | 12 | 18 | 20 | 20 |
+| | threads | 20 | 26 | 28 | 33 | 34 |
+| after | live, without cache and tails | 35 | 34 | 36 | 43 | 50 |
+| | **unused parts of the allocator's pages** | **48** | **66** | **49** | **56** | **53** |
+| | stacks, and freed pages awaiting a purge | 12 | 29 | 16 | 16 | 22 |
+| | threads | 17 | 20 | 30 | 34 | 43 |
+
+The guess was wrong. The cache's size class wasted 12-29 MiB, with no trend. The growth was in blocks of 12 to 80 KiB, which come in pages of
+512 KiB, and about half of those pages were wholly empty. Over 42 readings the waste followed the number of threads, at 4.3 MiB each (r = 0.90).
+
+They were Tokio's blocking threads, which do fsyncs, reads of the disk cache and Raft snapshots. Their number never fell, evidently because they are
+woken in turn, so that none idles for the 10 s that would end it. Each keeps a page of every size that it has ever allocated. Other threads
+free those buffers, and the owner notices only when it allocates a good deal more. The purge in a shortage did not reach them either, since
+`on_thread_park` is not called for them. Tokio allows 512.
+
+| option | result |
+|---|---|
+| The pool's and the sockets' threads hand in their empty pages every second | Not enough: 93 MiB of waste after 2 minutes, and 144 after 9. |
+| **The blocking threads do too, and the disk cache's buffers are made by their caller** (kept) | The table above: 0.03 MiB a thread (r = 0.04). |
+| The same through `on_task_terminate` | Not built. It is one line, but needs `tokio_unstable`, which a build with its own `RUSTFLAGS` lacks. |
+| A short `thread_keep_alive` | Not built. Under load as many would survive, and on a quiet node every fsync would start a thread. |
+| Fewer blocking threads | Not built. An fsync could then queue behind reads of a slow disk. |
+
+Pages that are handed in stay resident for the usual delay, so a busy thread gets them back without a fault. The cost in CPU was not measured
+apart from other changes.
+
+mimalloc purges all that is free every 10 s, and not each page 10 s after it was freed. So one reading at rest can be 70 MiB too high, if a
+merge has just ended. The soak now also prints the mean of all resident memory through each round, with nothing subtracted.

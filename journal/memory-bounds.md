@@ -53,7 +53,51 @@ The next soak seemed to grow too, from 143 to 202 MiB in ten minutes, and then f
 stayed near 20 MB throughout. The harness read memory after a rest of 3 s, and the allocator keeps what was freed for 10 s.
 It now rests for 12.
 
-That did not make it flat. With floods of tiny spans added, the figure went from 182 MiB after 4 minutes to 232 after 31. In ten
-minutes of such a run the sampled heap stayed near 50 MB apart from the cache, and in it only the fingerprints of sealed spans,
-which have a bound, were seen to grow. So I suspect fragmentation around the cache's long-lived pages, but have not shown it. Two
-things to try: a run of some hours, and cache pages from one arena of their own.
+That did not make it flat. With floods of tiny spans added, the figure went from 182 MiB after 4 minutes to 232 after 31, and in
+a later run from 174 to 297. Nearly all of that was memory that the allocator kept for each thread
+([allocator.md](allocator.md#a-growing-number-of-threads)). But the figure leaves out the cache, and reading the code found growth there too.
+
+### Caches kept what no longer existed
+
+`Engine::forget` had a test and no caller. So the pages of merged and expired segments stayed until the cache was full, and their
+tables, which are evicted last, could take three quarters of it. Fingerprints stayed in the same way, up to 21 MiB at 1 GiB and
+143 at 4 GiB. A writer also kept an old list of segments for every team that it had ever written for.
+
+| how a node could learn that an object is gone | |
+|---|---|
+| The worker tells the inputs' owners | Not built. It misses expiry, which has no worker, and copies that hedges and failovers left elsewhere. |
+| Pages expire when unused | Not built. It would drop the tables of quiet teams, which are what a cold burst needs. |
+| Every node reads each group's list of retired objects | Not built. Each node's work would grow with the whole cluster's ingest. |
+| **The node asks about what it holds** (`sweeper.rs`) | One query for each group every 15 s, of 16 bytes an object. It is the collector's own test of garbage. |
+
+Fingerprints need no query: they stay while the team's checker lists their segment. A checker goes after five minutes without a
+write, so the next write pays a read barrier, and a read of the store if its start times overlap a segment's.
+
+In the last three rounds of a soak whose corpus grew, a node's cache at rest held 116-163 MiB before this, and 27-48 after.
+What that does for searches was not measured.
+
+### What is left
+
+With retention holding the corpus level, the live heap apart from the cache and tails went from 22 MiB to between 28 and 40 in the first
+ten minutes, and stayed there. The rise was Raft logs, which have a bound. These still grow, and are meant to:
+
+| with | by | |
+|---|---|---|
+| segments | about 1.2 KB each on a node that has their group and view | 74 MiB at rest with 91 segments, and 89 with 13,176 of the same spans |
+| deleted traces | 16 bytes of id each, for good | bounded as above, and charged to the ledger's share |
+| teams and keys | a gate, lanes and a few map entries on each node that has served them | not measured, and not swept: the ledger keeps more of each team, and teams can't be deleted |
+
+The other maps that are keyed by team, request, peer or connection are swept, or have a cap.
+
+## A merge that stood aside stopped all ingest
+
+`ingest --size 4GB --memory-limit 1GiB` on nodes of one core was meant to price the changes above. Five runs took ten minutes, and one
+of them failed. In the fifth the CPUs were idle, the tails were full, and `/metrics` showed 101 s of merges standing aside, 86 MiB
+of upkeep's 144 in use, and two to four waiting for the rest on each node.
+
+Merges may take three fifths of upkeep's memory, so that seals always have some. But a seal of a large tail needs more than two
+fifths at 1 GiB. It waited for the merge, the tails filled, and writes crowded the door. A crowded door is what makes a merge stand
+aside, for up to 120 s, and it keeps its memory meanwhile.
+
+Merges now go on while such a seal waits. Three runs then loaded their 4 GB in 20-32 s. Smaller tails or smaller merges would also do,
+but would cost bytes stored at all times, to prevent a wait that needs both at once. No test stages this; that command shows it.
