@@ -225,3 +225,32 @@ machines met, I don't know.
 
 For the next attempt: a command takes 90-100 s to reach a thousand machines, so put the load's start five minutes after the nodes'. Getting the
 machines takes ten minutes of their time, and the run about ten more.
+
+## 13. What one machine can show
+
+With no machines to be had, `fleet` learned to start its own nodes and read their CPU. `docs/scale.md` has the figures.
+
+**920 processes on 8 cores collapsed under 60 MB/s.** They had formed, and idled on 2.5 cores. Once the load began, all 8 were full, nodes
+missed each other's half-second deadline, and two of the logs that I counted had 82 and 94 suspects. Each suspect was dialled ten times a second,
+and the machine held 600,000 sockets. The profile was mostly the kernel opening and closing them.
+
+A node with a hundredth of a core is not a real case. But the cost was one that grows with the cluster: by the same arithmetic, a node that loses a
+zone of 300 peers dials 3,000 times a second. Now a node's probes share 50 dials a second, in turn (`mesh/src/net/turns.rs`). Up to five suspects
+see no change, and a call never waits for a turn. The price is that 300 suspects take 6 s to be cleared after a partition heals, unless they are
+called. I passed over a semaphore of open probes, because frozen peers would hold its permits and starve the others.
+
+It is not shown to cure the collapse. I tried 200 nodes on two cores with and without it, and both were saturated from the first second. On 29
+cores, with the change, the 920 took 100 MB/s and no answer was wrong.
+
+**Oversubscribed nodes fail hard.** A node that is told it has a core, and gets a fifth of one, admits five times too much. Runs of 30 nodes on 6
+cores at 120 MB/s held until a burst met a wave of seals, and then acknowledged 20 s late; so did 100 nodes on 16 cores at 400 MB/s. Those two, and
+10 nodes that kept up, spent 33.2, 34.5 and 31.4 CPU-ms a MB. The series in the docs runs at a fifth of that rate, so that nothing waits.
+
+**A search's CPU can't be had by subtraction while spans arrive.** The seconds of a burst, less the seconds before it, gave 0.5 ms a search in one
+run where the pools alone had counted 3.7. Seals come in waves that are larger than a burst. Now that figure is taken after ingest has stopped,
+which leaves tails out of it.
+
+**What the series leaves open.** The busiest node does 7 times the mean of the searches' work among 100, and 1.4 times among 10. A team's
+coordinators and searchers multiply only under a crowd or with its bytes, and one machine can supply neither for 100 nodes. So the series can't
+tell a design that spreads late from one that doesn't spread. The limit that real machines met, the bytes of a rare phrase, is cut
+([pairs.md](pairs.md)); what limits next is unknown.
