@@ -86,6 +86,10 @@ segments are searched beside the directory read (`read/plan.rs`).
 | pairs | 355 | 478 | 373 | 1,085 |
 | **pairs, and large segments in the probe** | 297 | 441 | 372 | 1,087 |
 
+On a machine of their own, three runs each, the p99 went from 514-543 ms to 399-442, and 12% more was stored: the lists, and
+smaller segments. One team's ingest of 5 GB took about an eighth more CPU in two of three runs on a shared machine, and less in the
+third. That is more than the merge alone explains, and the builds differed in other ways too.
+
 ## How we know that it is exact
 
 A pair's list is a function of the position stream, so it is exact wherever words are. The delicate case is a pair that reaches
