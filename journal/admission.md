@@ -42,6 +42,7 @@ use. The rest is granted strictly in order, so that a request of 256 MiB is not 
 
 A slice of CPU can't be taken back either, and is as long as a cached search. So the pool's threads run at a low priority,
 and a few express threads at the normal one serve only teams that are behind. The operating system does the interrupting.
+Where socket threads share cores that is not enough: see `restraint.md`.
 
 ## The door
 
@@ -100,6 +101,17 @@ measured (`experiments/refusals`).
 What is left is arithmetic. At 50x there are 49 refusals for each answer, so 90% needs a request that costs 440 refusals,
 or about 10 ms. On a node with one core, sockets took 27% of it at that load, over half of that in the kernel. Holding
 refusals back helps only against a client that runs out of connections.
+
+Once refusals are held back they are slow whatever they get, so they now get a third of the CPU that prompt ones may have. Three
+alternating runs on a quiet machine, with a core for each node:
+
+| answers, of capacity | 10x, the incident's mix | 50x, the mix | 50x, costly counts |
+|---|---|---|---|
+| held back at 5,500 a second and core | 47-65% | 45-73% | 62-67% |
+| at a third of that (chosen) | 68-85% | 71-81% | 86-89% |
+
+The price is that a client which has been held back stays so until it sends a third as much. A profile at that point is flat, and a
+third of it is the kernel switching between the socket thread and the pool.
 
 ## A flood that really is ten times capacity
 

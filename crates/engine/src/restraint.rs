@@ -13,17 +13,22 @@ use crate::{Map, fair::Class};
 const WINDOW: Duration = Duration::from_millis(250);
 /// The pool is flooded once a few sources have dominated it for this long, which outlasts an incident's burst.
 const LASTING: Duration = Duration::from_secs(4);
-/// Time counts for so much more while requests are refused, which a burst's are not.
-const WITH_REFUSALS: u32 = 8;
+/// Time counts for so much more if it is no such burst: if requests are refused, or the sources don't search.
+const NO_BURST: u32 = 8;
 /// A team that has searched this lately is likely to do so again.
 const LATELY: Duration = Duration::from_secs(10);
 const PROBE_EVERY: Duration = Duration::from_millis(2);
-/// The runtime is late if a task takes longer than this to get two turns. The steps aim at one probe in six.
+/// The runtime is late if a task takes longer than this to get two turns. The steps aim at one probe in six at most.
 const LATE: Duration = Duration::from_micros(400);
 const STEP_UP: f64 = 0.015;
+/// A long stall holds up few probes, so it counts for up to so many.
+const MOST_STEPS: f64 = 8.0;
 const STEP_DOWN: f64 = 0.003;
-/// The longest rest for each unit of CPU. The runtime may be late for reasons that no rest can cure.
-const MOST_REST: f64 = 2.0;
+/// The rest for each unit of CPU. The runtime may be late for reasons that no rest can cure, so it goes beyond the
+/// usual only for probes that were stalled.
+const USUAL_REST: f64 = 2.0;
+const MOST_REST: f64 = 9.0;
+const STALLED: Duration = Duration::from_millis(1);
 /// Shorter rests are saved up.
 const SHORTEST_REST: Duration = Duration::from_micros(500);
 
@@ -108,7 +113,10 @@ impl Restraint {
 
     /// Learns how long a task took to get two turns on the runtime.
     pub fn probed(&mut self, lag: Duration) {
-        self.ratio = (self.ratio + if lag > LATE { STEP_UP } else { -STEP_DOWN }).clamp(0.0, MOST_REST);
+        let late = if self.ratio < USUAL_REST { LATE } else { STALLED };
+        let step =
+            if lag > late { STEP_UP * lag.div_duration_f64(PROBE_EVERY).clamp(1.0, MOST_STEPS) } else { -STEP_DOWN };
+        self.ratio = (self.ratio + step).clamp(0.0, MOST_REST);
     }
 
     pub fn is_flood(&self, class: Class, team: u32) -> bool {
@@ -121,16 +129,19 @@ impl Restraint {
     }
 
     /// Sources that each had a quarter of a window dominate it if together they had two thirds of it, and a third of
-    /// what the pool could have given.
+    /// what the pool could have given. For ingest a tenth will do, since repeated text costs the pool little.
     fn end_window(&mut self, now: Instant) {
         let length = now - std::mem::replace(&mut self.window_start, now);
-        let weight = if std::mem::take(&mut self.refused) { WITH_REFUSALS } else { 1 };
+        let refused = std::mem::take(&mut self.refused);
         self.searched.extend(self.kept.keys().filter(|source| source.searches).map(|source| (source.team, now)));
         self.searched.retain(|_, at| now - *at < LATELY);
         let all: Duration = self.kept.values().sum();
         let (loud, kept): (Vec<Source>, Vec<Duration>) = self.kept.drain().filter(|(_, kept)| *kept * 4 > all).unzip();
         let theirs: Duration = kept.into_iter().sum();
-        if theirs * 3 > all * 2 && theirs.mul_f64(1.0 + self.ratio) * 3 > length * self.cores {
+        let is_ingest = loud.iter().all(|source| !source.searches);
+        let enough = length * self.cores / if is_ingest { 10 } else { 3 };
+        if theirs * 3 > all * 2 && theirs.mul_f64(1.0 + self.ratio) > enough {
+            let weight = if refused || is_ingest { NO_BURST } else { 1 };
             // Ingest comes in waves, so a flood is remembered through a lull.
             self.lead = (self.lead + length * weight).min(LASTING * 3 / 2);
             self.floods = loud;
@@ -202,9 +213,16 @@ mod tests {
     }
 
     #[test]
-    fn a_teams_ingest_does_not_make_its_searches_rest() {
-        let mut bench = Bench::new();
-        bench.run(&[INGEST], 2 * SECOND);
+    fn a_flood_keeps_a_tenth_while_the_runtime_stalls() {
+        let mut bench = Bench { lag: STALLED * 10, ..Bench::new() };
+        bench.run(&[INGEST], 3 * SECOND);
+        assert!((0.09..0.11).contains(&bench.run(&[INGEST], SECOND)));
+    }
+
+    #[test]
+    fn ingest_is_a_flood_at_once_but_its_teams_searches_are_not() {
+        let mut bench = Bench { refusals: false, ..Bench::new() };
+        bench.run(&[INGEST], SECOND);
         assert_eq!([INGEST, SEARCHES].map(|(class, team)| bench.restraint.is_flood(class, team)), [true, false]);
     }
 

@@ -1,0 +1,62 @@
+# Restraining a flood where cores are shared
+
+## The problem
+
+With a core for each node, a flood left other teams' cached searches near their unloaded 2-3 ms. With three nodes sharing four cores,
+as under `tidewrack up`, the same floods took them to 3x on a busy machine. On a quiet one, where the flood runs faster, it was 4-13x.
+
+I had blamed the one thread that serves a node's sockets, for being full. The kernel's counters said otherwise: the three nodes'
+socket threads ran for 1.5 cores in all, and spent another 0.9 *waiting for a core*. The pool's low priority does not prevent that.
+The kernel wakes a thread on an idle core if there is one. The pool leaves none, so socket threads land on top of each other, and stay
+there for milliseconds. A cached search crosses them about ten times.
+
+## Options
+
+First single runs on a busy machine, with the threads changed from outside. Each figure is the quiet teams' median against unloaded.
+
+| | cheap searches | trace reads | 20 MB spans | the socket threads' wait, cores |
+|---|---|---|---|---|
+| as it was, two runs | 3.8x, 1.5x | 2.4x, 1.7x | 2.7x, 3.4x | 0.6-1.2 |
+| the pool at the lowest priority, nice 19 | 2.2x | 1.6x | 2.5x | 0.6-0.9 |
+| each socket thread pinned to its own core | 2.1x | 0.8x | 1.7x | 0.2-0.5 |
+| the pool kept off one core | 3.0x | 2.3x | 2.9x | 0.7-1.1 |
+| the pool kept off two | 1.7x | 1.9x | 1.1x | 0.4-0.6 |
+| the pool in the idle class | 0.9x | 0.9x | 1.5x | 0.05-0.2 |
+
+Pinning also needs someone who knows which nodes share a machine. The idle class won, so I built it and a rival, and ran both on a
+quiet machine, three times or more.
+
+| | cheap searches | the flood's answers a second | trace reads | 20 MB spans |
+|---|---|---|---|---|
+| as it was | 4.4-13x | 6,000-9,700 | 1.4-2.8x | 3.0-4.2x |
+| the idle class (`experiments/idle`) | 1.1-1.2x | 3,000-3,300 | 1.0-1.4x | 1.6-2.0x |
+| the flood rests while the runtime is late (`engine/src/restraint.rs`) | 1.1-1.5x | 2,300-3,400 | 1.2-1.7x | 2.3-3.6x |
+| the same, on a later build | | | 1.2-1.6x | 1.8-2.3x |
+| and large bodies move on the pool (`api/server/hauling.rs`) | | | 1.15-1.26x | 1.5-1.8x |
+
+I had expected the idle class to be free, since it leaves no core unused. It costs the flood as much as resting does, and also when
+the team is alone. My reading is that a backed-up runtime batches: more searches share each read barrier and each wake-up. So the
+flood's old rate and the others' wait were the same thing.
+
+## Why resting
+
+The idle class is a little better, and one line. But an unprivileged thread can't leave it again, and beside any busy program such a
+thread gets 0.3% of a core. It may be holding the cache's lock or the pool's, and then the node stalls for long enough to be taken
+for dead. That is from the scheduler's weights; I did not stage it. Resting needs nothing of the kernel, and its worst case is known:
+the flood keeps a third of the pool.
+
+It is kept narrow, because a rest wastes cores. A few teams must dominate the pool, another team must have searched lately, and a
+probe on the runtime must come back late. Searches must also have gone on for longer than an incident's burst, unless the door is
+refusing them. The first version aimed at one late probe in ten and left the flood 3,200 answers a second; one in six at a slightly
+longer limit left 7,600, with others at 0.9x both times, but trace reads went to 1.7x. The present limits lie between.
+
+## Large bodies
+
+Resting did little for 20 MB spans, since two thirds of the socket threads' time was in `recv`, mostly for uploads that had been
+refused and had to be drained. The pool never saw that work. Now a connection's future moves to the pool once a body passes 1 MiB, under
+an account of its team, and moves back when the body ends. The socket stays registered where it was. This avoids what sank the earlier
+plan of a slow runtime for flooding connections (`admission.md`): a team behind the same proxy is not punished, because only one body
+moves. HTTP/2 can't do this, as one connection carries many teams. A 20 MB span's acknowledgment did not get slower (the median of eighteen was
+202 ms, against 217).
+
+Giving socket threads a short time slice, so that they interrupt the threads that write journals, made no difference that I could see.
