@@ -57,6 +57,8 @@ pub(crate) struct Restraint {
     searched: Map<u32, Instant>,
     /// By how much time the dominated windows lead the others.
     lead: Duration,
+    /// Whether only ingest dominated the last of them.
+    led_by_ingest: bool,
     /// Empty unless the pool is flooded, and there is another team to spare.
     floods: Vec<Source>,
     next_probe: Instant,
@@ -77,6 +79,7 @@ impl Restraint {
             refused: false,
             searched: Map::default(),
             lead: Duration::ZERO,
+            led_by_ingest: false,
             floods: Vec::new(),
             next_probe: now,
             ratio: 0.0,
@@ -142,6 +145,10 @@ impl Restraint {
         let enough = length * self.cores / if is_ingest { 10 } else { 3 };
         if theirs * 3 > all * 2 && theirs.mul_f64(1.0 + self.ratio) > enough {
             let weight = if refused || is_ingest { NO_BURST } else { 1 };
+            if std::mem::replace(&mut self.led_by_ingest, is_ingest) && weight == 1 {
+                // A burst of searches does not answer for the ingest before it.
+                self.lead = Duration::ZERO;
+            }
             // Ingest comes in waves, so a flood is remembered through a lull.
             self.lead = (self.lead + length * weight).min(LASTING * 3 / 2);
             self.floods = loud;
@@ -234,9 +241,10 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_that_is_not_refused_rests_only_if_it_lasts() {
+    fn a_burst_that_is_not_refused_rests_only_if_it_lasts_even_after_a_flood_of_ingest() {
         let mut bench = Bench { refusals: false, ..Bench::new() };
-        assert_eq!(bench.run(&[SEARCHES], 3 * SECOND), 1.0);
+        bench.run(&[INGEST], 3 * SECOND);
+        assert!(bench.run(&[SEARCHES], 3 * SECOND) > 0.99);
         bench.run(&[SEARCHES], 3 * SECOND);
         assert!(bench.run(&[SEARCHES], SECOND) < 0.35);
     }
