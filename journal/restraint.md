@@ -43,7 +43,7 @@ flood's old rate and the others' wait were the same thing.
 The idle class is a little better, and one line. But an unprivileged thread can't leave it again, and beside any busy program such a
 thread gets 0.3% of a core. It may be holding the cache's lock or the pool's, and then the node stalls for long enough to be taken
 for dead. That is from the scheduler's weights; I did not stage it. Resting needs nothing of the kernel, and its worst case is known:
-the flood keeps a third of the pool.
+the flood keeps a tenth of its time on the pool.
 
 It is kept narrow, because a rest wastes cores. A few teams must dominate the pool, another team must have searched lately, and a
 probe on the runtime must come back late. Searches must also have gone on for longer than an incident's burst, unless the door is
@@ -60,3 +60,15 @@ moves. HTTP/2 can't do this, as one connection carries many teams. A 20 MB span'
 202 ms, against 217).
 
 Giving socket threads a short time slice, so that they interrupt the threads that write journals, made no difference that I could see.
+
+## What the first design missed
+
+- **Tiny spans at 4 GiB** took others to 5-9x on shared cores. I guessed that the rest began too late, and made it start sooner and grow
+  faster: 2.9x against 2.75x on a busy machine, so no gain. It was already at its cap of two thirds, and the socket threads still ran for
+  1.6 cores, a good part of it applying the ledger's entries. So the rest may now reach nine tenths, but only while probes are over 1 ms
+  late. That gives 1.9-3.2x on the quiet machine. The cure would be to apply entries off the runtime, which changes Raft's ordering of
+  reads and was not tried.
+- **The same text under new ids**, in requests of 0.9 MB that were never refused, gave 2.3-3.9x in the independent check. Repeated text
+  costs the pool so little that it never looked like a flood. Ingest now needs only a tenth of the pool to count, which gave 1.2-1.4x.
+- **That let ordinary ingest use up a burst's 4 s of grace**, as the next check found by reading. The count now starts again when
+  searches take over from ingest.
