@@ -72,3 +72,5 @@ Giving socket threads a short time slice, so that they interrupt the threads tha
   costs the pool so little that it never looked like a flood. Ingest now needs only a tenth of the pool to count, which gave 1.2-1.4x.
 - **That let ordinary ingest use up a burst's 4 s of grace**, as the next check found by reading. The count now starts again when
   searches take over from ingest.
+  The price is that a team which alternates the two without being refused escapes: on the unit tests' simulated thread it ran 92-95%
+  of the time, against 35-38%. A count for each of ingest and searches should close that, and is not built.
