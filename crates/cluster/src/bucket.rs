@@ -10,7 +10,7 @@
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
 //!
-//! Each record is a format version byte, now 1, and postcard. A node's data folder has a copy of `charter`, followed
+//! Each record is a format version byte, now 2, and postcard. A node's data folder has a copy of `charter`, followed
 //! by its XXH3-64.
 //!
 //! The charter's version stands for the whole cluster's. A node refuses to start on a later one, and a running node
@@ -21,12 +21,17 @@ use std::{io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewrack_engine::{Store, StoreError};
-use tidewrack_mesh::Disk;
+use tidewrack_mesh::{Addr, Disk};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Config, ledger::Checkpoint, peer::NUMBERINGS, random::Random};
+use crate::{
+    Config,
+    ledger::{Checkpoint, v1},
+    peer::NUMBERINGS,
+    random::Random,
+};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const CHARTER: &str = "charter";
 pub const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
 /// How long a node that knows its cluster waits for the store before it starts without.
@@ -56,36 +61,61 @@ pub struct Charter {
     proof: [u8; 32],
 }
 
+/// What the bucket holds under a name.
+pub trait Record: Serialize + DeserializeOwned {
+    /// What it was in format 1.
+    type Former: DeserializeOwned + Into<Self>;
+}
+
+impl Record for Charter {
+    type Former = Self;
+}
+
+impl Record for Checkpoint {
+    type Former = v1::Checkpoint;
+}
+
+impl Record for Vec<Addr> {
+    type Former = Self;
+}
+
+impl Record for (usize, usize) {
+    type Former = Self;
+}
+
 pub fn encode(record: &impl Serialize) -> Bytes {
     postcard::to_extend(record, vec![FORMAT]).expect("records have no type that postcard refuses").into()
 }
 
-pub fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T, StoreError> {
+pub fn decode<T: Record>(name: &str, bytes: &[u8]) -> Result<T, StoreError> {
+    let corrupt = |error| StoreError::Corrupt(format!("{name}: {error}"));
     match bytes.split_first() {
-        Some((&FORMAT, rest)) => {
-            postcard::from_bytes(rest).map_err(|error| StoreError::Corrupt(format!("{name}: {error}")))
-        }
+        Some((&FORMAT, rest)) => postcard::from_bytes(rest).map_err(corrupt),
+        Some((1, rest)) => postcard::from_bytes::<T::Former>(rest).map(Into::into).map_err(corrupt),
         Some((found, _)) => Err(StoreError::UnknownFormat(format!(
-            "{name} has format {found}, and this build reads only {FORMAT}; run a later release"
+            "{name} has format {found}, and this build reads only up to {FORMAT}; run a later release"
         ))),
         None => Err(StoreError::Corrupt(format!("{name} is empty"))),
     }
 }
 
-pub async fn get<T: DeserializeOwned>(store: &Store, name: &str) -> Result<Option<T>, StoreError> {
+pub async fn get<T: Record>(store: &Store, name: &str) -> Result<Option<T>, StoreError> {
     store.get_named(name).await?.map(|bytes| decode(&format!("the bucket's {name}"), &bytes)).transpose()
+}
+
+/// Stores a record unless its name is taken, and says whether the bucket then has an equal one.
+pub async fn agree<T: Record + PartialEq>(store: &Store, name: &str, record: &T) -> Result<bool, StoreError> {
+    match get::<T>(store, name).await? {
+        Some(stored) => Ok(stored == *record),
+        None => store.create_named(name, encode(record)).await,
+    }
 }
 
 /// Whether the store's endpoints are listed as they first were. An object's endpoint follows from that order.
 pub async fn endpoints_in_order(store: &Store) -> Result<bool, StoreError> {
     let count = store.each_endpoint().len();
     for (at, endpoint) in store.each_endpoint().enumerate() {
-        let place = encode(&(at, count));
-        let fits = match endpoint.get_named("place").await? {
-            Some(stored) => stored == place,
-            None => endpoint.create_named("place", place).await?,
-        };
-        if !fits {
+        if !agree(&endpoint, "place", &(at, count)).await? {
             return Ok(false);
         }
     }
@@ -181,8 +211,14 @@ impl Charter {
         }
     }
 
+    /// Whether the bucket is this cluster's. If so, its charter has today's format from then on.
     pub async fn owns(&self, store: &Store) -> Result<bool, StoreError> {
-        Ok(Self::stored(store).await?.is_some_and(|stored| stored.id == self.id))
+        let Some(bytes) = store.get_named(CHARTER).await? else { return Ok(false) };
+        let owns = decode::<Self>("the bucket's charter", &bytes)?.id == self.id;
+        if owns && bytes[0] < FORMAT {
+            self.replace_stored(store).await?;
+        }
+        Ok(owns)
     }
 
     pub fn name(&self, record: &str) -> String {
@@ -219,6 +255,16 @@ mod tests {
         let (store, charter) = (Store::new(vec![Arc::new(InMemory::new())]), Charter::new(1, 8, None, "secret"));
         store.put_named(CHARTER, [&[FORMAT + 1], &encode(&charter)[1..]].concat().into()).await.unwrap();
         assert!(matches!(charter.owns(&store).await, Err(StoreError::UnknownFormat(_))));
-        assert!(charter.confirm(&store).await.unwrap_err().to_string().contains("format 2"));
+        assert!(charter.confirm(&store).await.unwrap_err().to_string().contains("format 3"));
+    }
+
+    #[tokio::test]
+    async fn the_charter_of_an_earlier_release_is_raised_by_its_own_cluster_only() {
+        let (store, charter) = (Store::new(vec![Arc::new(InMemory::new())]), Charter::new(1, 8, None, "secret"));
+        store.put_named(CHARTER, [&[1], &encode(&charter)[1..]].concat().into()).await.unwrap();
+        for (asking, format) in [(charter.successor(4, "secret"), 1), (charter, FORMAT)] {
+            assert_eq!(asking.owns(&store).await.unwrap(), format == FORMAT);
+            assert_eq!(store.get_named(CHARTER).await.unwrap().unwrap()[0], format);
+        }
     }
 }

@@ -14,10 +14,10 @@ pub(crate) fn corrupt(what: &str) -> Error {
     Error::Corrupt(what.to_owned())
 }
 
-/// Refuses a version other than the one that this build reads.
+/// Refuses a version that this build does not read.
 pub(crate) fn check_version(what: &str, found: u8, known: u8) -> Result<()> {
-    if found != known {
-        let cause = format!("{what} has format {found}, and this build reads only {known}; run a later release");
+    if !(1..=known).contains(&found) {
+        let cause = format!("{what} has format {found}, and this build reads only up to {known}; run a later release");
         return Err(Error::UnknownFormat(cause));
     }
     Ok(())

@@ -20,6 +20,7 @@ mod segment;
 mod source;
 mod tail;
 mod term;
+pub mod v1;
 
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
 pub use merge::{merge, merge_memory, merge_memory_within};
@@ -28,3 +29,6 @@ pub use seal::{seal, seal_memory};
 pub use segment::{Fingerprint, Fingerprints, Segment, Written};
 pub use source::Source;
 pub use tail::{Draft, Prepared, Tail};
+
+/// The format of the segments and log records that this build writes. It also reads those of format 1.
+pub const FORMAT: u8 = 2;

@@ -30,6 +30,7 @@ impl Machine for Counter {
     type Outcome = u64;
     type Query = ();
     type Answer = u64;
+    type Former = Self;
 
     fn apply(&mut self, command: Bytes) -> u64 {
         self.bytes += command.len() as u64;

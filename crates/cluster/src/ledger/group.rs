@@ -27,8 +27,8 @@ const DELETED_PER_IDENTITY: u64 = 6;
 /// The state of one team group. Cloning it is cheap.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    group: u32,
-    groups: u32,
+    pub(super) group: u32,
+    pub(super) groups: u32,
     /// Milliseconds of ticks.
     pub clock: u64,
     /// Counts the changes that a checkpoint must cover.
@@ -39,8 +39,8 @@ pub struct Ledger {
     pub retired: Arc<VecDeque<(u64, u128)>>,
     /// How many identities and marks a team may hold.
     pub allowance: u64,
-    names: Arc<BTreeMap<String, (TeamId, u64)>>,
-    accounts: BTreeMap<TeamId, Arc<Account>>,
+    pub(super) names: Arc<BTreeMap<String, (TeamId, u64)>>,
+    pub(super) accounts: BTreeMap<TeamId, Arc<Account>>,
 }
 
 /// What a cluster can be rebuilt from.
@@ -228,6 +228,7 @@ impl Machine for Ledger {
     type Outcome = Result<Done, Refusal>;
     type Query = Query;
     type Answer = Result<Answer, Refusal>;
+    type Former = super::v1::Ledger;
 
     fn apply(&mut self, command: Command) -> Self::Outcome {
         match command {

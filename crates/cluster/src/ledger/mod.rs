@@ -13,10 +13,11 @@ mod recent;
 mod records;
 pub mod root;
 mod spread;
+pub mod v1;
 mod view;
 
 #[cfg(test)]
-mod samples;
+mod scale;
 #[cfg(test)]
 mod tests;
 

@@ -1,7 +1,7 @@
 //! What can be asked of a team group: commands, which Raft stores, and queries, which it does not.
 //!
 //! Commands and states are stored as postcard, under the format version of the cluster's charter. A new variant may go at
-//! the end of its enum; any other change needs a new version and a migration, and `samples.rs` fails without one.
+//! the end of its enum; once the format is released, any other change needs a new one, as `v1/` shows.
 
 use std::{sync::Arc, time::Duration};
 

@@ -97,6 +97,7 @@ impl Machine for Roster {
     type Outcome = ();
     type Query = ();
     type Answer = Self;
+    type Former = super::v1::root::Roster;
 
     fn apply(&mut self, command: RootCommand) {
         let version = self.version + 1;

@@ -72,7 +72,7 @@ impl Core {
         let (store, groups) = (self.engine.store(), self.charter.groups);
         let mut founders = self.config.seeds.clone();
         founders.sort();
-        if !store.create_named(&self.charter.name("founders"), bucket::encode(&founders)).await? {
+        if !bucket::agree(store, &self.charter.name("founders"), &founders).await? {
             return Err(Fault::unavailable("the cluster is being founded with other seeds; give every node the same"));
         }
         let restored =

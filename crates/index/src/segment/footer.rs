@@ -26,7 +26,7 @@ use super::pairs::Pairs;
 use crate::Result;
 use crate::codec::{Cursor, MAX_RAW_BYTES, check_version, corrupt, put_bytes, put_varint};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = crate::FORMAT;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Table {

@@ -50,6 +50,8 @@ use crate::{Io, Mark, Object, Result};
 /// What the ledger knows of a segment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
+    /// The [format](crate::FORMAT) that it was written in.
+    pub format: u8,
     /// Where it is stored.
     pub object: Object,
     /// How many copies of spans it holds.
@@ -113,6 +115,7 @@ impl Segment {
     /// A record that describes no object, for tests of what keeps such records. Set its public fields as needed.
     pub fn placeholder(object: Object) -> Segment {
         Segment {
+            format: crate::FORMAT,
             object,
             spans: 0,
             standing: 0,

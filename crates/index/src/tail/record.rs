@@ -31,7 +31,7 @@ use crate::names::NameList;
 use crate::recipe::{Kinds, SKELETON};
 use crate::row::{parent_of, status_code, status_of};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = crate::FORMAT;
 /// What is compressed in one step.
 const FRAME: usize = 256 << 10;
 const LEVEL: i32 = 1;

@@ -1,17 +1,14 @@
 //! Opens the committed samples of each stored format. If a test here fails, data that users have no longer opens:
 //! keep reading the old version, and add samples of the new one.
-//!
-//! `TIDEWRACK_WRITE_SAMPLES=<folder>` writes what today's code makes of the same spans.
 
 use bytes::Bytes;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use tidewrack_index::{Error, Keep, Mark, Search, Segment, Source, Tail, merge, seal};
+use tidewrack_index::{Error, FORMAT, Keep, Mark, Search, Segment, Source, Tail, merge, v1};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
-use crate::corpus::{attribute, draft, json_array, sealed, spans, tail_of, text, with_resource};
+use crate::corpus::{attribute, draft, json_array, spans, text, with_resource};
 use crate::oracle::{Copy, check, check_fields, everything, phrase};
-use crate::pairs::with_pairs;
 use crate::shelf::Shelf;
 
 const RECORDS: [&[u8]; 2] = [include_bytes!("../samples/v1-record-0"), include_bytes!("../samples/v1-record-1")];
@@ -21,6 +18,10 @@ const SEGMENT_RECORD: &[u8] = include_bytes!("../samples/v1-segment-record");
 /// The same for a segment with lists of pairs.
 const PAIRS: &[u8] = include_bytes!("../samples/v1-pairs");
 const PAIRS_RECORD: &[u8] = include_bytes!("../samples/v1-pairs-record");
+
+fn record(sample: &[u8]) -> Segment {
+    (&postcard::from_bytes::<v1::Segment>(sample).unwrap()).into()
+}
 
 /// They use every part of the formats: frames of positions and of text, leads, long tokens, each style of lifted string, numbers and bytes.
 fn batches() -> [Vec<Span>; 2] {
@@ -74,7 +75,7 @@ fn version_1_records_replay() {
 #[test]
 fn a_version_1_segment_opens_and_merges() {
     let (shelf, batches) = (Shelf::default(), batches());
-    let segment: Segment = postcard::from_bytes(SEGMENT_RECORD).unwrap();
+    let segment = record(SEGMENT_RECORD);
     shelf.put(segment.object.id, Bytes::from_static(SEGMENT));
     let copies: Vec<Copy> = copies(&batches).iter().filter_map(|copy| copy.kept(&keep(&batches))).collect();
     let merged = shelf.run(merge(&shelf, std::slice::from_ref(&segment), &Keep::default(), &mut shelf.output()));
@@ -89,15 +90,15 @@ fn a_version_1_segment_opens_and_merges() {
 
 #[test]
 fn a_later_version_is_refused_and_not_taken_for_damage() {
-    let (shelf, segment): (_, Segment) = (Shelf::default(), postcard::from_bytes(SEGMENT_RECORD).unwrap());
+    let (shelf, segment) = (Shelf::default(), record(SEGMENT_RECORD));
     shelf.put(segment.object.id, Bytes::from_static(SEGMENT));
     let footer_len = shelf.run(segment.table_sizes(&shelf)).unwrap().pop().unwrap().1 as usize;
-    let later = |sample: &[u8], at: usize| Bytes::from([&sample[..at], &[2], &sample[at + 1..]].concat());
+    let later = |sample: &[u8], at: usize| Bytes::from([&sample[..at], &[FORMAT + 1], &sample[at + 1..]].concat());
     shelf.put(segment.object.id, later(SEGMENT, SEGMENT.len() - footer_len));
     shelf.cache_only(None);
     let merged = shelf.run(merge(&shelf, &[segment], &Keep::default(), &mut shelf.output()));
     for error in [merged.err(), shelf.run(Tail::new().replay(&later(RECORDS[0], 0))).err()] {
-        assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 2")), "{error:?}");
+        assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 3")), "{error:?}");
     }
 }
 
@@ -109,7 +110,7 @@ fn paired_batch() -> Vec<Span> {
 
 #[test]
 fn a_version_1_segment_with_pairs_opens() {
-    let (shelf, segment): (_, Segment) = (Shelf::default(), postcard::from_bytes(PAIRS_RECORD).unwrap());
+    let (shelf, segment) = (Shelf::default(), record(PAIRS_RECORD));
     shelf.put(segment.object.id, Bytes::from_static(PAIRS));
     let copies: Vec<Copy> = paired_batch().iter().map(|span| Copy::new(span, 1)).collect();
     let count = |number: u32| {
@@ -117,30 +118,4 @@ fn a_version_1_segment_with_pairs_opens() {
         check(&shelf, Source::Segment(&segment), &copies, &search, &everything())
     };
     assert!((0..125).map(count).all(|matches| matches > 0));
-}
-
-#[test]
-fn todays_formats_have_the_version_of_the_samples() {
-    let (shelf, batches) = (Shelf::default(), batches());
-    let (tail, records) = tail_of(&shelf, &batches);
-    let segment = shelf.run(seal(&tail, &[1, 2], &keep(&batches), &mut shelf.output())).unwrap().segments.remove(0).0;
-    let bytes = shelf.bytes(segment.object);
-    if let Some(folder) = std::env::var_os("TIDEWRACK_WRITE_SAMPLES") {
-        let record = postcard::to_stdvec(&segment).unwrap();
-        let paired = with_pairs(&shelf, &[sealed(&shelf, paired_batch(), 1)], 1 << 20);
-        let (pairs, pairs_record) = (shelf.bytes(paired.object), postcard::to_stdvec(&paired).unwrap());
-        let files = [
-            ("record-0", &records[0][..]),
-            ("record-1", &records[1]),
-            ("segment", &bytes),
-            ("segment-record", &record),
-            ("pairs", &pairs),
-            ("pairs-record", &pairs_record),
-        ];
-        for (name, bytes) in files {
-            std::fs::write(std::path::Path::new(&folder).join(format!("v1-{name}")), bytes).unwrap();
-        }
-    }
-    let footer_len = shelf.run(segment.table_sizes(&shelf)).unwrap().pop().unwrap().1 as usize;
-    assert_eq!((records[0][0], bytes[bytes.len() - footer_len]), (1, 1));
 }

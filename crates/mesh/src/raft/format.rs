@@ -7,19 +7,23 @@
 //! <group>.removed   frame(version, last log id and membership)
 //! ```
 //!
-//! The version is 1. A record is a [`Record`]. Each frame of the log is written by one group commit and synced before
+//! The version is 2. In version 1 a command did not end with its format, and the machine was the former one.
+//!
+//! A record is a [`Record`]. Each frame of the log is written by one group commit and synced before
 //! the next, so a power cut can tear only the last. A bad frame with a good one after it is therefore damage.
 
 use std::io;
 
 use bytes::Bytes;
+use openraft::EntryPayload;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::log::Log;
-use super::types::{Entry, LogId, Meta, Vote};
+use super::types::{Command, Entry, LogId, Meta, Vote};
 
-const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
+pub const FORMER: u8 = 1;
 const HEADER: usize = 12;
 
 /// One change to a [`Log`].
@@ -75,11 +79,18 @@ pub fn encode_records(records: &[Record]) -> io::Result<Bytes> {
 /// The longest valid prefix of a log file, and whether that is all that was ever synced.
 pub fn decode_log(mut file: &[u8]) -> io::Result<(Log, bool)> {
     let mut log = Log::default();
-    let mut frames = 0;
-    while let Some((body, rest)) = split_frame(file) {
-        let mut body = if frames == 0 { after_version(body)? } else { body };
+    let (mut frames, mut version) = (0, VERSION);
+    while let Some((mut body, rest)) = split_frame(file) {
+        if frames == 0 {
+            (version, body) = split_version(body)?;
+        }
         while !body.is_empty() {
-            let (record, rest) = postcard::take_from_bytes::<Record>(body).map_err(unreadable)?;
+            let (mut record, rest) = postcard::take_from_bytes::<Record>(body).map_err(unreadable)?;
+            if let (FORMER, Record::Entry(Entry { payload: EntryPayload::Normal(command), .. })) =
+                (version, &mut record)
+            {
+                *command = Command::new(&command.0, FORMER);
+            }
             record.apply(&mut log);
             body = rest;
         }
@@ -95,10 +106,20 @@ pub fn encode_snapshot(meta: &Meta, machine: &impl Serialize) -> io::Result<Byte
     encode_frame(&[VERSION], [(meta, machine)])
 }
 
+/// A snapshot file of a former machine.
+pub fn encode_former_snapshot(meta: &Meta, machine: &impl Serialize) -> io::Result<Bytes> {
+    encode_frame(&[FORMER], [(meta, machine)])
+}
+
+/// Whether a snapshot file holds a former machine, if it is intact.
+pub fn is_former(file: &[u8]) -> bool {
+    file.get(HEADER) == Some(&FORMER)
+}
+
 /// Reads a snapshot or `removed` file, giving `None` if it is damaged. With `()`, the machine is checked but skipped.
 pub fn decode_snapshot<M: DeserializeOwned>(file: &[u8]) -> io::Result<Option<(Meta, M)>> {
     let Some((body, _)) = split_frame(file) else { return Ok(None) };
-    postcard::from_bytes(after_version(body)?).map(Some).map_err(unreadable)
+    postcard::from_bytes(split_version(body)?.1).map(Some).map_err(unreadable)
 }
 
 fn encode_frame(prefix: &[u8], values: impl IntoIterator<Item: Serialize>) -> io::Result<Bytes> {
@@ -128,10 +149,10 @@ fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     (crc32fast::hash(body) == u32::from_le_bytes(*body_check)).then_some((body, rest))
 }
 
-fn after_version(body: &[u8]) -> io::Result<&[u8]> {
+fn split_version(body: &[u8]) -> io::Result<(u8, &[u8])> {
     match body.split_first() {
-        Some((&VERSION, rest)) => Ok(rest),
-        _ => Err(unreadable(format!("its format is not version {VERSION}"))),
+        Some((&version @ (FORMER | VERSION), rest)) => Ok((version, rest)),
+        _ => Err(unreadable(format!("its format is later than version {VERSION}"))),
     }
 }
 

@@ -58,12 +58,40 @@ pub trait Machine: Default + Clone + Serialize + DeserializeOwned + Send + Sync 
     type Query: Message;
     /// The result of a query.
     type Answer: Message;
+    /// The machine that wrote the files of format 1.
+    type Former: Former<Self>;
 
     /// Applies a committed command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
     /// Answers from the current state.
     fn answer(&self, query: &Self::Query) -> Self::Answer;
+}
+
+/// The machine of an earlier release. Its commands are replayed by its own rules, or members whose snapshots end at
+/// different entries would reach different states. The first command of today's format ends that.
+pub trait Former<M>: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// A change, as that release logged it.
+    type Command: DeserializeOwned;
+
+    /// Applies a committed command.
+    fn replay(&mut self, command: Self::Command);
+
+    /// The same state in today's form.
+    fn convert(&self) -> M;
+}
+
+/// A machine that has not changed is its own former self.
+impl<M: Machine> Former<M> for M {
+    type Command = M::Command;
+
+    fn replay(&mut self, command: M::Command) {
+        self.apply(command);
+    }
+
+    fn convert(&self) -> M {
+        self.clone()
+    }
 }
 
 /// A group couldn't do what was asked. A command that fails this way may still take effect.

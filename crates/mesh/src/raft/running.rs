@@ -163,7 +163,7 @@ impl<M: Machine> Running<M> {
             let departures = self.started.elapsed().as_millis() as u64 / interval;
             sleep_until(self.started + Duration::from_millis((departures + 1) * interval)).await;
         }
-        match self.raft.client_write(Command(command)).await {
+        match self.raft.client_write(Command::new(&command, super::format::VERSION)).await {
             Ok(written) => Ok(written.data),
             Err(error) if error.forward_to_leader().is_some() => refuse("it no longer leads a majority"),
             Err(error) => Err(error.into()),

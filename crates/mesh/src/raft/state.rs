@@ -11,8 +11,8 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
 
 use super::store::{Store, offload};
-use super::types::{LogId, Membership, Meta, Types};
-use super::{Machine, format, wire};
+use super::types::{Command, LogId, Membership, Meta, Types};
+use super::{Former, Machine, format, wire};
 
 /// A longer command takes long enough to delay other groups and the sockets, so another thread applies it.
 const LARGE_COMMAND: usize = 32 << 10;
@@ -25,8 +25,10 @@ pub type Snapshot = openraft::alias::SnapshotOf<Types, SnapshotFile>;
 pub type SnapshotRoom = Arc<tokio::sync::Mutex<()>>;
 
 #[derive(Clone)]
-pub struct State<M> {
+pub struct State<M: Machine> {
     machine: Arc<RwLock<M>>,
+    /// What `machine` is converted from, until the first command of today's format.
+    former: Arc<Mutex<Option<M::Former>>>,
     /// Under a lock of its own, so that a slow command delays no report.
     applied: Arc<Mutex<Meta>>,
     store: Store,
@@ -42,7 +44,7 @@ pub async fn decode<M: serde::de::DeserializeOwned + Send + 'static>(file: Bytes
 impl<M: Machine> State<M> {
     /// The state before any entry. openraft installs the store's snapshot as it starts.
     pub fn new(store: Store, room: SnapshotRoom) -> State<M> {
-        State { machine: Arc::default(), applied: Arc::default(), store, room }
+        State { machine: Arc::default(), former: Arc::default(), applied: Arc::default(), store, room }
     }
 
     pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
@@ -51,6 +53,26 @@ impl<M: Machine> State<M> {
 
     pub fn applied(&self) -> Meta {
         self.applied.lock().clone()
+    }
+
+    /// Replays commands of the former machine, and converts it once for them all.
+    async fn replay(&self, commands: Vec<Command>) -> io::Result<()> {
+        if commands.is_empty() {
+            return Ok(());
+        }
+        let state = self.clone();
+        offload(move || {
+            let mut former = state.former.lock();
+            let former =
+                former.as_mut().ok_or_else(|| io::Error::other("a command of format 1 follows a later one"))?;
+            for command in commands {
+                former.replay(wire::decode(command.open().0)?);
+            }
+            let machine = former.convert();
+            *state.machine.write() = machine;
+            Ok(())
+        })
+        .await
     }
 }
 
@@ -67,17 +89,27 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let mut former = Vec::new();
         while let Some((entry, responder)) = entries.try_next().await? {
             let mut reply = Bytes::new();
             let mut membership = None;
+            if let EntryPayload::Normal(command) = &entry.payload
+                && command.open().1 == format::FORMER
+            {
+                former.push(command.clone());
+                self.applied.lock().last_log_id = Some(entry.log_id);
+                continue;
+            }
+            self.replay(std::mem::take(&mut former)).await?;
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Membership(members) => membership = Some(members),
                 EntryPayload::Normal(command) => {
+                    *self.former.lock() = None;
                     let (machine, is_large) = (self.machine.clone(), command.0.len() > LARGE_COMMAND);
                     let apply = move || {
                         // Skipping a command that others understand would fork the state, so this member stops instead.
-                        let command = wire::decode(&command.0)?;
+                        let command = wire::decode(command.open().0)?;
                         Ok(machine.write().apply(command))
                     };
                     let outcome = if is_large { offload(apply).await } else { apply() }?;
@@ -99,12 +131,13 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
             // Replaying a long log must not keep heartbeats from this thread.
             tokio::task::coop::consume_budget().await;
         }
-        Ok(())
+        self.replay(former).await
     }
 
     async fn get_snapshot_builder(&mut self) -> Frozen<M> {
         Frozen {
             machine: self.read(M::clone),
+            former: self.former.lock().clone(),
             meta: self.applied(),
             store: self.store.clone(),
             room: self.room.clone(),
@@ -113,11 +146,17 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
 
     async fn install_snapshot(&mut self, meta: &Meta, file: SnapshotFile) -> io::Result<()> {
         let file = file.await?;
-        let (_, machine) = decode::<M>(file.clone()).await?;
+        let (former, machine) = if format::is_former(&file) {
+            let (_, former) = decode::<M::Former>(file.clone()).await?;
+            offload(move || Ok((former.convert(), former))).await.map(|(machine, former)| (Some(former), machine))?
+        } else {
+            (None, decode::<M>(file.clone()).await?.1)
+        };
         if self.store.read(|held| held.snapshot != *meta) {
             self.store.save_snapshot(meta, file).await?;
         }
         let replaced = std::mem::replace(&mut *self.machine.write(), machine);
+        *self.former.lock() = former;
         *self.applied.lock() = meta.clone();
         offload(move || {
             drop(replaced);
@@ -133,8 +172,10 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
 }
 
 /// A copy of the machine on its way to disk, while commands go on changing the original.
-pub struct Frozen<M> {
+pub struct Frozen<M: Machine> {
     machine: M,
+    /// It is stored instead, since more of its commands may follow.
+    former: Option<M::Former>,
     meta: Meta,
     store: Store,
     room: SnapshotRoom,
@@ -146,7 +187,10 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for Frozen<M> {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let _room = self.room.lock().await;
         let (meta, machine) = (self.meta.clone(), std::mem::take(&mut self.machine));
-        let file = offload(move || format::encode_snapshot(&meta, &machine)).await?;
+        let file = match self.former.take() {
+            Some(former) => offload(move || format::encode_former_snapshot(&meta, &former)).await?,
+            None => offload(move || format::encode_snapshot(&meta, &machine)).await?,
+        };
         self.store.save_snapshot(&self.meta, file).await?;
         Ok(stored(self.meta.clone(), &self.store))
     }

@@ -24,9 +24,20 @@ pub type Meta = alias::SnapshotMetaOf<Types>;
 pub type Metrics = openraft::RaftMetrics<Types>;
 pub type Vote = alias::VoteOf<Types>;
 
-/// An encoded command of the machine.
+/// An encoded command of the machine, followed by one byte for the format that it was proposed in.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Command(pub Bytes);
+
+impl Command {
+    pub fn new(encoded: &[u8], format: u8) -> Command {
+        Command([encoded, &[format]].concat().into())
+    }
+
+    /// The encoded command and its format.
+    pub fn open(&self) -> (&[u8], u8) {
+        self.0.split_last().map_or((&[], 0), |(&format, encoded)| (encoded, format))
+    }
+}
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

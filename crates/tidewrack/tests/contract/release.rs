@@ -93,11 +93,11 @@ fn a_cluster_of_the_first_release_resumes() {
 fn the_folder_of_a_later_release_is_refused_and_left_alone() {
     let mut charter = fs::read(committed_sample().join("node-0/charter")).unwrap();
     charter.truncate(charter.len() - 8);
-    charter[0] = 2;
+    charter[0] = 3;
     charter.extend(xxhash_rust::xxh3::xxh3_64(&charter).to_le_bytes());
     let founding =
         fs::read_to_string(committed_sample().join("founding.json")).unwrap().replace('{', r#"{"later": 1,"#);
-    for (file, content, cause) in [("node-0/charter", charter, "format 2"), ("founding.json", founding.into(), "later")]
+    for (file, content, cause) in [("node-0/charter", charter, "format 3"), ("founding.json", founding.into(), "later")]
     {
         let (dir, ports) = (copy_of(&committed_sample()), Ports::claim_within(BASE_PORT..BASE_PORT + 1));
         fs::write(dir.path().join(file), &content).unwrap();

@@ -31,6 +31,7 @@ impl Machine for List {
     type Outcome = usize;
     type Query = ();
     type Answer = Vec<u64>;
+    type Former = Self;
 
     fn apply(&mut self, (number, _): Self::Command) -> usize {
         self.numbers.iter().position(|known| *known == number).unwrap_or_else(|| {

@@ -1,55 +1,41 @@
-//! The ledger's stored forms: samples that every later version must open, and their size for a large corpus.
+//! The size of the ledger's records for a large corpus.
 
-use serde::{Serialize, de::DeserializeOwned};
-use tidewrack_index::{Object, Segment, directory::Directory};
+use bytes::Bytes;
+use tidewrack_index::{Keep, Object, Output, Segment, Tail, directory::Directory};
 use tidewrack_mesh::raft::Machine;
 
-use super::{
-    root::{RootCommand, Roster, Standing},
-    *,
-};
+use super::*;
 use crate::{
-    bucket::{self, Charter},
+    bucket,
     read::Catalog,
     upkeep::policy::{self, Caps},
 };
 
-/// Opens a sample, and checks that nothing in it was skipped or misread by writing it again.
-fn open<T: Serialize + DeserializeOwned>(name: &str) -> T {
-    let bytes = std::fs::read(format!("{}/tests/samples/{name}-v1", env!("CARGO_MANIFEST_DIR"))).unwrap();
-    let record = bucket::decode(name, &bytes).unwrap();
-    assert_eq!(bucket::encode(&record), bytes);
-    record
+/// Counts the bytes of an object.
+struct Discard(u64);
+
+impl Output for Discard {
+    async fn write(&mut self, bytes: Bytes) -> tidewrack_index::Result<()> {
+        self.0 += bytes.len() as u64;
+        Ok(())
+    }
+
+    async fn finish(&mut self) -> tidewrack_index::Result<Object> {
+        Ok(Object { id: 0, len: std::mem::take(&mut self.0) })
+    }
 }
 
-#[test]
-fn the_first_release_opens() {
-    let commands: Vec<Command> = open("commands");
-    let mut replayed = Ledger::new(0, 1);
-    let refused = commands.into_iter().filter_map(|command| replayed.apply(command).err()).collect::<Vec<_>>();
-    assert_eq!(refused, [Refusal::Gone, Refusal::Gone], "the sample's Abort and Repaired have nothing to act on");
-    let (ledger, checkpoint): (Ledger, Checkpoint) = (open("ledger"), open("checkpoint"));
-    assert_eq!(ledger.checkpoint(), checkpoint);
-    assert_eq!(replayed.checkpoint(), checkpoint);
-    let view = &checkpoint.teams[0].0;
-    assert_eq!(
-        (view.settings.name.as_str(), view.segments.len(), view.extents.len(), view.marks.len()),
-        ("acme", 1, 1, 1)
-    );
-
-    let (commands, roster): (Vec<RootCommand>, Roster) = open("root");
-    let mut replayed = Roster::founding(&["a:1".into()], 1);
-    commands.into_iter().for_each(|command| replayed.apply(command));
-    assert_eq!(replayed, roster);
-    assert_eq!(roster.members[&"a:1".into()].standing, Standing::Draining);
-    assert_eq!(open::<Charter>("charter").groups, 8);
+async fn some_directory() -> Directory {
+    let mut tail = Tail::new();
+    tail.replay(include_bytes!("../../../index/tests/samples/v1-record-0")).await.unwrap();
+    tail.index().await;
+    tidewrack_index::seal(&tail, &[1], &Keep::default(), &mut Discard(0)).await.unwrap().segments.remove(0).1
 }
 
 /// 400 TB in segments of 4 GB of input, over 900 teams by Zipf's law, all in one group. `--nocapture` shows the costs.
 #[test]
 fn the_records_of_400_tb_fit_in_one_group() {
-    let directory: Directory =
-        open::<Checkpoint>("checkpoint").teams[0].0.directories.values().next().unwrap().directory.clone();
+    let directory = futures::executor::block_on(some_directory());
     let mut ledger = Ledger::new(0, 1);
     for rank in 1..=900_u32 {
         ledger.apply(Command::CreateTeam { name: rank.to_string(), nonce: 0 }).unwrap();
