@@ -31,6 +31,13 @@ SENDERS = [
     ("javascript", ["node", "send.js", "javascript"], "url", "none"),
     ("javascriptgzip", ["node", "send.js", "javascriptgzip"], "url", "gzip"),
 ]
+# Marker, transport, and the variables with which the instrumentation records messages.
+CAPTURE = "OTEL_INSTRUMENTATION_GENAI_CAPTURE_MESSAGE_CONTENT"
+CHATS = [
+    ("chathttp", "http", {CAPTURE: "true"}),
+    ("chatgrpc", "grpc", {CAPTURE: "true"}),
+    ("chatlatest", "http", {CAPTURE: "event_only", "OTEL_SEMCONV_STABILITY_OPT_IN": "gen_ai_latest_experimental"}),
+]
 # Children get no other variables, so no proxy and no real credentials.
 PATH = {"PATH": os.environ["PATH"]}
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -72,6 +79,13 @@ def check_found(url: str, key: str, marker: str) -> None:
     assert attribute["value"]["stringValue"] == "a line of tool output\n" * 1_000_000 + marker
 
 
+def check_chat(url: str, key: str, marker: str) -> None:
+    for said in ["tell the tide at", "low tide at"]:
+        (record,) = request(f"{url}/v1/search", key, {"q": f'"{said} {marker}"'})["hits"]
+        outline = request(f"{url}/v1/traces/{record['trace_id']}?view=outline", key)["spans"]
+        assert [span["name"] for span in outline if span["span_id"] == record["parent_span_id"]] == ["chat mock"]
+
+
 def noise() -> dict[str, Any]:
     """A span that doesn't compress, so that its segment is uploaded in parts."""
     value = {"bytesValue": base64.b64encode(random.Random(1).randbytes(40 << 20)).decode()}
@@ -82,16 +96,26 @@ def fill(cluster: Any) -> str:
     """Returns the key of a team that every sender has written to."""
     nodes, admin = cluster["nodes"], cluster["admin_token"]
     key: str = request(f"{nodes[0]['url']}/v1/admin/teams", admin, {"name": "interop"})["api_key"]
-    for marker, argv, url, compression in SENDERS:
-        env = {
+
+    def destination(url: str) -> dict[str, str]:
+        return {
             "OTEL_EXPORTER_OTLP_ENDPOINT": nodes[0][url],
             "OTEL_EXPORTER_OTLP_HEADERS": f"authorization=Bearer%20{key}",
         }
+
+    for marker, argv, url, compression in SENDERS:
+        env = destination(url)
         if compression != "none":
             env["OTEL_EXPORTER_OTLP_COMPRESSION"] = compression
         subprocess.run(argv, env=PATH | env, check=True)
         check_found(nodes[1]["url"], key, marker)
         print(f"ok: {marker}: both spans are in the next search")
+    assert request(f"{nodes[1]['url']}/v1/search", key, {"q": "@name:odd"})["hits"] == []
+    for marker, transport, capture in CHATS:
+        env = destination("grpc_url" if transport == "grpc" else "url") | capture
+        subprocess.run([sys.executable, "chat.py", marker, transport], env=PATH | env, check=True)
+        check_chat(nodes[1]["url"], key, marker)
+        print(f"ok: {marker}: the question and the answer are found under the model's span")
     for mode in ["legacy", "auto"]:
         asyncio.run(investigate(nodes[2]["url"], key, "pythongrpc", mode))
         print(f"ok: the MCP client in {mode} mode")
@@ -104,6 +128,8 @@ def check_sealed(cluster: Any, key: str) -> None:
     url = cluster["nodes"][2]["url"]
     for marker, *_ in SENDERS:
         check_found(url, key, marker)
+    for marker, *_ in CHATS:
+        check_chat(url, key, marker)
     assert request(f"{url}/v1/traces/{'ab' * 16}", key)["resourceSpans"][0]["scopeSpans"][0]["spans"] == [noise()]
     assert request(f"{url}/v1/admin/status", cluster["admin_token"])["unsealed_bytes"] == 0
     print("ok: after a restart with no caches, everything is read back from MinIO")

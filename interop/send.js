@@ -1,4 +1,5 @@
 // Sends a small span and one of 20 MB with the JavaScript SDK, which writes OTLP/JSON.
+// A third in the same batch has a time that OTLP can't hold.
 // The standard OTEL_* variables say where to. Usage: node send.js MARKER
 
 import { OTLPTraceExporter } from "@opentelemetry/exporter-trace-otlp-http";
@@ -22,6 +23,11 @@ small.setAttributes({
 });
 small.recordException(new Error("connection reset by peer"));
 small.end();
+
+// The SDK takes these nanoseconds for milliseconds.
+const odd = tracer.startSpan("odd");
+odd.addEvent("chunk", Date.now() * 1e6);
+odd.end();
 
 const large = tracer.startSpan("large");
 const output = "a line of tool output\n".repeat(1_000_000);

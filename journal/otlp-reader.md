@@ -52,3 +52,27 @@ and a 60 MB resource shared by a million scopes is hashed a million times. Consi
 
 The writer multiplies too: a control character takes six bytes of JSON, so one 64 MiB span can be 384 MiB. The first writer
 was recursive and filled one buffer. It became a stack machine that yields bounded parts, and ran no slower.
+
+## One bad value
+
+The first reader failed the request at any value of the wrong type or range, as protobuf's JSON parsers do. But the JavaScript SDK
+takes a time given in nanoseconds for milliseconds, and writes a number of 25 digits. A 400 is not retried, so one such value
+lost a batch of up to 512 spans. (I expected the same of 2^64, but version 3.2 writes that as a double.) Considered:
+
+- *Coercing*: saving the integer as a double, clamping the time. The span would not come back as it was sent, and nobody would be told.
+- *Dropping the attribute and keeping the span.* A search would then miss a span that was acknowledged.
+- *Writing a marker into the protobuf*, for the second reader to reject. One place would count, but a marker that carries its
+  cause can be longer than the JSON it replaces, and the conversion is in place.
+- *Taking the span back out of the output* when its object closes. Chosen. The same works for a scope or a resource, whose
+  members may come after its spans, and costs a stack of at most three entries.
+
+Protobuf follows the same rule, since a span's length says where the next one starts. A request still fails when the lists
+that hold the spans are something else, because then the loss can't be counted.
+
+## Log records
+
+A record becomes a Span message in the reader, so nothing after it knows about logs. Adding it to its span as an event was the
+alternative. But records usually arrive before their span, which may never come, and a saved span is only ever replaced whole.
+
+The id is a hash of the record's fields and of its resource and scope. A random one would make a second span at each retry.
+The observed time is hashed too: two equal messages in one tick of a coarse clock may differ in nothing else.

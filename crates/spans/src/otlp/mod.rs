@@ -1,4 +1,4 @@
-//! OTLP trace requests: read without copying, checked once, and written back as protobuf or JSON.
+//! OTLP requests: read without copying, checked once, and written back as protobuf or JSON.
 //!
 //! A [`Span`] is the bytes that the client sent. Generated protobuf types would copy every string and forget unknown
 //! fields, so this module walks the wire format itself, guided by one table of the OTLP messages (`schema`).
@@ -9,6 +9,8 @@
 
 mod check;
 mod json;
+mod log;
+mod losses;
 mod repair;
 mod request;
 mod schema;
@@ -16,8 +18,11 @@ mod span;
 mod values;
 mod wire;
 
-pub use json::{JsonReader, JsonWriter, json_to_protobuf, write_json};
-pub use request::{Parser, Request, count_spans, encode, parse};
+use std::borrow::Cow;
+
+pub use json::{JsonReader, JsonWriter, json_to_protobuf, read_json, write_json};
+pub use losses::Losses;
+pub use request::{Parser, Request, count_spans, encode, parse, parse_as};
 pub use span::{Origin, Span};
 pub use values::Value;
 
@@ -28,13 +33,22 @@ pub const MAX_SPAN_BYTES: usize = 64 << 20;
 /// How many arrays or lists may surround an attribute value.
 pub const MAX_NESTING: u32 = 24;
 
+/// What a request holds. Log records are read as spans too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Signal {
+    /// An ExportTraceServiceRequest.
+    Traces,
+    /// An ExportLogsServiceRequest.
+    Logs,
+}
+
 /// Why a whole request, or bytes that should be a span, can't be used.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Invalid {
     /// The wire format is broken.
     #[error("not OTLP protobuf: {0}")]
     Protobuf(&'static str),
-    /// The JSON is broken, or has a value of the wrong type.
+    /// The JSON is broken, or its lists of resources, scopes and spans are something else.
     #[error("not OTLP JSON: {problem} at byte {at}")]
     Json {
         /// What is wrong.
@@ -56,5 +70,5 @@ pub enum Invalid {
     TooRepetitive,
     /// A span that OTLP partial success would count.
     #[error("{0}")]
-    Span(&'static str),
+    Span(Cow<'static, str>),
 }

@@ -1,12 +1,13 @@
-//! ExportTraceServiceRequest, to spans and back.
+//! A request of traces or logs to spans, and spans back to an ExportTraceServiceRequest.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::{
-    Invalid, MAX_REQUEST_BYTES, MAX_SPAN_BYTES, Origin, Span,
+    Invalid, Losses, MAX_REQUEST_BYTES, MAX_SPAN_BYTES, Origin, Signal, Span,
     check::check,
+    log,
     repair::repair,
     schema::Message,
     span::{by_resource, by_scope},
@@ -17,8 +18,8 @@ use super::{
 const GROUPS: u32 = 1;
 /// The number of `scope_spans` in ResourceSpans, and of `spans` in ScopeSpans.
 const CHILDREN: u32 = 2;
-/// Two ids with their tags and lengths.
-const MIN_SPAN_BYTES: usize = 28;
+/// A trace id with its tag and length, which is all that a log record needs.
+const MIN_SPAN_BYTES: usize = 18;
 /// About a millisecond of work, counting each message as [`MESSAGE_COST`] more bytes.
 const STEP_BYTES: usize = 1 << 20;
 const MESSAGE_COST: usize = 128;
@@ -30,10 +31,21 @@ const FREE_RESOURCE_BYTES: usize = 1024;
 pub struct Request {
     /// The valid spans, in order.
     pub spans: Vec<Span>,
-    /// How many were invalid.
-    pub rejected: u64,
-    /// Why the first of those was.
-    pub cause: Option<String>,
+    /// The others.
+    pub losses: Losses,
+}
+
+/// A message, or why the spans that need it are rejected.
+type Usable<T> = Result<T, Flaw>;
+
+#[derive(Clone, Copy, thiserror::Error, Debug)]
+enum Flaw {
+    #[error("{0} is over the limit of 64 MiB as protobuf")]
+    TooLarge(&'static str),
+    #[error("{0} is not OTLP protobuf: {1}")]
+    Broken(&'static str, &'static str),
+    #[error("{0}")]
+    Ids(&'static str),
 }
 
 /// How many spans [`parse`] can return at most. It looks at no span's content.
@@ -52,9 +64,14 @@ pub fn count_spans(protobuf: &[u8]) -> Result<usize, Invalid> {
     Ok(count)
 }
 
-/// Reads a whole request at once. A server should use [`Parser`].
+/// Reads a whole request of traces at once. A server should use [`Parser`].
 pub fn parse(protobuf: Bytes) -> Result<Request, Invalid> {
-    let mut parser = Parser::new(protobuf)?;
+    parse_as(Signal::Traces, protobuf)
+}
+
+/// Reads a whole request at once.
+pub fn parse_as(signal: Signal, protobuf: Bytes) -> Result<Request, Invalid> {
+    let mut parser = Parser::new(signal, protobuf)?;
     loop {
         if let Some(request) = parser.step()? {
             return Ok(request);
@@ -64,13 +81,13 @@ pub fn parse(protobuf: Bytes) -> Result<Request, Invalid> {
 
 /// Reads a request in short steps, so that its caller can share the CPU and account for memory in between.
 pub struct Parser {
+    signal: Signal,
     /// What is left of the request, of its current ResourceSpans, and of that one's current ScopeSpans.
     groups: Bytes,
     scopes: Bytes,
     spans: Bytes,
-    /// `None` if it is too large.
-    resource: Option<Bytes>,
-    origin: Option<Arc<Origin>>,
+    resource: Usable<Bytes>,
+    origin: Usable<Arc<Origin>>,
     request: Request,
     /// The request's size, had its UTF-8 been valid.
     size: usize,
@@ -80,17 +97,18 @@ pub struct Parser {
 
 impl Parser {
     /// Starts on a request.
-    pub fn new(protobuf: Bytes) -> Result<Parser, Invalid> {
+    pub fn new(signal: Signal, protobuf: Bytes) -> Result<Parser, Invalid> {
         let size = protobuf.len();
         if size > MAX_REQUEST_BYTES {
             return Err(Invalid::TooLarge);
         }
         Ok(Parser {
+            signal,
             groups: protobuf,
             scopes: Bytes::new(),
             spans: Bytes::new(),
-            resource: None,
-            origin: None,
+            resource: Ok(Bytes::new()),
+            origin: Ok(Arc::default()),
             request: Request::default(),
             size,
             expansion_left: (16 << 20) + 4 * size as u64,
@@ -126,39 +144,46 @@ impl Parser {
 
     /// Returns how many bytes it read.
     fn scope(&mut self, scope_spans: Bytes) -> Result<usize, Invalid> {
-        let parts = self.resource.clone().zip(self.header(Message::ScopeSpans, &scope_spans)?);
+        let scope = self.header(Message::ScopeSpans, &scope_spans)?;
         self.spans = scope_spans;
-        self.origin = None;
-        let Some((resource, scope)) = parts else { return Ok(0) };
+        let (resource, scope) = match (self.resource.clone(), scope) {
+            (Ok(resource), Ok(scope)) => (resource, scope),
+            (Err(flaw), _) | (_, Err(flaw)) => {
+                self.origin = Err(flaw);
+                return Ok(0);
+            }
+        };
         self.expand(resource.len().saturating_sub(FREE_RESOURCE_BYTES) as u64)?;
         let work = resource.len() + scope.len();
         // The origin, its reference counts, and those of its two buffers.
         self.allocated += size_of::<Origin>() + 64;
-        self.origin = Some(Arc::new(Origin::checked(resource, scope)));
+        self.origin = Ok(Arc::new(Origin::checked(resource, scope)));
         Ok(work)
     }
 
     fn span(&mut self, body: Bytes) -> Result<(), Invalid> {
-        let span = match (self.normal(Message::Span, body)?, &self.origin) {
-            (None, _) => Err("a span is over the limit of 64 MiB as protobuf"),
-            (_, None) => Err("a span's resource or scope is over the limit of 64 MiB as protobuf"),
-            (Some(body), Some(origin)) => Span::checked(origin.clone(), body),
-        };
+        let message = if self.signal == Signal::Logs { Message::LogRecord } else { Message::Span };
+        let span = self.normal(message, body)?.and_then(|mut body| {
+            let origin = self.origin.clone()?;
+            if self.signal == Signal::Logs {
+                let span = log::as_span(&body, &origin).map_err(Flaw::Ids)?;
+                self.allocated += span.capacity();
+                body = within_limit(message, span.into())?;
+            }
+            Span::checked(origin, body).map_err(Flaw::Ids)
+        });
         match span {
             Ok(span) => {
                 self.allocated += size_of::<Span>();
                 self.request.spans.push(span);
             }
-            Err(cause) => {
-                self.request.rejected += 1;
-                self.request.cause.get_or_insert_with(|| cause.to_owned());
-            }
+            Err(flaw) => self.request.losses.reject(1, flaw),
         }
         Ok(())
     }
 
-    /// A message without its children, in normal form; `None` if that is too large.
-    fn header(&mut self, message: Message, bytes: &Bytes) -> Result<Option<Bytes>, Invalid> {
+    /// A message without its children, in normal form.
+    fn header(&mut self, message: Message, bytes: &Bytes) -> Result<Usable<Bytes>, Invalid> {
         let (mut fields, mut len, mut leading) = (Fields(bytes), 0, None);
         while let Some(field) = fields.try_next()? {
             match field.number {
@@ -167,7 +192,7 @@ impl Parser {
             }
         }
         if len > MAX_SPAN_BYTES {
-            return Ok(None);
+            return Ok(Err(Flaw::TooLarge(subject(message))));
         }
         if leading.is_none_or(|leading| leading == len) {
             return self.normal(message, bytes.slice(..len));
@@ -178,18 +203,23 @@ impl Parser {
         self.normal(message, copy.into())
     }
 
-    /// A message in normal form; `None` if it is too large.
-    fn normal(&mut self, message: Message, bytes: Bytes) -> Result<Option<Bytes>, Invalid> {
+    /// A message in normal form.
+    fn normal(&mut self, message: Message, bytes: Bytes) -> Result<Usable<Bytes>, Invalid> {
+        let too_large = Ok(Err(Flaw::TooLarge(subject(message))));
         if bytes.len() > MAX_SPAN_BYTES {
-            return Ok(None);
+            return too_large;
         }
-        let report = check(message, &bytes)?;
+        let report = match check(message, &bytes) {
+            // Its length says where the next one starts, so the damage ends with it.
+            Err(Invalid::Protobuf(problem)) => return Ok(Err(Flaw::Broken(subject(message), problem))),
+            report => report?,
+        };
         if bytes.len() + report.growth > MAX_SPAN_BYTES {
-            return Ok(None);
+            return too_large;
         }
         self.expand(report.expansion)?;
         if !report.needs_repair {
-            return Ok(Some(bytes));
+            return Ok(Ok(bytes));
         }
         self.size += report.growth;
         if self.size > MAX_REQUEST_BYTES {
@@ -197,12 +227,26 @@ impl Parser {
         }
         let repaired = repair(message, &bytes, report.growth);
         self.allocated += repaired.capacity();
-        Ok((repaired.len() <= MAX_SPAN_BYTES).then(|| repaired.into()))
+        Ok(within_limit(message, repaired.into()))
     }
 
     fn expand(&mut self, bytes: u64) -> Result<(), Invalid> {
         self.expansion_left = self.expansion_left.checked_sub(bytes).ok_or(Invalid::TooRepetitive)?;
         Ok(())
+    }
+}
+
+fn within_limit(message: Message, bytes: Bytes) -> Usable<Bytes> {
+    if bytes.len() <= MAX_SPAN_BYTES { Ok(bytes) } else { Err(Flaw::TooLarge(subject(message))) }
+}
+
+/// What a cause calls the message.
+fn subject(message: Message) -> &'static str {
+    match message {
+        Message::ResourceSpans => "its resource",
+        Message::ScopeSpans => "its scope",
+        Message::LogRecord => "a log record",
+        _ => "a span",
     }
 }
 

@@ -1,4 +1,4 @@
-//! The OTLP trace messages as tables, from which checking, repair and both directions of JSON all work.
+//! The OTLP trace and log messages as tables, from which checking, repair and both directions of JSON all work.
 
 use super::wire;
 
@@ -15,6 +15,10 @@ pub enum Message {
     Event,
     Link,
     Status,
+    LogsRequest,
+    ResourceLogs,
+    ScopeLogs,
+    LogRecord,
     KeyValue,
     /// Its fields are all members of one oneof.
     AnyValue,
@@ -63,6 +67,33 @@ const SPAN_KINDS: &[&str] = &[
     "SPAN_KIND_CONSUMER",
 ];
 const STATUS_CODES: &[&str] = &["STATUS_CODE_UNSET", "STATUS_CODE_OK", "STATUS_CODE_ERROR"];
+const SEVERITIES: &[&str] = &[
+    "SEVERITY_NUMBER_UNSPECIFIED",
+    "SEVERITY_NUMBER_TRACE",
+    "SEVERITY_NUMBER_TRACE2",
+    "SEVERITY_NUMBER_TRACE3",
+    "SEVERITY_NUMBER_TRACE4",
+    "SEVERITY_NUMBER_DEBUG",
+    "SEVERITY_NUMBER_DEBUG2",
+    "SEVERITY_NUMBER_DEBUG3",
+    "SEVERITY_NUMBER_DEBUG4",
+    "SEVERITY_NUMBER_INFO",
+    "SEVERITY_NUMBER_INFO2",
+    "SEVERITY_NUMBER_INFO3",
+    "SEVERITY_NUMBER_INFO4",
+    "SEVERITY_NUMBER_WARN",
+    "SEVERITY_NUMBER_WARN2",
+    "SEVERITY_NUMBER_WARN3",
+    "SEVERITY_NUMBER_WARN4",
+    "SEVERITY_NUMBER_ERROR",
+    "SEVERITY_NUMBER_ERROR2",
+    "SEVERITY_NUMBER_ERROR3",
+    "SEVERITY_NUMBER_ERROR4",
+    "SEVERITY_NUMBER_FATAL",
+    "SEVERITY_NUMBER_FATAL2",
+    "SEVERITY_NUMBER_FATAL3",
+    "SEVERITY_NUMBER_FATAL4",
+];
 
 const fn one(number: u32, name: &'static str, kind: Kind) -> Spec {
     Spec { number, name, kind, repeated: false }
@@ -130,6 +161,32 @@ const LINK: &[Spec] = &[
     one(6, "flags", Kind::Fixed32),
 ];
 const STATUS: &[Spec] = &[one(2, "message", Kind::Text), one(3, "code", Kind::Enum(STATUS_CODES))];
+const LOGS_REQUEST: &[Spec] = &[many(1, "resourceLogs", Message::ResourceLogs)];
+const RESOURCE_LOGS: &[Spec] = &[
+    one(1, "resource", Kind::Message(Message::Resource)),
+    many(2, "scopeLogs", Message::ScopeLogs),
+    one(3, "schemaUrl", Kind::Text),
+];
+const SCOPE_LOGS: &[Spec] = &[
+    one(1, "scope", Kind::Message(Message::Scope)),
+    many(2, "logRecords", Message::LogRecord),
+    one(3, "schemaUrl", Kind::Text),
+];
+const LOG_RECORD: &[Spec] = &[
+    one(1, "timeUnixNano", Kind::Fixed64),
+    one(2, "severityNumber", Kind::Enum(SEVERITIES)),
+    one(3, "severityText", Kind::Text),
+    // Only in early versions of OTLP.
+    one(4, "name", Kind::Text),
+    one(5, "body", Kind::Message(Message::AnyValue)),
+    many(6, "attributes", Message::KeyValue),
+    one(7, "droppedAttributesCount", Kind::Uint32),
+    one(8, "flags", Kind::Fixed32),
+    one(9, "traceId", Kind::Id(16)),
+    one(10, "spanId", Kind::Id(8)),
+    one(11, "observedTimeUnixNano", Kind::Fixed64),
+    one(12, "eventName", Kind::Text),
+];
 const KEY_VALUE: &[Spec] = &[one(1, "key", Kind::Text), one(2, "value", Kind::Message(Message::AnyValue))];
 const ANY_VALUE: &[Spec] = &[
     one(1, "stringValue", Kind::Text),
@@ -158,6 +215,10 @@ impl Message {
             Message::Event => EVENT,
             Message::Link => LINK,
             Message::Status => STATUS,
+            Message::LogsRequest => LOGS_REQUEST,
+            Message::ResourceLogs => RESOURCE_LOGS,
+            Message::ScopeLogs => SCOPE_LOGS,
+            Message::LogRecord => LOG_RECORD,
             Message::KeyValue => KEY_VALUE,
             Message::AnyValue => ANY_VALUE,
             Message::Array => ARRAY,
@@ -169,6 +230,16 @@ impl Message {
     pub fn field(self, number: u32) -> Option<&'static Spec> {
         let fields = self.fields();
         fields.get(number.wrapping_sub(fields[0].number) as usize)
+    }
+
+    /// Whether it gathers the spans or log records of one resource or scope.
+    pub fn is_group(self) -> bool {
+        matches!(self, Message::ResourceSpans | Message::ScopeSpans | Message::ResourceLogs | Message::ScopeLogs)
+    }
+
+    /// Whether it is one of the things that a partial success counts.
+    pub fn is_item(self) -> bool {
+        matches!(self, Message::Span | Message::LogRecord)
     }
 
     /// Whether the values inside it are one level deeper.

@@ -87,7 +87,7 @@ pub struct Span {
 impl Span {
     /// Checks a Span message, and puts it in normal form if it isn't.
     pub fn new(origin: Arc<Origin>, body: Bytes) -> Result<Span, Invalid> {
-        Span::checked(origin, normal(Message::Span, body)?).map_err(Invalid::Span)
+        Span::checked(origin, normal(Message::Span, body)?).map_err(|cause| Invalid::Span(cause.into()))
     }
 
     /// The error is the cause for OTLP partial success.

@@ -5,7 +5,7 @@ use opentelemetry_proto::tonic::{
 use proptest::prelude::*;
 use prost::Message;
 use serde_json::json;
-use tidewrack_spans::otlp::{Invalid, JsonWriter, json_to_protobuf};
+use tidewrack_spans::otlp::{Invalid, JsonWriter, Signal, json_to_protobuf, read_json};
 
 use crate::samples::{self, attribute, flatten, parse, span_with, to_json, wrap};
 
@@ -66,8 +66,9 @@ proptest! {
 
     #[test]
     fn damaged_json_is_refused_or_gives_valid_protobuf(json in samples::damaged(json_request())) {
-        if let Ok(protobuf) = json_to_protobuf(&json) {
-            prop_assert!(parse(protobuf).is_ok());
+        if let Ok((protobuf, _)) = read_json(Signal::Traces, json) {
+            let cause = parse(protobuf).unwrap().losses.cause.unwrap_or_default();
+            prop_assert!(!cause.contains("protobuf"), "{cause}");
         }
     }
 }
@@ -146,8 +147,9 @@ fn ids_are_hex_in_either_case_or_base64() {
     );
     for bad in ["a1a2a3a4a5a", "a1a2a3a4a5a6", "zzzzzzzzzzzzzzzz", ""] {
         let json = document(&format!(r#"{IDS}}},{{"traceId":"0102030405060708090a0b0c0d0e0f10","spanId":"{bad}""#));
-        let request = parse(json_to_protobuf(json.as_bytes()).unwrap()).unwrap();
-        assert_eq!((request.spans.len(), request.rejected), (1, 1), "{bad}");
+        let (protobuf, losses) = read_json(Signal::Traces, json.into()).unwrap();
+        let request = parse(protobuf).unwrap();
+        assert_eq!((request.spans.len(), losses.rejected + request.losses.rejected), (1, 1), "{bad}");
     }
 }
 

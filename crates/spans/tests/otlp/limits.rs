@@ -1,6 +1,6 @@
 use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, KeyValueList, any_value::Value};
 use prost::Message;
-use tidewrack_spans::otlp::{self, Invalid, MAX_SPAN_BYTES, Parser};
+use tidewrack_spans::otlp::{self, Invalid, MAX_SPAN_BYTES, Parser, Signal};
 
 use crate::samples::{attribute, field, parse, span_with, to_json, wrap};
 
@@ -45,8 +45,8 @@ fn a_span_may_have_64_mib_and_no_more() {
     };
     let request = parse(wrap(&[sized(MAX_SPAN_BYTES + 1), sized(MAX_SPAN_BYTES)])).unwrap();
     assert_eq!(request.spans.iter().map(|span| span.body.len()).collect::<Vec<_>>(), [MAX_SPAN_BYTES]);
-    assert_eq!(request.rejected, 1);
-    assert!(request.cause.unwrap().contains("64 MiB"));
+    assert_eq!(request.losses.rejected, 1);
+    assert!(request.losses.cause.unwrap().contains("64 MiB"));
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn a_huge_resource_is_shared_by_spans_but_not_by_endless_scopes() {
 #[test]
 fn a_large_request_takes_many_steps_and_reports_its_memory() {
     let broken_name = [span_with(vec![]).encode_to_vec(), field(5, &[0xff; 1000])].concat();
-    let mut parser = Parser::new(wrap(&vec![broken_name; 5000]).into()).unwrap();
+    let mut parser = Parser::new(Signal::Traces, wrap(&vec![broken_name; 5000]).into()).unwrap();
     let mut steps = 1;
     while parser.step().unwrap().is_none() {
         steps += 1;

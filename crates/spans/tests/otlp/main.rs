@@ -2,5 +2,7 @@
 
 mod json;
 mod limits;
+mod logs;
+mod losses;
 mod protobuf;
 mod samples;

@@ -30,6 +30,7 @@ use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 
 use error::Error;
+pub(crate) use ingest::ExportResponse;
 use memory::Memory;
 pub use server::Tls;
 pub use starting::refuse_while_starting;

@@ -47,7 +47,7 @@ fn complete(paths: OpenApi) -> OpenApi {
                     response.description = "Success.".into();
                 }
             }
-            if path != ingest::HTTP_PATH {
+            if ![ingest::TRACES_PATH, ingest::LOGS_PATH].contains(&path.as_str()) {
                 operation.responses.responses.insert("default".into(), refusal.clone().into());
             }
         }

@@ -28,7 +28,7 @@ fn scope_schema() -> Object {
     one_of(&["read", "write", "full"], "`read` searches, `write` sends spans, `full` does both and deletes traces.")
 }
 
-/// The body of every refusal, except those of `POST /v1/traces`.
+/// The body of every refusal, except those of OTLP requests.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ErrorReply {
     /// What went wrong.

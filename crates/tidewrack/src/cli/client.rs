@@ -175,7 +175,8 @@ struct OtlpError {
     message: String,
 }
 
-fn status_of(error: &anyhow::Error) -> Option<StatusCode> {
+/// The status with which a node refused the request, if that is the error.
+pub fn status_of(error: &anyhow::Error) -> Option<StatusCode> {
     error.downcast_ref::<Refusal>().map(|refusal| refusal.status)
 }
 

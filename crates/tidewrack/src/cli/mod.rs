@@ -4,6 +4,7 @@ mod admin;
 mod allocator;
 mod client;
 mod demo;
+mod export;
 mod import;
 mod node;
 mod process;
@@ -33,8 +34,10 @@ enum Command {
     Node(node::Args),
     /// Run the S3-compatible test store, with injected latency and failures
     Store(tidewrack_store::Args),
-    /// Send files of OTLP JSON or JSON Lines, plain, .gz or .zst
+    /// Send files of OTLP, in JSON or protobuf, plain or compressed
     Import(import::Args),
+    /// Write the traces that have a matching span as OTLP JSON Lines
+    Export(export::Args),
     /// Search a team's spans
     Search(search::Args),
     /// Show a trace as a tree, or one of its spans
@@ -66,7 +69,7 @@ fn run(command: Command) -> Result<()> {
     let threads = match &command {
         // Computing is the pool's. More threads for the sockets would spend their time waking each other.
         Command::Node(args) => args.cores().div_ceil(2),
-        Command::Store(_) | Command::Import(_) => process::cores(),
+        Command::Store(_) | Command::Import(_) | Command::Export(_) => process::cores(),
         _ => 1,
     };
     process::prepare();
@@ -78,6 +81,7 @@ fn run(command: Command) -> Result<()> {
             Command::Node(args) => node::run(args).await,
             Command::Store(args) => tidewrack_store::run(args).await,
             Command::Import(args) => import::run(args).await,
+            Command::Export(args) => export::run(args).await,
             Command::Search(args) => search::run(args).await,
             Command::Trace(args) => trace::run(args).await,
             Command::Fields(args) => search::fields(args).await,

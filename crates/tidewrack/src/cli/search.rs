@@ -14,15 +14,15 @@ use super::{
 use crate::api::types::{Dimension, FieldList, GroupBy, Hit, Search, SearchResults};
 
 /// The most hits in one reply.
-const PAGE: usize = 10_000;
+pub const PAGE: usize = 10_000;
 /// How much of a snippet is shown on each side of the match, in characters.
 const CONTEXT: usize = 70;
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "The shell removes one layer of quotes, so write a phrase as '\"connection reset\"'.")]
 pub struct Args {
-    /// Words, "phrases", AND, OR, NOT, brackets and @field:word. Empty matches every span
-    query: Vec<String>,
+    #[command(flatten)]
+    filters: Filters,
     /// The most hits to show; 0 only counts, and over 10,000 they are fetched in pages of one snapshot
     #[arg(long, short = 'n', default_value_t = 20)]
     limit: usize,
@@ -41,6 +41,21 @@ pub struct Args {
     /// Show one hit for each trace
     #[arg(long)]
     by_trace: bool,
+    /// Leave out the text around matches
+    #[arg(long)]
+    no_snippets: bool,
+    /// Print each reply as a line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    team: AsTeam,
+}
+
+/// Which spans match.
+#[derive(Debug, clap::Args)]
+pub struct Filters {
+    /// Words, "phrases", AND, OR, NOT, brackets and @field:word. Empty matches every span
+    query: Vec<String>,
     /// Only spans that started within this time, such as 90m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "start")]
     since: Option<Duration>,
@@ -59,32 +74,32 @@ pub struct Args {
     /// Only spans that lasted at least this long, such as 500ms
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     min_duration: Option<Duration>,
-    /// Leave out the text around matches
-    #[arg(long)]
-    no_snippets: bool,
-    /// Print each reply as a line of JSON
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    team: AsTeam,
+}
+
+impl Filters {
+    pub fn search(self) -> Search {
+        let since = self.since.map(|ago| super::process::now().saturating_sub(ago));
+        Search {
+            q: Some(self.query.join(" ")),
+            start: since.map(|start| start.as_nanos().to_string()).or(self.start),
+            end: self.end,
+            trace_id: self.trace_id,
+            status: self.status,
+            min_duration_ms: self.min_duration.map(|time| time.as_secs_f64() * 1e3),
+            ..Search::default()
+        }
+    }
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let since = args.since.map(|ago| super::process::now().saturating_sub(ago));
     let search = Search {
-        q: Some(args.query.join(" ")),
         order: Some(args.order),
         count: Some(args.count || args.limit == 0),
         snippets: Some(!args.no_snippets),
-        start: since.map(|start| start.as_nanos().to_string()).or(args.start),
-        end: args.end,
-        trace_id: args.trace_id,
-        status: args.status,
-        min_duration_ms: args.min_duration.map(|time| time.as_secs_f64() * 1e3),
         group_by: args.by_trace.then_some(GroupBy::Trace),
         count_by: Some(args.count_by),
         histogram_interval_ms: args.histogram.map(|interval| interval.as_millis().try_into()).transpose()?,
-        ..Search::default()
+        ..args.filters.search()
     };
     show(&args.team.connect(false).await?, search, args.limit, args.json).await
 }
@@ -145,6 +160,12 @@ fn highlight(text: &str, query: &Query) -> String {
     line(&before) + &Style::Match.paint(&text[found]) + &line(&after)
 }
 
+pub fn note_unknown_fields(page: &SearchResults) {
+    for field in &page.unknown_fields {
+        note(&format!("No span of this team has the field {field}; `tidewrack fields` lists them."));
+    }
+}
+
 fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
     if let Some(buckets) = &page.histogram {
         let rows = buckets.iter().map(|bucket| [bucket.count.to_string(), instant(&bucket.start_time_unix_nano)]);
@@ -157,9 +178,7 @@ fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
         terminal::table(["SPANS", &format!("{dimension:?}").to_uppercase()], rows.chain(other))?;
         print("")?;
     }
-    for field in &page.unknown_fields {
-        note(&format!("No span of this team has the field {field}; `tidewrack fields` lists them."));
-    }
+    note_unknown_fields(page);
     let found = match (page.total, &page.next_cursor) {
         (Some(total), _) => format!("{shown} of {}", count(total, noun)),
         (None, Some(_)) => format!("The first {}", count(shown as u64, noun)),

@@ -1,5 +1,6 @@
 //! The commands, as a user runs them.
 
+mod files;
 mod running;
 
 use std::{fs, os::unix::fs::PermissionsExt};
@@ -77,8 +78,12 @@ fn import_names_bad_lines_and_keeps_the_order_of_copies() {
     let complaints = fails(cluster.run(&["import", "bad.jsonl", "pretty.json"]));
     let name_line = format!("{good:#}").lines().position(|line| line.contains("good")).unwrap() + 1;
     let pretty = format!("pretty.json: line {name_line}: not OTLP JSON");
-    for expected in ["bad.jsonl: line 2: not OTLP JSON", "line 4: 1 invalid span", "line 5: this JSON is not", &pretty]
-    {
+    for expected in [
+        "bad.jsonl: line 2: not OTLP JSON",
+        "line 4: 1 rejected because a span id",
+        "line 5: this JSON is not",
+        &pretty,
+    ] {
         assert!(complaints.contains(expected), "{expected} is not in {complaints}");
     }
     assert_eq!(total(&cluster, "good"), 2);

@@ -62,6 +62,24 @@ fn invalid_spans_are_counted_and_the_rest_saved() {
 }
 
 #[test]
+fn an_unreadable_value_costs_one_span_and_ignored_members_are_named() {
+    let team = SHARED.team();
+    let odd = with(span(1, 2, "x"), json!({"events": [{"timeUnixNano": "1798761600000000000000"}]}));
+    let spans = [span(1, 1, "x"), odd, with(span(1, 3, "x"), json!({"tags": {"a": 1}})), span(0, 4, "x")];
+    let partial = &team.export(JSON, "identity", document("agent", spans).to_string()).ok()["partialSuccess"];
+    let message = partial["errorMessage"].as_str().unwrap();
+    assert!(
+        partial["rejectedSpans"] == "2" && message.contains("timeUnixNano") && message.contains("tags"),
+        "{partial}"
+    );
+    assert_eq!(team.find(json!({})), [3, 1]);
+
+    let old = document("agent", [span(1, 5, "x")]).to_string().replace("scopeSpans", "instrumentationLibrarySpans");
+    let warning = &team.export(JSON, "identity", old).ok()["partialSuccess"];
+    assert!(warning["errorMessage"].as_str().unwrap().contains("instrumentationLibrarySpans"), "{warning}");
+}
+
+#[test]
 fn refusals_are_a_status_in_the_requests_encoding() {
     let team = SHARED.team();
     let reply = team.export(JSON, "identity", r#"{"resourceSpans": 7}"#);

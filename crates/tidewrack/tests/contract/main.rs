@@ -13,6 +13,7 @@ mod connections;
 mod encryption;
 mod grpc;
 mod ingest;
+mod logs;
 mod mcp;
 mod memory;
 mod outage;

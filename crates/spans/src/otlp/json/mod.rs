@@ -5,5 +5,5 @@ mod read;
 mod scalar;
 mod write;
 
-pub use read::{JsonReader, json_to_protobuf};
+pub use read::{JsonReader, json_to_protobuf, read_json};
 pub use write::{JsonWriter, write_json};

@@ -3,13 +3,16 @@
 //! It reads all that the protobuf JSON mapping allows: numbers as strings, enums by name, `null` for an absent field,
 //! unknown members, and members under their proto names. The protobuf reader then applies the limits and repairs
 //! UTF-8, so both encodings obey one set of rules.
+//!
+//! Only broken syntax, or a list of resources, scopes or spans that is no such list, fails the request. Any other value
+//! that can't be read spoils the span, scope or resource around it, which is taken back out of the output when it ends.
 
 use super::{
     buffer::Buffer,
     scalar::{Number, base64_in_place, double, id_in_place},
 };
 use crate::otlp::{
-    Invalid,
+    Invalid, Losses, Signal,
     schema::{Kind, Message, Spec},
     wire::Varint,
 };
@@ -21,12 +24,18 @@ const STEP_BYTES: usize = 512 << 10;
 /// The length prefix of ResourceSpans and ScopeSpans is padded to this, so that their content is never moved.
 const PADDED_PREFIX: usize = 5;
 
-/// Converts a whole request at once. A server should use [`JsonReader`].
+/// Converts a request of traces, all of which must be readable.
 pub fn json_to_protobuf(json: &[u8]) -> Result<Vec<u8>, Invalid> {
-    let mut reader = JsonReader::new(json.to_vec())?;
+    let (protobuf, losses) = read_json(Signal::Traces, json.to_vec())?;
+    losses.cause.map_or(Ok(protobuf), |cause| Err(Invalid::Span(cause.into())))
+}
+
+/// Converts a whole request at once. A server should use [`JsonReader`].
+pub fn read_json(signal: Signal, json: Vec<u8>) -> Result<(Vec<u8>, Losses), Invalid> {
+    let mut reader = JsonReader::new(signal, json)?;
     loop {
-        if let Some(protobuf) = reader.step()? {
-            return Ok(protobuf);
+        if let Some(converted) = reader.step()? {
+            return Ok(converted);
         }
     }
 }
@@ -38,14 +47,28 @@ pub struct JsonReader {
     frames: Vec<Frame>,
     /// Whether the innermost of them has just been opened.
     fresh: bool,
+    /// Those of them that are a resource's group, a scope's group, or a span.
+    units: Vec<Unit>,
+    losses: Losses,
+}
+
+/// Something that is left out as a whole if one of its values is unreadable.
+struct Unit {
+    /// Where its field starts in the output.
+    from: usize,
+    /// The spans that the output has for it so far.
+    spans: u64,
+    /// The first unreadable value: its field, what that expects, and its place in the document.
+    flaw: Option<(&'static str, &'static str, usize)>,
 }
 
 #[derive(Clone, Copy)]
 enum Frame {
-    /// `start` is where its content starts in the output.
+    /// `start` is where its content starts in the output. `seen` has a bit for each field that holds one value so far.
     Object {
         message: Message,
         start: usize,
+        seen: u32,
     },
     Array(&'static Spec),
     UnknownObject,
@@ -54,14 +77,17 @@ enum Frame {
 
 impl JsonReader {
     /// Starts on a document.
-    pub fn new(json: Vec<u8>) -> Result<JsonReader, Invalid> {
+    pub fn new(signal: Signal, json: Vec<u8>) -> Result<JsonReader, Invalid> {
         let mut buffer = Buffer::new(json);
         buffer.expect(b'{')?;
-        Ok(JsonReader { buffer, frames: vec![Frame::Object { message: Message::Request, start: 0 }], fresh: true })
+        let message = if signal == Signal::Logs { Message::LogsRequest } else { Message::Request };
+        let frames = vec![Frame::Object { message, start: 0, seen: 0 }];
+        Ok(JsonReader { buffer, frames, fresh: true, units: Vec::new(), losses: Losses::default() })
     }
 
-    /// Reads about half a megabyte, or one longer string. Returns the protobuf once the document is all read.
-    pub fn step(&mut self) -> Result<Option<Vec<u8>>, Invalid> {
+    /// Reads about half a megabyte, or one longer string. Once the document is all read, returns the protobuf and what
+    /// is not in it.
+    pub fn step(&mut self) -> Result<Option<(Vec<u8>, Losses)>, Invalid> {
         let until = self.buffer.consumed() + STEP_BYTES;
         while let Some(&frame) = self.frames.last() {
             if self.buffer.consumed() >= until {
@@ -79,13 +105,13 @@ impl JsonReader {
             match frame {
                 Frame::Object { message, .. } => self.member(Some(message))?,
                 Frame::UnknownObject => self.member(None)?,
-                Frame::Array(spec) => self.value(spec, None)?,
+                Frame::Array(spec) => self.value(spec, true)?,
                 Frame::UnknownArray => self.skip()?,
             }
         }
         match self.buffer.peek() {
             Some(_) => Err(self.buffer.error("text after the end of the document")),
-            None => Ok(Some(self.buffer.take_output())),
+            None => Ok(Some((self.buffer.take_output(), std::mem::take(&mut self.losses)))),
         }
     }
 
@@ -101,13 +127,16 @@ impl JsonReader {
 
     fn close(&mut self, frame: Frame) {
         self.frames.pop();
-        let Frame::Object { message, start } = frame else { return };
+        let Frame::Object { message, start, .. } = frame else { return };
+        if (message.is_group() || message.is_item()) && !self.close_unit() {
+            return;
+        }
         let len = self.buffer.written() - start;
         match message {
-            Message::Request => {}
+            Message::Request | Message::LogsRequest => {}
             // An empty one says nothing, and would be longer than its JSON.
-            Message::ResourceSpans | Message::ScopeSpans if len == 0 => self.buffer.truncate(start - PADDED_PREFIX - 1),
-            Message::ResourceSpans | Message::ScopeSpans => {
+            _ if message.is_group() && len == 0 => self.buffer.truncate(start - PADDED_PREFIX - 1),
+            _ if message.is_group() => {
                 for (i, byte) in self.buffer.output_from(start - PADDED_PREFIX)[..PADDED_PREFIX].iter_mut().enumerate()
                 {
                     *byte = (len >> (7 * i)) as u8 & 0x7f | if i + 1 < PADDED_PREFIX { 0x80 } else { 0 };
@@ -117,18 +146,51 @@ impl JsonReader {
         }
     }
 
+    /// Returns whether it is kept.
+    fn close_unit(&mut self) -> bool {
+        let Some(Unit { from, spans, flaw }) = self.units.pop() else { return true };
+        if let Some((field, expected, at)) = flaw {
+            self.losses.reject(spans, format_args!("{field} is not {expected} (at byte {at})"));
+            self.buffer.truncate(from);
+        } else if let Some(outer) = self.units.last_mut() {
+            outer.spans += spans;
+        }
+        flaw.is_none()
+    }
+
     fn member(&mut self, message: Option<Message>) -> Result<(), Invalid> {
         let key = self.buffer.scratch_string()?;
-        let spec = message.and_then(|message| find(message.fields(), self.buffer.slice(key)));
+        let spec = message.and_then(|message| find(message.fields(), self.buffer.slice(key.clone())));
+        if message.is_some() && spec.is_none() {
+            self.losses.ignore(self.buffer.slice(key));
+        }
         self.buffer.expect(b':')?;
         match spec {
             Some(spec) if self.buffer.peek() != Some(b'n') => match spec.repeated {
                 true if self.buffer.eat(b'[') => self.open(Frame::Array(spec)),
-                true => Err(self.wrong(spec, "an array")),
-                false => self.value(spec, message),
+                true if matches!(spec.kind, Kind::Message(inner) if inner.is_group() || inner.is_item()) => {
+                    Err(self.misshapen(spec, "an array"))
+                }
+                true => self.skip_unreadable(spec, "an array"),
+                false => {
+                    let replaces = self.replaces(spec);
+                    self.value(spec, replaces || message == Some(Message::AnyValue))
+                }
             },
             _ => self.skip(),
         }
+    }
+
+    /// Whether this member of the innermost object overrides an earlier one, which then counts as ignored.
+    fn replaces(&mut self, spec: &Spec) -> bool {
+        let Some(Frame::Object { message, seen, .. }) = self.frames.last_mut() else { return false };
+        let bit = 1 << spec.number;
+        let rivals = if *message == Message::AnyValue { u32::MAX } else { bit };
+        // Two occurrences of a message are merged.
+        let earlier = *seen & rivals & if matches!(spec.kind, Kind::Message(_)) { !bit } else { u32::MAX };
+        *seen = *seen & !rivals | bit;
+        let earlier = message.field(earlier.trailing_zeros());
+        earlier.inspect(|earlier| self.losses.ignore(earlier.name.as_bytes())).is_some()
     }
 
     /// Reads a value that is unknown, or null.
@@ -143,23 +205,19 @@ impl JsonReader {
             return self.buffer.scratch_string().map(drop);
         }
         let word = self.buffer.word();
-        match self.buffer.slice(word) {
-            b"null" | b"true" | b"false" => Ok(()),
-            word if double(word).is_some() => Ok(()),
-            _ => Err(self.buffer.error("expected a value")),
-        }
+        if is_literal(self.buffer.slice(word)) { Ok(()) } else { Err(self.buffer.error("expected a value")) }
     }
 
-    /// Reads a member of `owner`, or without one an element of an array.
-    fn value(&mut self, spec: &'static Spec, owner: Option<Message>) -> Result<(), Invalid> {
+    /// Unless it is `explicit`, a default value is left out. Protobuf encoders do that, and a span should be the same
+    /// bytes in whichever encoding it was sent.
+    fn value(&mut self, spec: &'static Spec, explicit: bool) -> Result<(), Invalid> {
         let before = self.buffer.written();
         let is_default = match spec.kind {
             Kind::Message(message) => return self.object(spec, message),
-            Kind::Text | Kind::Bytes | Kind::Id(_) => self.bytes(spec, owner)? == 0,
+            Kind::Text | Kind::Bytes | Kind::Id(_) => self.bytes(spec)? == 0,
             _ => self.number(spec)? == 0,
         };
-        // As protobuf encoders do, so that a span is the same bytes in whichever encoding it was sent.
-        if is_default && owner.is_some_and(|owner| owner != Message::AnyValue) {
+        if is_default && !explicit {
             self.buffer.truncate(before);
         }
         Ok(())
@@ -167,13 +225,24 @@ impl JsonReader {
 
     fn object(&mut self, spec: &Spec, message: Message) -> Result<(), Invalid> {
         if !self.buffer.eat(b'{') {
-            return Err(self.wrong(spec, "an object"));
+            if message.is_group() {
+                return Err(self.misshapen(spec, "an object"));
+            }
+            if !message.is_item() {
+                return self.skip_unreadable(spec, "an object");
+            }
+            let at = self.buffer.consumed();
+            self.losses.reject(1, format_args!("an element of {} is not an object (at byte {at})", spec.name));
+            return self.skip();
+        }
+        if message.is_group() || message.is_item() {
+            self.units.push(Unit { from: self.buffer.written(), spans: message.is_item().into(), flaw: None });
         }
         self.header(spec);
-        if matches!(message, Message::ResourceSpans | Message::ScopeSpans) {
+        if message.is_group() {
             self.buffer.put(&[0; PADDED_PREFIX - 1]);
         }
-        self.open(Frame::Object { message, start: self.buffer.written() })
+        self.open(Frame::Object { message, start: self.buffer.written(), seen: 0 })
     }
 
     /// The tag of a length-delimited field, and one byte for its length.
@@ -182,9 +251,9 @@ impl JsonReader {
     }
 
     /// Returns the decoded length.
-    fn bytes(&mut self, spec: &Spec, owner: Option<Message>) -> Result<usize, Invalid> {
+    fn bytes(&mut self, spec: &Spec) -> Result<usize, Invalid> {
         if self.buffer.peek() != Some(b'"') {
-            return Err(self.wrong(spec, "a string"));
+            return self.skip_unreadable(spec, "a string").map(|()| 0);
         }
         self.header(spec);
         let start = self.buffer.written();
@@ -192,11 +261,10 @@ impl JsonReader {
         let text = self.buffer.output_from(start);
         let len = match spec.kind {
             Kind::Bytes => base64_in_place(text).ok_or("base64"),
-            // A span whose own id is unreadable gets one of the wrong length, and so is rejected alone.
-            Kind::Id(usual) => id_in_place(text, usual).or((owner == Some(Message::Span)).then_some(1)).ok_or("hex"),
+            Kind::Id(usual) => id_in_place(text, usual).ok_or("hex"),
             _ => Ok(text.len()),
         };
-        let len = len.map_err(|expected| self.wrong(spec, expected))?;
+        let len = len.inspect_err(|expected| self.spoil(spec, expected)).unwrap_or(0);
         self.buffer.truncate(start + len);
         self.buffer.close(start);
         Ok(len)
@@ -204,7 +272,10 @@ impl JsonReader {
 
     /// Returns the bits that it wrote.
     fn number(&mut self, spec: &Spec) -> Result<u64, Invalid> {
-        let quoted = self.buffer.peek() == Some(b'"');
+        let quoted = match self.buffer.peek() {
+            Some(b'{' | b'[') => return self.skip_unreadable(spec, "a single value").map(|()| 0),
+            next => next == Some(b'"'),
+        };
         let range = if quoted { self.buffer.scratch_string()? } else { self.buffer.word() };
         let text = self.buffer.slice(range);
         let integer = |min: i128, max: i128| {
@@ -222,7 +293,14 @@ impl JsonReader {
                 .ok_or("an enum's number or name"),
             _ => integer(0, u32::MAX.into()).ok_or("an unsigned 32-bit integer"),
         };
-        let bits = bits.map_err(|expected| self.wrong(spec, expected))?;
+        let bits = match bits {
+            Ok(bits) => bits,
+            Err(_) if !quoted && !is_literal(text) => return Err(self.buffer.error("expected a value")),
+            Err(expected) => {
+                self.spoil(spec, expected);
+                return Ok(0);
+            }
+        };
         self.buffer.put(&Varint::tag(spec.number, spec.kind.wire()));
         match spec.kind {
             Kind::Double | Kind::Fixed64 => self.buffer.put(&bits.to_le_bytes()),
@@ -232,10 +310,28 @@ impl JsonReader {
         Ok(bits)
     }
 
+    /// Notes that the value just read, or about to be, is not what its field expects.
     #[cold]
-    fn wrong(&self, spec: &Spec, expected: &str) -> Invalid {
+    fn spoil(&mut self, spec: &Spec, expected: &'static str) {
+        if let Some(unit) = self.units.last_mut() {
+            unit.flaw.get_or_insert((spec.name, expected, self.buffer.consumed()));
+        }
+    }
+
+    fn skip_unreadable(&mut self, spec: &Spec, expected: &'static str) -> Result<(), Invalid> {
+        self.spoil(spec, expected);
+        self.skip()
+    }
+
+    /// The error for a value in place of spans, which can't be counted.
+    #[cold]
+    fn misshapen(&self, spec: &Spec, expected: &str) -> Invalid {
         self.buffer.error(format!("expected {expected} for {}", spec.name))
     }
+}
+
+fn is_literal(word: &[u8]) -> bool {
+    matches!(word, b"null" | b"true" | b"false") || double(word).is_some()
 }
 
 /// The field with this JSON name (`traceId`) or proto name (`trace_id`).

@@ -1,6 +1,6 @@
 //! OTLP/gRPC.
 //!
-//! The service is one unary call: a five-byte prefix, a message, and a status in the trailers. It is framed here, since
+//! Each service is one unary call: a five-byte prefix, a message, and a status in the trailers. It is framed here, since
 //! a gRPC library buffers and decompresses the message on the runtime's threads, before a handler can reserve anything.
 
 use axum::{
@@ -16,6 +16,7 @@ use http_body_util::StreamBody;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use prost::Message;
 use tidewrack_cluster::Scope;
+use tidewrack_spans::otlp::Signal;
 
 use super::{
     Format,
@@ -31,11 +32,14 @@ use crate::api::{
     health::Outcome,
 };
 
-pub const PATH: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Export";
+pub const PATHS: [(&str, Signal); 2] = [
+    ("/opentelemetry.proto.collector.trace.v1.TraceService/Export", Signal::Traces),
+    ("/opentelemetry.proto.collector.logs.v1.LogsService/Export", Signal::Logs),
+];
 const ESCAPED_IN_MESSAGE: &AsciiSet = &CONTROLS.add(b'%');
 
-pub async fn export(State(api): State<Api>, headers: HeaderMap, body: Body) -> Response {
-    respond(accept(&api, &headers, body).await)
+pub async fn export(signal: Signal, State(api): State<Api>, headers: HeaderMap, body: Body) -> Response {
+    respond(accept(signal, &api, &headers, body).await)
 }
 
 pub fn respond(outcome: Result<ExportResponse>) -> Response {
@@ -76,7 +80,7 @@ fn refusal(error: &Error) -> Response {
     response
 }
 
-async fn accept(api: &Api, headers: &HeaderMap, body: Body) -> Result<ExportResponse> {
+async fn accept(signal: Signal, api: &Api, headers: &HeaderMap, body: Body) -> Result<ExportResponse> {
     let team = Team::authenticate(api, headers, Scope::Write).await?;
     let work = team.admit_write().await?;
     let mut parts = body.into_data_stream();
@@ -91,7 +95,7 @@ async fn accept(api: &Api, headers: &HeaderMap, body: Body) -> Result<ExportResp
         }
         _ => return Err(Error::invalid("the message's compression flag does not fit grpc-encoding")),
     };
-    let format = Format { json: false, compression };
+    let format = Format { signal, json: false, compression };
     let declared = check_len(u32::from_be_bytes(len).into(), format)?;
     let (message, hold) = receive(first, &mut parts, Some(declared), format, (&api.memory, &work)).await?;
     save(&team, &work, message, format, hold).await

@@ -12,6 +12,7 @@ use http_body::Body as _;
 use prost::Message;
 use serde_json::json;
 use tidewrack_cluster::Scope;
+use tidewrack_spans::otlp::Signal;
 
 use super::{
     Format,
@@ -32,15 +33,31 @@ use crate::api::{
 /// The body is an ExportTraceServiceRequest, plain or with a `Content-Encoding` of gzip, deflate or zstd.
 #[utoipa::path(
     post,
-    path = super::HTTP_PATH,
+    path = super::TRACES_PATH,
     request_body(content((Object = "application/json"), ("application/x-protobuf"))),
     responses(
         (status = OK, description = "An ExportTraceServiceResponse, in the request's content type."),
         (status = "default", description = "A google.rpc.Status. After a 503, wait `Retry-After` and send it again.")
     )
 )]
-pub async fn export(State(api): State<Api>, version: Version, headers: HeaderMap, body: Body) -> Response {
-    respond(&headers, accept(&api, version, &headers, body).await)
+pub async fn export_traces(State(api): State<Api>, version: Version, headers: HeaderMap, body: Body) -> Response {
+    respond(&headers, "rejectedSpans", accept(Signal::Traces, &api, version, &headers, body).await)
+}
+
+/// Saves log records (OTLP/HTTP), each as a span of no duration under the span that it names.
+///
+/// The body is an ExportLogsServiceRequest, compressed like one of spans. A record that names no trace is rejected.
+#[utoipa::path(
+    post,
+    path = super::LOGS_PATH,
+    request_body(content((Object = "application/json"), ("application/x-protobuf"))),
+    responses(
+        (status = OK, description = "An ExportLogsServiceResponse, in the request's content type."),
+        (status = "default", description = "A google.rpc.Status, as for spans.")
+    )
+)]
+pub async fn export_logs(State(api): State<Api>, version: Version, headers: HeaderMap, body: Body) -> Response {
+    respond(&headers, "rejectedLogRecords", accept(Signal::Logs, &api, version, &headers, body).await)
 }
 
 /// `None` if the content type is neither JSON nor protobuf.
@@ -53,27 +70,45 @@ fn is_json(headers: &HeaderMap) -> Option<bool> {
     }
 }
 
-pub fn respond(headers: &HeaderMap, outcome: Result<ExportResponse>) -> Response {
-    let as_protobuf = |bytes| ([(header::CONTENT_TYPE, PROTOBUF)], bytes);
-    match (outcome.map_err(for_senders), is_json(headers)) {
-        (Ok(response), Some(false)) => as_protobuf(response.encode_to_vec()).into_response(),
-        (Err(error), Some(false)) => error.with_body(as_protobuf(Status::of(&error).encode_to_vec())),
-        (Ok(ExportResponse { partial_success: None }), _) => Json(json!({})).into_response(),
-        (Ok(ExportResponse { partial_success: Some(partial) }), _) => {
-            let (rejected, message) = (partial.rejected_spans.to_string(), partial.error_message);
-            Json(json!({"partialSuccess": {"rejectedSpans": rejected, "errorMessage": message}})).into_response()
+/// `rejected` is the JSON name of the count in a partial success.
+fn respond(headers: &HeaderMap, rejected: &str, outcome: Result<ExportResponse>) -> Response {
+    match outcome {
+        Err(error) => refusal(headers, error),
+        Ok(response) if is_json(headers) == Some(false) => as_protobuf(&response).into_response(),
+        Ok(ExportResponse { partial_success: None }) => Json(json!({})).into_response(),
+        Ok(ExportResponse { partial_success: Some(partial) }) => {
+            let partial = json!({rejected: partial.rejected.to_string(), "errorMessage": partial.error_message});
+            Json(json!({"partialSuccess": partial})).into_response()
         }
-        (Err(error), _) => error.with_body(Json(json!({"code": Status::of(&error).code, "message": error.message}))),
     }
 }
 
-async fn accept(api: &Api, version: Version, headers: &HeaderMap, body: Body) -> Result<ExportResponse> {
+pub fn refusal(headers: &HeaderMap, error: Error) -> Response {
+    let error = for_senders(error);
+    let status = Status::of(&error);
+    match is_json(headers) {
+        Some(false) => error.with_body(as_protobuf(&status)),
+        _ => error.with_body(Json(json!({"code": status.code, "message": status.message}))),
+    }
+}
+
+fn as_protobuf(message: &impl Message) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, PROTOBUF)], message.encode_to_vec())
+}
+
+async fn accept(
+    signal: Signal,
+    api: &Api,
+    version: Version,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<ExportResponse> {
     let team = Team::authenticate(api, headers, Scope::Write).await?;
     let unsupported = |message: String| Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message);
     let json = is_json(headers).ok_or_else(|| unsupported(format!("Content-Type must be {PROTOBUF} or {JSON}")))?;
     let compression = Compression::named(headers.get(header::CONTENT_ENCODING).map_or(&[], HeaderValue::as_bytes))
         .ok_or_else(|| unsupported(format!("Content-Encoding must be one of {}", Compression::NAMES)))?;
-    let format = Format { json, compression };
+    let format = Format { signal, json, compression };
     let declared = body.size_hint().exact().map(|len| check_len(len, format)).transpose()?;
 
     // HTTP/2 can stop a refused upload, and one that waited would take its connection's window from the others.
@@ -84,7 +119,7 @@ async fn accept(api: &Api, version: Version, headers: &HeaderMap, body: Body) ->
     let mut parts = body.into_data_stream();
     let (body, hold) = receive(Bytes::new(), &mut parts, declared, format, (&api.memory, &work)).await?;
     // No bytes at all are an empty request in any format.
-    let format = if body.is_empty() { Format { json: false, compression: None } } else { format };
+    let format = if body.is_empty() { Format { signal, json: false, compression: None } } else { format };
     let (bytes, saved) = (body.len(), save(&team, &work, body, format, hold).await);
     if saved.as_ref().is_err_and(|error| error.status == StatusCode::TOO_MANY_REQUESTS) {
         team.node().read_in_vain(&team.caller, bytes);

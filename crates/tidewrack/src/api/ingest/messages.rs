@@ -8,7 +8,7 @@ use crate::api::error::Error;
 /// SDKs drop a batch when told to wait much longer.
 const LONGEST_WAIT_SECONDS: u64 = 2;
 
-/// `opentelemetry.proto.collector.trace.v1.ExportTraceServiceResponse`.
+/// `opentelemetry.proto.collector.trace.v1.ExportTraceServiceResponse`. The one for logs has the same fields.
 #[derive(Message)]
 pub struct ExportResponse {
     #[prost(message, optional, tag = "1")]
@@ -18,7 +18,7 @@ pub struct ExportResponse {
 #[derive(Message)]
 pub struct PartialSuccess {
     #[prost(int64, tag = "1")]
-    pub rejected_spans: i64,
+    pub rejected: i64,
     #[prost(string, tag = "2")]
     pub error_message: String,
 }

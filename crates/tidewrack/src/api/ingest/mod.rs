@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tidewrack_cluster::{Node, Packed};
 use tidewrack_engine::Work;
 use tidewrack_index::pause;
-use tidewrack_spans::otlp::{self, JsonReader, Parser};
+use tidewrack_spans::otlp::{self, JsonReader, Losses, Parser, Signal};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
@@ -24,28 +24,35 @@ use super::{
     memory::Hold,
 };
 use decompress::Compression;
-use messages::{ExportResponse, PartialSuccess};
+pub use messages::ExportResponse;
+use messages::PartialSuccess;
 
-pub const HTTP_PATH: &str = "/v1/traces";
+pub const TRACES_PATH: &str = "/v1/traces";
+pub const LOGS_PATH: &str = "/v1/logs";
 /// What the first reservation assumes.
 const USUAL_SPAN_BYTES: usize = 2048;
 const USUAL_COMPRESSION: usize = 6;
 
 pub fn routes() -> OpenApiRouter<Api> {
-    OpenApiRouter::new().routes(routes!(http::export)).route(grpc::PATH, post(grpc::export))
+    let router = OpenApiRouter::new().routes(routes!(http::export_traces)).routes(routes!(http::export_logs));
+    grpc::PATHS.into_iter().fold(router, |router, (path, signal)| {
+        router.route(path, post(move |api, headers, body| grpc::export(signal, api, headers, body)))
+    })
 }
 
 /// The same routes, which give every request this error in the form of its transport.
 pub fn refusing(error: &Error) -> Router {
     let (for_http, for_grpc) = (error.clone(), error.clone());
-    Router::new()
-        .route(HTTP_PATH, post(async move |headers: HeaderMap| http::respond(&headers, Err(for_http))))
-        .route(grpc::PATH, post(async move || grpc::respond(Err(for_grpc))))
+    let over_http = post(async move |headers: HeaderMap| http::refusal(&headers, for_http));
+    let over_grpc = post(async move || grpc::respond(Err(for_grpc)));
+    let router = Router::new().route(TRACES_PATH, over_http.clone()).route(LOGS_PATH, over_http);
+    grpc::PATHS.into_iter().fold(router, |router, (path, _)| router.route(path, over_grpc.clone()))
 }
 
 /// How a body is written.
 #[derive(Clone, Copy)]
 struct Format {
+    signal: Signal,
     json: bool,
     compression: Option<Compression>,
 }
@@ -71,10 +78,9 @@ async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold:
     let decoding = async move { decode(body, format, (&node, &inner), &mut hold).await.map(|request| (request, hold)) };
     let ((request, packed), _hold) = work.run(decoding).await?;
     team.node().ingest(&team.caller, work, request.spans, packed).await?;
-    let partial_success = request.cause.map(|cause| PartialSuccess {
-        rejected_spans: request.rejected as i64,
-        error_message: format!("invalid spans were not saved; the first cause: {cause}"),
-    });
+    let losses = request.losses;
+    let partial_success = (!losses.is_empty())
+        .then(|| PartialSuccess { rejected: losses.rejected as i64, error_message: losses.to_string() });
     Ok(ExportResponse { partial_success })
 }
 
@@ -87,12 +93,14 @@ async fn decode(
     let mut packed = None;
     if let Some(compression) = format.compression {
         let (output, input) = decompress::decompress(compression, body, work, hold).await?;
-        let input = input.filter(|_| compression == Compression::Zstd && !format.json);
+        let input =
+            input.filter(|_| compression == Compression::Zstd && !format.json && format.signal == Signal::Traces);
         (packed, body) = (input.and_then(|input| Packed::new(input, output.len())), output);
     }
     let buffer = body.len();
+    let mut losses = Losses::default();
     if format.json {
-        body = convert(body).await?;
+        (body, losses) = convert(format.signal, body).await?;
     }
     let spans = otlp::count_spans(&body)?;
     let need = buffer + Node::ingest_memory(body.len(), spans);
@@ -111,7 +119,7 @@ async fn decode(
     hold.ensure(work, need, buffer).await?;
     hold.shrink_to(need);
 
-    let mut parser = Parser::new(Bytes::from(body))?;
+    let mut parser = Parser::new(format.signal, Bytes::from(body))?;
     loop {
         let request = parser.step()?;
         // The reservation covers the spans themselves, but not their origins or the copies that repairs make.
@@ -123,17 +131,20 @@ async fn decode(
             hold.ensure(work, need + extra, buffer + parser.memory()).await?;
         }
         match request {
-            Some(request) => return Ok((request, packed)),
+            Some(request) => {
+                losses.add(request.losses);
+                return Ok((otlp::Request { losses, ..request }, packed));
+            }
             None => pause().await,
         }
     }
 }
 
-async fn convert(json: Vec<u8>) -> Result<Vec<u8>> {
-    let mut reader = JsonReader::new(json)?;
+async fn convert(signal: Signal, json: Vec<u8>) -> Result<(Vec<u8>, Losses)> {
+    let mut reader = JsonReader::new(signal, json)?;
     loop {
         match reader.step()? {
-            Some(protobuf) => return Ok(protobuf),
+            Some(converted) => return Ok(converted),
             None => pause().await,
         }
     }

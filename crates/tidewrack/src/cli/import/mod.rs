@@ -1,6 +1,8 @@
 //! `tidewrack import`: one thread splits a file into documents, several parse them, and batches go out in order.
 
-mod documents;
+mod file;
+mod json;
+mod parse;
 mod sender;
 
 use std::{
@@ -12,12 +14,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use bytesize::ByteSize;
-use documents::{Document, Documents};
+use file::{Document, Documents};
 use indicatif::{ProgressBar, ProgressStyle};
+use parse::Parsed;
 pub use sender::Sender;
-use tidewrack_spans::otlp::{self, Invalid, Span};
 use tokio::{
     sync::mpsc,
     task::{JoinHandle, spawn_blocking},
@@ -36,10 +37,10 @@ const PROBLEMS_SHOWN: u64 = 20;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Bad lines are named and skipped, and the exit status is then 1. Importing a span again is harmless."
+    after_help = "Bad lines and records are named and skipped, and the exit status is then 1. Importing a span again is harmless."
 )]
 pub struct Args {
-    /// Files of OTLP JSON or JSON Lines, plain or compressed with gzip or zstd; - for standard input
+    /// Files of OTLP JSON, JSON Lines or protobuf, or from the Collector's file exporter; plain or compressed with gzip or zstd; - for standard input
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// Requests in flight
@@ -49,32 +50,23 @@ pub struct Args {
     team: AsTeam,
 }
 
-/// What some documents held.
-#[derive(Default)]
-struct Parsed {
-    spans: Vec<Span>,
-    /// Each with its line.
-    problems: Vec<(u64, String)>,
-    json_bytes: u64,
-}
-
 pub async fn run(args: Args) -> Result<()> {
     let sizes = args.files.iter().map(|path| size(path)).collect::<Result<Vec<_>>>()?;
     let mut sender = Sender::new(args.team.connect(true).await?, args.concurrency.into());
     let progress = progress_bar(sizes.into_iter().sum())?;
-    let (began, mut problems, mut json_bytes) = (Instant::now(), 0, 0);
+    let (began, mut problems, mut bytes) = (Instant::now(), 0, 0);
     let send_all = async {
         for path in &args.files {
             let (groups, mut parsed) = mpsc::channel(GROUPS_AHEAD);
-            let (source, counter, before) = (path.clone(), progress.clone(), (json_bytes, problems));
+            let (source, counter, before) = (path.clone(), progress.clone(), (bytes, problems));
             let reader = spawn_blocking(move || read(&source, &counter, &groups));
             while let Some(group) = parsed.recv().await {
                 let group = group.await?;
-                json_bytes += group.json_bytes;
-                for (line, problem) in group.problems {
+                bytes += group.bytes;
+                for (place, problem) in group.problems {
                     problems += 1;
                     if problems <= PROBLEMS_SHOWN {
-                        progress.suspend(|| note(&format!("{}: line {line}: {problem}", path.display())));
+                        progress.suspend(|| note(&format!("{}: {place}: {problem}", path.display())));
                     }
                 }
                 for span in group.spans {
@@ -83,7 +75,7 @@ pub async fn run(args: Args) -> Result<()> {
                 progress.set_message(count(sender.saved(), "span"));
             }
             reader.await?.with_context(|| format!("can't read {}", path.display()))?;
-            if (json_bytes, problems) == before {
+            if (bytes, problems) == before {
                 progress.suspend(|| note(&format!("{} is empty.", path.display())));
             }
         }
@@ -94,8 +86,17 @@ pub async fn run(args: Args) -> Result<()> {
     let saved = count(sender.saved(), "span");
     outcome.with_context(|| format!("stopped after {saved}"))?;
     let took = terminal::duration(began.elapsed());
-    terminal::print(&format!("Imported {saved} ({} of JSON) in {took}.", ByteSize(json_bytes)))?;
-    ensure!(problems == 0, "{} could not be imported in full", count(problems, "line"));
+    terminal::print(&format!("Imported {saved} ({} of OTLP) in {took}.", ByteSize(bytes)))?;
+    let refused = sender.refused();
+    if refused.rejected > 0 {
+        note(&format!(
+            "The cluster rejected {}. Its first reply: {}",
+            count(refused.rejected, "span"),
+            refused.cause.as_deref().unwrap_or_default()
+        ));
+    }
+    ensure!(problems == 0, "{} could not be imported in full", count(problems, "document"));
+    ensure!(refused.rejected == 0, "not every span was saved");
     Ok(())
 }
 
@@ -120,7 +121,7 @@ fn progress_bar(total: Option<u64>) -> Result<ProgressBar> {
 /// Splits a file, and hands over the parsing of each group of documents in file order.
 fn read(path: &Path, progress: &ProgressBar, groups: &mpsc::Sender<JoinHandle<Parsed>>) -> io::Result<()> {
     let file: Box<dyn Read> = if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
-    let mut documents = Documents::new(documents::text(progress.wrap_read(file))?);
+    let mut documents = Documents::open(progress.wrap_read(file))?;
     let mut ended = false;
     while !ended {
         let (mut group, mut bytes, mut parsed) = (Vec::new(), 0, Parsed::default());
@@ -128,69 +129,23 @@ fn read(path: &Path, progress: &ProgressBar, groups: &mpsc::Sender<JoinHandle<Pa
         while bytes < GROUP_BYTES && !ended {
             match documents.next() {
                 Ok(Some(document)) => {
-                    bytes += document.json.len() + size_of::<Document>();
+                    bytes += document.bytes.len() + size_of::<Document>();
                     group.push(document);
                 }
                 Ok(None) => ended = true,
                 // What came before the damage is still worth having.
                 Err(error) => {
-                    (broken, ended) = (Some((documents.line(), format!("unreadable from here on: {error}"))), true)
+                    (broken, ended) = (Some((documents.place(), format!("unreadable from here on: {error}"))), true)
                 }
             }
         }
         ended |= groups
             .blocking_send(spawn_blocking(move || {
-                group.iter().for_each(|document| parsed.add(document));
+                group.into_iter().for_each(|document| parsed.add(document));
                 parsed.problems.extend(broken);
                 parsed
             }))
             .is_err();
     }
     Ok(())
-}
-
-impl Parsed {
-    fn add(&mut self, Document { line, json }: &Document) {
-        self.json_bytes += json.len() as u64;
-        // OTLP ignores members that it does not know, so JSON in another format reads as an empty request.
-        let has = |key: &str| memchr::memmem::find(json, key.as_bytes()).is_some();
-        let is_other_format = || json != b"{}" && (!has("resourceSpans") || has("spanId") || has("span_id"));
-        match otlp::json_to_protobuf(json).and_then(|protobuf| parse_any_size(protobuf.into())) {
-            Ok(otlp::Request { spans, rejected, cause }) => {
-                if let Some(cause) = cause {
-                    self.problems.push((*line, format!("{} skipped: {cause}", count(rejected, "invalid span"))));
-                } else if spans.is_empty() && is_other_format() {
-                    self.problems.push((
-                        *line,
-                        "this JSON is not OTLP traces: it has no resourceSpans[].scopeSpans[].spans".to_owned(),
-                    ));
-                }
-                self.spans.extend(spans);
-            }
-            Err(Invalid::Json { problem, at }) => {
-                let before = &json[..at.min(json.trim_ascii_end().len())];
-                let lines = memchr::memchr_iter(b'\n', before).count() as u64;
-                let column = before.iter().rev().take_while(|&&byte| byte != b'\n').count() + 1;
-                self.problems.push((line + lines, format!("not OTLP JSON: {problem} at byte {column}")));
-            }
-            Err(other) => self.problems.push((*line, other.to_string())),
-        }
-    }
-}
-
-/// An exported trace may be larger than any request. It is then read one ResourceSpans at a time.
-fn parse_any_size(mut protobuf: Bytes) -> Result<otlp::Request, Invalid> {
-    if protobuf.len() <= otlp::MAX_REQUEST_BYTES {
-        return otlp::parse(protobuf);
-    }
-    let mut whole = otlp::Request::default();
-    while let Some(mut field) = protobuf.get(1..) {
-        let length = prost::decode_length_delimiter(&mut field).map_err(|_| Invalid::TooLarge)?;
-        let end = protobuf.len() - field.len().saturating_sub(length);
-        let part = otlp::parse(protobuf.split_to(end))?;
-        whole.spans.extend(part.spans);
-        whole.rejected += part.rejected;
-        whole.cause = whole.cause.or(part.cause);
-    }
-    Ok(whole)
 }

@@ -5,38 +5,56 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
+use prost::Message;
 use reqwest::{Method, header};
 use tidewrack_spans::{
     SpanKey,
-    otlp::{self, Span},
+    otlp::{self, Losses, Span},
 };
 use tokio::task::JoinHandle;
 
-use crate::cli::client::Client;
+use crate::{api::ExportResponse, cli::client::Client};
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_SPANS: usize = 10_000;
+
+/// How many spans a batch had, and those that the node rejected.
+type Sent = Result<(u64, Losses)>;
 
 pub struct Sender {
     client: Client,
     concurrency: usize,
     batch: Vec<Span>,
     batch_bytes: usize,
-    /// Oldest first. Each gives the number of spans that it saved.
-    in_flight: VecDeque<(HashSet<SpanKey>, JoinHandle<Result<u64>>)>,
+    /// Oldest first.
+    in_flight: VecDeque<(HashSet<SpanKey>, JoinHandle<Sent>)>,
     saved: u64,
+    refused: Losses,
 }
 
 impl Sender {
     pub fn new(client: Client, concurrency: usize) -> Sender {
-        Sender { client, concurrency, batch: Vec::new(), batch_bytes: 0, in_flight: VecDeque::new(), saved: 0 }
+        Sender {
+            client,
+            concurrency,
+            batch: Vec::new(),
+            batch_bytes: 0,
+            in_flight: VecDeque::new(),
+            saved: 0,
+            refused: Losses::default(),
+        }
     }
 
     /// The spans acknowledged so far.
     pub fn saved(&self) -> u64 {
         self.saved
+    }
+
+    /// Valid spans that the cluster would not take, such as those past the team's retention.
+    pub fn refused(&self) -> &Losses {
+        &self.refused
     }
 
     pub async fn push(&mut self, span: Span) -> Result<()> {
@@ -73,20 +91,25 @@ impl Sender {
         while condition(self)
             && let Some((_, oldest)) = self.in_flight.pop_front()
         {
-            self.saved += oldest.await??;
+            let (sent, refused) = oldest.await??;
+            self.saved += sent.saturating_sub(refused.rejected);
+            self.refused.add(refused);
         }
         Ok(())
     }
 }
 
-async fn send(client: Client, spans: Vec<Span>) -> Result<u64> {
+async fn send(client: Client, spans: Vec<Span>) -> Sent {
     let count = spans.len() as u64;
     let body = Bytes::from(tokio::task::spawn_blocking(move || zstd::bulk::compress(&otlp::encode(&spans), 1)).await??);
     let reply = client.send(Method::POST, &["traces"], |request| {
         let request = request.header(header::CONTENT_TYPE, "application/x-protobuf");
         request.header(header::CONTENT_ENCODING, "zstd").body(body.clone())
     });
-    // The spans have passed the same checks as on the node, so anything but full success is some other server's reply.
-    anyhow::ensure!(reply.await?.bytes().await?.is_empty(), "the server did not accept every span");
-    Ok(count)
+    let reply = ExportResponse::decode(reply.await?.bytes().await?).context("the reply is not OTLP")?;
+    let mut refused = Losses::default();
+    if let Some(partial) = reply.partial_success {
+        refused.reject(partial.rejected.unsigned_abs(), partial.error_message);
+    }
+    Ok((count, refused))
 }

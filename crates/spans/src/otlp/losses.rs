@@ -1,0 +1,65 @@
+//! What a request held that is not saved, which its sender is told in a partial success.
+
+use std::fmt;
+
+/// How many ignored members are named, and how many bytes of each name.
+const NAMED: usize = 16;
+const NAME_BYTES: usize = 64;
+
+/// The parts of a request that were left out. Displayed, it is a sentence for the sender.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// How many spans or log records were rejected.
+    pub rejected: u64,
+    /// Why the first of those was.
+    pub cause: Option<String>,
+    /// The distinct names of ignored JSON members. One past [`NAMED`] stands for any more.
+    ignored: Vec<Vec<u8>>,
+}
+
+impl Losses {
+    /// Whether everything was kept.
+    pub fn is_empty(&self) -> bool {
+        self.rejected == 0 && self.ignored.is_empty()
+    }
+
+    /// Counts some rejected spans.
+    pub fn reject(&mut self, count: u64, cause: impl fmt::Display) {
+        self.rejected += count;
+        if count > 0 {
+            self.cause.get_or_insert_with(|| cause.to_string());
+        }
+    }
+
+    pub(super) fn ignore(&mut self, member: &[u8]) {
+        let name = &member[..member.len().min(NAME_BYTES)];
+        if self.ignored.len() <= NAMED && !self.ignored.iter().any(|known| known == name) {
+            self.ignored.push(name.to_vec());
+        }
+    }
+
+    /// Adds those of a later stage or part of the same request.
+    pub fn add(&mut self, later: Losses) {
+        self.reject(later.rejected, later.cause.unwrap_or_default());
+        later.ignored.iter().for_each(|name| self.ignore(name));
+    }
+}
+
+impl fmt::Display for Losses {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut clauses = Vec::new();
+        if let Some(cause) = &self.cause {
+            let which = if self.rejected == 1 { "" } else { ", the first" };
+            clauses.push(format!("{} rejected{which} because {cause}", self.rejected));
+        }
+        if !self.ignored.is_empty() {
+            let names = self.ignored.iter().take(NAMED).map(|name| format!("{:?}", String::from_utf8_lossy(name)));
+            let more = if self.ignored.len() > NAMED { " and more" } else { "" };
+            clauses.push(format!(
+                "unknown or repeated JSON members were ignored: {}{more}",
+                Vec::from_iter(names).join(", ")
+            ));
+        }
+        f.write_str(&clauses.join("; "))
+    }
+}

@@ -1,0 +1,102 @@
+//! Log records as spans.
+
+use opentelemetry_proto::tonic::{
+    collector::logs::v1::ExportLogsServiceRequest,
+    common::v1::{AnyValue, any_value::Value},
+    logs::v1::{LogRecord, ResourceLogs, ScopeLogs},
+    trace::v1 as trace,
+};
+use prost::Message;
+use tidewrack_spans::otlp::{self, Request, Signal};
+
+use crate::samples::attribute;
+
+fn text(text: &str) -> Value {
+    Value::StringValue(text.into())
+}
+
+fn record() -> LogRecord {
+    LogRecord {
+        time_unix_nano: 5,
+        observed_time_unix_nano: 6,
+        severity_number: 9,
+        severity_text: "INFO".into(),
+        body: Some(AnyValue { value: Some(text("hello")) }),
+        attributes: vec![attribute("event.name", text("older"))],
+        dropped_attributes_count: 3,
+        flags: 1,
+        trace_id: vec![1; 16],
+        span_id: vec![2; 8],
+        event_name: "gen_ai.user.message".into(),
+    }
+}
+
+fn read(schema_url: &str, log_records: Vec<LogRecord>) -> Request {
+    let scope_logs = vec![ScopeLogs { log_records, ..Default::default() }];
+    let resource_logs = vec![ResourceLogs { scope_logs, schema_url: schema_url.into(), resource: None }];
+    let protobuf = ExportLogsServiceRequest { resource_logs }.encode_to_vec();
+    let request = otlp::parse_as(Signal::Logs, protobuf.clone().into()).expect("valid protobuf");
+    assert!(otlp::count_spans(&protobuf).expect("valid protobuf") >= request.spans.len());
+    request
+}
+
+fn as_span(record: LogRecord) -> trace::Span {
+    trace::Span::decode(read("", vec![record]).spans.remove(0).body).expect("valid protobuf")
+}
+
+#[test]
+fn a_record_is_a_span_of_no_duration_under_the_one_it_names() {
+    let expected = trace::Span {
+        trace_id: vec![1; 16],
+        // Stored spans depend on it, so it never changes.
+        span_id: vec![74, 148, 191, 171, 197, 241, 1, 196],
+        parent_span_id: vec![2; 8],
+        name: "gen_ai.user.message".into(),
+        start_time_unix_nano: 5,
+        end_time_unix_nano: 5,
+        attributes: vec![
+            attribute("body", text("hello")),
+            attribute("event.name", text("older")),
+            attribute("severity_text", text("INFO")),
+            attribute("severity_number", Value::IntValue(9)),
+        ],
+        dropped_attributes_count: 3,
+        flags: 1,
+        ..Default::default()
+    };
+    assert_eq!(as_span(record()), expected);
+
+    let older = as_span(LogRecord { time_unix_nano: 0, event_name: String::new(), ..record() });
+    assert_eq!((older.start_time_unix_nano, &*older.name), (6, "older"));
+    let bare = as_span(LogRecord { trace_id: vec![1; 16], ..Default::default() });
+    assert_eq!((&*bare.name, bare.parent_span_id.len(), bare.attributes.len()), ("log", 0, 0));
+}
+
+#[test]
+fn the_id_follows_the_content_and_not_the_encoding() {
+    let json = r#"{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"eventName": "gen_ai.user.message",
+        "spanId": "0202020202020202", "traceId": "01010101010101010101010101010101", "flags": 1,
+        "attributes": [{"key": "event.name", "value": {"stringValue": "older"}}], "droppedAttributesCount": 3,
+        "body": {"stringValue": "hello"}, "severityNumber": "SEVERITY_NUMBER_INFO", "severityText": "INFO",
+        "observedTimeUnixNano": 6, "timeUnixNano": "5"}]}]}]}"#;
+    let (protobuf, losses) = otlp::read_json(Signal::Logs, json.into()).unwrap();
+    let original = read("", vec![record()]);
+    assert_eq!((&otlp::parse_as(Signal::Logs, protobuf.into()).unwrap(), losses.is_empty()), (&original, true));
+
+    let others = vec![
+        LogRecord { body: Some(AnyValue { value: Some(text("hullo")) }), ..record() },
+        LogRecord { span_id: vec![3; 8], ..record() },
+        LogRecord { observed_time_unix_nano: 7, ..record() },
+        LogRecord { attributes: vec![], ..record() },
+    ];
+    let all = [original.spans, read("", others).spans, read("elsewhere", vec![record()]).spans].concat();
+    assert_eq!(std::collections::HashSet::<_>::from_iter(all.iter().map(|span| span.key)).len(), 6);
+}
+
+#[test]
+fn a_record_without_a_trace_is_rejected() {
+    let in_trace = |trace_id| LogRecord { trace_id, ..record() };
+    let request = read("", [vec![], vec![0; 16], vec![1; 15], vec![1; 16]].map(in_trace).into());
+    assert_eq!((request.spans.len(), request.losses.rejected), (1, 3));
+    assert_eq!(request.losses.cause.as_deref(), Some("a log record names no trace"));
+}

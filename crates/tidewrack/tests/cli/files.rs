@@ -1,0 +1,78 @@
+//! The layouts that `import` reads, and what `export` writes.
+
+use serde_json::{Value, json};
+use tidewrack_spans::otlp::json_to_protobuf;
+
+use crate::{
+    TRACE, request,
+    running::{Cluster, fails, succeeds},
+    total,
+};
+
+fn prefixed(records: &[Vec<u8>]) -> Vec<u8> {
+    records.iter().flat_map(|record| [&(record.len() as u32).to_be_bytes()[..], record].concat()).collect()
+}
+
+#[test]
+fn import_reads_protobuf_and_the_collectors_files() {
+    let cluster = Cluster::new("1");
+    let zstd = |bytes: Vec<u8>| zstd::encode_all(&bytes[..], 1).unwrap();
+    let json = |id| request(id, "step", "heron").to_string().into_bytes();
+    let protobuf = |id| json_to_protobuf(&json(id)).unwrap();
+    let record = json!({"traceId": TRACE, "body": {"stringValue": "heron"}});
+    let logs = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]});
+    for (name, bytes, spans) in [
+        ("compressed json", prefixed(&[zstd(json(1)), zstd(json(2))]), 2),
+        ("proto", prefixed(&[protobuf(3), vec![], protobuf(4)]), 2),
+        ("compressed proto", prefixed(&[zstd(protobuf(5)), zstd(protobuf(6))]), 2),
+        ("proto compressed as a whole", zstd(prefixed(&[protobuf(7), protobuf(8)])), 2),
+        ("one request", [protobuf(9), protobuf(10)].concat(), 2),
+        ("one compressed request", zstd(protobuf(11)), 1),
+        ("logs", logs.to_string().into_bytes(), 1),
+    ] {
+        cluster.write(name, bytes);
+        assert!(succeeds(cluster.run(&["import", name])).starts_with(&format!("Imported {spans} span")), "{name}");
+    }
+    assert_eq!(total(&cluster, "heron"), 12);
+
+    let damaged = prefixed(&[zstd(json(12))[..40].into(), protobuf(13), protobuf(14)]);
+    cluster.write("damaged", &damaged[..damaged.len() - 1]);
+    let complaints = fails(cluster.run(&["import", "damaged"]));
+    assert!(complaints.contains("record 1: ") && complaints.contains("record 3: unreadable"), "{complaints}");
+    assert_eq!(total(&cluster, "heron"), 13);
+}
+
+#[test]
+fn import_saves_the_neighbours_of_an_unreadable_span_and_names_what_it_ignored() {
+    let cluster = Cluster::new("1");
+    let mut batch = request(1, "good", "");
+    let spans = &mut batch["resourceSpans"][0]["scopeSpans"][0]["spans"];
+    *spans = json!([{"kind": 1.5}, spans[0]]);
+    spans[1]["tags"] = json!({"a": "b"});
+    cluster.write("odd.json", batch.to_string());
+    let complaints = fails(cluster.run(&["import", "odd.json"]));
+    assert!(complaints.contains("1 rejected because kind") && complaints.contains("\"tags\""), "{complaints}");
+    assert_eq!(total(&cluster, "good"), 1);
+}
+
+#[test]
+fn export_writes_each_matching_trace_whole_and_once() {
+    let cluster = Cluster::new("1");
+    let line = |trace: u64, id, text: &str| {
+        format!("{}\n", request(id, "step", text)).replace(TRACE, &format!("{trace:032x}"))
+    };
+    let large = "filler\n".repeat(2_500_000);
+    let spans = [(1, 1, "heron"), (1, 2, "heron"), (1, 3, &large), (2, 1, "egret"), (3, 1, "root"), (3, 4, "heron")];
+    cluster.write("all.jsonl", String::from_iter(spans.map(|(trace, id, text)| line(trace, id, text))));
+    succeeds(cluster.run(&["import", "all.jsonl"]));
+
+    let exported = succeeds(cluster.run(&["export", "heron"]));
+    let traces = Vec::from_iter(exported.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    assert!(traces == [3, 1].map(|trace| cluster.json(&["trace", &format!("{trace:032x}")])));
+    cluster.write("exported.jsonl", &exported);
+    assert!(succeeds(cluster.run(&["import", "exported.jsonl", "--team", "copy"])).starts_with("Imported 5 spans"));
+
+    assert_eq!(succeeds(cluster.run(&["export", "-n", "1", "egret OR root"])).lines().count(), 1);
+    assert_eq!(succeeds(cluster.run(&["export", "heron", "--status", "error"])), "");
+    assert!(fails(cluster.run(&["export", "\"unclosed"])).contains("quote"));
+}
