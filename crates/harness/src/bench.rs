@@ -17,6 +17,8 @@ use crate::otlp::Record;
 use crate::rng::zipf_shares;
 use crate::volley::{self, Shot};
 
+const LOADED: &str = "corpus.json";
+
 /// What a later run needs in order to use a loaded folder again.
 #[derive(Debug, Serialize, Deserialize)]
 struct Loaded {
@@ -58,7 +60,10 @@ impl Bench {
     /// Opens the cluster and sends it the corpus, unless its folder holds that already. With `segments`, segments are
     /// capped so that the largest team has at least that many.
     pub async fn open(setup: &Setup, recipe: &Recipe, segments: Option<u64>) -> anyhow::Result<Bench> {
-        let (spans, sizes): (Vec<Spans>, Vec<Size>) = block_in_place(|| recipe.build())?.into_iter().unzip();
+        // Finding where each stream ends takes as long as generating it, and a loaded folder has that written down.
+        let known = segments.is_none() && setup.dir.as_ref().is_some_and(|dir| dir.join(LOADED).exists());
+        let to_build = Recipe { size: if known { 0 } else { recipe.size }, ..recipe.clone() };
+        let (spans, sizes): (Vec<Spans>, Vec<Size>) = block_in_place(|| to_build.build())?.into_iter().unzip();
         let mut setup = setup.clone();
         if let Some(segments) = segments {
             setup.segment_max_spans = Some((sizes[0].spans / segments.max(1)).max(1));
@@ -76,7 +81,7 @@ impl Bench {
             live,
             reusable: true,
         };
-        match std::fs::read(bench.cluster.dir().join("corpus.json")) {
+        match std::fs::read(bench.cluster.dir().join(LOADED)) {
             Ok(text) => bench.resume(serde_json::from_slice(&text)?)?,
             Err(_) => {
                 let create = |index| {
@@ -105,8 +110,7 @@ impl Bench {
         let (recipe, teams) = (self.recipe.clone(), self.teams.clone());
         let loaded =
             Loaded { recipe, teams, ends, size: self.size, runs: self.run + 1, settled: settled && self.reusable };
-        std::fs::write(self.cluster.dir().join("corpus.json"), serde_json::to_vec(&loaded)?)
-            .context("writing corpus.json")
+        std::fs::write(self.cluster.dir().join(LOADED), serde_json::to_vec(&loaded)?).context("writing corpus.json")
     }
 
     async fn load(&mut self) -> anyhow::Result<()> {

@@ -21,7 +21,7 @@ const COMMON_WORDS: usize = 200;
 const COMMON_ONE_IN: usize = 20;
 const SURPLUS: usize = 4;
 
-/// The kinds of search in the incident burst, which has equal parts of each.
+/// The kinds of search.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, clap::ValueEnum, serde::Serialize, serde::Deserialize,
 )]
@@ -39,16 +39,21 @@ pub enum Kind {
     CommonPhrase,
     /// Words, ids and phrases joined by AND, OR and NOT.
     Boolean,
+    /// Seven to twelve very common words that few traces have in that order.
+    LongPhrase,
+    /// Such a phrase with one word changed for another very common one, so that hardly any span has it.
+    NearMiss,
 }
 
 impl Kind {
-    /// Every kind.
+    /// All the kinds in the incident burst, which has equal parts of each.
     pub const ALL: [Kind; 6] =
         [Kind::Id, Kind::Absent, Kind::RarePhrase, Kind::Passage, Kind::CommonPhrase, Kind::Boolean];
 
     /// Its name in reports.
     pub fn name(self) -> &'static str {
-        ["id", "absent", "rare-phrase", "passage", "common-phrase", "boolean"][self as usize]
+        ["id", "absent", "rare-phrase", "passage", "common-phrase", "boolean", "long-phrase", "near-miss"]
+            [self as usize]
     }
 }
 
@@ -142,6 +147,13 @@ impl<'a> Drawer<'a> {
         })
     }
 
+    fn near_miss(&self, text: &str, rng: &mut Rng) -> Option<String> {
+        let (phrase, other) = (self.run(text, rng.between(7, 12), true, rng)?, self.run(text, 1, true, rng)?);
+        let mut words: Vec<&str> = phrase.split(' ').collect();
+        let place = rng.below(words.len());
+        (std::mem::replace(&mut words[place], &other) != other).then(|| quote(&words.join(" ")))
+    }
+
     fn draw_from(&self, kind: Kind, text: &str, rng: &mut Rng) -> Option<String> {
         match kind {
             Kind::Id => id(text, rng),
@@ -150,6 +162,8 @@ impl<'a> Drawer<'a> {
             Kind::Passage => passage(text, rng),
             Kind::CommonPhrase => Some(quote(&self.run(text, 2 + usize::from(rng.chance(0.3)), true, rng)?)),
             Kind::Boolean => self.boolean(text, rng),
+            Kind::LongPhrase => Some(quote(&self.run(text, rng.between(7, 12), true, rng)?)),
+            Kind::NearMiss => self.near_miss(text, rng),
         }
     }
 
@@ -166,7 +180,7 @@ impl<'a> Drawer<'a> {
 
     /// Distinct queries of these kinds, in order.
     pub fn choose(&self, kinds: &[Kind], rng: &mut Rng) -> anyhow::Result<Vec<String>> {
-        let judged = |kind| matches!(kind, Kind::Id | Kind::RarePhrase | Kind::CommonPhrase);
+        let judged = |kind| !matches!(kind, Kind::Absent | Kind::Passage | Kind::Boolean);
         let wanted = kinds.iter().flat_map(|&kind| vec![kind; if judged(kind) { SURPLUS } else { 1 }]);
         let seeded: Vec<(Kind, u64)> = wanted.map(|kind| (kind, rng.bits())).collect();
         let draw = |&(kind, seed): &(Kind, u64)| Ok((kind, self.draw(kind, &mut Rng::new(&[seed]))?.0));
@@ -175,7 +189,8 @@ impl<'a> Drawer<'a> {
         drawn.retain(|(_, query)| distinct.insert(query.clone()));
         let (counts, sampled) = self.sample(&drawn)?;
         let misfit = |&index: &usize| match (drawn[index].0, counts[index]) {
-            (Kind::Id | Kind::RarePhrase, (traces, _)) => traces.saturating_sub(1),
+            (Kind::Id | Kind::RarePhrase | Kind::LongPhrase, (traces, _)) => traces.saturating_sub(1),
+            (Kind::NearMiss, (traces, _)) => traces,
             (Kind::CommonPhrase, (_, spans)) => (sampled / COMMON_ONE_IN).saturating_sub(spans),
             _ => 0,
         };
@@ -315,7 +330,10 @@ pub fn mix(
     Ok(slots.into_iter().filter_map(ask).collect())
 }
 
-/// The searches of incident bursts: activity follows team size, and one in ten asks for a count.
+/// One search of the incident burst in this many asks for a count.
+pub const COUNT_EVERY: usize = 10;
+
+/// The searches of incident bursts, in which activity follows team size.
 pub fn incident(teams: &[&Spans], kinds: &[Kind], searches: usize, seed: u64) -> anyhow::Result<Vec<Ask>> {
-    mix(teams, &zipf_shares(teams.len()), kinds, (searches, 10), seed)
+    mix(teams, &zipf_shares(teams.len()), kinds, (searches, COUNT_EVERY), seed)
 }

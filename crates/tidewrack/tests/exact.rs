@@ -33,3 +33,8 @@ async fn every_interface_gives_the_same_exact_reads() -> anyhow::Result<()> {
 async fn answers_stay_exact_and_memory_bounded_under_floods() -> anyhow::Result<()> {
     harness("overload --size 12MB --teams 3 --seconds 2 --trace-size 5MB --only counts,instant,deaf").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn growth_is_measured_with_small_caches_and_exact_answers() -> anyhow::Result<()> {
+    harness("growth --sizes 2MB,6MB --agents 4 --each 2 --bursts 0 --rest 0").await
+}

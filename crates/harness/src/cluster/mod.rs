@@ -1,5 +1,6 @@
 //! A handle on a cluster: one that the harness starts with `tidewrack up`, or one that is already running.
 
+mod caches;
 pub mod process;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::time::sleep;
 
+pub use caches::Caches;
 pub use process::Cores;
 
 use crate::client::{Call, Client, Status, Team};
@@ -403,6 +405,12 @@ impl Cluster {
             fs::remove_dir_all(&cache).with_context(|| format!("emptying {}", cache.display()))?;
         }
         self.start().await
+    }
+
+    /// Starts the cluster again with another setup, and with empty caches.
+    pub async fn restart_as(&mut self, setup: Setup) -> anyhow::Result<()> {
+        self.setup = setup;
+        self.restart_all(true).await
     }
 
     fn stop(&mut self) {

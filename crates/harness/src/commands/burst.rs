@@ -8,7 +8,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::bench::Bench;
-use crate::cluster::{Cluster, Setup};
+use crate::cluster::{Caches, Cluster, Setup};
 use crate::corpus::Recipe;
 use crate::feed::{Sent, Shape};
 use crate::figures::{self, Sample, latency, mb, ms, percentile};
@@ -67,6 +67,9 @@ pub struct Options {
     /// Write every search's figures to this file, as JSON Lines.
     #[arg(long)]
     samples: Option<PathBuf>,
+    /// Once the corpus is in, restart the nodes with caches of this size in all, such as 10%stored or 0.05%input.
+    #[arg(long, conflicts_with_all = Caches::CONFLICTS)]
+    caches: Option<Caches>,
     #[command(flatten)]
     recipe: Recipe,
     #[command(flatten)]
@@ -86,11 +89,10 @@ struct Spent {
 /// Runs the bursts, checks every answer, and prints the figures.
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let mut bench = Bench::open(&options.setup, &options.recipe, options.segments).await?;
-    if options.compact {
-        bench.compact().await?
-    } else {
-        bench.settle().await?
-    };
+    let status = if options.compact { bench.compact().await? } else { bench.settle().await? };
+    if let Some(caches) = options.caches {
+        bench.cluster.restart_as(caches.apply(&options.setup, status.sum().stored_bytes, bench.size.bytes)).await?;
+    }
     sleep(Duration::from_secs(options.rest)).await;
     let sizes: Vec<usize> = match &options.sweep[..] {
         [] => vec![options.searches; options.bursts],

@@ -5,6 +5,7 @@ pub mod exact;
 pub mod export;
 pub mod fleet;
 pub mod generate;
+pub mod growth;
 pub mod ingest;
 pub mod reads;
 
@@ -20,6 +21,8 @@ pub enum Command {
     Exact(exact::Options),
     /// Time incident bursts while ingest runs, and check every answer.
     Burst(burst::Options),
+    /// Measure how the cost of each kind of search grows with its team, and extrapolate it to 400 TB.
+    Growth(growth::Options),
     /// Measure what ingest costs and how soon it is acknowledged.
     Ingest(ingest::Options),
     /// Time trace reads, paging, filters, counts, deletion and searches of unsealed spans, through each interface.
@@ -42,6 +45,7 @@ impl Command {
             Command::Export(options) => export::run(&options),
             Command::Exact(options) => exact::run(&options).await,
             Command::Burst(options) => burst::run(&options).await,
+            Command::Growth(options) => growth::run(&options).await,
             Command::Ingest(options) => ingest::run(&options).await,
             Command::Reads(options) => reads::run(&options).await,
             Command::Overload(options) => crate::overload::run(&options).await,
