@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
-    Class, Overloaded, Shares, Store, Work,
+    Class, Overloaded, Shares, Store, Suspect, Work,
     account::Account,
     budget::Budget,
     cache::{DiskCache, MemoryCache},
@@ -106,6 +106,11 @@ impl Engine {
     /// The object store.
     pub fn store(&self) -> &Store {
         &self.0.store
+    }
+
+    /// The objects that reads have found missing or damaged since the last call.
+    pub fn take_suspects(&self) -> Vec<Suspect> {
+        self.0.reader.flights.take_suspects()
     }
 
     /// How the memory limit is divided.

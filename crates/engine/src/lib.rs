@@ -27,9 +27,9 @@ pub use door::Overloaded;
 pub use engine::{Engine, Limits};
 pub use fair::Class;
 pub use page::PAGE;
-pub use read::Reuse;
+pub use read::{Reuse, Suspect};
 pub use shares::Shares;
-pub use store::{Store, StoreConfig, StoreError, Upload};
+pub use store::{ChecksumMatched, Store, StoreConfig, StoreError, Upload};
 pub use work::Work;
 
 /// A hash map that behaves the same in every run, as the simulation requires. Users choose none of its keys.

@@ -90,6 +90,7 @@ impl Writer<'_> {
             ("sent", &store.requests),
             ("hedged", &store.hedges),
             ("failed", &store.failures),
+            ("corrupt", &store.corrupt),
             ("shared", &store.shared),
         ];
         self.counters(

@@ -11,6 +11,8 @@
 
 use std::ops::Range;
 
+use crate::StoreError;
+
 const VERSION: u8 = 1;
 const CHECKSUM: usize = 4;
 
@@ -54,6 +56,10 @@ impl Run {
     pub fn stored_len(&self) -> usize {
         let stored = self.stored();
         (stored.end - stored.start) as usize
+    }
+
+    pub fn damaged(&self) -> StoreError {
+        StoreError::Corrupt(format!("object {:032x} is damaged in pages {:?}", self.id, self.pages))
     }
 
     /// Whether `stored` is exactly these pages, undamaged.

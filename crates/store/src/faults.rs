@@ -20,6 +20,21 @@ pub struct Faults {
     /// Fail only in these ways, separated by commas [default: in all]
     #[arg(long, value_delimiter = ',')]
     pub fail_with: Vec<Fault>,
+    /// Further delay of each page of a listing
+    #[arg(long, default_value = "0")]
+    pub list_ms: Latency,
+    /// Further time that completing a multipart upload takes
+    #[arg(long, default_value = "0")]
+    pub complete_ms: Latency,
+    /// Share of uploads and parts that have one bit flipped on their way in, from 0 to 1
+    #[arg(long, default_value = "0", value_parser = parse_rate)]
+    pub corrupt_rate: f64,
+    /// Take uploads without looking at their checksums
+    #[arg(long)]
+    pub ignore_checksums: bool,
+    /// Send objects in chunks, without a length
+    #[arg(long)]
+    pub chunked: bool,
     /// Whether every request gets a 503.
     #[arg(skip)]
     pub outage: bool,
@@ -50,16 +65,27 @@ pub struct Fate {
     pub delay: Duration,
     pub fault: Option<Fault>,
     pub outage: bool,
+    /// Added if it is a listing, or a completion.
+    pub listing: Duration,
+    pub completion: Duration,
+    /// Picks the bit that is flipped, if it is an upload.
+    pub flip: Option<usize>,
+    pub ignore_checksums: bool,
+    pub chunked: bool,
 }
 
 impl Faults {
     pub(crate) fn draw(&self, random: &mut fastrand::Rng) -> Fate {
-        let Latency { least, most } = self.latency_ms;
         let mix = if self.fail_with.is_empty() { &USUAL_MIX[..] } else { &self.fail_with };
         Fate {
-            delay: Duration::from_millis(random.u32(least..=most).into()),
+            delay: self.latency_ms.draw(random),
             fault: (random.f64() < self.fail_rate).then(|| mix[random.usize(..mix.len())]),
             outage: self.outage,
+            listing: self.list_ms.draw(random),
+            completion: self.complete_ms.draw(random),
+            flip: (self.corrupt_rate > 0.0 && random.f64() < self.corrupt_rate).then(|| random.usize(..)),
+            ignore_checksums: self.ignore_checksums,
+            chunked: self.chunked,
         }
     }
 
@@ -69,6 +95,7 @@ impl Faults {
         members.append(&mut serde_json::from_slice(json)?);
         let faults: Faults = serde_json::from_value(members.into())?;
         check_rate(faults.fail_rate)?;
+        check_rate(faults.corrupt_rate)?;
         Ok(faults)
     }
 }
@@ -78,7 +105,7 @@ fn parse_rate(text: &str) -> anyhow::Result<f64> {
 }
 
 fn check_rate(rate: f64) -> anyhow::Result<f64> {
-    anyhow::ensure!((0.0..=1.0).contains(&rate), "a fail rate is between 0 and 1");
+    anyhow::ensure!((0.0..=1.0).contains(&rate), "a rate is between 0 and 1");
     Ok(rate)
 }
 
@@ -88,6 +115,12 @@ fn check_rate(rate: f64) -> anyhow::Result<f64> {
 pub struct Latency {
     least: u32,
     most: u32,
+}
+
+impl Latency {
+    fn draw(self, random: &mut fastrand::Rng) -> Duration {
+        Duration::from_millis(if self.most == 0 { 0 } else { random.u32(self.least..=self.most).into() })
+    }
 }
 
 impl FromStr for Latency {

@@ -22,7 +22,7 @@ use crate::{
 const MAX_PAGE: usize = 1000;
 
 /// Serves an object, or a range of it. Also returns how many of its bytes the reply carries.
-pub async fn get(files: &Files, head: &Head, bucket: &str, key: &str) -> Result<(Reply, u64)> {
+pub async fn get(files: &Files, head: &Head, bucket: &str, key: &str, chunked: bool) -> Result<(Reply, u64)> {
     // Opening is not worth a trip to another thread: the kernel has the names cached.
     let file = File::open(files.path(bucket, key)?).map_err(if_missing(Error::NO_SUCH_KEY))?;
     let version = Version::from(file.metadata()?);
@@ -43,11 +43,13 @@ pub async fn get(files: &Files, head: &Head, bucket: &str, key: &str) -> Result<
             with_header(reply(StatusCode::PARTIAL_CONTENT, ""), CONTENT_RANGE, sent)
         }
     };
-    let len = range.end - range.start;
-    found.headers_mut().insert(CONTENT_LENGTH, len.into());
+    let (len, asked_head) = (range.end - range.start, head.parts.method == Method::HEAD);
+    if !chunked || asked_head {
+        found.headers_mut().insert(CONTENT_LENGTH, len.into());
+    }
     found = with_header(found, LAST_MODIFIED, httpdate::fmt_http_date(version.modified));
     found = with_header(found, ETAG, version.etag);
-    if head.parts.method == Method::HEAD {
+    if asked_head {
         return Ok((found, 0));
     }
     let file = Arc::new(file);

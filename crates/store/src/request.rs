@@ -6,7 +6,9 @@ use std::{
 };
 
 use aws_lc_rs::digest::{Context, SHA256};
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
 use futures::TryStreamExt;
 use http_body_util::{BodyExt, Full, combinators::UnsyncBoxBody};
 use hyper::{Response, StatusCode, body::Incoming, http::request::Parts};
@@ -17,6 +19,7 @@ use tokio_util::io::StreamReader;
 
 use crate::{
     error::{Error, Result},
+    faults::Fate,
     files::blocking,
 };
 
@@ -24,6 +27,8 @@ use crate::{
 pub const BUFFER: u64 = 512 << 10;
 /// The longest body that is not an object: room for a list of 10,000 parts.
 const MAX_DOCUMENT: usize = 4 << 20;
+/// The one kind of checksum that is checked, besides the signature's SHA-256.
+pub const CHECKSUM: &str = "x-amz-checksum-crc64nvme";
 
 pub type Reply = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
@@ -72,10 +77,13 @@ impl Head {
     }
 }
 
-/// A request's body, checked against the hash in its headers and freed of `aws-chunked` framing.
+/// A request's body, checked against the hash and the checksum in its headers and freed of `aws-chunked` framing.
 pub struct Payload {
     reader: Pin<Box<dyn AsyncBufRead + Send>>,
     hash: Option<(Context, [u8; 32])>,
+    checksum: Option<(Digest, String)>,
+    /// Picks a bit to flip in the next bytes.
+    flip: Option<usize>,
     /// What is left of the current chunk, if the body is `aws-chunked`.
     chunk_left: Option<u64>,
     ended: bool,
@@ -87,9 +95,22 @@ impl Payload {
         Payload {
             reader: Box::pin(StreamReader::new(body.into_data_stream().map_err(io::Error::other))),
             hash: hex::FromHex::from_hex(stated).ok().map(|hash| (Context::new(&SHA256), hash)),
+            checksum: head.header(CHECKSUM).map(|stated| (Digest::new(CrcAlgorithm::Crc64Nvme), stated.to_owned())),
+            flip: None,
             chunk_left: stated.starts_with("STREAMING-").then_some(0),
             ended: false,
         }
+    }
+
+    /// The body of an object or a part, which may be damaged on its way in.
+    pub fn of_upload(head: &Head, body: Incoming, fate: &Fate) -> Payload {
+        let payload = Payload::new(head, body);
+        Payload { flip: fate.flip, checksum: payload.checksum.filter(|_| !fate.ignore_checksums), ..payload }
+    }
+
+    /// The checksum that the body will be held to.
+    pub fn checksum(&self) -> Option<String> {
+        self.checksum.as_ref().map(|(_, stated)| stated.clone())
     }
 
     /// Copies the body to a file.
@@ -118,13 +139,24 @@ impl Payload {
     }
 
     async fn next(&mut self) -> Result<Option<Vec<u8>>> {
-        let bytes = self.read().await.map_err(|cause| Error::bad("IncompleteBody", cause))?;
+        let mut bytes = self.read().await.map_err(|cause| Error::bad("IncompleteBody", cause))?;
         if !bytes.is_empty() {
+            if let Some(bit) = self.flip.take().map(|draw| draw % (8 * bytes.len())) {
+                bytes[bit / 8] ^= 1 << (bit % 8);
+            }
+            self.checksum.iter_mut().for_each(|(sum, _)| sum.update(&bytes));
             self.hash.iter_mut().for_each(|(hash, _)| hash.update(&bytes));
             return Ok(Some(bytes));
         }
         if self.hash.take().is_some_and(|(hash, stated)| hash.finish().as_ref() != stated) {
             return Err(Error::bad("XAmzContentSHA256Mismatch", "the body does not have the hash stated"));
+        }
+        if self
+            .checksum
+            .take()
+            .is_some_and(|(sum, stated)| BASE64_STANDARD.encode(sum.finalize().to_be_bytes()) != stated)
+        {
+            return Err(Error::bad("BadDigest", "the body does not have the checksum stated"));
         }
         Ok(None)
     }

@@ -33,7 +33,7 @@ use tokio::{
 use crate::{
     Args,
     error::{Error, Result},
-    faults::{Fault, Faults, STALL},
+    faults::{Fate, Fault, Faults, STALL},
     files::Files,
     read,
     request::{Head, Payload, Reply, reply, with_header},
@@ -159,7 +159,7 @@ impl Store {
             Payload::new(&head, body).discard().await;
             refusal(if fate.outage { Error::OUTAGE } else { Error::SLOW_DOWN })
         } else {
-            self.route(&head, body).await.unwrap_or_else(refusal)
+            self.route(&head, body, &fate).await.unwrap_or_else(refusal)
         };
         if Instant::now() < due {
             sleep_until(due).await;
@@ -175,7 +175,7 @@ impl Store {
         }
     }
 
-    async fn route(&self, head: &Head, body: Incoming) -> Result<Reply> {
+    async fn route(&self, head: &Head, body: Incoming, fate: &Fate) -> Result<Reply> {
         self.account.as_ref().map_or(Ok(()), |account| account.check(head))?;
         let (bucket, key) = head.target()?;
         let has = |name| head.parameter(name).is_some();
@@ -191,15 +191,21 @@ impl Store {
         let change = |bucket, key| Change { files: self.files.clone(), head, bucket, key };
         match (head.parts.method.as_str(), of_object, upload) {
             ("GET" | "HEAD", true, None) => {
-                Ok(count(&self.stats.bytes_read, read::get(&self.files, head, &bucket, &key).await?))
+                Ok(count(&self.stats.bytes_read, read::get(&self.files, head, &bucket, &key, fate.chunked).await?))
             }
-            ("GET", false, None) if has("list-type") => read::list(self.files.clone(), head, bucket).await,
+            ("GET", false, None) if has("list-type") => {
+                sleep(fate.listing).await;
+                read::list(self.files.clone(), head, bucket).await
+            }
             ("HEAD" | "PUT", false, None) if head.query.is_empty() => Ok(reply(StatusCode::OK, "")),
             ("PUT", true, _) => {
-                Ok(count(&self.stats.bytes_written, change(bucket, key).put(Payload::new(head, body)).await?))
+                let payload = Payload::of_upload(head, body, fate);
+                Ok(count(&self.stats.bytes_written, change(bucket, key).put(payload).await?))
             }
             ("POST", true, None) if has("uploads") => change(bucket, key).begin_upload().await,
-            ("POST", true, Some(upload)) => change(bucket, key).complete_upload(upload, Payload::new(head, body)).await,
+            ("POST", true, Some(upload)) => {
+                change(bucket, key).complete_upload(upload, Payload::new(head, body), fate.completion).await
+            }
             ("POST", false, None) if has("delete") => change(bucket, key).delete_many(Payload::new(head, body)).await,
             ("DELETE", true, Some(upload)) => change(bucket, key).abort_upload(upload).await,
             ("DELETE", true, None) => change(bucket, key).delete().await,

@@ -1,13 +1,16 @@
 //! PutObject, multipart uploads and deletion.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use hyper::{StatusCode, header::ETAG};
+use hyper::{
+    StatusCode,
+    header::{ETAG, HeaderName},
+};
 
 use crate::{
     error::{Error, Result},
     files::{Condition, Files, blocking},
-    request::{Head, Payload, Reply, reply, with_header},
+    request::{CHECKSUM, Head, Payload, Reply, reply, with_header},
     xml,
 };
 
@@ -29,14 +32,18 @@ impl Change<'_> {
             return Err(Error::UNSUPPORTED);
         }
         let (path, condition, part) = (self.files.path(&self.bucket, &self.key)?, self.condition()?, self.part()?);
-        let files = self.files.clone();
+        let (files, checksum) = (self.files.clone(), payload.checksum());
         let draft = payload.save(blocking(move || files.draft()).await?).await?;
         let version = blocking(move || match part {
             Some((upload, number)) => self.files.add_part(&upload, number, draft),
             None => self.files.commit(draft, &path, &condition),
         })
         .await?;
-        Ok((with_header(reply(StatusCode::OK, ""), ETAG, version.etag), version.len))
+        let mut saved = with_header(reply(StatusCode::OK, ""), ETAG, version.etag);
+        if let Some(checksum) = checksum {
+            saved = with_header(saved, HeaderName::from_static(CHECKSUM), checksum);
+        }
+        Ok((saved, version.len))
     }
 
     pub async fn begin_upload(self) -> Result<Reply> {
@@ -45,10 +52,11 @@ impl Change<'_> {
         Ok(xml::send(StatusCode::OK, &begun))
     }
 
-    pub async fn complete_upload(self, upload: String, payload: Payload) -> Result<Reply> {
+    pub async fn complete_upload(self, upload: String, payload: Payload, delay: Duration) -> Result<Reply> {
         let (path, condition) = (self.files.path(&self.bucket, &self.key)?, self.condition()?);
         let listed: xml::CompleteMultipartUpload = xml::receive(payload).await?;
         let parts: Vec<_> = listed.part.into_iter().map(|part| (part.part_number, part.e_tag)).collect();
+        tokio::time::sleep(delay).await;
         let version = blocking(move || {
             let version = self.files.commit(self.files.join_parts(&upload, &parts)?, &path, &condition)?;
             self.files.end_upload(&upload).map(|()| version)

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -25,8 +26,8 @@ use crate::{
     Store, StoreError,
     account::{Account, Phase},
     budget::{Budget, Permit, Size},
-    page::Run,
-    store::backoff,
+    page::{PAGE, Run},
+    store::MOST_DAMAGED,
 };
 
 /// A request takes one slot, and one more for each so many bytes, which bounds the bytes in flight too.
@@ -35,8 +36,8 @@ const BYTES_PER_SLOT: usize = 48 << 10;
 const MOST_COPIES: usize = 3;
 /// A request this slow is sent again even if no hedge is allowed, and one twice as slow is given up.
 const STALLED: Duration = Duration::from_secs(1);
-/// How often pages must come back damaged before the object is taken to be.
-const MOST_DAMAGED: u32 = 3;
+/// The most suspects that are remembered. Another read will find any other again.
+const MOST_SUSPECTS: usize = 4096;
 /// Dropping a request closes its connection, so a flight that nobody awaits gets this long to land.
 const GRACE: Duration = Duration::from_millis(200);
 /// An endpoint that answers no read at all for this long, and for so many times as long as a slow read takes, is silent.
@@ -46,12 +47,22 @@ const SILENCE: (Duration, u32) = (Duration::from_millis(400), 3);
 pub(super) type Landed = (u64, Bytes);
 type Outcome = Option<Result<Landed, StoreError>>;
 
+/// An object that a read found missing or damaged. It may only have been replaced, or the store may have been wrong.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Suspect {
+    /// The object.
+    pub id: u128,
+    /// What could not be read of it.
+    pub range: Range<u64>,
+}
+
 #[derive(Default)]
 pub(crate) struct Counters {
     pub requests: AtomicU64,
     pub bytes: AtomicU64,
     pub hedges: AtomicU64,
     pub failures: AtomicU64,
+    pub corrupt: AtomicU64,
     pub shared: AtomicU64,
 }
 
@@ -63,16 +74,28 @@ pub(crate) struct Flights {
     airborne: Mutex<BTreeMap<(u128, u64, u64), watch::Sender<Outcome>>>,
     hedging: Mutex<Hedging>,
     last_failure: Mutex<Option<(Instant, String)>>,
+    suspects: Mutex<BTreeMap<u128, Range<u64>>>,
     /// How many reads each endpoint has answered.
     answers: Vec<AtomicU64>,
 }
 
 impl Flights {
     pub fn new(store: Store, slots: Size) -> Arc<Self> {
-        let (counters, airborne, last_failure) = Default::default();
+        let (counters, airborne, last_failure, suspects) = Default::default();
         let (slots, hedging) = (Budget::new(slots, None), Mutex::new(Hedging::new()));
         let answers = store.each_endpoint().map(|_| AtomicU64::new(0)).collect();
-        Arc::new(Self { store, slots, counters, airborne, hedging, last_failure, answers })
+        Arc::new(Self { store, slots, counters, airborne, hedging, last_failure, suspects, answers })
+    }
+
+    pub fn take_suspects(&self) -> Vec<Suspect> {
+        std::mem::take(&mut *self.suspects.lock()).into_iter().map(|(id, range)| Suspect { id, range }).collect()
+    }
+
+    fn suspect(&self, run: &Run) {
+        let mut suspects = self.suspects.lock();
+        if suspects.len() < MOST_SUSPECTS {
+            suspects.insert(run.id, run.pages.start * PAGE as u64..run.len.min(run.pages.end * PAGE as u64));
+        }
     }
 
     /// Why reads begun at `since` may have got no answer.
@@ -180,11 +203,14 @@ impl Flights {
                         Ok(stored) => return Ok(stored),
                         Err(StoreError::Corrupt(_)) if damaged + 1 < MOST_DAMAGED => damaged += 1,
                         Err(StoreError::Unavailable(cause)) => *self.last_failure.lock() = Some((Instant::now(), cause)),
-                        Err(error) => return Err(error),
+                        Err(error) => {
+                            self.suspect(run);
+                            return Err(error);
+                        }
                     }
                     self.counters.failures.fetch_add(1, Relaxed);
                     failures += 1;
-                    next = Instant::now() + backoff(failures);
+                    next = Instant::now() + self.store.backoff(run.id, failures);
                     if next > Instant::now() || copies.len() + 1 >= MOST_COPIES {
                         continue;
                     }
@@ -215,7 +241,8 @@ impl Flights {
         account.record(|stats| stats.store_bytes += stored.len() as u64);
         account.attain(Duration::from_nanos(stored.len() as u64));
         if !run.verify(&stored) {
-            return Err(StoreError::Corrupt(format!("object {:032x} is damaged in pages {:?}", run.id, run.pages)));
+            self.counters.corrupt.fetch_add(1, Relaxed);
+            return Err(run.damaged());
         }
         Ok(stored)
     }

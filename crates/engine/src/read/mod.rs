@@ -17,6 +17,7 @@ use std::{
 
 use bytes::Bytes;
 pub(crate) use flight::Flights;
+pub use flight::Suspect;
 use futures::{StreamExt, stream};
 use gather::{Gather, coalesce};
 pub(crate) use prefetch::{Prefetch, Wanted};

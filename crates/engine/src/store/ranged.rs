@@ -24,6 +24,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::{
     StoreConfig, StoreError,
     dial::{Connection, Dialer, socket},
+    retry::Backoff,
 };
 
 /// S3 closes connections that have been idle for about 20 s.
@@ -82,6 +83,7 @@ pub(super) struct Client {
     /// As the `host` header has it.
     host: String,
     dialer: Dialer,
+    backoff: Arc<Backoff>,
     /// The bucket and prefix, escaped, between slashes.
     folder: String,
     signer: Mutex<Arc<Signer>>,
@@ -117,13 +119,27 @@ impl Head {
 }
 
 impl Client {
-    pub fn new(config: &StoreConfig, url: &Url, bucket: &str, prefix: &Path) -> io::Result<Self> {
+    pub fn new(
+        config: &StoreConfig,
+        url: &Url,
+        bucket: &str,
+        prefix: &Path,
+        backoff: Arc<Backoff>,
+    ) -> io::Result<Self> {
         let host = url.host_str().unwrap_or_default();
         let host = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
         let prefix = utf8_percent_encode(prefix.as_ref(), ESCAPED).to_string();
         let folder = format!("/{bucket}/{prefix}{}", if prefix.is_empty() { "" } else { "/" });
         let signer = Mutex::new(Arc::new(Signer::new(config, &host, Utc::now())));
-        Ok(Self { config: config.clone(), host, dialer: Dialer::new(url)?, folder, signer, idle: Mutex::default() })
+        Ok(Self {
+            config: config.clone(),
+            host,
+            dialer: Dialer::new(url)?,
+            backoff,
+            folder,
+            signer,
+            idle: Mutex::default(),
+        })
     }
 
     fn signer(&self) -> Arc<Signer> {
@@ -155,9 +171,12 @@ impl Client {
 
     /// One try at a range of an object. The reply is as long as the range, unless the object ends before it.
     pub async fn get(&self, id: u128, name: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
-        match self.exchange(name, &range).await.map_err(StoreError::failed)? {
+        let (status, body) = self.exchange(name, &range).await.map_err(StoreError::failed)?;
+        self.backoff.observe(status);
+        match (status, body) {
             (200 | 206, body) => Ok(body),
-            (404, body) if error_code(&body) != Some("NoSuchBucket") => Err(StoreError::Gone(id)),
+            // Any other 404 is about the bucket, or comes from a proxy.
+            (404, body) if error_code(&body) == Some("NoSuchKey") => Err(StoreError::Gone(id)),
             (416, _) => Err(StoreError::Corrupt(format!("object {id:032x} is shorter than it was written"))),
             (status, body) => {
                 let code = error_code(&body).map(|code| format!(" ({code})")).unwrap_or_default();
@@ -232,7 +251,7 @@ mod tests {
         let url = Url::parse(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
         let (access_key, secret_key, region) = ("a".into(), "s".into(), "eu-west-1".into());
         let config = StoreConfig { urls: Vec::new(), access_key, secret_key, session_token: None, region };
-        let client = Client::new(&config, &url, "bucket", &Path::default()).unwrap();
+        let client = Client::new(&config, &url, "bucket", &Path::default(), Arc::default()).unwrap();
         let body = format!("<Error><Code>{code}</Code></Error>");
         let reply = format!(
             "HTTP/1.1 {status} No\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n",
@@ -249,7 +268,7 @@ mod tests {
     #[tokio::test]
     async fn a_refusal_is_named_and_only_a_missing_object_is_gone() {
         assert_eq!(refused_with(404, "NoSuchKey").await, StoreError::Gone(7));
-        for (status, code) in [(404, "NoSuchBucket"), (400, "ExpiredToken")] {
+        for (status, code) in [(404, "NoSuchBucket"), (404, ""), (400, "ExpiredToken")] {
             let error = refused_with(status, code).await;
             assert!(matches!(&error, StoreError::Unavailable(cause) if cause.contains(code)), "{error}");
         }

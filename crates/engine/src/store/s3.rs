@@ -1,17 +1,25 @@
 //! Connecting to S3.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+    time::Duration,
+};
 
 use object_store::{
     ClientOptions, RetryConfig,
-    aws::AmazonS3Builder,
-    client::{HttpClient, HttpConnector},
+    aws::{AmazonS3Builder, Checksum},
+    client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
+    multipart::PartId,
     path::Path,
 };
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
-use super::{Endpoint, Store, StoreError, ranged};
+use super::{ChecksumMatched, Endpoint, Store, StoreError, ranged, retry::Backoff};
+
+/// A store that has compared a body with this header repeats it in its reply.
+const CHECKSUM: &str = "x-amz-checksum-crc64nvme";
 
 /// Where the store is, and the keys to it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +51,7 @@ impl std::fmt::Debug for StoreConfig {
 #[derive(Debug)]
 struct Direct {
     tls: bool,
+    backoff: Arc<Backoff>,
 }
 
 impl HttpConnector for Direct {
@@ -54,8 +63,37 @@ impl HttpConnector for Direct {
             builder = builder.tls_certs_only([]);
         }
         let client = builder.pool_idle_timeout(Duration::from_secs(15)).build();
-        client.map(HttpClient::new).map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })
+        let client = client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
+        Ok(HttpClient::new(Observed { client, backoff: self.backoff.clone() }))
     }
+}
+
+/// Takes from each reply what the general client does not pass on.
+#[derive(Debug)]
+struct Observed {
+    client: reqwest::Client,
+    backoff: Arc<Backoff>,
+}
+
+#[async_trait::async_trait]
+impl HttpService for Observed {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let sent = request.headers().get(CHECKSUM).cloned();
+        let mut reply = self.client.call(request).await?;
+        self.backoff.observe(reply.status().as_u16());
+        if sent.is_some() && reply.headers().get(CHECKSUM) == sent.as_ref() {
+            reply.extensions_mut().insert(ChecksumMatched);
+        } else {
+            // The store's own sum of what it got proves nothing, and must not reach `part_was_checked`.
+            reply.headers_mut().remove(CHECKSUM);
+        }
+        Ok(reply)
+    }
+}
+
+/// A part's result has no extensions, but its id is XML that has the reply's checksum if there was one.
+pub(super) fn part_was_checked(part: &PartId) -> bool {
+    part.content_id.contains("<checksum_crc64nvme>")
 }
 
 impl Store {
@@ -104,6 +142,7 @@ fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::er
     if !matches!(url.scheme(), "http" | "https") || bucket.is_empty() {
         return Err("expected http(s)://host[:port]/bucket[/prefix]".into());
     }
+    let backoff = Arc::new(Backoff::seeded(RandomState::new().hash_one(())));
     let mut builder = AmazonS3Builder::new()
         .with_endpoint(url.origin().ascii_serialization())
         .with_allow_http(true)
@@ -111,17 +150,18 @@ fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::er
         .with_region(&config.region)
         .with_access_key_id(&config.access_key)
         .with_secret_access_key(&config.secret_key)
-        // Pages carry checksums, and hashing a large body would hold up a thread that also carries Raft.
+        // SHA-256 of a large body would hold up a thread that also carries Raft. The signature covers the CRC.
+        .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_unsigned_payload(true)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_http_connector(Direct { tls: url.scheme() == "https" });
+        .with_http_connector(Direct { tls: url.scheme() == "https", backoff: backoff.clone() });
     if let Some(token) = &config.session_token {
         builder = builder.with_token(token);
     }
     let s3 = Arc::new(builder.build()?);
     let prefix = Path::from_url_path(prefix)?;
-    let ranged = Some(Arc::new(ranged::Client::new(config, &url, bucket, &prefix)?));
-    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix })
+    let ranged = Some(Arc::new(ranged::Client::new(config, &url, bucket, &prefix, backoff.clone())?));
+    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix, backoff })
 }
 
 #[cfg(test)]
@@ -148,7 +188,7 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let urls = vec![format!("http://{}/bucket", listener.local_addr().unwrap())];
         let answer = async |mut stream: tokio::net::TcpStream| {
-            let stored = Bytes::from(super::super::with_checksum("name", "ours".into()));
+            let stored = Bytes::from(super::super::named::with_checksum("name", "ours".into()));
             let (mut request, mut answered) = (Vec::new(), false);
             while stream.read_buf(&mut request).await? > 0 && !answered {
                 if request.ends_with(&stored) {

@@ -4,12 +4,16 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use object_store::{
-    MultipartId, ObjectStore, ObjectStoreExt, PutPayload,
+    MultipartId, ObjectStoreExt, PutMode, PutPayload,
     multipart::{MultipartStore, PartId},
     path::Path,
 };
 
-use super::{Endpoint, Store, StoreError, persist};
+use super::{
+    Endpoint, Put, Store, StoreError,
+    retry::{Backoff, Timeout},
+    s3::part_was_checked,
+};
 use crate::{
     PAGE, Spawned,
     page::{STORED_PAGE, checksum},
@@ -21,6 +25,7 @@ const PARTS_IN_FLIGHT: usize = 2;
 
 /// An object being written. It exists only once [`Upload::finish`] has been called.
 pub struct Upload {
+    store: Store,
     endpoint: Endpoint,
     path: Path,
     id: u128,
@@ -36,7 +41,8 @@ impl Upload {
 
     pub(crate) fn new(store: &Store, id: u128) -> Self {
         let (index, path) = store.locate(id);
-        Self { endpoint: store.endpoints[index].clone(), path, id, len: 0, buffer: Vec::new(), multipart: None }
+        let (endpoint, store) = (store.endpoints[index].clone(), store.clone());
+        Self { store, endpoint, path, id, len: 0, buffer: Vec::new(), multipart: None }
     }
 
     /// Appends bytes, waiting while the store is behind. After an error the upload can only be dropped.
@@ -72,25 +78,41 @@ impl Upload {
         let Some(parts) = &self.endpoint.parts else { return Ok(()) };
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
-            none => none.insert(Multipart::start(parts.clone(), self.path.clone()).await?),
+            none => {
+                none.insert(Multipart::start(parts.clone(), self.endpoint.backoff.clone(), self.path.clone()).await?)
+            }
         };
         multipart.wait_until_in_flight(PARTS_IN_FLIGHT - 1).await?;
         multipart.send(std::mem::take(&mut self.buffer).into());
         Ok(())
     }
 
-    /// Ends the object, and returns its length once the store has all of it.
+    /// Ends the object, and returns its length once it is known to be whole in the store.
     pub async fn finish(mut self) -> Result<u64, StoreError> {
         if !self.len.is_multiple_of(PAGE as u64) {
             self.end_page();
         }
-        let (objects, path, last) = (self.endpoint.objects, self.path, PutPayload::from(self.buffer));
-        let Some(mut multipart) = self.multipart else {
-            let put = async move { persist(last.content_length(), || objects.put(&path, last.clone())).await };
-            return on_runtime(put).await.map(|_| self.len);
+        on_runtime(self.store_whole()).await
+    }
+
+    /// An object is never written over, or a try that was given up could land damaged after the one that was checked.
+    async fn store_whole(self) -> Result<u64, StoreError> {
+        let Self { store, endpoint, path, id, len, buffer, multipart } = self;
+        let put = match multipart {
+            None => endpoint.put(&path, &buffer.into(), PutMode::Create).await?,
+            Some(mut multipart) => {
+                multipart.send(buffer.into());
+                multipart.complete(&endpoint).await?
+            }
         };
-        multipart.send(last);
-        on_runtime(multipart.complete(objects)).await.map(|()| self.len)
+        if put == Put::Unchecked {
+            store.check(id, len, 0..len).await.map_err(|error| match error {
+                StoreError::Corrupt(_) => StoreError::damaged_upload(&path),
+                StoreError::Gone(_) => StoreError::Unavailable(format!("the object store did not keep {path}")),
+                error => error,
+            })?;
+        }
+        Ok(len)
     }
 }
 
@@ -103,6 +125,7 @@ async fn on_runtime<T: Send + 'static>(
 
 struct Multipart {
     store: Arc<dyn MultipartStore>,
+    backoff: Arc<Backoff>,
     path: Path,
     id: MultipartId,
     sent: Vec<PartId>,
@@ -111,10 +134,10 @@ struct Multipart {
 }
 
 impl Multipart {
-    async fn start(store: Arc<dyn MultipartStore>, path: Path) -> Result<Self, StoreError> {
+    async fn start(store: Arc<dyn MultipartStore>, backoff: Arc<Backoff>, path: Path) -> Result<Self, StoreError> {
         on_runtime(async move {
-            let id = persist(0, || store.create_multipart(&path)).await?;
-            Ok(Self { store, path, id, sent: Vec::new(), in_flight: VecDeque::new(), completed: false })
+            let id = backoff.persist(Timeout::moving(0), || store.create_multipart(&path)).await?;
+            Ok(Self { store, backoff, path, id, sent: Vec::new(), in_flight: VecDeque::new(), completed: false })
         })
         .await
     }
@@ -122,23 +145,23 @@ impl Multipart {
     fn send(&mut self, part: PutPayload) {
         let (store, path, id) = (self.store.clone(), self.path.clone(), self.id.clone());
         let index = self.sent.len() + self.in_flight.len();
-        let put =
-            async move { persist(part.content_length(), || store.put_part(&path, &id, index, part.clone())).await };
+        let (backoff, timeout) = (self.backoff.clone(), Timeout::moving(part.content_length()));
+        let put = async move { backoff.persist(timeout, || store.put_part(&path, &id, index, part.clone())).await };
         self.in_flight.push_back(Spawned::new(put));
     }
 
-    async fn complete(mut self, objects: Arc<dyn ObjectStore>) -> Result<(), StoreError> {
+    async fn complete(mut self, endpoint: &Endpoint) -> Result<Put, StoreError> {
         self.wait_until_in_flight(0).await?;
         let complete = || async {
             match self.store.complete_multipart(&self.path, &self.id, self.sent.clone()).await {
                 Ok(_) => Ok(()),
                 // This or an earlier try may have succeeded all the same. Nobody else writes under this id.
-                Err(error) => objects.head(&self.path).await.map(drop).map_err(|_| error),
+                Err(error) => endpoint.objects.head(&self.path).await.map(drop).map_err(|_| error),
             }
         };
-        persist(self.sent.len() * PART / 8, complete).await?;
+        self.backoff.persist(Timeout::COMPLETION, complete).await?;
         self.completed = true;
-        Ok(())
+        Ok(if self.sent.iter().all(part_was_checked) { Put::Checked } else { Put::Unchecked })
     }
 
     async fn wait_until_in_flight(&mut self, most: usize) -> Result<(), StoreError> {
@@ -156,7 +179,9 @@ impl Drop for Multipart {
     fn drop(&mut self) {
         if let (false, Ok(runtime)) = (self.completed, tokio::runtime::Handle::try_current()) {
             let (store, path, id) = (self.store.clone(), self.path.clone(), self.id.clone());
-            runtime.spawn(async move { persist(0, || store.abort_multipart(&path, &id)).await });
+            let backoff = self.backoff.clone();
+            runtime
+                .spawn(async move { backoff.persist(Timeout::moving(0), || store.abort_multipart(&path, &id)).await });
         }
     }
 }

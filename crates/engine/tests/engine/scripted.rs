@@ -8,6 +8,7 @@ use object_store::{
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
+use tidewrack_engine::ChecksumMatched;
 use tokio::time::sleep;
 
 pub const LATENCY: Duration = Duration::from_millis(60);
@@ -75,7 +76,10 @@ impl ObjectStore for Scripted {
     }
 
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        let result = self.objects.put_opts(path, payload, options).await;
+        let mut result = self.objects.put_opts(path, payload, options).await;
+        if let Ok(result) = &mut result {
+            result.extensions.insert(ChecksumMatched);
+        }
         if self.fate() == Fate::Fail { Err(failure()) } else { result }
     }
 

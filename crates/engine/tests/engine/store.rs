@@ -109,6 +109,75 @@ async fn everything_works_over_s3_while_a_fifth_of_requests_fail() {
     assert!(refused.unwrap_err().to_string().contains("403"));
 }
 
+/// An engine on a test store with these faults.
+async fn on_s3(faults: Faults) -> (tempfile::TempDir, Server, Engine) {
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(Args { faults, ..Args::local(folder.path()) }).await.unwrap();
+    let store = Store::s3(&config(vec![format!("{}/bucket", server.url())], "secret")).unwrap();
+    (folder, server, Engine::new(limits(), store).unwrap())
+}
+
+/// How many GETs the store has had.
+async fn gets(server: &Server) -> u64 {
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let stats = client.get(format!("{}/_stats", server.url())).send().await.unwrap().text().await.unwrap();
+    stats.split([':', ',']).nth(1).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_store_that_checks_checksums_gets_damaged_uploads_again_and_is_not_read_back() {
+    let (_folder, server, engine) = on_s3(Faults { corrupt_rate: 0.5, ..Faults::default() }).await;
+    let (store, lens) = (engine.store(), [1, 100, 9000, 70_000, 6 * MIB, 11 * MIB]);
+    for (id, len) in (0..).zip(lens) {
+        upload(&engine, id, len).await;
+        store.put_named(&format!("put/{id}"), "bytes".into()).await.unwrap();
+        assert_eq!(store.create_named(&format!("created/{id}"), "bytes".into()).await, Ok(true));
+    }
+    assert_eq!(gets(&server).await, 0);
+    for (id, len) in (0..).zip(lens) {
+        assert_eq!(store.check(id, len as u64, 0..len as u64).await, Ok(()));
+        for name in [format!("put/{id}"), format!("created/{id}")] {
+            assert_eq!(store.get_named(&name).await, Ok(Some("bytes".into())));
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_write_succeeds_that_a_store_without_checksums_has_damaged() {
+    let trusting = Faults { ignore_checksums: true, ..Faults::default() };
+    let (_folder, server, engine) = on_s3(Faults { corrupt_rate: 1.0, ..trusting.clone() }).await;
+    for (id, len) in [(1, 100), (2, 6 * MIB)] {
+        let mut upload = engine.work(0, Class::Upkeep).upload(id);
+        upload.write(content(id, len).into()).await.unwrap();
+        assert!(upload.finish().await.unwrap_err().to_string().contains("damaged on its way"));
+    }
+    assert!(engine.store().put_named("put", "bytes".into()).await.is_err());
+    assert!(engine.store().create_named("created", "bytes".into()).await.is_err());
+    server.set_faults(trusting);
+    upload(&engine, 3, 6 * MIB).await;
+    assert_eq!(engine.store().create_named("created", "bytes".into()).await, Ok(true));
+    assert_eq!(engine.store().get_named("created").await, Ok(Some("bytes".into())));
+}
+
+#[tokio::test]
+async fn a_listing_that_takes_six_seconds_finishes() {
+    let (_folder, _server, engine) = on_s3(Faults { list_ms: "6000".parse().unwrap(), ..Faults::default() }).await;
+    upload(&engine, 1, 1).await;
+    assert_eq!(sorted_ids(engine.store()).await, [1]);
+}
+
+#[tokio::test]
+async fn a_store_that_asks_for_less_load_gets_few_retries() {
+    let slow_down = Faults { fail_rate: 1.0, fail_with: vec![Fault::SlowDown], ..Faults::default() };
+    let (_folder, server, engine) = on_s3(slow_down).await;
+    let work = engine.work(1, Class::Search);
+    let reads = futures::future::join_all((0..4).map(async |id| work.read(id, 10, &[0..1], Reuse::Never).await)).await;
+    assert!(reads.iter().all(|read| matches!(read, Err(StoreError::Unavailable(_)))));
+    let sent = gets(&server).await;
+    println!("{sent} requests");
+    assert!((4..=32).contains(&sent), "{sent}");
+}
+
 #[test]
 fn bad_settings_are_named_and_the_secret_is_never_shown() {
     for url in ["127.0.0.1:1/bucket", "http://127.0.0.1:1", "ftp://127.0.0.1:1/bucket"] {
