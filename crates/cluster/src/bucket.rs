@@ -138,6 +138,13 @@ impl Charter {
         get(store, CHARTER).await
     }
 
+    /// The charter of a bucket that must have one, and whose endpoints must be listed as they were.
+    pub async fn required(store: &Store) -> Result<Self, StartError> {
+        let charter =
+            Self::stored(store).await?.ok_or_else(|| StartError::Mismatch("the bucket holds no cluster".into()))?;
+        if endpoints_in_order(store).await? { Ok(charter) } else { Err(StartError::Mismatch(OUT_OF_ORDER.into())) }
+    }
+
     pub async fn replace_stored(&self, store: &Store) -> Result<(), StoreError> {
         store.put_named(CHARTER, encode(self)).await
     }
@@ -237,10 +244,19 @@ impl Charter {
         Ok(numbers)
     }
 
+    /// One that is corrupt gives way to an older one. Nothing relies on a checkpoint before the older ones are deleted.
     pub async fn newest_checkpoint(&self, store: &Store, group: u32) -> Result<Option<Checkpoint>, StoreError> {
-        let Some(&newest) = self.checkpoints(store, group).await?.last() else { return Ok(None) };
         let vanished = || StoreError::Unavailable("checkpoints are still being written; stop every node first".into());
-        get(store, &self.checkpoint_name(group, newest)).await?.ok_or_else(vanished).map(Some)
+        let mut read = Ok(None);
+        for number in self.checkpoints(store, group).await?.into_iter().rev() {
+            read = get(store, &self.checkpoint_name(group, number))
+                .await
+                .and_then(|found| found.ok_or_else(vanished).map(Some));
+            if !matches!(read, Err(StoreError::Corrupt(_))) {
+                break;
+            }
+        }
+        read
     }
 }
 

@@ -24,6 +24,7 @@ mod peer;
 mod random;
 mod read;
 mod rescue;
+mod restore;
 mod sweeper;
 mod tails;
 mod upkeep;
@@ -37,5 +38,5 @@ pub use node::Node;
 #[doc(hidden)]
 pub use peer::Service;
 pub use read::TraceReader;
-pub use rescue::restore;
+pub use restore::{Restore, restore};
 pub use write::Packed;

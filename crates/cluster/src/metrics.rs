@@ -19,7 +19,9 @@ pub struct Metrics {
     pub merge_deferral: Counter,
     pub failed_jobs: Counter,
     pub deleted_objects: Counter,
+    pub damage_found: Counter,
     pub tail_replays: Counter,
+    pub damaged_objects: Gauge,
     pub tail_bytes: Gauge,
     pub journal_bytes: Gauge,
     pub fingerprint_bytes: Gauge,
@@ -41,10 +43,13 @@ impl Metrics {
             ("merge_deferral_milliseconds", "Time that merges stood aside for writes", &self.merge_deferral),
             ("failed_jobs", "Seals and merges that failed, and will be tried again", &self.failed_jobs),
             ("deleted_objects", "Objects that this node deleted", &self.deleted_objects),
+            ("damage_found", "Segments and directories that this node found missing or corrupt", &self.damage_found),
             ("tail_replays", "Times that a tail was caught up from the log on disk", &self.tail_replays),
         ] {
             registry.register(name, help, counter.clone());
         }
+        let about = "Segments that are missing or corrupt, in the groups that this node leads";
+        registry.register("damaged_objects", about, self.damaged_objects.clone());
         registry.register("tail_bytes", "Memory of unsealed extents", self.tail_bytes.clone());
         registry.register("journal_bytes", "Disk used by unsealed extents", self.journal_bytes.clone());
         registry.register("fingerprint_bytes", "Memory for recognizing resent spans", self.fingerprint_bytes.clone());

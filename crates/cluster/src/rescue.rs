@@ -1,20 +1,16 @@
-//! The operator's two last resorts, each of which says what it may lose before it acts: going on without a majority
-//! that is lost for good, and rebuilding a cluster from its bucket.
+//! Going on without a majority that is lost for good, after saying what that may lose.
 
 use futures::future::{join_all, try_join_all};
-use tidewrack_engine::Store;
 use tidewrack_mesh::Addr;
 
 use crate::{
-    Node, Result, StartError,
-    bucket::{self, Charter},
+    Node, Result,
     fault::Outcome,
     ledger::{
-        Command, Held, TeamCommand, View,
+        Command, Held, TeamCommand,
         root::{RootCommand, Standing},
     },
     node::Core,
-    random::Random,
     tails::stream,
     write::Holds,
 };
@@ -84,46 +80,4 @@ impl Core {
         }
         Ok(held.batches.saturating_sub(batches))
     }
-}
-
-/// Reports what the bucket holds and what a restore would lose. If `confirmed`, it also makes the bucket that of a new
-/// cluster with this `secret`, which nodes with empty data folders then found from the checkpoints.
-pub async fn restore(
-    store: &Store,
-    secret: &str,
-    seed: [u8; 32],
-    confirmed: bool,
-) -> std::result::Result<String, StartError> {
-    let old =
-        Charter::stored(store).await?.ok_or_else(|| StartError::Mismatch("the bucket holds no cluster".into()))?;
-    let checkpoints = try_join_all((0..old.groups).map(|group| old.newest_checkpoint(store, group))).await?;
-    let views: Vec<&View> =
-        checkpoints.iter().flatten().flat_map(|checkpoint| &checkpoint.teams).map(|(view, _)| view).collect();
-    let segments = || views.iter().flat_map(|view| view.segments.values());
-    let report = format!(
-        "The bucket holds {} teams with their keys, and about {} spans in {} segments: everything saved before the last \
-         flush, and most of what was sealed since.\n\
-         A restore loses the rest: {} spans that were unsealed at the last checkpoints, and all spans, teams, keys and \
-         deletions that came after them. A request that was partly sealed is partly kept. The old nodes must be stopped \
-         first, and their data folders can't be used again.",
-        views.len(),
-        segments().map(|sealed| u64::from(sealed.segment.standing)).sum::<u64>(),
-        segments().count(),
-        views.iter().flat_map(|view| view.extents.values()).map(|extent| extent.content.spans).sum::<u64>(),
-    );
-    if !confirmed {
-        return Ok(report);
-    }
-    let new = old.successor(Random::new(&seed).number(), secret);
-    for (group, checkpoint) in (0..).zip(&checkpoints) {
-        let Some(checkpoint) = checkpoint else { continue };
-        let bytes = bucket::encode(checkpoint);
-        store.put_named(&new.name(&format!("restored/{group}")), bytes.clone()).await?;
-        store.put_named(&new.checkpoint_name(group, checkpoint.durable), bytes).await?;
-    }
-    new.replace_stored(store).await?;
-    for name in store.list_named(&old.name("")).await? {
-        store.delete_named(&name).await?;
-    }
-    Ok(format!("{report}\nThe bucket is ready. Start the nodes on it with empty data folders."))
 }

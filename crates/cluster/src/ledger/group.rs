@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// How long the names of replaced objects are kept for the collector. What it misses, a sweep of the bucket finds.
-const RETIRED_MS: u64 = 5 * 60_000;
+pub const RETIRED_MS: u64 = 5 * 60_000;
 /// So many ids of deleted traces take the memory of one identity.
 const DELETED_PER_IDENTITY: u64 = 6;
 

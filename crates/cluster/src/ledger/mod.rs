@@ -21,7 +21,7 @@ mod scale;
 #[cfg(test)]
 mod tests;
 
-pub use group::{Checkpoint, Ledger};
+pub use group::{Checkpoint, Ledger, RETIRED_MS};
 pub use records::*;
 pub use view::*;
 

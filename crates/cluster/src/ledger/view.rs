@@ -306,6 +306,12 @@ impl View {
             || self.directories.contains_key(&id)
     }
 
+    /// Its segments and directories.
+    pub fn objects(&self) -> impl Iterator<Item = Object> + '_ {
+        let directories = self.directories.values().map(|listing| listing.directory.object);
+        self.segments.values().map(|sealed| sealed.segment.object).chain(directories)
+    }
+
     /// The segment or directory with this id.
     pub fn object(&self, id: u128) -> Option<Object> {
         let directory = || self.directories.get(&id).map(|listing| listing.directory.object);

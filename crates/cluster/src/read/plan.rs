@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     fault::{Fault, Outcome},
-    ledger::{Listing, TeamCommand},
+    ledger::Listing,
     objects::{USUAL_MEMORY, metered},
 };
 
@@ -245,14 +245,7 @@ impl<'a> Plan<'a> {
             async move { listing.directory.candidates(&*io, &search.query, search.filter.trace).await }
         };
         match metered(&self.snapshot.work, USUAL_MEMORY, look_up).await {
-            Err(Fault::Moved(_) | Fault::Corrupt(_)) => {
-                if self.snapshot.first_report() {
-                    let (core, team) = (self.snapshot.core.clone(), self.snapshot.current.view.team);
-                    let objects = vec![listing.directory.object.id];
-                    tokio::spawn(async move { core.propose(team, TeamCommand::Damaged { objects }).await });
-                }
-                Ok(Vec::new())
-            }
+            Err(Fault::Moved(_) | Fault::Corrupt(_)) => Ok(Vec::new()),
             outcome => outcome,
         }
     }

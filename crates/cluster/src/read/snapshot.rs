@@ -1,13 +1,6 @@
 //! One request's snapshot, and the extents and segments that hold it.
 
-use std::{
-    collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
@@ -63,8 +56,6 @@ pub struct Snapshot {
     pub read: Mutex<BTreeSet<u32>>,
     /// What other nodes have spent.
     pub remote: Mutex<Stats>,
-    /// Whether a directory was reported as damaged.
-    pub reported: AtomicBool,
 }
 
 impl Snapshot {
@@ -90,7 +81,6 @@ impl Snapshot {
             caller: *caller,
             read: Mutex::default(),
             remote: Mutex::default(),
-            reported: AtomicBool::new(false),
             placement,
             current,
         })
@@ -222,9 +212,5 @@ impl Snapshot {
         let mut stats = self.work.stats();
         stats.add(*self.remote.lock());
         stats
-    }
-
-    pub fn first_report(&self) -> bool {
-        !self.reported.swap(true, Ordering::Relaxed)
     }
 }

@@ -2,18 +2,25 @@
 //!
 //! An object is garbage when a committed state neither lists it nor has a job that could still commit it. That stays
 //! true in every later state, so a leader that is deposed or slow still deletes only garbage.
+//!
+//! A deletion of a trace stays pending until the garbage that may hold the trace has been deleted too.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future::ready};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     bucket,
     fault::{Fault, Outcome},
-    ledger::Ledger,
+    ledger::{Ledger, RETIRED_MS, TeamCommand, TeamId, object_maker},
     node::Core,
     peer::{Call, Service},
 };
@@ -21,6 +28,8 @@ use crate::{
 const ROUND: Duration = Duration::from_secs(5);
 /// Replaced objects stay this long, so that searches under way rarely have to plan again.
 const GRACE_MS: u64 = 15_000;
+/// Or only this long, if a deletion waits for them: its trace is sent with every search meanwhile.
+const PURGING_GRACE_MS: u64 = 2_000;
 /// The bucket is swept this long after a job was given up, when its uploads have probably ended; and now and then anyway.
 const SWEEP_AFTER: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(3_600));
 const BUCKET_CHECK: Duration = Duration::from_secs(10);
@@ -43,6 +52,31 @@ impl Call for Checkpointed {
     }
 }
 
+/// Deletions whose traces are left only in garbage: a team's up to a number, with the group's clock when that was seen.
+#[derive(Default)]
+pub struct Cleared(Mutex<BTreeMap<(TeamId, u64), u64>>);
+
+impl Cleared {
+    pub fn add(&self, team: TeamId, through: u64, clock: u64) {
+        self.0.lock().insert((team, through), clock);
+    }
+
+    pub fn through(&self, team: TeamId) -> u64 {
+        self.0.lock().range((team, 0)..=(team, u64::MAX)).next_back().map_or(0, |(&(_, through), _)| through)
+    }
+
+    /// Each team's latest whose grace is over, as (number, clock).
+    fn due(&self, now: u64) -> BTreeMap<TeamId, (u64, u64)> {
+        let cleared = self.0.lock();
+        let due = cleared.iter().filter(|&(_, &at)| at + PURGING_GRACE_MS <= now);
+        due.map(|(&(team, through), &at)| (team, (through, at))).collect()
+    }
+
+    fn forget(&self, team: TeamId, through: u64) {
+        self.0.lock().retain(|&(other, number), _| other != team || number > through);
+    }
+}
+
 /// What a leader remembers from round to round.
 struct Collector {
     core: Arc<Core>,
@@ -51,10 +85,17 @@ struct Collector {
     collected: u64,
     abandoned: u64,
     sweeps: Vec<Instant>,
+    /// Whether the bucket may have garbage that only a sweep can find.
+    unswept: bool,
+    cleared: Arc<Cleared>,
+    /// For teams with deletions: their objects retired before this reading are deleted too.
+    purged: BTreeMap<TeamId, u64>,
 }
 
-pub async fn collect(core: Arc<Core>, group: u32) {
-    let mut collector = Collector { core, group, collected: 0, abandoned: u64::MAX, sweeps: Vec::new() };
+pub async fn collect(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
+    let (sweeps, purged) = Default::default();
+    let mut collector =
+        Collector { core, group, collected: 0, abandoned: u64::MAX, sweeps, unswept: true, cleared, purged };
     loop {
         sleep(ROUND).await;
         if let Err(fault) = collector.round().await {
@@ -72,17 +113,24 @@ impl Collector {
             self.sweeps.truncate(1);
             self.sweeps.extend([now + SWEEP_AFTER.0, now + 10 * SWEEP_AFTER.0]);
             self.sweeps.sort();
+            self.unswept = true;
         }
+        self.unswept |= self.collected + RETIRED_MS < ledger.clock;
         self.core.checkpoint(self.group, &ledger).await?;
 
-        let through = ledger.clock.saturating_sub(GRACE_MS);
-        let ripe = ledger.retired.iter().filter(|(at, _)| (self.collected..through).contains(at));
-        self.delete(ripe.map(|&(_, id)| id).collect()).await?;
-        self.collected = through;
+        let (through, due) = (ledger.clock.saturating_sub(GRACE_MS), self.cleared.due(ledger.clock));
+        let mut purged = self.purged.clone();
+        purged.extend(due.iter().map(|(&team, &(_, at))| (team, at + 1)));
+        let is_before = |(at, id): &(u64, u128), all: u64, teams: &BTreeMap<TeamId, u64>| {
+            *at < teams.get(&object_maker(*id).0).map_or(all, |&own| own.max(all))
+        };
+        let left = ledger.retired.iter().filter(|retired| !is_before(retired, self.collected, &self.purged));
+        let (ripe, waiting): (Vec<_>, Vec<_>) = left.partition(|retired| is_before(retired, through, &purged));
+        self.delete(ripe.into_iter().map(|&(_, id)| id).collect()).await?;
+        (self.collected, self.purged) = (through, purged);
 
-        if self.sweeps.first().is_some_and(|&due| due <= now) {
-            let waiting: BTreeSet<_> =
-                ledger.retired.iter().filter(|&&(at, _)| at >= through).map(|&(_, id)| id).collect();
+        if self.sweeps.first().is_some_and(|&due| due <= now) || (self.unswept && !due.is_empty()) {
+            let waiting: BTreeSet<_> = waiting.into_iter().map(|&(_, id)| id).collect();
             let orphan = |id: &u128| ledger.is_garbage(*id) && !waiting.contains(id);
             if ledger.views().next().is_some() {
                 let listed = self.core.engine.store().list();
@@ -90,6 +138,11 @@ impl Collector {
             }
             self.sweeps.retain(|&due| due > now);
             self.sweeps.extend(self.sweeps.is_empty().then_some(now + SWEEP_AFTER.1));
+            self.unswept = false;
+        }
+        for (team, (through, _)) in due {
+            self.core.propose(team, TeamCommand::Purged { through }).await?;
+            self.cleared.forget(team, through);
         }
         Ok(())
     }
@@ -115,15 +168,16 @@ impl Core {
         let (store, checkpoint) = (self.engine.store(), ledger.checkpoint());
         let work = self.engine.work(0, tidewrack_engine::Class::Upkeep);
         let bytes = work.run(async move { bucket::encode(&checkpoint) }).await;
-        store.put_named(&self.charter.checkpoint_name(group, ledger.durable), bytes).await?;
+        // Any with this number needs the same objects, and one that is whole must not be put at risk.
+        store.create_named(&self.charter.checkpoint_name(group, ledger.durable), bytes).await?;
         let numbers = self.charter.checkpoints(store, group).await?;
         if numbers.last().is_some_and(|&newest| newest > ledger.durable) {
             return Err(Fault::elsewhere("the bucket has a newer checkpoint than this node's ledger"));
         }
-        *stored = Some(ledger.durable);
         for &older in numbers.iter().filter(|&&number| number < ledger.durable) {
             store.delete_named(&self.charter.checkpoint_name(group, older)).await?;
         }
+        *stored = Some(ledger.durable);
         Ok(())
     }
 

@@ -27,11 +27,11 @@ pub async fn lead(core: Arc<Core>) {
                 continue;
             }
             led.entry(group).or_insert_with(|| {
-                let mut duties = JoinSet::new();
+                let (mut duties, cleared) = (JoinSet::new(), Arc::new(collector::Cleared::default()));
                 duties.spawn(tick(core.clone(), group));
                 duties.spawn(planner::plan(core.clone(), group));
-                duties.spawn(purge::purge(core.clone(), group));
-                duties.spawn(collector::collect(core.clone(), group));
+                duties.spawn(purge::purge(core.clone(), group, cleared.clone()));
+                duties.spawn(collector::collect(core.clone(), group, cleared));
                 duties.spawn(rewarm(core.clone(), group));
                 duties
             });

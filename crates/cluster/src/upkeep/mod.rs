@@ -6,6 +6,7 @@
 mod burst;
 mod collector;
 mod credit;
+mod damage;
 mod deferral;
 mod leader;
 mod planner;
@@ -102,5 +103,6 @@ pub fn start(core: &Arc<Core>) {
     core.serve::<Checkpointed>();
     core.keep_running(deferral::defer_merges(core.clone()));
     core.keep_running(burst::defer_seals(core.clone()));
+    core.keep_running(damage::confirm(core.clone()));
     core.keep_running(leader::lead(core.clone()));
 }

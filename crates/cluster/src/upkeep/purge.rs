@@ -12,7 +12,7 @@ use tidewrack_index::Mark;
 use tidewrack_spans::{SpanKey, TraceId};
 use tokio::time::{Instant, sleep};
 
-use super::Assign;
+use super::{Assign, collector::Cleared};
 use crate::{
     fault::{Fault, Outcome},
     ledger::{Inputs, TeamCommand, TeamId, View},
@@ -27,7 +27,7 @@ const RETRY_DAMAGED: Duration = Duration::from_secs(300);
 const REWRITES_PER_ROUND: usize = 32;
 const MARKS_PER_RECORD: usize = 4_096;
 
-pub async fn purge(core: Arc<Core>, group: u32) {
+pub async fn purge(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
     let (mut goals, mut retried) = (BTreeMap::new(), Instant::now());
     loop {
         if retried.elapsed() > RETRY_DAMAGED {
@@ -39,7 +39,7 @@ pub async fn purge(core: Arc<Core>, group: u32) {
         for view in core.led_views(group) {
             let outcome = match (view.settings.lost.is_empty(), view.purging.is_empty()) {
                 (false, _) => core.repair(view.team).await,
-                (true, false) => core.purge(view.team, goals.entry(view.team).or_default()).await,
+                (true, false) => core.purge(view.team, goals.entry(view.team).or_default(), &cleared).await,
                 (true, true) => Ok(()),
             };
             if let Err(fault) = outcome {
@@ -58,23 +58,25 @@ impl Core {
         }
     }
 
-    /// A deletion is done when, in one view, no extent is older than it and no segment may hold its trace. Every later
-    /// segment is made of those, or of extents in which the ledger marked the trace's spans as never saved.
+    /// A deletion is cleared when, in one view, no extent is older than it and no segment may hold its trace. Every later
+    /// segment is made of those, or of extents in which the ledger marked the trace's spans as never saved. The
+    /// collector then finishes it.
     ///
-    /// `goal` stays put until the deletions up to it are done. Otherwise new ones could keep any from ever finishing.
-    async fn purge(&self, team: TeamId, goal: &mut u64) -> Outcome<()> {
+    /// `goal` stays put until the deletions up to it are cleared. Otherwise new ones could keep any from ever finishing.
+    async fn purge(&self, team: TeamId, goal: &mut u64, cleared: &Cleared) -> Outcome<()> {
+        let before = cleared.through(team);
         let view = self.latest(team).await?.view;
         let reachable = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
         // A damaged segment may hold up the goal for good, and the other segments must not wait for it.
         let damaged = view.segments.values().any(|sealed| sealed.damaged);
-        if damaged || view.purging.values().all(|number| number > goal) {
+        if damaged || view.purging.values().all(|number| *number <= before || number > goal) {
             *goal = reachable;
         }
         let through = reachable.min(*goal);
         let traces = |since: u64| -> Arc<[TraceId]> {
             view.purging
                 .iter()
-                .filter(|&(_, &number)| since < number && number <= through)
+                .filter(|&(_, &number)| since.max(before) < number && number <= through)
                 .map(|(&trace, _)| trace)
                 .collect()
         };
@@ -100,7 +102,10 @@ impl Core {
             }
         }
         if doubtful.is_empty() {
-            return self.propose(team, TeamCommand::Purged { through }).await.map(drop);
+            if let Some(ledger) = self.ledgers.leading(self.group_of(team)) {
+                cleared.add(team, through, ledger.clock);
+            }
+            return Ok(());
         }
         let busy = view.busy();
         let free = doubtful.into_keys().filter(|id| !busy.contains(id) && !view.segments[id].damaged);

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Permit, Reuse, Work};
-use tidewrack_index::{self as index, Keep, Mark, Object, Written, directory::Directory};
+use tidewrack_engine::{Class, Permit, Work};
+use tidewrack_index::{self as index, Keep, Mark, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
 use super::{deferral::Deferring, policy::live_columns};
@@ -22,8 +22,6 @@ use crate::{
 /// A node does not take a job again for this long after it failed there, so that another gets its turn.
 const REST: Duration = Duration::from_secs(3);
 const HEAVY_BYTES: u64 = 16 << 20;
-/// The step in which an input that may be damaged is read through.
-const PROBE_BYTES: u64 = 4 << 20;
 
 /// Asks a node to do a job. It answers once the job has begun, or will begin by itself.
 #[derive(Serialize, Deserialize)]
@@ -164,31 +162,8 @@ impl Taken {
         let core = &self.core;
         tracing::warn!(team = self.team, job, %fault, "a seal or merge failed, and will be tried again");
         core.metrics.failed_jobs.inc();
-        if matches!(fault, Fault::Moved(_) | Fault::Corrupt(_)) {
-            self.report_damage().await.ok();
-        }
         core.upkeep.failed.lock().insert((self.team, self.inputs.clone()), Instant::now());
         core.propose(self.team, TeamCommand::Abort { job }).await.ok();
-    }
-
-    /// Finds the inputs that can't be read, so that they don't hold up the others for good.
-    async fn report_damage(&self) -> Outcome<()> {
-        let view = self.core.latest(self.team).await?.view;
-        let mut objects = Vec::new();
-        for Object { id, len } in self.inputs.ids().into_iter().filter_map(|id| view.object(id)).collect::<Vec<_>>() {
-            let _memory = self.work.reserve(PROBE_BYTES as usize).await?;
-            for start in (0..len).step_by(PROBE_BYTES as usize) {
-                let range = start..len.min(start + PROBE_BYTES);
-                match self.work.read(id, len, &[range], Reuse::Never).await.map_err(Fault::from) {
-                    Ok(_) => continue,
-                    Err(Fault::Moved(_) | Fault::Corrupt(_)) => objects.push(id),
-                    Err(fault) => return Err(fault),
-                }
-                tracing::error!(team = self.team, object = format!("{id:032x}"), "an object is missing or corrupt");
-                break;
-            }
-        }
-        self.core.propose(self.team, TeamCommand::Damaged { objects }).await.map(drop)
     }
 
     fn uploader(&self, job: u64) -> Uploader {

@@ -1,15 +1,15 @@
 //! An object store in memory that is slow, fails, and finishes writes whose callers have gone.
 
-use std::{fmt, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
-use tidewrack_engine::{PAGE, Store};
+use tidewrack_engine::{ChecksumMatched, PAGE, Store};
 use tidewrack_mesh::sim::{Life, Rng};
 use tokio::{runtime::Handle, time::sleep};
 
@@ -28,6 +28,8 @@ type Filter = Box<dyn Fn(Verb, &str) -> bool + Send>;
 pub struct Bucket {
     objects: Arc<InMemory>,
     weather: Arc<Mutex<Weather>>,
+    /// A hash of what was first sent under each object's name.
+    sent: Arc<Mutex<BTreeMap<Path, u64>>>,
     /// The store's own runtime, which no node's crash touches.
     runtime: Handle,
 }
@@ -38,6 +40,10 @@ struct Weather {
     /// The chance of each of: failing, failing after it took effect, and taking seconds.
     trouble: f64,
     outages: u32,
+    /// The chance that an upload has a bit flipped. While there is any, checksums are not checked.
+    corruption: f64,
+    /// Added to every listing.
+    listing: Duration,
     hold: Option<Filter>,
     held: u64,
 }
@@ -48,13 +54,28 @@ fn injected() -> Error {
 
 impl Bucket {
     pub fn new(rng: Rng) -> Self {
-        let weather = Weather { rng, delay_ms: 30..100, trouble: 0.0, outages: 0, hold: None, held: 0 };
-        Self { objects: Arc::default(), weather: Arc::new(Mutex::new(weather)), runtime: Handle::current() }
+        let weather = Weather {
+            rng,
+            delay_ms: 30..100,
+            trouble: 0.0,
+            outages: 0,
+            corruption: 0.0,
+            listing: Duration::ZERO,
+            hold: None,
+            held: 0,
+        };
+        Self {
+            objects: Arc::default(),
+            sent: Arc::default(),
+            weather: Arc::new(Mutex::new(weather)),
+            runtime: Handle::current(),
+        }
     }
 
     /// A healthy bucket with what this one holds at this instant.
     pub fn copy(&self) -> Self {
-        Self { objects: Arc::new(self.objects.fork()), ..Self::new(self.weather.lock().rng.fork()) }
+        let sent = Arc::new(Mutex::new(self.sent.lock().clone()));
+        Self { objects: Arc::new(self.objects.fork()), sent, ..Self::new(self.weather.lock().rng.fork()) }
     }
 
     /// The store as one process sees it, or as the test does.
@@ -65,6 +86,26 @@ impl Bucket {
     pub fn set_weather(&self, delay_ms: Range<u64>, trouble: f64) {
         let mut weather = self.weather.lock();
         (weather.delay_ms, weather.trouble) = (delay_ms, trouble);
+    }
+
+    pub fn corrupt_uploads(&self, chance: f64) {
+        self.weather.lock().corruption = chance;
+    }
+
+    pub fn slow_listings(&self, by: Duration) {
+        self.weather.lock().listing = by;
+    }
+
+    /// An upload as it arrives, and whether its checksum is checked.
+    fn carry(&self, payload: PutPayload) -> (PutPayload, bool) {
+        let Weather { rng, corruption, .. } = &mut *self.weather.lock();
+        if *corruption == 0.0 || !rng.chance(*corruption) {
+            return (payload, *corruption == 0.0);
+        }
+        let mut bytes = bytes::Bytes::from(payload).to_vec();
+        let at = rng.index(bytes.len());
+        bytes[at] ^= 1 << rng.index(8);
+        (bytes.into(), false)
     }
 
     /// Fails every request for a while.
@@ -107,8 +148,9 @@ impl Bucket {
 
     async fn serve<T>(self, verb: Verb, path: Path, act: impl Future<Output = Result<T>>) -> Result<T> {
         let (delay, lost, reply_lost) = {
-            let Weather { rng, delay_ms, trouble, outages, .. } = &mut *self.weather.lock();
+            let Weather { rng, delay_ms, trouble, outages, listing, .. } = &mut *self.weather.lock();
             let stall = if rng.chance(*trouble) { rng.millis(0..8_000) } else { Duration::ZERO };
+            let stall = stall + *listing * u32::from(verb == Verb::List);
             (rng.millis(delay_ms.clone()) + stall, *outages > 0 || rng.chance(*trouble), rng.chance(*trouble))
         };
         sleep(delay / 2).await;
@@ -163,14 +205,18 @@ impl fmt::Display for Client {
 #[async_trait]
 impl ObjectStore for Client {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        let put = async |objects: Arc<InMemory>, path: Path| {
-            if let (true, Ok(before)) = (path.as_ref().starts_with("data/"), objects.get(&path).await) {
-                assert!(
-                    before.bytes().await? == bytes::Bytes::from(payload.clone()),
-                    "{path} was used for two objects"
-                );
+        let (arrived, checked) = self.bucket.carry(payload.clone());
+        if path.as_ref().starts_with("data/") {
+            let sum = xxhash_rust::xxh3::xxh3_64(&bytes::Bytes::from(payload));
+            let first = *self.bucket.sent.lock().entry(path.clone()).or_insert(sum);
+            assert!(first == sum, "{path} was used for two objects");
+        }
+        let put = async move |objects: Arc<InMemory>, path: Path| {
+            let mut result = objects.put_opts(&path, arrived, options).await?;
+            if checked {
+                result.extensions.insert(ChecksumMatched);
             }
-            objects.put_opts(&path, payload, options).await
+            Ok(result)
         };
         self.request(Verb::Put, path, put).await
     }

@@ -36,13 +36,15 @@ pub enum Fault {
     SlowDisk,
     StoreOutage,
     BadStore,
+    CorruptUploads,
+    SlowListings,
     ClockJump,
     Join,
     Drain,
     Destroy,
 }
 
-pub const ALL: [Fault; 22] = {
+pub const ALL: [Fault; 24] = {
     use Fault::*;
     [
         Crash,
@@ -63,6 +65,8 @@ pub const ALL: [Fault; 22] = {
         SlowDisk,
         StoreOutage,
         BadStore,
+        CorruptUploads,
+        SlowListings,
         ClockJump,
         Join,
         Drain,
@@ -180,6 +184,16 @@ impl<'a> Nemesis<'a> {
                 world.bucket.set_weather(5..400, 0.1);
                 sleep(length).await;
                 world.bucket.set_weather(30..100, 0.005);
+            }
+            Fault::CorruptUploads => {
+                world.bucket.corrupt_uploads(*rng.pick(&[0.1, 0.5, 1.0]));
+                sleep(length).await;
+                world.bucket.corrupt_uploads(0.0);
+            }
+            Fault::SlowListings => {
+                world.bucket.slow_listings(rng.millis(1_000..12_000));
+                sleep(2 * length).await;
+                world.bucket.slow_listings(Duration::ZERO);
             }
             Fault::ClockJump => {
                 sim.jump_clock(&machine.addr, length * *rng.pick(&[1, 1, 400]));

@@ -201,7 +201,7 @@ async fn wait_until_tidy(world: &World) {
 /// Restores a copy of the bucket, and checks what it holds.
 pub async fn examine_restored(world: &World, flushed: Moment, bucket: Bucket) {
     tracing::info!("restoring from the bucket");
-    examine_remains(world, flushed, &world.restore("restored", bucket).await).await;
+    examine_remains(world, flushed, &world.restore("restored", bucket, false).await).await;
 }
 
 /// Whatever it has been through, a cluster whose nodes are all ready can spare its minority again.

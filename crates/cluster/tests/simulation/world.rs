@@ -303,10 +303,11 @@ impl World {
     }
 
     /// Switches everything off, and founds a cluster of one node on what `bucket` holds. Clients keep their keys.
-    pub async fn restore(&self, prefix: &'static str, bucket: Bucket) -> Self {
+    pub async fn restore(&self, prefix: &'static str, bucket: Bucket, without_damaged: bool) -> Self {
         self.machines().iter().for_each(|machine| self.sim.power_loss(&machine.addr));
         let seed = self.random(|rng| std::array::from_fn(|_| rng.bits() as u8));
-        tidewrack_cluster::restore(&bucket.store(None), SECRET, seed, true).await.unwrap();
+        let asked = tidewrack_cluster::Restore { confirmed: true, without_damaged, quick: false };
+        tidewrack_cluster::restore(&bucket.store(None), SECRET, seed, asked).await.unwrap();
         let restored = Self::new(&self.sim, prefix, 1, self.config.clone(), bucket);
         restored.clients.inherit_keys(&self.clients);
         restored.start_all().await;

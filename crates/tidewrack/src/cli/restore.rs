@@ -1,6 +1,7 @@
 //! `tidewrack restore`.
 
 use anyhow::{Result, ensure};
+use tidewrack_cluster::Restore;
 
 use super::{
     process,
@@ -16,11 +17,18 @@ pub struct Args {
     /// Do it. Without this, it only says what would be kept and lost
     #[arg(long)]
     yes: bool,
+    /// Go on without the segments and checkpoints that are missing or corrupt; what they held is lost for good
+    #[arg(long)]
+    without_damaged: bool,
+    /// Read only the end of each object, which finds those that are missing or cut short
+    #[arg(long)]
+    quick: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let (store, secret) = (args.bucket.open()?, settings::secret(settings::SECRET)?);
-    let report = tidewrack_cluster::restore(&store, &secret, process::random()?, args.yes).await?;
+    let asked = Restore { confirmed: args.yes, without_damaged: args.without_damaged, quick: args.quick };
+    let report = tidewrack_cluster::restore(&store, &secret, process::random()?, asked).await?;
     terminal::print_text(&report)?;
     ensure!(args.yes, "nothing was changed; add --yes to restore");
     Ok(())

@@ -3,6 +3,7 @@
 //! A test can't ask which node leads or writes, so most try every node in every part.
 
 mod caches;
+mod damage;
 mod deferral;
 mod large;
 mod log;

@@ -58,6 +58,8 @@ pub enum Kind {
     StoreOutage,
     /// The store is down, so nothing is sealed, and then a minority is wiped.
     StoreOutageAndWipe,
+    /// Half of all uploads arrive with a bit flipped, and the store may not check checksums.
+    CorruptUploads,
     /// SIGKILL to a majority.
     KillMajority,
     /// SIGSTOP to a majority.
@@ -97,7 +99,7 @@ impl Saboteur<'_> {
         let mut nodes = Vec::from_iter(0..count);
         self.rng.shuffle(&mut nodes);
         let (victims, others) = nodes.split_at(match kind {
-            Kind::StoreOutage => 0,
+            Kind::StoreOutage | Kind::CorruptUploads => 0,
             Kind::KillMajority | Kind::PauseMajority => count / 2 + 1,
             Kind::RollingRestart | Kind::IsolateAll | Kind::KillAll | Kind::KillAllAndLoseDisks => count,
             _ => self.minority(),
@@ -170,6 +172,10 @@ impl Saboteur<'_> {
                 self.stage.store.kill();
                 self.rest(1_000, 3_000).await;
                 self.crash(victims, Kind::Wipe).await?;
+            }
+            Kind::CorruptUploads => {
+                self.stage.store.corrupt_uploads(0.5, self.rng.chance(0.5)).await?;
+                self.load.flush(self.rng.below(others.len()), Duration::ZERO).await;
             }
             Kind::KillAllAndLoseDisks => {
                 let (lost, fate) = (self.minority(), *self.rng.pick(&[Kind::Wipe, Kind::RollBack]));

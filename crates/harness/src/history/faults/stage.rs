@@ -6,11 +6,13 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use hyper::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::links::{Links, PROXY_HOST};
+use crate::client::{Call, Client};
 use crate::cluster::{Cluster, Setup, process};
 
 const READY_PATIENCE: Duration = Duration::from_secs(120);
@@ -21,6 +23,8 @@ const TUNING: [(&str, &str); 3] = [("--seal-after", "3s"), ("--cores", "2"), ("-
 pub struct Store {
     command: Command,
     child: Option<Child>,
+    client: Client,
+    corrupting: bool,
 }
 
 impl Store {
@@ -35,6 +39,15 @@ impl Store {
     /// Freezes or wakes it.
     pub fn signal(&self, signal: Signal) -> anyhow::Result<()> {
         self.child.iter().try_for_each(|child| process::signal(child.id(), signal))
+    }
+
+    /// Has it flip a bit in this share of uploads.
+    pub async fn corrupt_uploads(&mut self, rate: f64, unchecked: bool) -> anyhow::Result<()> {
+        let faults = json!({ "corrupt_rate": rate, "ignore_checksums": unchecked });
+        let call = Call { method: Method::PUT, headers: Vec::new(), ..Call::post("/_faults", "", &faults) };
+        self.client.call_at(0, &call).await.context("changing the store's faults")?;
+        self.corrupting = rate > 0.0;
+        Ok(())
     }
 
     /// Crashes it.
@@ -105,7 +118,8 @@ impl Stage {
         command.args(["--latency-ms", &setup.latency_ms, "--fail-rate", &setup.fail_rate.to_string()]);
         let log = File::create(dir.join("store.log"))?;
         command.stdout(log.try_clone()?).stderr(log);
-        let mut store = Store { command, child: None };
+        let client = Client::new([format!("http://127.0.0.1:{}", setup.base_port + 3)]);
+        let mut store = Store { command, child: None, client, corrupting: false };
         store.start()?;
 
         let token = fs::read_to_string("/proc/sys/kernel/random/uuid")?.trim().to_owned();
@@ -134,6 +148,9 @@ impl Stage {
         self.links.heal();
         self.store.start()?;
         self.store.signal(Signal::CONT)?;
+        if self.store.corrupting {
+            self.store.corrupt_uploads(0.0, false).await?;
+        }
         for node in 0..self.cluster.nodes().len() {
             match self.cluster.nodes()[node].pid {
                 Some(_) => self.cluster.resume(node)?,
