@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Overloaded, Past, Permit, Stats};
-use tidewrack_index::{Facets, Filter, Hit, Order, Snippet};
-use tidewrack_spans::{otlp::Span, query::Query};
+use tidewrack_index::{Filter, Hit, Order, Snippet};
+use tidewrack_spans::{Status, otlp::Span, query::Query};
 
 use crate::Roles;
 
@@ -87,8 +87,8 @@ pub struct SearchRequest {
     pub count: bool,
     /// Whether hits get snippets.
     pub snippets: bool,
-    /// Counts matching spans by service, name, status and time, in buckets of this many nanoseconds.
-    pub facets: Option<u64>,
+    /// What to count matching spans by.
+    pub count_by: CountBy,
     /// One hit for each trace, and a total of traces.
     pub by_trace: bool,
     /// Where the previous page ended.
@@ -98,8 +98,52 @@ pub struct SearchRequest {
 impl SearchRequest {
     /// Whether it can't stop at the first few hits, and so belongs at the engine's door for scans.
     pub fn is_scan(&self) -> bool {
-        self.count || self.facets.is_some() || self.by_trace || self.limit > 200
+        self.count || self.count_by != CountBy::default() || self.by_trace || self.limit > 200
     }
+}
+
+/// What to count matching spans by. The default is nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CountBy {
+    /// Start time, in buckets of this many nanoseconds.
+    pub interval: Option<u64>,
+    /// Service.
+    pub service: bool,
+    /// Span name.
+    pub name: bool,
+    /// Status.
+    pub status: bool,
+}
+
+/// The counts of a search. Those that it did not ask for are empty.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// Matching spans, or their traces.
+    pub total: u64,
+    /// Spans by the start of their bucket, in order.
+    pub time: Vec<(u64, u64)>,
+    /// Spans by service.
+    pub service: Commonest,
+    /// Spans by name.
+    pub name: Commonest,
+    /// Spans by status, in order.
+    pub status: Vec<(Status, u64)>,
+}
+
+/// Counts of spans by some value.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Commonest {
+    /// The commonest values, by falling count and then in order.
+    pub values: Vec<(String, u64)>,
+    /// The spans with any other.
+    pub other: u64,
+}
+
+/// Where a page of a team's fields starts.
+#[derive(Debug, Clone, Default)]
+pub struct FieldCursor {
+    pub(crate) snapshot: Option<u64>,
+    pub(crate) first: String,
 }
 
 /// The answer to a search.
@@ -109,8 +153,8 @@ pub struct SearchReply {
     pub hits: Vec<(Hit, Vec<Snippet>)>,
     /// The exact number of matches, if asked for.
     pub total: Option<u64>,
-    /// The counts, if asked for.
-    pub facets: Option<Facets>,
+    /// The counts that were asked for.
+    pub counts: Totals,
     /// Leads to the next page, if there may be one.
     pub next_cursor: Option<String>,
     /// Fields that the query names and that none of the team's spans has.

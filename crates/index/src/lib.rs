@@ -2,6 +2,7 @@
 
 mod budget;
 mod codec;
+mod counts;
 pub mod directory;
 mod form;
 mod io;
@@ -22,9 +23,10 @@ mod tail;
 mod term;
 pub mod v1;
 
+pub use counts::{Breakdown, Counts, Facets};
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
 pub use merge::{merge, merge_memory, merge_memory_within};
-pub use model::{Facets, Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
+pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
 pub use seal::{seal, seal_memory};
 pub use segment::{Fingerprint, Fingerprints, Segment, Written};
 pub use source::Source;

@@ -1,10 +1,10 @@
 //! What callers ask of a tail or segment, and what they get back.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::query::Query;
 use tidewrack_spans::{SpanId, SpanKey, Status, TraceId};
+
+use crate::{Breakdown, Facets};
 
 /// Says that one copy of a span was replaced. A mark that matches no copy is ignored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,10 +85,9 @@ pub struct Search {
     pub spacing: u32,
     /// Whether to count all matching spans.
     pub count: bool,
-    /// Asks for facets, with this histogram interval in nanoseconds. Buckets start at its multiples.
-    pub facets: Option<u64>,
-    /// Gives each trace's first match in `order` as the hits, ignoring `after`. They are not cut to `limit` if
-    /// `after` or `count` is set.
+    /// Asks for facets.
+    pub facets: Option<Breakdown>,
+    /// Gives each trace's first match in `order` as the hits, ignoring `after`.
     pub by_trace: bool,
 }
 
@@ -150,34 +149,6 @@ pub struct Hit {
     pub size: u64,
     /// What to hand back to the same source for snippets or the span itself.
     pub place: Place,
-}
-
-/// Counts of matching spans, broken down four ways.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Facets {
-    /// By the start of the interval that holds the span's start time.
-    pub time: BTreeMap<u64, u64>,
-    /// By service.
-    pub service: BTreeMap<String, u64>,
-    /// By span name.
-    pub name: BTreeMap<String, u64>,
-    /// By status.
-    pub status: BTreeMap<Status, u64>,
-}
-
-impl Facets {
-    /// Adds the counts of another source.
-    pub fn add(&mut self, other: Facets) {
-        fn add<K: Ord>(sums: &mut BTreeMap<K, u64>, counts: BTreeMap<K, u64>) {
-            for (key, count) in counts {
-                *sums.entry(key).or_default() += count;
-            }
-        }
-        add(&mut self.time, other.time);
-        add(&mut self.service, other.service);
-        add(&mut self.name, other.name);
-        add(&mut self.status, other.status);
-    }
 }
 
 /// One source's answer to a search.

@@ -67,10 +67,12 @@ pub(crate) struct Names {
 impl Names {
     #[inline]
     pub fn id(&mut self, name: &str) -> u32 {
-        match self.ids.find(self.hasher.hash_one(name), |&id| self.list.get(id) == name) {
-            Some(&id) => id,
-            None => self.push(name),
-        }
+        self.find(name).unwrap_or_else(|| self.push(name))
+    }
+
+    #[inline]
+    pub fn find(&self, name: &str) -> Option<u32> {
+        self.ids.find(self.hasher.hash_one(name), |&id| self.list.get(id) == name).copied()
     }
 
     /// Adds a name under the next number, without looking for it.

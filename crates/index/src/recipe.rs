@@ -19,15 +19,21 @@
 //! run    = kind:varint  start:step from the previous run's end  len:varint
 //! kind   = 0 for more of the same value, 1 for skeleton, else 2 + the step from the previous value's field
 //! ```
+//!
+//! A span can have millions of values, so a long recipe is stored, read and worked on in *parts* of whole values.
 
 use std::ops::Range;
 
 use crate::Result;
+use crate::budget::Pace;
 use crate::codec::{Cursor, after_step, corrupt, put_len, put_varint, step};
 use crate::term::MAX_POSITIONS;
 
 /// The field of the runs that hold a skeleton. They come last in a recipe.
 pub(crate) const SKELETON: u32 = u32::MAX;
+
+/// A part of a recipe ends with the first value that takes it to so many runs.
+const PART_RUNS: usize = 4096;
 
 /// Pieces that follow each other both in a value and in the stream, with no lead between them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -95,6 +101,22 @@ impl Kinds {
 pub(crate) enum Owner {
     Span(u32),
     Origin(u32),
+}
+
+/// A recipe's parts, of which there is at least one, each with whether it is the last.
+pub(crate) fn parts_of(runs: &[Run]) -> impl Iterator<Item = (&[Run], bool)> {
+    let mut rest = Some(runs);
+    std::iter::from_fn(move || {
+        let runs = rest?;
+        let (part, later) = runs.split_at((PART_RUNS..runs.len()).find(|&at| runs[at].opens).unwrap_or(runs.len()));
+        rest = Some(later).filter(|later| !later.is_empty());
+        Some((part, rest.is_none()))
+    })
+}
+
+/// The runs of each value in a part of a recipe.
+pub(crate) fn values_of(runs: &[Run]) -> impl Iterator<Item = &[Run]> {
+    runs.chunk_by(|_, next| !next.opens).filter(|value| value[0].field != SKELETON)
 }
 
 pub(crate) fn write_recipe(runs: &[Run], out: &mut Vec<u8>) {
@@ -201,28 +223,76 @@ impl Skeleton {
     }
 }
 
+/// Bytes that are stored in parts.
+#[derive(Clone, Copy)]
+struct Chain<'a> {
+    part: &'a [u8],
+    later: &'a [&'a [u8]],
+}
+
+impl<'a> Chain<'a> {
+    /// The next bytes: at least one, and at most `len`.
+    #[inline]
+    fn take(&mut self, len: usize) -> Result<&'a [u8]> {
+        while self.part.is_empty() {
+            self.part = self.later.split_off_first().ok_or_else(|| corrupt("a skeleton is cut short"))?;
+        }
+        let taken;
+        (taken, self.part) = self.part.split_at(len.min(self.part.len()));
+        Ok(taken)
+    }
+
+    #[inline]
+    fn varint(&mut self) -> Result<usize> {
+        let mut value = 0;
+        for shift in (0..35).step_by(7) {
+            let byte = self.take(1)?[0];
+            value |= usize::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(corrupt("a varint does not end"))
+    }
+}
+
 /// Gives back the parts of a message that stand between its values.
+#[derive(Clone)]
 pub(crate) struct SkeletonReader<'a> {
-    gaps: Cursor<'a>,
-    literals: Cursor<'a>,
+    /// 0 for a span.
+    pub resource_len: usize,
+    values: usize,
+    gaps: Chain<'a>,
+    literals: Chain<'a>,
 }
 
 impl<'a> SkeletonReader<'a> {
-    pub fn new(skeleton: &'a [u8]) -> Result<Self> {
-        let mut literals = Cursor(skeleton);
-        let values = literals.count()?;
-        let gaps = literals.0;
-        (0..values).try_for_each(|_| literals.u64().map(drop))?;
-        Ok(SkeletonReader { gaps: Cursor(&gaps[..gaps.len() - literals.0.len()]), literals })
+    pub async fn new(parts: &'a [&'a [u8]], is_origin: bool) -> Result<Self> {
+        let (mut literals, mut pace) = (Chain { part: &[], later: parts }, Pace::default());
+        let resource_len = if is_origin { literals.varint()? } else { 0 };
+        let values = literals.varint()?;
+        let gaps = literals;
+        for _ in 0..values {
+            literals.varint()?;
+            pace.spent(5).await;
+        }
+        Ok(SkeletonReader { resource_len, values, gaps, literals })
     }
 
-    /// `None` if the next value is not in the message as text.
-    pub fn before_next_value(&mut self) -> Result<Option<&'a [u8]>> {
-        self.gaps.u32()?.checked_sub(1).map(|gap| self.literals.take(gap as usize)).transpose()
+    /// How many literal bytes stand before the next value. `None` if that is not in the message as text.
+    #[inline]
+    pub fn next_gap(&mut self) -> Result<Option<usize>> {
+        self.values = self.values.checked_sub(1).ok_or_else(|| corrupt("a skeleton has too few values"))?;
+        Ok(self.gaps.varint()?.checked_sub(1))
     }
 
-    /// What follows the last value.
-    pub fn rest(self) -> &'a [u8] {
-        self.literals.0
+    /// The next literal bytes: at least one, and at most `len`.
+    pub fn literal(&mut self, len: usize) -> Result<&'a [u8]> {
+        self.literals.take(len)
+    }
+
+    /// How many literal bytes are left.
+    pub fn literal_len(&self) -> usize {
+        self.literals.part.len() + self.literals.later.iter().map(|part| part.len()).sum::<usize>()
     }
 }

@@ -6,7 +6,7 @@ use tidewrack_spans::query::Query;
 use crate::search::{self, Gate};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
-use crate::{Found, Io, Place, Result, Search, Segment, Snippet, Tail, Visible};
+use crate::{Counts, Found, Io, Place, Result, Search, Segment, Snippet, Tail, Visible};
 
 /// Looking a trace up in a segment costs about as much as checking so many rows.
 const ROWS_PER_LOOK_UP: usize = 16;
@@ -65,12 +65,20 @@ impl Source<'_> {
         with_reader!(self, io, |reader| search::spans(reader, places).await)
     }
 
-    /// The field names of the visible spans that start at `from` or later, sorted.
-    pub async fn fields(&self, io: &impl Io, visible: &Visible, from: u64) -> Result<Vec<String>> {
+    /// The field names of the visible spans that start at `from` or later: those from `first` on, as far as
+    /// `room` bytes allow.
+    pub async fn fields(
+        &self,
+        io: &impl Io,
+        visible: &Visible,
+        from: u64,
+        first: &str,
+        room: usize,
+    ) -> Result<Counts<String>> {
         let mut everything = Search::new(Query::And(Vec::new()), usize::MAX);
         everything.filter.start = from;
         let gate = Gate { any_deleted: self.may_hold_deleted(io, visible).await?, ..Gate::new(&everything, visible) };
-        with_reader!(self, io, |reader| search::fields(reader, &gate).await)
+        with_reader!(self, io, |reader| search::fields(reader, &gate, first, room).await)
     }
 
     /// A deleted trace is in few segments, and the others can then be counted without a look at each row.

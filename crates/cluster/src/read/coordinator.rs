@@ -18,7 +18,7 @@ use super::{
     snapshot::Snapshot,
 };
 use crate::{
-    Caller, Node, Result, SearchReply, SearchRequest,
+    Caller, CountBy, FieldCursor, Node, Result, SearchReply, SearchRequest, Totals,
     fault::{Fault, Outcome},
     node::Core,
 };
@@ -34,13 +34,25 @@ pub fn plain_search(query: Query, filter: Filter, order: Order, limit: usize) ->
 }
 
 impl Node {
-    /// The fields of the team's spans, in order.
-    pub async fn fields(&self, caller: &Caller, work: &Work) -> Result<Vec<String>> {
-        let fields = async |snapshot: Arc<Snapshot>| {
-            let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()), Order::Newest);
-            Ok(snapshot.scatter(Operation::Fields, &[extents, segments].concat()).await?.fields.into_iter().collect())
+    /// A page of the fields of the team's spans, in order, and where the next one starts. All are of one snapshot.
+    pub async fn fields(
+        &self,
+        caller: &Caller,
+        work: &Work,
+        cursor: FieldCursor,
+    ) -> Result<(Vec<String>, Option<FieldCursor>)> {
+        let (core, caller, inner) = (self.0.clone(), *caller, work.clone());
+        let page = async move {
+            let page = async |snapshot: Arc<Snapshot>| {
+                let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()), Order::Newest);
+                let operation = Operation::Fields { first: cursor.first.clone(), room: snapshot.room_for_keys() };
+                let (names, cut) = snapshot.scatter(operation, &[extents, segments].concat()).await?.fields.into_page();
+                let next = cut.map(|first| FieldCursor { snapshot: Some(snapshot.sequence), first });
+                Ok((names.into_iter().map(|(name, _)| name).collect(), next))
+            };
+            Snapshot::read(&core, &caller, &inner, cursor.snapshot, page).await
         };
-        Ok(Snapshot::read(&self.0, caller, work, None, fields).await?)
+        Ok(work.unless_overdue(work.run(page)).await??)
     }
 }
 
@@ -58,12 +70,11 @@ impl Core {
         let search = Search {
             after: cursor.map(|cursor| cursor.after),
             count: request.count,
-            facets: request.facets,
             by_trace: request.by_trace,
             ..plain_search(request.query.clone(), request.filter.clone(), request.order, request.limit)
         };
         let reply = async |snapshot: Arc<Snapshot>| {
-            let reply = snapshot.reply(&search, request.snippets).await?;
+            let reply = snapshot.reply(&search, request).await?;
             let last = reply.hits.last().filter(|_| reply.hits.len() == request.limit);
             let next_cursor = last.map(|(hit, _)| signer.sign(Cursor { snapshot: snapshot.sequence, after: hit.key }));
             Ok(SearchReply { next_cursor, ..reply })
@@ -73,23 +84,24 @@ impl Core {
 }
 
 impl Snapshot {
-    async fn reply(&self, search: &Search, snippets: bool) -> Outcome<SearchReply> {
+    async fn reply(&self, search: &Search, request: &SearchRequest) -> Outcome<SearchReply> {
         let plan = Plan::new(self, search.clone());
         let hits = async {
             let hits = plan.page().await?;
-            let wanted = snippets && !search.query.positive_phrases().is_empty();
+            let wanted = request.snippets && !search.query.positive_phrases().is_empty();
             let snippets =
                 if wanted { self.snippets(&search.query, &hits).await? } else { vec![Vec::new(); hits.len()] };
             Ok(hits.into_iter().map(|(_, hit)| hit).zip(snippets).collect())
         };
-        let tally =
-            async { if search.count || search.facets.is_some() { plan.tally().await.map(Some) } else { Ok(None) } };
-        let (hits, tally, unknown_fields) = futures::try_join!(hits, tally, self.unknown_fields(&search.query))?;
-        let (total, facets) = tally.unzip();
+        let is_counted = search.count || request.count_by != CountBy::default();
+        let counts = async {
+            if is_counted { self.totals(&plan, search, &request.count_by).await } else { Ok(Totals::default()) }
+        };
+        let (hits, counts, unknown_fields) = futures::try_join!(hits, counts, self.unknown_fields(&search.query))?;
         Ok(SearchReply {
             hits,
-            total: total.filter(|_| search.count),
-            facets: facets.filter(|_| search.facets.is_some()),
+            total: search.count.then_some(counts.total),
+            counts,
             next_cursor: None,
             unknown_fields,
             segments: self.segments().into(),

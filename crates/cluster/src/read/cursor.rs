@@ -63,7 +63,7 @@ mod tests {
             limit: 20,
             count: false,
             snippets: true,
-            facets: None,
+            count_by: Default::default(),
             by_trace: false,
             cursor: None,
         };

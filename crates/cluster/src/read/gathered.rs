@@ -1,7 +1,7 @@
 //! Adds up the results of many sources, within the node's memory for searches.
 //!
 //! A step's reservation ends with the step, and its results live on. Usually they are one page of short hits. But names
-//! can be megabytes long, and counts by trace or by name grow with the data.
+//! can be megabytes long, and a page of counts by trace or by name is too.
 
 use std::{collections::HashSet, sync::Arc};
 
@@ -14,15 +14,12 @@ use super::{
     best::Best,
     searcher::{Operation, Told},
 };
-use crate::{
-    Error,
-    fault::{Fault, Outcome},
-};
+use crate::{Error, fault::Outcome};
 
 /// What a request's place at the door, and its reservation for each hit of its page, cover.
 const COVERED: (usize, usize) = (1 << 20, 1 << 10);
-/// An entry of a map or a set, apart from its text.
-const ENTRY: usize = 40;
+/// A later page of traces lists more hits than its request reserved.
+const COVERED_HITS: usize = 30_000;
 
 /// Memory for results that are larger than usual.
 pub struct Room<'a> {
@@ -41,9 +38,11 @@ impl<'a> Room<'a> {
     pub fn cover(&mut self, bytes: usize) -> Outcome<()> {
         let (needed, held) = (bytes.saturating_sub(self.covered), self.permit.as_ref().map_or(0, Permit::bytes));
         if needed > self.most {
-            return Err(Fault::unavailable(
-                "the results take more memory than --memory-limit allows a search; narrow it, or ask for fewer hits",
-            ));
+            let cause = format!(
+                "the results take over {} MiB, which is the most that --memory-limit allows a search; narrow it, or ask for fewer hits",
+                self.most >> 20
+            );
+            return Err(Error::Invalid(cause).into());
         }
         if needed <= held {
             return Ok(());
@@ -73,7 +72,7 @@ impl<'a> Gathered<'a> {
     pub fn new(engine: &Engine, work: &'a Work, operation: &Operation, places: usize) -> Self {
         let search = if let Operation::Search(search) = operation { Some(search) } else { None };
         // A hit has up to three snippets.
-        let room = Room::new(engine, work, search.map_or(3 * places, |search| search.limit));
+        let room = Room::new(engine, work, search.map_or(3 * places, |search| search.limit).min(COVERED_HITS));
         Self { told: Told::default(), best: search.map(Best::new), room, measured: 0, added: 0 }
     }
 
@@ -92,7 +91,7 @@ impl<'a> Gathered<'a> {
     }
 
     pub fn finish(self) -> Told {
-        Told { hits: self.best.map(Best::into_all).unwrap_or_default(), ..self.told }
+        Told { hits: self.best.map(Best::into_hits).unwrap_or_default(), ..self.told }
     }
 }
 
@@ -108,21 +107,22 @@ fn origins_memory(spans: &[Span]) -> usize {
 }
 
 fn memory(told: &Told) -> usize {
-    let names = told.facets.name.keys().chain(told.facets.service.keys()).chain(&told.fields);
     let snippets = told.snippets.iter().flat_map(|(_, places)| places).flatten();
     hits_memory(&told.hits)
         + origins_memory(&told.spans)
-        + ENTRY * (told.traces.len() + told.facets.time.len())
-        + names.map(|name| 2 * ENTRY + name.len()).sum::<usize>()
-        + snippets.map(|snippet| 2 * ENTRY + snippet.field.len() + snippet.text.len()).sum::<usize>()
+        + told.facets.memory()
+        + told.fields.memory()
+        + snippets.map(|snippet| size_of_val(snippet) + snippet.field.len() + snippet.text.len()).sum::<usize>()
 }
 
 #[cfg(test)]
 mod tests {
     use tidewrack_engine::{Class, Limits, Store};
+    use tidewrack_index::Snippet;
     use tidewrack_spans::otlp::Origin;
 
     use super::*;
+    use crate::fault::Fault;
 
     fn engine() -> Engine {
         let limits = Limits { memory: 1 << 30, cores: 1, disk_cache: None, memory_cache: None, inline: true, seed: 0 };
@@ -147,16 +147,18 @@ mod tests {
     async fn results_are_refused_once_they_outgrow_the_memory_for_searches() {
         let engine = engine();
         let work = engine.work(1, Class::Search);
-        let gather = |distinct: usize| {
-            let mut gathered = Gathered::new(&engine, &work, &Operation::Fields, 0);
-            let field = |source: usize| format!("{}{}", source % distinct, "x".repeat(1 << 20));
-            (0..200).try_for_each(|source| gathered.add(Told { fields: [field(source)].into(), ..Told::default() }))?;
+        let gather = |megabytes: u32| {
+            let mut gathered = Gathered::new(&engine, &work, &Operation::Spans, 0);
+            let snippets =
+                |source| vec![(source, vec![vec![Snippet { field: "x".repeat(1 << 20), text: String::new() }]])];
+            (0..megabytes)
+                .try_for_each(|source| gathered.add(Told { snippets: snippets(source), ..Told::default() }))?;
             Outcome::Ok(gathered)
         };
-        assert!(gather(200).is_err());
+        assert!(matches!(gather(200), Err(Fault::Final(Error::Invalid(cause))) if cause.contains("--memory-limit")));
         let first = gather(40).unwrap();
         assert!(matches!(gather(40), Err(Fault::Final(Error::Overloaded(_)))), "the first holds its memory");
-        assert_eq!(first.finish().fields.len(), 40);
+        assert_eq!(first.finish().snippets.len(), 40);
         assert!(gather(40).is_ok());
     }
 }

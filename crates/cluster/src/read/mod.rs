@@ -13,6 +13,7 @@ mod route;
 mod scatter;
 mod searcher;
 mod snapshot;
+mod totals;
 mod trace;
 mod warm;
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
-use tidewrack_index::{Facets, Hit, Order, Search, Segment, directory::can_prune};
+use tidewrack_index::{Breakdown, Facets, Hit, Order, Search, Segment, directory::can_prune};
 use tidewrack_spans::{SpanKey, Status};
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -57,9 +57,25 @@ impl<'a> Plan<'a> {
         Self { snapshot, search, extents, segments, candidates: OnceCell::new() }
     }
 
-    /// The page of hits, each with its source. It stops as soon as no unread segment can enter the page.
+    /// The page of hits, each with its source.
     pub async fn page(&self) -> Outcome<Vec<(u32, Hit)>> {
-        let search = Search { count: false, facets: None, ..self.search.clone() };
+        let mut search = Search { count: false, facets: None, ..self.search.clone() };
+        let (order, limit) = (search.order, search.limit);
+        let Some(after) = search.after.take_if(|_| search.by_trace) else { return self.first_hits(search).await };
+        // A trace's first match decides its page, so a later page is found by listing those before it again.
+        search.limit = limit.saturating_mul(8);
+        loop {
+            let hits = self.first_hits(search.clone()).await?;
+            let passed = hits.partition_point(|(_, hit)| order.compare(&hit.key, &after).is_le());
+            if hits.len() < search.limit || passed + limit <= hits.len() {
+                return Ok(hits.into_iter().skip(passed).take(limit).collect());
+            }
+            search.limit = if passed < hits.len() { passed + limit } else { 2 * search.limit };
+        }
+    }
+
+    /// It stops as soon as no unread segment can hold one of them.
+    async fn first_hits(&self, search: Search) -> Outcome<Vec<(u32, Hit)>> {
         let mut best = Best::new(&search);
         if search.limit == 0 {
             return Ok(Vec::new());
@@ -112,7 +128,7 @@ impl<'a> Plan<'a> {
         let weights: usize = unread.iter().map(|&segment| weight(self.segment(segment).text_bytes)).sum();
         let mut wait = dense && weights > 2 * WAVE && probed_spans >= PROBE.1;
         let (mut searched, missing_before) = (0, best.missing());
-        let mut room = Room::new(&self.snapshot.core.engine, &self.snapshot.work, search.limit);
+        let mut room = Room::new(&self.snapshot.core.engine, &self.snapshot.work, self.search.limit);
         loop {
             while wait && any_may_enter(&best, &awaited) {
                 land(running.try_next().await?, &mut best, &mut awaited);
@@ -124,7 +140,7 @@ impl<'a> Plan<'a> {
             let next = unread.iter().copied().filter(|&segment| may_enter(&best, segment));
             let (next, taken) = take_wave(next.map(|segment| (segment, self.segment(segment).text_bytes)), size);
             if next.is_empty() && !any_may_enter(&best, &awaited) {
-                return Ok(best.into_page());
+                return Ok(best.into_hits());
             }
             searched += taken;
             awaited.extend(&next);
@@ -199,10 +215,9 @@ impl<'a> Plan<'a> {
         (probe, spans)
     }
 
-    /// The number of matching spans or traces, and the facets. Every candidate is read.
-    pub async fn tally(&self) -> Outcome<(u64, Facets)> {
-        let by_trace = self.search.by_trace && self.search.count;
-        let search = Search { limit: 0, after: None, count: true, by_trace, ..self.search.clone() };
+    /// The number of matching spans, and their facets. Every candidate is read.
+    pub async fn tally(&self, facets: Option<Breakdown>) -> Outcome<(u64, Facets)> {
+        let search = Search { limit: 0, after: None, count: true, by_trace: false, facets, ..self.search.clone() };
         let count = async |sources: &[u32]| self.snapshot.scatter(Operation::Search(search.clone()), sources).await;
         let segments = async {
             let candidates = self.candidates().await?;
@@ -211,7 +226,7 @@ impl<'a> Plan<'a> {
         };
         let (mut told, more) = futures::try_join!(count(&self.extents), segments)?;
         told.add(more);
-        Ok((if by_trace { told.traces.len() as u64 } else { told.total }, told.facets))
+        Ok((told.total, told.facets))
     }
 
     async fn candidates(&self) -> Outcome<&Vec<bool>> {

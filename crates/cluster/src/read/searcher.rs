@@ -1,7 +1,7 @@
 //! Searches the extents and segments that a coordinator names, as of the snapshot that it describes.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::HashMap,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Past, Stats, Work};
-use tidewrack_index::{self as index, Facets, Hit, Mark, Place, Search, Segment, Snippet, Source, Visible};
+use tidewrack_index::{self as index, Counts, Facets, Hit, Mark, Place, Search, Segment, Snippet, Source, Visible};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
     TraceId,
@@ -30,11 +30,16 @@ use crate::{
 const SOURCES_AT_ONCE: usize = 512;
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "all targets share one")]
 pub enum Operation {
     Search(Search),
     Snippets(Query),
     Spans,
-    Fields,
+    /// The names from `first` on, as far as `room` bytes allow.
+    Fields {
+        first: String,
+        room: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,10 +88,9 @@ impl Ask {
     /// Whether its reply can be large.
     fn is_bulky(&self) -> bool {
         match &self.question.operation {
-            Operation::Search(search) => search.limit > 1_000,
+            Operation::Search(search) => search.limit > 1_000 || search.facets.is_some(),
             Operation::Snippets(_) => places(&self.targets) > 300,
-            Operation::Spans => true,
-            Operation::Fields => false,
+            Operation::Spans | Operation::Fields { .. } => true,
         }
     }
 
@@ -114,15 +118,13 @@ impl Ask {
 pub struct Told {
     pub hits: Vec<(u32, Hit)>,
     pub total: u64,
-    /// For a count by trace, in place of hits.
-    pub traces: BTreeSet<TraceId>,
     pub facets: Facets,
     /// For each target, the snippets of each of its places.
     pub snippets: Vec<(u32, Vec<Vec<Snippet>>)>,
     /// These travel as the payload.
     #[serde(skip)]
     pub spans: Vec<Span>,
-    pub fields: BTreeSet<String>,
+    pub fields: Counts<String>,
     /// What other nodes spent on them.
     pub remote: Stats,
 }
@@ -131,11 +133,10 @@ impl Told {
     pub fn add(&mut self, other: Self) {
         self.hits.extend(other.hits);
         self.total += other.total;
-        self.traces.extend(other.traces);
         self.facets.add(other.facets);
         self.snippets.extend(other.snippets);
         self.spans.extend(other.spans);
-        self.fields.extend(other.fields);
+        self.fields.add(other.fields);
         self.remote.add(other.remote);
     }
 }
@@ -238,18 +239,16 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
     match &question.operation {
         Operation::Search(search) => {
             let found = source.search(io, search, &visible()).await?;
-            if search.by_trace && search.count {
-                told.traces = found.hits.iter().map(|hit| hit.key.trace).collect();
-            } else {
-                told.hits = found.hits.into_iter().map(|hit| (target.tag, hit)).collect();
-            }
+            told.hits = found.hits.into_iter().map(|hit| (target.tag, hit)).collect();
             (told.total, told.facets) = (found.total, found.facets);
         }
         Operation::Snippets(query) => {
             told.snippets.push((target.tag, source.snippets(io, query, &target.places).await?))
         }
         Operation::Spans => told.spans = source.spans(io, &target.places).await?,
-        Operation::Fields => told.fields.extend(source.fields(io, &visible(), question.retain_from).await?),
+        Operation::Fields { first, room } => {
+            told.fields = source.fields(io, &visible(), question.retain_from, first, *room).await?
+        }
     }
     Ok(told)
 }

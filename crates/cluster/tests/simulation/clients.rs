@@ -226,7 +226,7 @@ impl Pager<'_> {
             limit: question.limit,
             count: question.count,
             snippets: question.snippets,
-            facets: None,
+            count_by: Default::default(),
             by_trace: question.by_trace,
             cursor: self.cursor.clone(),
         };

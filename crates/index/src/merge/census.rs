@@ -28,6 +28,14 @@ pub(super) struct Kept {
     pub origins: Vec<bool>,
     /// The positions that they use, or `None` for all.
     pub positions: Option<Vec<Range<u32>>>,
+    /// Whether they use each field, or `None` if they use all.
+    fields: Option<Vec<bool>>,
+}
+
+impl Kept {
+    pub fn uses_field(&self, field: u32) -> bool {
+        self.fields.as_ref().is_none_or(|fields| fields.get(field as usize) == Some(&true))
+    }
 }
 
 impl Census {
@@ -45,10 +53,10 @@ impl Census {
             for (kept, (origins, spans)) in
                 census.inputs.iter_mut().zip(feeds).filter(|(kept, _)| kept.spans.contains(&false))
             {
-                let mut ranges = Vec::new();
-                add_positions(RecipeFeed::new(origins), &kept.origins, &mut ranges).await?;
-                add_positions(RecipeFeed::new(spans), &kept.spans, &mut ranges).await?;
-                kept.positions = Some(ranges);
+                let (mut ranges, mut fields) = (Vec::new(), Vec::new());
+                add_positions(RecipeFeed::new(origins), &kept.origins, &mut ranges, &mut fields).await?;
+                add_positions(RecipeFeed::new(spans), &kept.spans, &mut ranges, &mut fields).await?;
+                (kept.positions, kept.fields) = (Some(ranges), Some(fields));
             }
         }
         Ok(census)
@@ -56,7 +64,7 @@ impl Census {
 
     async fn count<I: Io>(&mut self, mut feed: Feed<'_, I>, keeper: &Keeper) -> Result<()> {
         let (spans, origins) = (feed.reader.segment.spans as usize, feed.reader.footer.origins as usize);
-        let mut kept = Kept { spans: vec![false; spans], origins: vec![false; origins], positions: None };
+        let mut kept = Kept { spans: vec![false; spans], origins: vec![false; origins], positions: None, fields: None };
         let mut pace = Pace::default();
         while let Some((_, bytes)) = feed.next().await? {
             let block = RowBlock::read(bytes)?;
@@ -78,15 +86,26 @@ impl Census {
     }
 }
 
-/// Adds the positions that the kept recipes use.
-async fn add_positions<I: Io>(mut feed: RecipeFeed<'_, I>, kept: &[bool], ranges: &mut Vec<Range<u32>>) -> Result<()> {
+/// Adds the positions and fields that the kept recipes use.
+async fn add_positions<I: Io>(
+    mut feed: RecipeFeed<'_, I>,
+    kept: &[bool],
+    ranges: &mut Vec<Range<u32>>,
+    fields: &mut Vec<bool>,
+) -> Result<()> {
     // A trace's recipes repeat each other, so each batch shrinks to little before it joins the rest.
     const BATCH: usize = 1 << 15;
     let (mut batch, mut joined) = (Vec::new(), ranges.len());
-    for &is_kept in kept {
-        let runs = feed.next().await?;
+    let (mut recipe, most_fields) = (0, feed.segment().layout.names_len);
+    while let Some(&is_kept) = kept.get(recipe) {
+        let (runs, is_last) = feed.next().await?;
+        recipe += usize::from(is_last);
         if is_kept {
             batch.extend(runs.iter().map(Run::extent));
+            for field in runs.iter().filter(|run| run.field < most_fields).map(|run| run.field as usize) {
+                fields.resize(fields.len().max(field + 1), false);
+                fields[field] = true;
+            }
         }
         if batch.len() >= BATCH {
             coalesce(&mut batch, 0);

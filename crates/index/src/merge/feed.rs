@@ -11,7 +11,7 @@ use crate::budget::Pace;
 use crate::codec::{Cursor, corrupt, decompress};
 use crate::recipe::{Run, read_recipe};
 use crate::segment::{SegmentReader, Table};
-use crate::{Io, Result, Reuse};
+use crate::{Io, Result, Reuse, Segment};
 
 type Read<'a> = MaybeDone<BoxFuture<'a, Result<Vec<Bytes>>>>;
 
@@ -38,15 +38,21 @@ pub(super) struct Inputs<'a, I: Io> {
 impl<I: Io> Inputs<'_, I> {
     /// Starts reading one table of every input, so that they all share the first round.
     pub async fn feeds(&self, table: Table) -> Result<Vec<Feed<'_, I>>> {
-        let (size, alone) = ((self.read_ahead / self.readers.len().max(1)) as u64, self.read_ahead as u64 / 2);
         let mut feeds = Vec::with_capacity(self.readers.len());
-        for reader in &self.readers {
-            let mut feed = Feed { reader, table, size, alone, ready: VecDeque::new(), next: 0, ahead: None };
-            feed.ask(0)?;
-            feed.nudge().await;
-            feeds.push(feed);
+        for input in 0..self.readers.len() {
+            feeds.push(self.feed(input, table).await?);
         }
         Ok(feeds)
+    }
+
+    /// Starts reading one table of one input.
+    pub async fn feed(&self, input: usize, table: Table) -> Result<Feed<'_, I>> {
+        let (size, alone) = ((self.read_ahead / self.readers.len()) as u64, self.read_ahead as u64 / 2);
+        let reader = &self.readers[input];
+        let mut feed = Feed { reader, table, size, alone, ready: VecDeque::new(), next: 0, ahead: None };
+        feed.ask(0)?;
+        feed.nudge().await;
+        Ok(feed)
     }
 }
 
@@ -105,26 +111,42 @@ pub(super) struct RecipeFeed<'a, I: Io> {
     feed: Feed<'a, I>,
     raw: Vec<u8>,
     used: usize,
+    /// Whether the block's recipe has more parts.
+    goes_on: bool,
     runs: Vec<Run>,
     pace: Pace,
 }
 
 impl<'a, I: Io> RecipeFeed<'a, I> {
     pub fn new(feed: Feed<'a, I>) -> Self {
-        RecipeFeed { feed: feed.in_turn(), raw: Vec::new(), used: 0, runs: Vec::new(), pace: Pace::default() }
+        RecipeFeed {
+            feed: feed.in_turn(),
+            raw: Vec::new(),
+            used: 0,
+            goes_on: false,
+            runs: Vec::new(),
+            pace: Pace::default(),
+        }
     }
 
-    pub async fn next(&mut self) -> Result<&[Run]> {
+    pub fn segment(&self) -> &'a Segment {
+        self.feed.reader.segment
+    }
+
+    /// The next part of a recipe, and whether it is the last.
+    pub async fn next(&mut self) -> Result<(&[Run], bool)> {
         if self.used == self.raw.len() {
             let (block, frame) = self.feed.next().await?.ok_or_else(|| corrupt("a recipe is missing"))?;
             self.raw.clear();
             self.used = 0;
-            decompress(&frame, self.feed.reader.footer.index(self.feed.table).raw_len(block)?, &mut self.raw)?;
+            let index = self.feed.reader.footer.index(self.feed.table);
+            self.goes_on = block + 1 < index.blocks() && index.key(block + 1) == index.key(block);
+            decompress(&frame, index.raw_len(block)?, &mut self.raw)?;
             self.pace.spent(5 * self.raw.len()).await;
         }
         let mut rest = Cursor(&self.raw[self.used..]);
         read_recipe(rest.bytes()?, &mut self.runs)?;
         self.used = self.raw.len() - rest.0.len();
-        Ok(&self.runs)
+        Ok((&self.runs, !self.goes_on))
     }
 }

@@ -11,6 +11,7 @@
 
 mod census;
 mod feed;
+mod fields;
 mod pairs;
 mod remap;
 mod tables;
@@ -86,11 +87,11 @@ impl Shares {
         let tables_pass = HolderWriter::MEMORY + 3 * sum(|input| input.layout.resident_len) / 2;
         let fixed = Tables::memory(sum(|input| input.object.len) as u64)
             + 4 * largest_block
+            + fields::memory(inputs)
             + text_pass.max(tables_pass)
             + remap::PIECE_MEMORY * pieces
             + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * sum(|input| input.spans.into());
-        let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()))
-            + sum(|input| 3 * u64::from(input.layout.names_len) + u64::from(input.layout.fields_len));
+        let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()));
 
         let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
         // With less than two bytes a token the filter is both slow and coarse, and a smaller merge is the better choice.
@@ -154,6 +155,6 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     let rows = census.fingerprints.len() as u32;
     Fingerprint::write_all(census.fingerprints, &mut writer).await?;
     let (fields, origins) = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
-    written.segments.push(writer.finish(&fields, origins).await?.write_filter().await?);
+    written.segments.push(writer.finish(fields, origins).await?.write_filter().await?);
     Ok(written)
 }

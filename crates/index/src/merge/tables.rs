@@ -9,13 +9,13 @@ use tidewrack_spans::SpanKey;
 
 use super::census::Kept;
 use super::feed::{Feed, Inputs, RecipeFeed};
+use super::fields::FieldMap;
 use super::remap::Remap;
 use crate::codec::corrupt;
 use crate::keep::Keeper;
-use crate::names::{NameList, Names};
 use crate::recipe::{Run, SKELETON, write_recipe};
 use crate::row::Row;
-use crate::segment::{HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentReader, SegmentWriter, Table};
+use crate::segment::{FieldWriter, HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentWriter, Table};
 use crate::{Io, Output, Result};
 
 const NONE: u32 = u32::MAX;
@@ -23,8 +23,8 @@ const NONE: u32 = u32::MAX;
 /// How one input's numbers change.
 struct Input<'a> {
     remap: &'a Remap,
-    field_names: NameList,
-    fields: Vec<u32>,
+    /// Its place among the inputs.
+    number: usize,
     /// By the input's number; [`NONE`] if it is dropped.
     origins: Vec<u32>,
     recipes: Vec<u32>,
@@ -32,18 +32,10 @@ struct Input<'a> {
 
 impl Input<'_> {
     /// Replaces `moved` with a recipe in the output's positions and fields.
-    fn move_recipe(&mut self, runs: &[Run], fields: &mut Names, moved: &mut Vec<Run>) -> Result<()> {
+    fn move_recipe(&self, runs: &[Run], fields: &FieldMap, moved: &mut Vec<Run>) -> Result<()> {
         moved.clear();
         for run in runs {
-            let field = match self.fields.get_mut(run.field as usize) {
-                Some(new) if *new == NONE => {
-                    *new = fields.id(self.field_names.get(run.field));
-                    *new
-                }
-                Some(new) => *new,
-                None if run.field == SKELETON => SKELETON,
-                None => return Err(corrupt("a run has an unknown field")),
-            };
+            let field = if run.field == SKELETON { SKELETON } else { fields.renumber(self.number, run.field)? };
             self.remap.move_run(Run { field, ..*run }, moved)?;
         }
         Ok(())
@@ -58,43 +50,46 @@ pub(super) async fn write<I: Io>(
     rows: u32,
     keeper: &Keeper,
     writer: &mut SegmentWriter<'_, impl Output>,
-) -> Result<(NameList, u32)> {
+) -> Result<(FieldWriter, u32)> {
     let origin_feeds = opened.feeds(Table::Origins).await?;
     let row_feeds = opened.feeds(Table::Rows).await?;
-    let names =
-        futures::future::try_join_all(opened.readers.iter().map(SegmentReader::field_names).collect::<Vec<_>>())
-            .await?;
+    let fields = FieldMap::new(opened, &kept).await?;
     let (mut inputs, mut recipes) = (Vec::new(), 0..);
-    for ((kept, remap), field_names) in kept.iter().zip(remaps).zip(names) {
+    for (number, (kept, remap)) in kept.iter().zip(remaps).enumerate() {
         let recipes =
             kept.spans.iter().map(|&is_kept| if is_kept { recipes.next().unwrap_or(NONE) } else { NONE }).collect();
-        let fields = vec![NONE; field_names.len() as usize];
-        inputs.push(Input { remap, field_names, fields, origins: Vec::new(), recipes });
+        inputs.push(Input { remap, number, origins: Vec::new(), recipes });
     }
-    let (mut fields, mut holders, mut moved) = (Names::default(), HolderWriter::default(), Vec::new());
+    let (mut holders, mut moved) = (HolderWriter::default(), Vec::new());
 
     // Equal origins have equal recipes by now, since their pieces were merged.
-    let (mut origins, mut known) = (RecipeWriter::new(Table::Origins), HashMap::default());
+    let (mut origins, mut known, mut count) = (RecipeWriter::new(Table::Origins), HashMap::default(), 0);
     for ((feed, input), kept) in origin_feeds.into_iter().zip(&mut inputs).zip(&kept) {
-        let mut feed = RecipeFeed::new(feed);
-        for &is_kept in &kept.origins {
-            let (runs, mut number) = (feed.next().await?, NONE);
+        let (mut feed, mut is_first) = (RecipeFeed::new(feed), true);
+        while let Some(&is_kept) = kept.origins.get(input.origins.len()) {
+            let ((runs, is_last), mut number) = (feed.next().await?, NONE);
             if is_kept {
-                input.move_recipe(runs, &mut fields, &mut moved)?;
-                let (mut recipe, next) = (Vec::new(), known.len() as u32);
-                write_recipe(&moved, &mut recipe);
-                number = *known.entry(recipe).or_insert(next);
-                if number == next {
-                    origins.push(&mut writer.tables, &moved);
+                input.move_recipe(runs, &fields, &mut moved)?;
+                number = count;
+                if is_first && is_last {
+                    let mut recipe = Vec::new();
+                    write_recipe(&moved, &mut recipe);
+                    number = *known.entry(*blake3::hash(&recipe).as_bytes()).or_insert(count);
+                }
+                if number == count {
+                    origins.push(&mut writer.tables, &moved, is_last);
                     holders.add(rows + number, &moved).await;
+                    count += u32::from(is_last);
                 }
             }
-            input.origins.push(number);
-            writer.spent(200).await?;
+            input.origins.extend(is_last.then_some(number));
+            is_first = is_last;
+            writer.spent(400 + 30 * moved.len()).await?;
         }
     }
     origins.flush(&mut writer.tables);
-    let origins = std::mem::take(&mut known).len() as u32;
+    drop(known);
+    let origins = count;
 
     let mut row_writer = RowWriter::default();
     let row_of_recipe = merge_rows(row_feeds, &inputs, rows, keeper, &mut row_writer, writer).await?;
@@ -105,18 +100,23 @@ pub(super) async fn write<I: Io>(
     for (feed, input) in recipe_feeds.into_iter().zip(&mut inputs) {
         let mut feed = RecipeFeed::new(feed);
         for recipe in std::mem::take(&mut input.recipes) {
-            let runs = feed.next().await?;
-            if let Some(&row) = row_of_recipe.get(recipe as usize) {
-                input.move_recipe(runs, &mut fields, &mut moved)?;
-                recipes.push(&mut writer.tables, &moved);
-                holders.add(row, &moved).await;
-                writer.spent(30 * moved.len()).await?;
+            loop {
+                let (runs, is_last) = feed.next().await?;
+                if let Some(&row) = row_of_recipe.get(recipe as usize) {
+                    input.move_recipe(runs, &fields, &mut moved)?;
+                    recipes.push(&mut writer.tables, &moved, is_last);
+                    holders.add(row, &moved).await;
+                    writer.spent(30 * moved.len()).await?;
+                }
+                if is_last {
+                    break;
+                }
             }
         }
     }
     recipes.flush(&mut writer.tables);
     holders.finish(writer, &origin_rows).await?;
-    Ok((fields.list, origins))
+    Ok((fields.write(opened, writer).await?, origins))
 }
 
 /// One input's rows.

@@ -13,11 +13,12 @@ use crate::budget::{self, Pace};
 use crate::directory::{Directory, Keys};
 use crate::keep::{Keeper, Renumbering};
 use crate::merge::filter_detail;
-use crate::names::NameList;
 use crate::prefetch::prefetch;
-use crate::recipe::{Owner, Run, SKELETON};
+use crate::recipe::{Owner, Run, SKELETON, parts_of};
 use crate::row::Row;
-use crate::segment::{Fingerprint, HolderWriter, RecipeWriter, RowWriter, SegmentWriter, Table, Tables, TermWriter};
+use crate::segment::{
+    FieldWriter, Fingerprint, HolderWriter, RecipeWriter, RowWriter, SegmentWriter, Table, Tables, TermWriter,
+};
 use crate::tail::TermIds;
 use crate::term::{CONTEXT, Term};
 use crate::{Keep, Output, Result, Segment, Tail, Written};
@@ -188,9 +189,12 @@ impl<'a> Sealer<'a> {
         self.write_recipes(Table::Recipes, numbered.collect(), &mut holders, &mut writer).await?;
         holders.finish(&mut writer, &origin_rows).await?;
 
-        let mut fields = NameList::default();
-        self.fields.old.iter().for_each(|&field| fields.push(self.tail.fields.get(field)));
-        let mut finished = writer.finish(&fields, origins.len() as u32).await?;
+        let mut fields = FieldWriter::default();
+        for &field in &self.fields.old {
+            fields.push(&mut writer, self.tail.fields.get(field));
+            writer.spent(0).await?;
+        }
+        let mut finished = writer.finish(fields, origins.len() as u32).await?;
         finished.keys.limit(filter_detail(std::slice::from_ref(&finished.segment), keep));
         if finished.keys.has_runs() {
             self.add_runs(&mut finished.keys).await;
@@ -349,18 +353,20 @@ impl<'a> Sealer<'a> {
         let tail = self.tail;
         let (mut recipes, mut runs) = (RecipeWriter::new(table), Vec::new());
         for (owner, number) in owners {
-            runs.clear();
-            for run in tail.recipe(owner) {
-                let field = if run.field == SKELETON { SKELETON } else { self.fields.number(run.field) };
-                let pieces = self.pieces_of(run);
-                for piece in pieces.clone() {
-                    let (start, len) = (self.starts[piece], tail.stream.pieces[piece].len);
-                    Run { start, len, field, opens: run.opens && piece == pieces.start }.push_to(&mut runs);
+            for (part, is_last) in parts_of(tail.recipe(owner)) {
+                runs.clear();
+                for run in part {
+                    let field = if run.field == SKELETON { SKELETON } else { self.fields.number(run.field) };
+                    let pieces = self.pieces_of(run);
+                    for piece in pieces.clone() {
+                        let (start, len) = (self.starts[piece], tail.stream.pieces[piece].len);
+                        Run { start, len, field, opens: run.opens && piece == pieces.start }.push_to(&mut runs);
+                    }
                 }
+                recipes.push(&mut writer.tables, &runs, is_last);
+                holders.add(number, &runs).await;
+                writer.spent(150 * part.len()).await?;
             }
-            recipes.push(&mut writer.tables, &runs);
-            holders.add(number, &runs).await;
-            writer.spent(60 * tail.recipe(owner).len()).await?;
         }
         recipes.flush(&mut writer.tables);
         Ok(())

@@ -158,7 +158,7 @@ fn slice_within<'a, T>(items: &'a [T], range: &Range<u32>, position: impl Fn(&T)
 impl PhrasePlan {
     #[inline]
     fn allows(&self, field: u32) -> bool {
-        self.fields.as_ref().is_none_or(|fields| fields.get(field as usize) == Some(&true))
+        self.fields.as_ref().is_none_or(|fields| fields.binary_search(&field).is_ok())
     }
 
     /// The anchors at which the whole phrase lies in a run and its context.

@@ -1,114 +1,28 @@
-//! Reads back what a search found: snippets, whole spans and field names.
+//! Reads back the spans that a search found, byte for byte.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewrack_spans::otlp::{Origin, Span};
-use tidewrack_spans::query::{Phrase, Query};
-use tidewrack_spans::text::{Tokenizer, snippet};
 
-use super::reach::admitted_owners;
-use super::{Gate, Pieces, Reader};
+use super::{Pieces, Reader};
 use crate::budget::{Claim, Pace};
-use crate::codec::{Cursor, MAX_RAW_BYTES, corrupt};
+use crate::codec::{MAX_RAW_BYTES, corrupt};
 use crate::form::Joiner;
-use crate::model::Witness;
-use crate::recipe::{Owner, Path, Run, SKELETON, SkeletonReader};
-use crate::term::{CONTEXT, coalesce};
-use crate::{Io, Place, Result, Snippet};
+use crate::recipe::{Owner, Run, SKELETON, SkeletonReader, values_of};
+use crate::term::coalesce;
+use crate::{Place, Result};
 
-/// The tokens that a snippet is given on each side of its match. They fill its 400 characters.
-pub(crate) const MARGIN: u32 = 40;
-/// The most runs that a margin reaches into.
-const MARGIN_RUNS: usize = 4;
-
-/// The text that one snippet is cut from.
-struct Excerpt {
-    field: u32,
-    parts: Vec<Range<u32>>,
-}
-
-pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Place]) -> Result<Vec<Vec<Snippet>>> {
-    let phrases = query.positive_phrases();
-    let (mut wanted, mut owners, mut likely) = (Vec::new(), Vec::new(), Vec::new());
-    for (index, place) in places.iter().enumerate() {
-        for witness in &place.witnesses {
-            let phrase = *phrases.get(witness.phrase as usize).ok_or_else(|| corrupt("a place is of another query"))?;
-            wanted.push((index, witness, phrase));
-            owners.push(if witness.in_origin { Owner::Origin(place.origin) } else { Owner::Span(place.recipe) });
-            let before = phrase.tokens.len() as u32 + MARGIN;
-            likely.push(witness.last.saturating_sub(before)..witness.last.saturating_add(MARGIN + 1));
-        }
-    }
-    coalesce(&mut likely, 0);
-
-    let read = async {
-        let fields = reader.fields().await?;
-        let mut excerpts: Vec<Option<Excerpt>> = wanted.iter().map(|_| None).collect();
-        let find = |index: usize, runs: &[Run]| {
-            let (_, witness, phrase) = wanted[index];
-            let allows = |field| phrase.fields.as_ref().is_none_or(|wanted| wanted.contains(fields.get(field)));
-            excerpts[index] = excerpt(reader, runs, witness, phrase, allows);
-            Ok(())
-        };
-        reader.visit_recipes(&owners, find).await?;
-        let mut ranges = excerpts.iter().flatten().flat_map(|excerpt| excerpt.parts.iter().cloned()).collect();
-        coalesce(&mut ranges, 0);
-        Ok((fields, excerpts, reader.pieces(&ranges).await?))
-    };
-    let ((), (fields, excerpts, pieces)) = futures::try_join!(reader.warm(&likely), read)?;
-
-    let mut snippets = vec![Vec::new(); places.len()];
-    let (mut tokenizer, mut decoded, mut pace) = (Tokenizer::new(), String::new(), Pace::default());
-    let mut claim = Claim::empty(reader.io());
-    for ((place, _, phrase), excerpt) in wanted.into_iter().zip(excerpts) {
-        let excerpt = excerpt.ok_or_else(|| corrupt("a match is not in its span"))?;
-        let shown = || excerpt.parts.iter().flat_map(|part| pieces.overlapping(part.clone()));
-        claim.cover(3 * shown().map(|piece| piece.text.len()).sum::<usize>())?;
-        decoded.clear();
-        for piece in shown() {
-            piece.form.decode(&piece.text, &mut tokenizer, &mut decoded)?;
-        }
-        let text = snippet(&decoded, &phrase.tokens).ok_or_else(|| corrupt("a match is not in its text"))?;
-        claim.grow(text.len() + fields.get(excerpt.field).len())?;
-        let snippet = Snippet { field: fields.get(excerpt.field).to_owned(), text };
-        if !snippets[place].contains(&snippet) {
-            snippets[place].push(snippet);
-        }
-        pace.spent(1000 + 8 * decoded.len()).await;
-    }
-    Ok(snippets)
-}
-
-/// The match that a witness saw, with margins if they come cheap.
-fn excerpt(
-    reader: &impl Reader,
-    runs: &[Run],
-    witness: &Witness,
-    phrase: &Phrase,
-    allows: impl Fn(u32) -> bool,
-) -> Option<Excerpt> {
-    let (last, before) = (witness.last, phrase.tokens.len().checked_sub(1)? as u32);
-    let holds = |run: &Run| (run.start..run.end()).contains(&last);
-    let run = match witness.run {
-        Some(run) => Some(run as usize).filter(|&run| runs.get(run).is_some_and(holds))?,
-        None => runs
-            .iter()
-            .position(|run| holds(run) && last - run.start + CONTEXT as u32 >= before && allows(run.field))?,
-    };
-    let extents = |path: Path| path.parts.into_iter().map(|part| part.start..part.end.max(part.start + 1)).collect();
-
-    let first = run + 1 - Path::around(runs, run, last, before, 0).parts.len();
-    // The text of a match that was settled on its text is in the cache, and a margin in other runs would cost a round.
-    let more = if witness.run.is_some() { 0 } else { MARGIN_RUNS };
-    let near = first.saturating_sub(more)..runs.len().min(run + 1 + more);
-    let mut parts: Vec<_> = extents(Path::around(&runs[near.clone()], run - near.start, last, before + MARGIN, MARGIN));
-    if parts.iter().any(|part| reader.is_bulky(part)) {
-        parts = extents(Path::around(runs, run, last, before, 0));
-    }
-    Some(Excerpt { field: runs[run].field, parts })
+/// What is known of an owner's recipe after one look.
+#[derive(Clone, Default)]
+struct Recipe {
+    /// Empty if it is long.
+    values: Vec<Run>,
+    skeleton: Vec<Run>,
+    /// Whether it has several parts. Most of its values are then likely to be in the skeleton, so their runs and their
+    /// text are left until that has said which are not.
+    is_long: bool,
 }
 
 pub(crate) async fn spans<R: Reader>(reader: &R, places: &[Place]) -> Result<Vec<Span>> {
@@ -118,101 +32,138 @@ pub(crate) async fn spans<R: Reader>(reader: &R, places: &[Place]) -> Result<Vec
     let spans = places.iter().map(|place| Owner::Span(place.recipe));
     let owners: Vec<Owner> = spans.chain(origins.iter().map(|&origin| Owner::Origin(origin))).collect();
 
-    let mut claim = Claim::empty(reader.io());
-    let mut recipes = vec![Vec::new(); owners.len()];
-    let keep = |index: usize, runs: &[Run]| {
-        claim.grow(2 * size_of_val(runs))?;
-        recipes[index] = runs.to_vec();
+    let mut claim = Claim::new(reader.io(), owners.len() * (size_of::<Recipe>() + size_of::<Span>()))?;
+    let mut recipes = vec![Recipe::default(); owners.len()];
+    let keep = |index: usize, first: usize, runs: &[Run]| {
+        let (values, skeleton) = runs.split_at(runs.partition_point(|run| run.field != SKELETON));
+        let recipe = &mut recipes[index];
+        recipe.is_long = first > 0;
+        let values = if recipe.is_long { &[] } else { values };
+        claim.grow(RUN_MEMORY * (values.len() + skeleton.len()))?;
+        recipe.values = values.to_vec();
+        recipe.skeleton.extend_from_slice(skeleton);
         Ok(())
     };
     reader.visit_recipes(&owners, keep).await?;
-    let mut ranges = recipes.iter().flatten().map(Run::extent).collect();
-    coalesce(&mut ranges, 0);
-    let pieces = reader.pieces(&ranges).await?;
+    let pieces =
+        text_of(reader, recipes.iter().flat_map(|recipe| [&recipe.values, &recipe.skeleton]).collect()).await?;
+    let mut assembler = Assembler { reader, pieces: &pieces, claim, pace: Pace::default() };
 
-    let mut pace = Pace::default();
     let mut by_number = BTreeMap::new();
-    for (origin, runs) in origins.into_iter().zip(&recipes[places.len()..]) {
-        let (mut resource, resource_len) = message(&pieces, runs, true, &mut claim, &mut pace).await?;
+    for (origin, recipe) in origins.into_iter().zip(&recipes[places.len()..]) {
+        let (mut resource, resource_len) = assembler.message(Owner::Origin(origin), recipe).await?;
         let scope = resource.split_off(resource_len.min(resource.len()));
-        pace.spent(500 + resource.len()).await;
+        assembler.pace.spent(500 + resource.len()).await;
         by_number.insert(origin, Arc::new(Origin::new(resource, scope).map_err(|_| corrupt("an origin is invalid"))?));
     }
     let mut spans = Vec::with_capacity(places.len());
-    for (place, runs) in places.iter().zip(&recipes) {
-        let (body, _) = message(&pieces, runs, false, &mut claim, &mut pace).await?;
-        pace.spent(500 + body.len() / 2).await;
+    for (place, recipe) in places.iter().zip(&recipes) {
+        let (body, _) = assembler.message(Owner::Span(place.recipe), recipe).await?;
+        assembler.pace.spent(500 + body.len() / 2).await;
         spans.push(Span::new(by_number[&place.origin].clone(), body).map_err(|_| corrupt("a span is invalid"))?);
     }
     Ok(spans)
 }
 
-/// An owner's message, and for an origin the length of its resource.
-async fn message<I: Io>(
-    pieces: &Pieces<'_, I>,
-    runs: &[Run],
-    is_origin: bool,
-    claim: &mut Claim<'_, I>,
-    pace: &mut Pace,
-) -> Result<(Bytes, usize)> {
-    let mut len = 0;
-    for piece in runs.iter().flat_map(|run| pieces.overlapping(run.extent())) {
-        len += piece.text.len() + 2;
-        if len > MAX_RAW_BYTES {
-            return Err(corrupt("a span is too long"));
-        }
-    }
-    // Escaping lifted strings again makes them longer, by how much we learn only then.
-    let mut claimed = len + len / 8;
-    claim.grow(claimed + size_of::<Span>())?;
-    let mut message = Vec::with_capacity(claimed);
+/// A run and its range of positions, each in a vector that doubles.
+const RUN_MEMORY: usize = 2 * (size_of::<Run>() + 8);
 
-    let (values, skeleton_runs) = runs.split_at(runs.iter().take_while(|run| run.field != SKELETON).count());
-    let mut skeleton = Vec::new();
-    skeleton_runs.iter().flat_map(|run| pieces.overlapping(run.extent())).for_each(|part| skeleton.extend(&*part.text));
-    let mut skeleton = Cursor(&skeleton);
-    let resource_len = if is_origin { skeleton.u32()? as usize } else { 0 };
-    let mut skeleton = SkeletonReader::new(skeleton.0)?;
-    let mut rest = values;
-    while let Some((_, after_first)) = rest.split_first() {
-        let value;
-        (value, rest) = rest.split_at(1 + after_first.iter().take_while(|run| !run.opens).count());
-        let Some(literal) = skeleton.before_next_value()? else { continue };
-        message.extend_from_slice(literal);
-        let mut joiner = Joiner::default();
-        for run in value {
-            for piece in pieces.overlapping(run.extent()) {
-                joiner.push(piece.form, &piece.text, &mut message)?;
-                pace.spent(20 + piece.text.len()).await;
-            }
-            claim.grow(message.capacity() - std::mem::replace(&mut claimed, message.capacity()))?;
-        }
-    }
-    message.extend_from_slice(skeleton.rest());
-    Ok((message.into(), resource_len))
+async fn text_of<'a, R: Reader>(reader: &'a R, runs: Vec<&Vec<Run>>) -> Result<Pieces<'a, R::Io>> {
+    let mut ranges = runs.into_iter().flatten().map(Run::extent).collect();
+    coalesce(&mut ranges, 0);
+    reader.pieces(&ranges).await
 }
 
-pub(crate) async fn fields<R: Reader>(reader: &R, gate: &Gate<'_>) -> Result<Vec<String>> {
-    const BATCH: u32 = 4096;
-    let names = reader.fields().await?;
-    // A segment lists only fields that its rows use.
-    let all_visible = reader.settled(gate).first().is_some_and(|rows| *rows == (0..reader.rows()));
-    let mut used = vec![all_visible; names.len() as usize];
-    for first in (0..reader.rows()).step_by(BATCH as usize) {
-        if !used.contains(&false) {
-            break;
-        }
-        let rows: Vec<u32> = (first..reader.rows().min(first.saturating_add(BATCH))).collect();
-        let owners = admitted_owners(reader, gate, &rows).await?;
-        let note = |_, runs: &[Run]| {
-            runs.iter().for_each(|run| used.get_mut(run.field as usize).into_iter().for_each(|used| *used = true));
+struct Assembler<'a, R: Reader> {
+    reader: &'a R,
+    /// Those of all the [`Recipe`]s.
+    pieces: &'a Pieces<'a, R::Io>,
+    claim: Claim<'a, R::Io>,
+    pace: Pace,
+}
+
+impl<R: Reader> Assembler<'_, R> {
+    /// An owner's message, and for an origin the length of its resource.
+    async fn message(&mut self, owner: Owner, recipe: &Recipe) -> Result<(Bytes, usize)> {
+        let parts = recipe.skeleton.iter().flat_map(|run| self.pieces.overlapping(run.extent()));
+        let parts: Vec<&[u8]> = parts.map(|part| &*part.text).collect();
+        let mut skeleton = SkeletonReader::new(&parts, matches!(owner, Owner::Origin(_))).await?;
+
+        let (mut stored, mut gaps, mut claim) = (Vec::new(), skeleton.clone(), Claim::empty(self.reader.io()));
+        let mut keep_stored = |_, _, runs: &[Run]| {
+            for value in values_of(runs) {
+                if gaps.next_gap()?.is_some() {
+                    claim.cover(RUN_MEMORY * (stored.len() + value.len()))?;
+                    stored.extend_from_slice(value);
+                }
+            }
             Ok(())
         };
-        reader.visit_recipes(&owners, note).await?;
-        crate::pause().await;
+        let mut later = None;
+        if recipe.is_long {
+            self.reader.visit_recipes(&[owner], keep_stored).await?;
+            later = Some(text_of(self.reader, vec![&stored]).await?);
+        } else {
+            keep_stored(0, 0, &recipe.values)?;
+        }
+        let pieces = later.as_ref().unwrap_or(self.pieces);
+
+        let mut len = skeleton.literal_len();
+        for piece in stored.iter().flat_map(|run| pieces.overlapping(run.extent())) {
+            // Escaping lifted strings again makes them longer, by how much we learn only then.
+            len += piece.text.len() + piece.text.len() / 8 + 2;
+            if len > MAX_RAW_BYTES {
+                return Err(corrupt("a span is too long"));
+            }
+            self.pace.spent(30).await;
+        }
+        self.claim.grow(len)?;
+        let mut message = Vec::with_capacity(len);
+        for value in values_of(&stored) {
+            let gap = loop {
+                self.pace.spent(5).await;
+                if let Some(gap) = skeleton.next_gap()? {
+                    break gap;
+                }
+            };
+            self.copy_literal(&mut skeleton, gap, &mut message).await?;
+            let mut joiner = Joiner::default();
+            for piece in value.iter().flat_map(|run| pieces.overlapping(run.extent())) {
+                self.make_room(&mut message, piece.text.len() + piece.text.len() / 8 + 2)?;
+                let capacity = message.capacity();
+                joiner.push(piece.form, &piece.text, &mut message)?;
+                self.claim.grow(message.capacity() - capacity)?;
+                self.pace.spent(50 + piece.text.len()).await;
+            }
+        }
+        let rest = skeleton.literal_len();
+        self.copy_literal(&mut skeleton, rest, &mut message).await?;
+        Ok((message.into(), skeleton.resource_len))
     }
-    let mut fields: Vec<String> =
-        names.iter().zip(used).filter(|(_, used)| *used).map(|(name, _)| name.into()).collect();
-    fields.sort_unstable();
-    Ok(fields)
+
+    async fn copy_literal(
+        &mut self,
+        skeleton: &mut SkeletonReader<'_>,
+        mut len: usize,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        while len > 0 {
+            let literal = skeleton.literal(len)?;
+            self.make_room(out, literal.len())?;
+            out.extend_from_slice(literal);
+            len -= literal.len();
+            self.pace.spent(10 + literal.len() / 2).await;
+        }
+        Ok(())
+    }
+
+    /// Grows a message by a quarter where doubling would take far more than the longest span needs.
+    fn make_room(&mut self, message: &mut Vec<u8>, more: usize) -> Result<()> {
+        if message.capacity() - message.len() < more {
+            let more = more.max(message.len() / 4);
+            self.claim.grow(message.len() + more - message.capacity())?;
+            message.reserve_exact(more);
+        }
+        Ok(())
+    }
 }

@@ -12,34 +12,42 @@
 mod bits;
 mod candidates;
 mod fetch;
+mod fields;
 mod findings;
 mod gate;
 mod plan;
 mod reach;
 mod reader;
 mod schedule;
+mod selection;
+mod snippets;
 mod verify;
 mod walk;
 
 use std::ops::Range;
 
 pub(crate) use self::candidates::Judge;
-pub(crate) use self::fetch::{MARGIN, fields, snippets, spans};
+pub(crate) use self::fetch::spans;
+pub(crate) use self::fields::fields;
 pub(crate) use self::findings::{Evidence, Findings};
 pub(crate) use self::gate::Gate;
 use self::plan::{Guards, Plan};
 pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader};
 use self::schedule::Schedule;
+use self::selection::Selections;
+pub(crate) use self::snippets::{MARGIN, snippets};
 use self::walk::Walk;
+use crate::budget::Claim;
 use crate::{Found, Order, Result, Search};
 
 /// With more unsure rows than this for each hit that is wanted, a passage's window must lie in boilerplate.
 const MOST_UNSURE: usize = 64;
 
 pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>) -> Result<Found> {
-    let mut guards = Guards::Cheap;
+    let (mut guards, mut claim) = (Guards::Cheap, Claim::empty(reader.io()));
+    let selections = Selections::new(reader, &search.query, &mut claim).await?;
     loop {
-        match follow(reader, search, gate, &Plan::new(reader, search, guards).await?).await? {
+        match follow(reader, search, gate, &Plan::new(reader, search, &selections, guards)).await? {
             Some(found) => return Ok(found),
             None => guards = Guards::Strong,
         }

@@ -4,10 +4,10 @@ use std::ops::{Range, RangeInclusive};
 
 use tidewrack_spans::query::{Phrase, Query};
 
+use super::selection::{Selection, Selections};
 use super::{List, Reader, schedule};
-use crate::names::NameList;
+use crate::Search;
 use crate::term::{CONTEXT, Term};
-use crate::{Result, Search};
 
 /// Phrases up to this long are looked up whole. Longer ones are mostly pasted passages, whose text is cheaper to
 /// read than their lists.
@@ -58,8 +58,8 @@ pub(super) struct PhrasePlan {
     pub after: u32,
     /// The lists within the window, shortest first, and then those of other tokens, shortest first.
     pub probes: Vec<Probe>,
-    /// By number, the fields that it may match in.
-    pub fields: Option<Vec<bool>>,
+    /// The fields that it may match in.
+    pub fields: Option<Selection>,
     /// Its index among the positive phrases, if snippets may need it.
     pub shown: Option<u32>,
 }
@@ -143,7 +143,7 @@ pub(super) struct Truth {
 
 struct Planner<'a, R> {
     reader: &'a R,
-    fields: &'a NameList,
+    fields: &'a Selections<'a>,
     shown: Vec<&'a Phrase>,
     leaves: Vec<Leaf>,
     guards: Guards,
@@ -151,13 +151,11 @@ struct Planner<'a, R> {
 }
 
 impl Plan {
-    pub async fn new(reader: &impl Reader, search: &Search, guards: Guards) -> Result<Plan> {
-        let fields = if names_fields(&search.query) { reader.fields().await? } else { Default::default() };
+    pub fn new(reader: &impl Reader, search: &Search, fields: &Selections, guards: Guards) -> Plan {
         let shown = if search.limit > 0 { search.query.positive_phrases() } else { Vec::new() };
-        let mut planner =
-            Planner { reader, fields: &fields, shown, leaves: Vec::new(), guards, is_weakly_guarded: false };
+        let mut planner = Planner { reader, fields, shown, leaves: Vec::new(), guards, is_weakly_guarded: false };
         let root = planner.node(&search.query);
-        Ok(Plan { root, leaves: planner.leaves, is_weakly_guarded: planner.is_weakly_guarded })
+        Plan { root, leaves: planner.leaves, is_weakly_guarded: planner.is_weakly_guarded }
     }
 
     pub fn phrases(&self) -> impl Iterator<Item = (usize, &PhrasePlan)> {
@@ -254,15 +252,6 @@ impl Node {
     }
 }
 
-fn names_fields(query: &Query) -> bool {
-    match query {
-        Query::Phrase(phrase) => phrase.fields.is_some(),
-        Query::HasField(_) => true,
-        Query::Not(inner) => names_fields(inner),
-        Query::And(parts) | Query::Or(parts) => parts.iter().any(names_fields),
-    }
-}
-
 impl<R: Reader> Planner<'_, R> {
     fn node(&mut self, query: &Query) -> Node {
         match query {
@@ -270,10 +259,7 @@ impl<R: Reader> Planner<'_, R> {
             Query::And(parts) => Node::And(parts.iter().map(|part| self.node(part)).collect()),
             Query::Or(parts) => Node::Or(parts.iter().map(|part| self.node(part)).collect()),
             Query::Phrase(phrase) => self.phrase(phrase).unwrap_or(Node::Never),
-            Query::HasField(name) => {
-                let field = self.fields.iter().position(|field| field == name);
-                field.map_or(Node::Never, |field| self.leaf(Leaf::Field(field as u32)))
-            }
+            Query::HasField(name) => self.fields.named(name).map_or(Node::Never, |field| self.leaf(Leaf::Field(field))),
         }
     }
 
@@ -284,9 +270,8 @@ impl<R: Reader> Planner<'_, R> {
 
     /// `None` if it cannot match.
     fn phrase(&mut self, phrase: &Phrase) -> Option<Node> {
-        let fields: Option<Vec<bool>> =
-            phrase.fields.as_ref().map(|wanted| self.fields.iter().map(|field| wanted.contains(field)).collect());
-        if fields.as_ref().is_some_and(|fields| !fields.contains(&true)) {
+        let fields = phrase.fields.as_ref().map(|wanted| self.fields.of(wanted));
+        if fields.as_ref().is_some_and(|fields| fields.is_empty()) {
             return None;
         }
         let list = |token: &String| self.reader.list(Term::of_token(token.as_bytes()));

@@ -33,7 +33,7 @@ pub(super) async fn reach<R: Reader>(
     let owners = admitted_owners(reader, gate, &rows.iter().cloned().flatten().collect::<Vec<_>>()).await?;
     let _claim = Claim::new(reader.io(), 2 * MAX_RUNS * size_of::<Range<u32>>())?;
     let (mut ranges, mut is_whole) = (Vec::new(), true);
-    let add = |_, runs: &[Run]| {
+    let add = |_, _, runs: &[Run]| {
         if is_whole && ranges.len() + runs.len() > MAX_RUNS {
             coalesce(&mut ranges, R::HOLE);
             is_whole = ranges.len() + runs.len() <= MAX_RUNS / 2;

@@ -10,7 +10,6 @@ use super::{Findings, Gate, Judge};
 use crate::budget::Claim;
 use crate::codec::corrupt;
 use crate::form::Form;
-use crate::names::NameList;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
 use crate::term::Term;
@@ -95,7 +94,13 @@ pub(crate) trait Reader: Sync {
     /// The length of the position stream.
     fn positions(&self) -> u32;
 
-    fn fields(&self) -> impl Future<Output = Result<Cow<'_, NameList>>> + Send;
+    /// Calls `each` with the number and name of these fields, and perhaps of others, in order. It returns about how many
+    /// nanoseconds it took.
+    fn visit_fields(
+        &self,
+        numbers: &[Range<u32>],
+        each: impl FnMut(u32, &str) -> Result<usize> + Send,
+    ) -> impl Future<Output = Result<()>> + Send;
 
     /// Rows among which are all that the search needs.
     fn scope(&self, gate: &Gate) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
@@ -149,11 +154,12 @@ pub(crate) trait Reader: Sync {
     /// Calls `each` with these rows, which are in either order of key, in that order.
     fn visit_rows(&self, rows: &[u32], each: impl FnMut(u32, &Row) + Send) -> impl Future<Output = Result<()>> + Send;
 
-    /// Calls `each` with the index and recipe of these owners, in any order.
+    /// Calls `each` with each part of these owners' recipes: the owner's index, the number of the part's first run, and
+    /// its runs. The owners come in any order, and the parts of each in theirs.
     fn visit_recipes(
         &self,
         owners: &[Owner],
-        each: impl FnMut(usize, &[Run]) -> Result<()> + Send,
+        each: impl FnMut(usize, usize, &[Run]) -> Result<()> + Send,
     ) -> impl Future<Output = Result<()>> + Send;
 
     /// Answers checks of one phrase. They may overlap and come in any order.

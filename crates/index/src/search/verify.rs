@@ -34,13 +34,34 @@ struct Round {
     attempts: Vec<Attempt>,
     /// Owners that have no candidates beyond these attempts.
     exhausted: Vec<usize>,
+    /// How many candidates the owner in hand has had, or parts of its recipe with the field.
+    seen: usize,
 }
 
 impl Round {
-    fn try_phrase(&mut self, owner: usize, runs: &[Run], phrase: &PhrasePlan, judge: &Judge, tries: (usize, usize)) {
+    /// Starts on the next owner's recipe.
+    fn begin(&mut self, owner: usize) {
+        self.seen = 0;
+        self.exhausted.push(owner);
+    }
+
+    fn try_phrase(
+        &mut self,
+        owner: usize,
+        (first, runs): (usize, &[Run]),
+        phrase: &PhrasePlan,
+        judge: &Judge,
+        tries: (usize, usize),
+    ) {
         let anchors = runs.iter().enumerate().flat_map(|(index, run)| judge.passing(run).map(move |at| (index, at)));
-        let mut anchors = anchors.skip(tries.0);
-        for (run, anchor) in anchors.by_ref().take(tries.1) {
+        for (run, anchor) in anchors {
+            self.seen += 1;
+            if self.seen <= tries.0 {
+                continue;
+            } else if self.seen > tries.0 + tries.1 {
+                self.exhausted.pop_if(|last| *last == owner);
+                break;
+            }
             let path = Path::around(runs, run, anchor, phrase.before, phrase.after);
             let (mut checks, mut offset, mut last) = (Vec::new(), 0, 0);
             for positions in path.parts.into_iter().filter(|_| path.whole) {
@@ -53,23 +74,20 @@ impl Round {
                 }));
             }
             if path.whole {
-                self.attempts.push(Attempt { owner, checks, last, run: path.last_run as u32 });
+                self.attempts.push(Attempt { owner, checks, last, run: (first + path.last_run) as u32 });
             }
-        }
-        if anchors.next().is_none() {
-            self.exhausted.push(owner);
         }
     }
 
     fn try_field(&mut self, owner: usize, runs: &[Run], field: u32) {
-        if runs.iter().any(|run| run.field == field) {
+        if self.seen == 0 && runs.iter().any(|run| run.field == field) {
+            self.seen = 1;
             self.attempts.push(Attempt { owner, checks: Vec::new(), last: 0, run: 0 });
         }
-        self.exhausted.push(owner);
     }
 
     fn memory(&self) -> usize {
-        48 * self.checks.len() + 96 * self.attempts.len()
+        48 * self.checks.len() + 96 * self.attempts.len() + 16 * self.exhausted.len()
     }
 }
 
@@ -91,9 +109,12 @@ pub(super) async fn settle<R: Reader>(
         let mut rounds: Vec<Round> = plan.leaves.iter().map(|_| Round::default()).collect();
         let mut claim = Claim::empty(reader.io());
         let leaves = &findings.leaves;
-        let recipes = reader.visit_recipes(&owners, |owner, runs| {
+        let recipes = reader.visit_recipes(&owners, |owner, first, runs| {
             for (index, round) in rounds.iter_mut().enumerate().filter(|(at, _)| leaves[*at].is_unsure(slots[owner])) {
                 let memory = round.memory();
+                if first == 0 {
+                    round.begin(owner);
+                }
                 match &plan.leaves[index] {
                     Leaf::Field(field) => round.try_field(owner, runs, *field),
                     Leaf::Phrase(phrase) => {
@@ -102,7 +123,7 @@ pub(super) async fn settle<R: Reader>(
                         let times = if is_cheap { CHEAP_TRIES } else { 1 };
                         round.try_phrase(
                             owner,
-                            runs,
+                            (first, runs),
                             phrase,
                             &candidates.judge(index, phrase),
                             (times * tries.0, times * tries.1),

@@ -1,6 +1,5 @@
 //! Goes through a wave's possible matches in the order of results, and makes hits, counts and facets of them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::HashSet;
@@ -11,9 +10,10 @@ use super::findings::Possible;
 use super::plan::Plan;
 use super::{Findings, Gate, Reader, verify};
 use crate::budget::{Claim, Pace};
+use crate::counts::FacetCounter;
 use crate::recipe::Owner;
 use crate::row::Row;
-use crate::{Facets, Found, Hit, Place, Result, Search};
+use crate::{Found, Hit, Place, Result, Search};
 
 /// The most rows that are read together.
 const MAX_BATCH: usize = 4096;
@@ -34,14 +34,18 @@ struct Tally<'a> {
     found: Found,
     limit: usize,
     traces: HashSet<TraceId>,
+    facets: Option<FacetCounter>,
+    /// That of the hits.
     memory: usize,
+    /// The work since it was last paced.
+    nanos: usize,
 }
 
 impl<'a, R: Reader> Walk<'a, R> {
     pub fn new(reader: &'a R, search: &'a Search, gate: &'a Gate, plan: &'a Plan) -> Self {
-        let uncut = search.by_trace && (search.count || search.after.is_some());
-        let limit = if uncut { usize::MAX } else { search.limit };
-        let tally = Tally { search, found: Found::default(), limit, traces: HashSet::default(), memory: 0 };
+        let (limit, facets) = (search.limit, search.facets.as_ref().map(FacetCounter::new));
+        let (found, traces) = Default::default();
+        let tally = Tally { search, found, limit, traces, facets, memory: 0, nanos: 0 };
         Walk { reader, gate, plan, tally, claim: Claim::empty(reader.io()) }
     }
 
@@ -59,7 +63,7 @@ impl<'a, R: Reader> Walk<'a, R> {
     }
 
     pub fn finish(self) -> Found {
-        self.tally.found
+        Found { facets: self.tally.facets.map(FacetCounter::finish).unwrap_or_default(), ..self.tally.found }
     }
 
     pub async fn through(&mut self, mut findings: Findings<'_, R::Io>, possible: Possible) -> Result<()> {
@@ -95,14 +99,14 @@ impl<'a, R: Reader> Walk<'a, R> {
                     tally.add(row, || findings.witnesses(number - first, row.origin));
                     // Each hit has its own copy of a name, however long, so a batch can't wait for its end to ask.
                     if row.name.len() + row.service.len() > LONG_NAMES {
-                        covered = claim.cover(tally.memory);
+                        covered = claim.cover(tally.memory());
                     }
                 }
             };
             self.reader.visit_rows(&rows, visit).await?;
             covered?;
-            self.claim.cover(self.tally.memory)?;
-            pace.spent(100 * rows.len()).await;
+            self.claim.cover(self.tally.memory())?;
+            pace.spent(100 * rows.len() + std::mem::take(&mut self.tally.nanos)).await;
         }
         Ok(())
     }
@@ -149,17 +153,19 @@ impl Tally<'_> {
         self.limit.saturating_sub(self.found.hits.len())
     }
 
+    fn memory(&self) -> usize {
+        self.memory + self.facets.as_ref().map_or(0, FacetCounter::memory)
+    }
+
     /// Adds the next match.
     fn add(&mut self, row: &Row, witnesses: impl FnOnce() -> Vec<crate::model::Witness>) {
-        let Search { order, after, until, count, facets, by_trace, .. } = *self.search;
+        let Search { order, after, until, count, by_trace, .. } = *self.search;
         self.found.total += u64::from(count);
-        if let Some(interval) = facets {
-            self.memory += add_facets(&mut self.found.facets, row, interval.max(1));
-        }
+        self.nanos += self.facets.as_mut().map_or(0, |facets| facets.count(row));
         if self.missing() == 0 {
             return;
         }
-        if !(by_trace && count) && until.is_some_and(|until| order.compare(&row.key, &until).is_gt()) {
+        if until.is_some_and(|until| order.compare(&row.key, &until).is_gt()) {
             self.limit = 0;
             return;
         }
@@ -176,20 +182,4 @@ impl Tally<'_> {
             self.found.hits.push(Hit { key, end, parent, name, service, status, size, place });
         }
     }
-}
-
-/// Returns about how much memory that took.
-fn add_facets(facets: &mut Facets, row: &Row, interval: u64) -> usize {
-    fn count(counts: &mut BTreeMap<String, u64>, name: &str) -> usize {
-        if let Some(count) = counts.get_mut(name) {
-            *count += 1;
-            return 0;
-        }
-        counts.insert(name.to_owned(), 1);
-        64 + name.len()
-    }
-    *facets.status.entry(row.status).or_default() += 1;
-    let bucket = facets.time.entry(row.key.start - row.key.start % interval).or_default();
-    *bucket += 1;
-    32 * usize::from(*bucket == 1) + count(&mut facets.name, row.name) + count(&mut facets.service, row.service)
 }

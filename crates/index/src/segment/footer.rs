@@ -15,7 +15,7 @@
 //! | row origins | first row | | |
 //! | traces | first trace hash | | |
 //! | holders | first position | first row that holds a run | last such row |
-//! | fields | | uncompressed length | |
+//! | fields | first number | uncompressed length | |
 
 use std::ops::Range;
 

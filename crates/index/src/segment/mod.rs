@@ -10,13 +10,14 @@
 //!        traces        which row blocks hold a trace
 //!        recipes       the spans' recipes, a trace's together            (recipes.rs)
 //!        holders       runs in order of position, with who holds each    (holders.rs)
-//!        fields        their names
+//!        fields        their names                                       (fields.rs)
 //!        footer        the version, and an index of every table's blocks (footer.rs)
 //! ```
 //!
 //! Every table is a sequence of blocks that can be read alone. The [`Segment`] record says where the footer is, so
 //! opening takes one read. Checksums are the business of whatever implements [`Io`].
 
+mod fields;
 mod footer;
 mod frame;
 mod grid;
@@ -35,6 +36,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::fields::{FieldWriter, read_names};
 pub(crate) use self::footer::Table;
 pub(crate) use self::holders::HolderWriter;
 pub use self::identity::{Fingerprint, Fingerprints};
@@ -87,7 +89,7 @@ pub(crate) struct Layout {
     pub pieces: u32,
     /// The longest block, uncompressed.
     pub largest_block: u32,
-    /// The length of the holders and the field names.
+    /// The length of the holders.
     pub resident_len: u64,
 }
 

@@ -8,8 +8,7 @@ use super::footer::Footer;
 use super::grid::partition_point;
 use super::{Layout, Segment, Table};
 use crate::budget::{Claim, Pace};
-use crate::codec::{Cursor, corrupt, decompress};
-use crate::names::NameList;
+use crate::codec::corrupt;
 use crate::{Io, Result, Reuse};
 
 /// Tables up to this long are read with the footer. That saves a cold search two rounds, and costs a warm one a copy.
@@ -80,8 +79,18 @@ impl<'a, I: Io> SegmentReader<'a, I> {
     pub async fn visit(
         &self,
         table: Table,
-        mut blocks: &[u32],
+        blocks: &[u32],
         mut each: impl FnMut(u32, &Bytes) -> Result<()> + Send,
+    ) -> Result<()> {
+        self.visit_paced(table, blocks, |block, bytes| each(block, bytes).map(|()| 4 * bytes.len())).await
+    }
+
+    /// The same for work that a block's stored length says little about. `each` returns its nanoseconds, roughly.
+    pub async fn visit_paced(
+        &self,
+        table: Table,
+        mut blocks: &[u32],
+        mut each: impl FnMut(u32, &Bytes) -> Result<usize> + Send,
     ) -> Result<()> {
         let index = self.footer.index(table);
         let mut pace = Pace::default();
@@ -94,20 +103,11 @@ impl<'a, I: Io> SegmentReader<'a, I> {
             let (now, later) = blocks.split_at(count);
             let mut claim = Claim::empty(self.io);
             for (&block, bytes) in now.iter().zip(self.blocks(table, now, &mut claim).await?) {
-                each(block, &bytes)?;
-                pace.spent(500 + 4 * bytes.len()).await;
+                pace.spent(500 + each(block, &bytes)?).await;
             }
             blocks = later;
         }
         Ok(())
-    }
-
-    pub async fn field_names(&self) -> Result<NameList> {
-        let raw_len = self.footer.index(Table::Fields).raw_len(0)?;
-        let _claim = Claim::new(self.io, 3 * raw_len)?;
-        let mut raw = Vec::new();
-        self.visit(Table::Fields, &[0], |_, frame| decompress(frame, raw_len, &mut raw)).await?;
-        NameList::read(&mut Cursor(&raw))
     }
 
     /// The blocks of rows that may start within some times.

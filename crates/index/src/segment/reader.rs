@@ -1,6 +1,5 @@
 //! A segment, as a search sees it.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,7 +12,6 @@ use super::terms::decode_term;
 use super::{RowBlock, SegmentReader, StoredPiece, Table, TextBlock};
 use crate::budget::Claim;
 use crate::codec::{Cursor, corrupt, decompress, utf8};
-use crate::names::NameList;
 use crate::recipe::{Owner, Run, read_recipe};
 use crate::row::Row;
 use crate::search::{Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader};
@@ -64,9 +62,9 @@ impl<I: Io> SegmentReader<'_, I> {
             let raw_len = index.raw_len(number)?;
             claim.cover(2 * raw_len)?;
             block.load(frame, raw_len, index.key(number))?;
-            each(&block.pieces()?)
+            each(&block.pieces()?).map(|()| 4 * raw_len)
         };
-        self.visit(Table::Text, &index.covering(ranges), open).await
+        self.visit_paced(Table::Text, &index.covering(ranges), open).await
     }
 
     /// `wanted` has numbers in one table of recipes, sorted, each with the index that `each` gets for it.
@@ -74,31 +72,39 @@ impl<I: Io> SegmentReader<'_, I> {
         &self,
         table: Table,
         wanted: &[(u32, usize)],
-        each: &mut (impl FnMut(usize, &[Run]) -> Result<()> + Send),
+        each: &mut (impl FnMut(usize, usize, &[Run]) -> Result<()> + Send),
     ) -> Result<()> {
         let index = self.footer.index(table);
-        let mut blocks: Vec<u32> = wanted.iter().map(|&(number, _)| index.find(number)).collect();
-        blocks.dedup();
+        let goes_on = |block: u32| block + 1 < index.blocks() && index.key(block + 1) == index.key(block);
+        let mut blocks: Vec<u32> = Vec::new();
+        for last in wanted.iter().map(|&(number, _)| index.find(number)) {
+            if blocks.last() != Some(&last) {
+                blocks.extend((0..last).rev().take_while(|&block| goes_on(block)).last().unwrap_or(last)..=last);
+            }
+        }
         let (mut raw, mut runs, mut claim) = (Vec::new(), Vec::new(), Claim::empty(self.io));
-        let mut wanted = wanted.iter().peekable();
+        let (mut wanted, mut first) = (wanted, 0);
         let open = |block, frame: &Bytes| {
             let raw_len = index.raw_len(block)?;
-            claim.cover(7 * raw_len)?;
+            claim.cover(13 * raw_len)?;
             raw.clear();
             decompress(frame, raw_len, &mut raw)?;
-            let (mut recipes, mut number) = (Cursor(&raw), index.key(block));
-            while !recipes.is_empty() && wanted.peek().is_some() {
+            let (mut recipes, mut number, mut nanos) = (Cursor(&raw), index.key(block), 2 * raw_len);
+            while !recipes.is_empty() && !wanted.is_empty() {
                 let recipe = recipes.bytes()?;
-                while let Some(&(_, at)) = wanted.next_if(|wanted| wanted.0 == number) {
+                let (now, later) = wanted.split_at(wanted.iter().take_while(|wanted| wanted.0 == number).count());
+                if !now.is_empty() {
                     read_recipe(recipe, &mut runs)?;
-                    each(at, &runs)?;
+                    now.iter().try_for_each(|&(_, at)| each(at, first, &runs))?;
+                    nanos += 40 * now.len() * runs.len();
+                    (wanted, first) = if goes_on(block) { (wanted, first + runs.len()) } else { (later, 0) };
                 }
                 number = number.wrapping_add(1);
             }
-            Ok(())
+            Ok(nanos)
         };
-        self.visit(table, &blocks, open).await?;
-        wanted.next().map_or(Ok(()), |_| Err(corrupt("a recipe is missing")))
+        self.visit_paced(table, &blocks, open).await?;
+        if wanted.is_empty() { Ok(()) } else { Err(corrupt("a recipe is missing")) }
     }
 }
 
@@ -192,8 +198,12 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.segment.layout.positions
     }
 
-    async fn fields(&self) -> Result<Cow<'_, NameList>> {
-        self.field_names().await.map(Cow::Owned)
+    async fn visit_fields(
+        &self,
+        numbers: &[Range<u32>],
+        each: impl FnMut(u32, &str) -> Result<usize> + Send,
+    ) -> Result<()> {
+        self.visit_field_blocks(numbers, each).await
     }
 
     async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {
@@ -353,7 +363,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     async fn visit_recipes(
         &self,
         owners: &[Owner],
-        mut each: impl FnMut(usize, &[Run]) -> Result<()> + Send,
+        mut each: impl FnMut(usize, usize, &[Run]) -> Result<()> + Send,
     ) -> Result<()> {
         let (mut spans, mut origins) = (Vec::new(), Vec::new());
         for (at, owner) in owners.iter().enumerate() {

@@ -2,11 +2,10 @@
 
 use super::footer::{IndexRows, TABLES, Table, write_footer};
 use super::pairs::Pairs;
-use super::{Layout, Segment};
+use super::{FieldWriter, Layout, Segment};
 use crate::budget::Pace;
 use crate::codec::compress;
 use crate::directory::{Directory, Keys};
-use crate::names::NameList;
 use crate::{Object, Output, Result};
 
 /// Bytes are handed to the output in parts of about this size.
@@ -27,7 +26,7 @@ pub(crate) struct Tables {
     pub(super) segment: Segment,
     hot_at: Option<u64>,
     /// The work since the last pause.
-    nanos: usize,
+    pub(super) nanos: usize,
 }
 
 impl Tables {
@@ -118,22 +117,15 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
     }
 
     /// Ends the segment with its fields and footer.
-    pub async fn finish(mut self, fields: &NameList, origins: u32) -> Result<Finished<'a, O>> {
-        let mut names = Vec::new();
-        fields.write(&mut names);
-        fields.iter().for_each(|field| self.keys.add_field(field));
+    pub async fn finish(mut self, mut fields: FieldWriter, origins: u32) -> Result<Finished<'a, O>> {
+        fields.flush(&mut self);
         let tables = &mut self.tables;
-        let fields_at = tables.len();
-        tables.add_compressed(Table::Fields, 0, &names, None);
         let footer_at = tables.len();
         write_footer(origins, &tables.indexes, &tables.term_keys, &mut tables.pending);
         tables.pairs.iter().for_each(|pairs| pairs.write(&mut tables.pending));
         tables.segment.layout = Layout {
             hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),
             footer_len: (tables.len() - footer_at) as u32,
-            fields_len: (footer_at - fields_at) as u32,
-            names_len: names.len() as u32,
-            resident_len: tables.segment.layout.resident_len + names.len() as u64,
             ..tables.segment.layout
         };
         self.send().await?;

@@ -1,13 +1,11 @@
 //! A tail, as a search sees it.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use super::{GAP, Tail, scan};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
-use crate::names::NameList;
-use crate::recipe::{Owner, Run};
+use crate::recipe::{Owner, Run, parts_of};
 use crate::row::Row;
 use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceText, Pieces, Reader};
 use crate::term::Term;
@@ -100,8 +98,18 @@ impl<I: Io> Reader for TailReader<'_, I> {
         self.tail.stream.terms.len() as u32
     }
 
-    async fn fields(&self) -> Result<Cow<'_, NameList>> {
-        Ok(Cow::Borrowed(&self.tail.fields))
+    async fn visit_fields(
+        &self,
+        numbers: &[Range<u32>],
+        mut each: impl FnMut(u32, &str) -> Result<usize> + Send,
+    ) -> Result<()> {
+        let (fields, mut pace) = (&self.tail.fields, Pace::default());
+        for numbers in numbers {
+            for number in numbers.start..numbers.end.min(fields.len()) {
+                pace.spent(each(number, fields.get(number))?).await;
+            }
+        }
+        Ok(())
     }
 
     async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {
@@ -177,14 +185,16 @@ impl<I: Io> Reader for TailReader<'_, I> {
                     continue;
                 }
                 // The newest text of a conversation is at its end, and so is what is rare.
-                let touching = runs.iter().rev().filter(|run| run.len > 0 && grains.may_touch(run));
-                for evidence in touching.filter_map(|run| judge.evidence(run)) {
-                    findings.note(judge.leaf, [slot], evidence);
-                    if matches!(evidence, Evidence::Sure { .. }) {
-                        break;
+                'owner: for runs in runs.rchunks(4096) {
+                    pace.spent(40 + 2 * runs.len()).await;
+                    let touching = runs.iter().rev().filter(|run| run.len > 0 && grains.may_touch(run));
+                    for evidence in touching.filter_map(|run| judge.evidence(run)) {
+                        findings.note(judge.leaf, [slot], evidence);
+                        if matches!(evidence, Evidence::Sure { .. }) {
+                            break 'owner;
+                        }
                     }
                 }
-                pace.spent(40 + 2 * runs.len()).await;
             }
         }
         Ok(())
@@ -202,7 +212,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
     async fn visit_recipes(
         &self,
         owners: &[Owner],
-        mut each: impl FnMut(usize, &[Run]) -> Result<()> + Send,
+        mut each: impl FnMut(usize, usize, &[Run]) -> Result<()> + Send,
     ) -> Result<()> {
         let mut pace = Pace::default();
         for (index, &owner) in owners.iter().enumerate() {
@@ -210,9 +220,12 @@ impl<I: Io> Reader for TailReader<'_, I> {
             if number >= if owner == Owner::Span(number) { self.rows() } else { self.origins() } {
                 return Err(corrupt("a place is of another source"));
             }
-            let runs = self.tail.recipe(owner);
-            each(index, runs)?;
-            pace.spent(200 + 20 * runs.len()).await;
+            let mut first = 0;
+            for (runs, _) in parts_of(self.tail.recipe(owner)) {
+                each(index, first, runs)?;
+                first += runs.len();
+                pace.spent(200 + 40 * runs.len()).await;
+            }
         }
         Ok(())
     }

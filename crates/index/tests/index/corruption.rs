@@ -35,12 +35,17 @@ fn exercise(shelf: &Shelf, source: Source, batch: &[Span]) -> usize {
     let queries = queries.map(|query| Query::parse(query).unwrap());
     let more = [phrase(["tick", "tock"].repeat(20)), Query::HasField("note".into())];
     let old = Visible { snapshot: 1, deleted: vec![batch[1].key.trace], ..Visible::default() };
-    let mut failures = usize::from(shelf.run(source.fields(shelf, &old, 0)).is_err());
+    let mut failures = usize::from(shelf.run(source.fields(shelf, &old, 0, "", usize::MAX)).is_err());
     for (at, query) in queries.into_iter().chain(more).enumerate() {
         let filter = Filter { trace: (at == 2).then_some(batch[0].key.trace), start: at as u64, ..Filter::default() };
         let order = if at % 3 == 0 { Order::Oldest } else { Order::Newest };
-        let search =
-            Search { filter, order, count: at % 2 == 1, facets: (at == 1).then_some(7), ..Search::new(query, 5) };
+        let search = Search {
+            filter,
+            order,
+            count: at % 2 == 1,
+            facets: (at == 1).then(|| crate::oracle::breakdown(7)),
+            ..Search::new(query, 5)
+        };
         let used = shelf.run(async {
             let hits = source.search(shelf, &search, &everything()).await?.hits;
             let places: Vec<_> = hits.into_iter().map(|hit| hit.place).collect();

@@ -99,7 +99,7 @@ impl Case {
             after: self.sometimes(key),
             until: self.sometimes(key),
             count: self.rng().bool(),
-            facets: self.sometimes(|case| case.rng().u64(1..50)),
+            facets: self.sometimes(|case| crate::oracle::breakdown(case.rng().u64(1..50))),
             by_trace: self.sometimes(|_| ()).is_some(),
             spacing: 0,
         }

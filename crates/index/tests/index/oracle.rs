@@ -1,8 +1,8 @@
 //! The right answers, by a brute-force scan of whole values.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewrack_index::{Facets, Hit, Keep, Mark, Order, Search, Snippet, Source, Visible};
+use tidewrack_index::{Breakdown, Facets, Hit, Keep, Mark, Order, Search, Snippet, Source, Visible};
 use tidewrack_spans::otlp::{Span, Value};
 use tidewrack_spans::query::{Phrase, Query};
 use tidewrack_spans::text::{Mode, Tokenizer};
@@ -138,7 +138,7 @@ pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, vi
     shelf.cache_only(None);
     let found = shelf.run(source.search(shelf, search, visible)).unwrap();
     assert_eq!(found.total, if search.count { matches.len() as u64 } else { 0 }, "{search:?}");
-    assert_eq!(found.facets, facets(&matches, search.facets), "{search:?}");
+    check_facets(found.facets, &matches, &search.facets.clone().unwrap_or_default());
 
     let (mut traces, total) = (BTreeSet::new(), matches.len());
     let is_past = |copy: &Copy, key| search.order.compare(&copy.span.key, &key).is_gt();
@@ -146,9 +146,7 @@ pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, vi
         true => traces.insert(copy.span.key.trace),
         false => search.after.is_none_or(|after| is_past(copy, after)),
     });
-    if !(search.by_trace && (search.count || search.after.is_some())) {
-        matches.truncate(search.limit);
-    }
+    matches.truncate(search.limit);
     // Hits past the hint may be left out, but only from the end.
     let needed = matches.iter().filter(|copy| search.until.is_none_or(|until| !is_past(copy, until))).count();
     matches.truncate(found.hits.len().max(needed));
@@ -168,22 +166,41 @@ pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, vi
     total
 }
 
-fn facets(matches: &[&Copy], interval: Option<u64>) -> Facets {
-    let mut facets = Facets::default();
-    for (Copy { span, .. }, interval) in matches.iter().filter_map(|copy| Some((copy, interval?))) {
-        *facets.time.entry(span.key.start / interval * interval).or_default() += 1;
-        *facets.service.entry(span.origin.service().to_owned()).or_default() += 1;
-        *facets.name.entry(span.name().to_owned()).or_default() += 1;
-        *facets.status.entry(span.status).or_default() += 1;
+/// Asks for every count, with room for all.
+pub fn breakdown(interval: u64) -> Breakdown {
+    let (service, name) = (Some(String::new()), Some(String::new()));
+    let (status, trace) = (Some(Default::default()), Some(Default::default()));
+    Breakdown { interval: Some(interval), service, name, status, trace, room: usize::MAX }
+}
+
+fn check_facets(found: Facets, matches: &[&Copy], asked: &Breakdown) {
+    fn count<K: Ord>(matches: &[&Copy], first: Option<K>, key: impl Fn(&Span) -> K) -> (Vec<(K, u64)>, Option<K>) {
+        let mut counts = BTreeMap::new();
+        let keys = matches.iter().filter(|_| first.is_some()).map(|copy| key(&copy.span));
+        keys.filter(|key| Some(key) >= first.as_ref()).for_each(|key| *counts.entry(key).or_default() += 1);
+        (counts.into_iter().collect(), None)
     }
-    facets
+    let Breakdown { interval, service, name, status, trace, .. } = asked.clone();
+    let bucket = |span: &Span| span.key.start / interval.unwrap() * interval.unwrap();
+    assert_eq!(found.time.into_page(), count(matches, interval.map(|_| 0), bucket));
+    assert_eq!(found.service.into_page(), count(matches, service, |span| span.origin.service().to_owned()));
+    assert_eq!(found.name.into_page(), count(matches, name, |span| span.name().to_owned()));
+    assert_eq!(found.status.into_page(), count(matches, status, |span| span.status));
+    assert_eq!(found.trace.into_page(), count(matches, trace, |span| span.key.trace));
 }
 
 pub fn check_fields(shelf: &Shelf, source: Source, copies: &[Copy], visible: &Visible) {
     for from in [0, copies.iter().map(|copy| copy.span.key.start).max().unwrap_or(0)] {
         let kept = copies.iter().filter(|copy| copy.is_visible(visible) && copy.span.key.start >= from);
         let fields: BTreeSet<String> = kept.flat_map(|copy| &copy.values).map(|value| value.field.clone()).collect();
-        assert_eq!(shelf.run(source.fields(shelf, visible, from)).unwrap(), Vec::from_iter(fields));
+        let (mut listed, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(first) = next {
+            let page;
+            (page, next) =
+                shelf.run(source.fields(shelf, visible, from, &first, 100 + 20 * fields.len())).unwrap().into_page();
+            listed.extend(page.into_iter().map(|(name, _)| name));
+        }
+        assert_eq!(listed, Vec::from_iter(fields));
     }
 }
 

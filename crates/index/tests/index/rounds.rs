@@ -123,8 +123,11 @@ fn deleted_traces_slow_only_the_segments_that_hold_them() {
         let visible = Visible { deleted, ..everything() };
         assert_eq!(check(shelf, source, copies, &count, &visible), copies.len() - 2 * held.iter().len());
         shelf.cache_only(None);
-        [shelf.measure(source.search(shelf, &count, &visible)).1, shelf.measure(source.fields(shelf, &visible, 0)).1]
-            .map(|cost| cost.bytes)
+        [
+            shelf.measure(source.search(shelf, &count, &visible)).1,
+            shelf.measure(source.fields(shelf, &visible, 0, "", usize::MAX)).1,
+        ]
+        .map(|cost| cost.bytes)
     };
     let spared = bytes(None);
     for held in copies.iter().step_by(499) {

@@ -56,7 +56,13 @@ fn check_answers(shelf: &Shelf, source: Source, copies: &[Copy], snapshot: u64, 
     let queries = queries.map(|query| Query::parse(query).unwrap());
     let visible = tidewrack_index::Visible { snapshot, ..everything() };
     let found = queries.into_iter().chain([phrase(["ok", &"f".repeat(70), "then", "more"])]).map(|query| {
-        check(shelf, source, copies, &Search { count: true, facets: Some(2), ..Search::new(query, 10) }, &visible)
+        check(
+            shelf,
+            source,
+            copies,
+            &Search { count: true, facets: Some(crate::oracle::breakdown(2)), ..Search::new(query, 10) },
+            &visible,
+        )
     });
     assert_eq!(found.collect::<Vec<_>>(), matches);
     check_fields(shelf, source, copies, &visible);

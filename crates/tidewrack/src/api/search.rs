@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, time::Instant};
 
 use axum::response::Response;
-use tidewrack_cluster::{SearchReply, SearchRequest};
+use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequest, Totals};
 use tidewrack_engine::Work;
-use tidewrack_index::{self as index, Facets, Filter};
+use tidewrack_index::{self as index, Filter};
 use tidewrack_spans::{
     Status,
     query::{self, Query},
@@ -16,15 +16,13 @@ use super::{
     Api,
     error::{Error, Result},
     extract::{JsonBody, Team, parse},
-    reply,
+    reply::{self, JSON, Parts},
     types::{Bucket, Count, Counts, Dimension, FieldList, Hit, Search, SearchResults, SearchStats, Snippet},
 };
 
 pub const PATH: &str = "/v1/search";
 pub const MAX_LIMIT: usize = 10_000;
 pub const DEFAULT_LIMIT: usize = 20;
-const MAX_BUCKETS: usize = 10_000;
-const MAX_COUNTED_VALUES: usize = 1000;
 /// A longer query is parsed on the CPU pool, after the door, so that refusing it costs little.
 const SHORT_QUERY: usize = 128;
 /// A hit's memory, or its JSON, apart from its names and snippets.
@@ -48,9 +46,31 @@ async fn search(team: Team, JsonBody(search): JsonBody<Search>) -> Result<Respon
 #[utoipa::path(get, path = "/v1/fields", responses((status = OK, body = FieldList)))]
 async fn list_fields(team: Team) -> Result<Response> {
     let work = team.admit_read(true).await?;
-    let fields = team.node().fields(&team.caller, &work).await?;
-    let size = fields.iter().map(|field| field.len() + size_of::<String>()).sum();
-    reply::encode(&team.api.memory, &work, size, FieldList { fields }).await.map(reply::json)
+    let (fields, next) = team.node().fields(&team.caller, &work, FieldCursor::default()).await?;
+    if next.is_none() {
+        return reply::encode(&team.api.memory, &work, names_size(&fields), FieldList { fields })
+            .await
+            .map(reply::json);
+    }
+    Ok(reply::streamed(work.clone(), JSON, |parts| all_fields(team, work, (fields, next), parts)))
+}
+
+fn names_size(names: &[String]) -> usize {
+    names.iter().map(|name| name.len() + size_of::<String>()).sum()
+}
+
+async fn all_fields(team: Team, work: Work, mut page: (Vec<String>, Option<FieldCursor>), parts: Parts) -> Result<()> {
+    let mut before: &[u8] = br#"{"fields":["#;
+    loop {
+        if !page.0.is_empty() {
+            let array = reply::encode(&team.api.memory, &work, names_size(&page.0), page.0).await?;
+            parts.send(std::mem::replace(&mut before, b",")).await?;
+            parts.send(array.slice(1..array.len() - 1)).await?;
+        }
+        let Some(cursor) = page.1 else { return parts.send("]}").await };
+        work.delivered();
+        page = team.node().fields(&team.caller, &work, cursor).await?;
+    }
 }
 
 /// Checks a search, takes it through the door and answers it.
@@ -69,8 +89,9 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     let query = request.query.to_string();
     // Planning and merging are most of a cheap search, so they too take turns on the pool, and the door sees them.
     let (team, inner) = (team.clone(), work.clone());
-    let answer =
-        async move { results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived) };
+    let answer = async move {
+        Result::Ok(results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived))
+    };
     let results = tokio::select! {
         biased;
         results = work.run(answer) => results?,
@@ -90,10 +111,15 @@ pub fn request(search: &Search) -> Result<SearchRequest> {
     if min_duration_ms < 0.0 {
         return Err(Error::invalid("min_duration_ms can't be negative"));
     }
-    let interval = match search.histogram_interval_ms {
-        Some(0) => return Err(Error::invalid("histogram_interval_ms is at least 1")),
-        Some(ms) => Some(ms.saturating_mul(1_000_000)),
-        None => search.count_by.as_ref().filter(|by| !by.is_empty()).map(|_| u64::MAX),
+    if search.histogram_interval_ms == Some(0) {
+        return Err(Error::invalid("histogram_interval_ms is at least 1"));
+    }
+    let by = |dimension| search.count_by.iter().flatten().any(|&asked| asked == dimension);
+    let count_by = CountBy {
+        interval: search.histogram_interval_ms.map(|ms| ms.saturating_mul(1_000_000)),
+        service: by(Dimension::Service),
+        name: by(Dimension::Name),
+        status: by(Dimension::Status),
     };
     let start = search.start.as_deref().map_or(Ok(0), |start| time("start", start))?;
     let end = search.end.as_deref().map(|end| time("end", end)).transpose()?;
@@ -117,7 +143,7 @@ pub fn request(search: &Search) -> Result<SearchRequest> {
         limit,
         count: search.count.unwrap_or(false),
         snippets: search.snippets.unwrap_or(true),
-        facets: interval,
+        count_by,
         by_trace: search.group_by.is_some(),
         cursor: search.cursor.clone(),
     })
@@ -134,22 +160,19 @@ fn time(member: &str, text: &str) -> Result<i128> {
     })
 }
 
-fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant) -> Result<SearchResults> {
-    let mut facets = reply.facets.unwrap_or_default();
-    if facets.time.len() > MAX_BUCKETS {
-        return Err(Error::invalid("the histogram has over 10,000 buckets; make histogram_interval_ms longer"));
-    }
-    let bucket = |(start, count): (&u64, &u64)| Bucket { start_time_unix_nano: start.to_string(), count: *count };
-    let histogram = search.histogram_interval_ms.map(|_| facets.time.iter().map(bucket).collect());
+fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant) -> SearchResults {
+    let mut totals = reply.counts;
+    let bucket = |(start, count): &(u64, u64)| Bucket { start_time_unix_nano: start.to_string(), count: *count };
+    let histogram = search.histogram_interval_ms.map(|_| totals.time.iter().map(bucket).collect());
     let mut by = BTreeMap::new();
     for &dimension in search.count_by.iter().flatten() {
-        by.entry(dimension).or_insert_with(|| counts(dimension, &mut facets));
+        by.entry(dimension).or_insert_with(|| counts(dimension, &mut totals));
     }
     let with_snippets = |(found, snippets): (index::Hit, Vec<index::Snippet>)| {
         let snippets = snippets.into_iter().map(|index::Snippet { field, text }| Snippet { field, text });
         Hit { snippets: Some(snippets.collect()), ..hit(found) }
     };
-    Ok(SearchResults {
+    SearchResults {
         hits: reply.hits.into_iter().map(with_snippets).collect(),
         total: reply.total,
         next_cursor: reply.next_cursor,
@@ -167,25 +190,26 @@ fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant)
             store_bytes: reply.stats.store_bytes,
             read_rounds: reply.stats.read_rounds.into(),
         },
-    })
+    }
 }
 
-fn counts(dimension: Dimension, facets: &mut Facets) -> Counts {
+fn counts(dimension: Dimension, totals: &mut Totals) -> Counts {
     let name = |status: &Status| match status {
         Status::Unset => "unset",
         Status::Ok => "ok",
         Status::Error => "error",
     };
-    let all = match dimension {
-        Dimension::Service => std::mem::take(&mut facets.service),
-        Dimension::Name => std::mem::take(&mut facets.name),
-        Dimension::Status => facets.status.iter().map(|(status, count)| (name(status).to_owned(), *count)).collect(),
+    let Commonest { values, other } = match dimension {
+        Dimension::Service => std::mem::take(&mut totals.service),
+        Dimension::Name => std::mem::take(&mut totals.name),
+        Dimension::Status => {
+            let mut values =
+                Vec::from_iter(totals.status.iter().map(|(status, count)| (name(status).to_owned(), *count)));
+            values.sort_by(|a, b| (b.1, &a.0).cmp(&(a.1, &b.0)));
+            Commonest { values, other: 0 }
+        }
     };
-    let mut counts =
-        Counts { values: all.into_iter().map(|(value, count)| Count { value, count }).collect(), other: 0 };
-    counts.values.sort_by_key(|value| std::cmp::Reverse(value.count));
-    keep_commonest(&mut counts, MAX_COUNTED_VALUES);
-    counts
+    Counts { values: values.into_iter().map(|(value, count)| Count { value, count }).collect(), other }
 }
 
 /// Folds all values after the first `keep` into `other`.

@@ -193,16 +193,23 @@ struct FieldArguments {
 
 async fn list_fields(team: &Team, given: FieldArguments, room: usize) -> Result<Answer> {
     let work = team.admit_read(true).await?;
-    let fields = team.node().fields(&team.caller, &work).await?;
+    let (wanted, skip) = (given.contains.unwrap_or_default().to_lowercase(), given.skip.unwrap_or(0));
+    let (team, inner) = (team.clone(), work.clone());
     let page = async move {
-        let (wanted, skip) = (given.contains.unwrap_or_default().to_lowercase(), given.skip.unwrap_or(0));
-        let mut fields: Vec<_> =
-            fields.into_iter().filter(|field| field.to_lowercase().contains(&wanted)).skip(skip).collect();
-        fields.iter_mut().for_each(|field| clip(field, 1000));
+        let (mut fields, mut passed, mut next) = (Vec::new(), 0, Some(Default::default()));
+        while let Some(cursor) = next.filter(|_| fitting(&fields, room) == fields.len()) {
+            let names;
+            (names, next) = team.node().fields(&team.caller, &inner, cursor).await?;
+            for mut field in names.into_iter().filter(|field| field.to_lowercase().contains(&wanted)) {
+                passed += 1;
+                clip(&mut field, 1000);
+                fields.extend((passed > skip).then_some(field));
+            }
+        }
         let keep = fitting(&fields, room);
-        skipping((keep < fields.len()).then(|| skip + keep), json!({"fields": fields[..keep]}))
+        Ok(skipping((keep < fields.len()).then(|| skip + keep), json!({"fields": fields[..keep]})))
     };
-    Ok(work.run(page).await)
+    work.run(page).await
 }
 
 fn skipping(next_skip: Option<usize>, data: Value) -> Answer {
