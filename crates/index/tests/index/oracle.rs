@@ -117,6 +117,19 @@ impl Copy {
         let shows = phrases.iter().any(|phrase| self.values_with(phrase).next().is_some());
         assert!(if shows { (1..=3).contains(&snippets.len()) } else { snippets.is_empty() }, "{query}: {snippets:?}");
         for snippet in snippets {
+            assert!(snippet.text.len() <= 16 << 10);
+            if let Some((head, tail)) = snippet.text.split_once(" … ").filter(|_| snippet.text.len() > 16_000) {
+                // It is the two ends of a longer match, and the cut may go through a token.
+                let [first, last] = [head, tail].map(|end| spaced(end, Mode::PLAIN));
+                let is_of = |value: &Text| value.decoded.contains(head) && value.decoded.contains(tail);
+                let shown = |phrase: &&Phrase| {
+                    needle(phrase).starts_with(first.trim_end())
+                        && needle(phrase).ends_with(last.trim_start())
+                        && self.values_with(phrase).any(|value| value.field == snippet.field && is_of(value))
+                };
+                assert!(phrases.iter().any(shown), "a cut snippet of {}", snippet.field);
+                continue;
+            }
             let tokens = spaced(&snippet.text, Mode::PLAIN);
             let is_of = |value: &Text| value.field == snippet.field && value.decoded.contains(&snippet.text);
             let shown = |phrase: &&Phrase| tokens.contains(&needle(phrase)) && self.values_with(phrase).any(is_of);
