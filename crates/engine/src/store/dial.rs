@@ -1,11 +1,18 @@
 //! Connections for range reads, with TLS if the store's URL asks for it.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
+use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use parking_lot::Mutex;
 use reqwest::Url;
 use rustls_platform_verifier::BuilderVerifierExt;
@@ -19,9 +26,12 @@ use tokio_rustls::{
     rustls::{ClientConfig, crypto::aws_lc_rs, pki_types::ServerName},
 };
 use tokio_util::either::Either;
+use tower_service::Service;
 
 /// Connections that are opened this close together share one lookup of the store's name.
 const LOOKUP_LIFE: Duration = Duration::from_millis(250);
+/// The other of IPv6 and IPv4 is tried too once the preferred has taken this long. RFC 8305 allows no less.
+const FALLBACK_DELAY: Duration = Duration::from_millis(100);
 
 /// Boxed, so that a plain one stays the size of its socket.
 pub(super) type Connection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -65,15 +75,38 @@ impl Addresses {
     }
 }
 
+#[derive(Clone, Default)]
+struct Resolver(Arc<Addresses>);
+
+impl Service<Name> for Resolver {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
+        let addresses = self.0.clone();
+        let look_up = || async move { Ok(lookup_host((name.as_str(), 0)).await?.collect()) };
+        async move { addresses.get(look_up).await.map(Vec::into_iter) }.boxed()
+    }
+}
+
 pub(super) struct Dialer {
-    address: Arc<str>,
-    addresses: Addresses,
+    origin: http::Uri,
+    connector: HttpConnector<Resolver>,
     tls: Option<(TlsConnector, ServerName<'static>)>,
 }
 
 impl Dialer {
     /// It trusts the same certificates as the general client: the system's.
     pub fn new(url: &Url) -> io::Result<Self> {
+        Self::with_resolver(url, Resolver::default())
+    }
+
+    fn with_resolver(url: &Url, resolver: Resolver) -> io::Result<Self> {
         let host = url.host_str().unwrap_or_default();
         let tls = || {
             let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
@@ -84,14 +117,15 @@ impl Dialer {
             let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)?;
             io::Result::Ok((TlsConnector::from(Arc::new(config.with_no_client_auth())), name))
         };
-        let address = format!("{host}:{}", url.port_or_known_default().unwrap_or_default()).into();
-        Ok(Self { address, addresses: Addresses::default(), tls: (url.scheme() == "https").then(tls).transpose()? })
+        let mut connector = HttpConnector::new_with_resolver(resolver);
+        connector.enforce_http(false);
+        connector.set_happy_eyeballs_timeout(Some(FALLBACK_DELAY));
+        let origin = url.origin().ascii_serialization().parse().map_err(io::Error::other)?;
+        Ok(Self { origin, connector, tls: (url.scheme() == "https").then(tls).transpose()? })
     }
 
     pub async fn connect(&self) -> io::Result<Connection> {
-        let name = self.address.clone();
-        let addresses = self.addresses.get(|| async move { Ok(lookup_host(&*name).await?.collect()) }).await?;
-        let stream = TcpStream::connect(&addresses[..]).await?;
+        let stream = self.connector.clone().call(self.origin.clone()).await.map_err(io::Error::other)?.into_inner();
         let Some((connector, name)) = &self.tls else { return Ok(Either::Left(stream)) };
         // The first request follows the handshake's last message, and must not wait for that to be acknowledged.
         stream.set_nodelay(true)?;
@@ -121,5 +155,27 @@ mod tests {
         let orders = try_join_all((0..1000).map(|_| addresses.get(look_up))).await.unwrap();
         let first = found.map(|address| orders.iter().filter(|order| order[0] == address).count());
         assert_eq!((lookups.get(), first), (1, [500, 500, 0]));
+    }
+
+    /// A listener whose queue is full answers nothing, like an address that has no route back.
+    #[tokio::test]
+    async fn a_silent_address_family_is_passed_over() {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (port, _silent) = (socket.local_addr().unwrap().port(), socket.listen(0).unwrap());
+        let mut queued = Vec::new();
+        while let Ok(stream) = timeout(Duration::from_millis(200), TcpStream::connect(("127.0.0.1", port))).await {
+            queued.push(stream.unwrap());
+        }
+        let Ok(working) = tokio::net::TcpListener::bind(("::1", port)).await else {
+            return eprintln!("skipped: this machine has no IPv6 loopback");
+        };
+        let (resolver, found) =
+            (Resolver::default(), vec![queued[0].peer_addr().unwrap(), working.local_addr().unwrap()]);
+        let never_stale = Instant::now() + Duration::from_secs(3600);
+        *resolver.0.last.lock() = Some((never_stale, std::future::ready(Ok(found)).boxed().shared(), 0));
+        let dialer = Dialer::with_resolver(&format!("http://localhost:{port}").parse().unwrap(), resolver).unwrap();
+        let connection = timeout(Duration::from_secs(20), dialer.connect()).await.unwrap().unwrap();
+        assert!(super::socket(&connection).peer_addr().unwrap().is_ipv6());
     }
 }

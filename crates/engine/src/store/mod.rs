@@ -11,6 +11,7 @@
 mod dial;
 mod named;
 mod ranged;
+mod reply;
 mod retry;
 mod s3;
 mod upload;

@@ -13,25 +13,26 @@ use std::{
 };
 
 use aws_lc_rs::{digest, hmac};
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use object_store::path::Path;
+use object_store::{
+    aws::{AwsCredential, AwsCredentialProvider},
+    path::Path,
+};
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Url;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 
 use super::{
-    StoreConfig, StoreError,
+    StoreError,
     dial::{Connection, Dialer, socket},
+    reply::{self, Reply},
     retry::Backoff,
 };
 
 /// S3 closes connections that have been idle for about 20 s.
 const IDLE_LIMIT: Duration = Duration::from_secs(15);
-/// Room for a reply's head, at first and at most.
-const USUAL_HEAD: usize = 1024;
-const LONGEST_HEAD: usize = 16 << 10;
 /// What a signed path escapes.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 
@@ -48,18 +49,18 @@ struct Signer {
 }
 
 impl Signer {
-    fn new(config: &StoreConfig, host: &str, now: DateTime<Utc>) -> Self {
+    fn new(keys: &AwsCredential, region: &str, host: &str, now: DateTime<Utc>) -> Self {
         let time = now.format("%Y%m%dT%H%M%SZ").to_string();
-        let scope = [&time[..8], &config.region, "s3", "aws4_request"];
-        let secret = hmac::Key::new(hmac::HMAC_SHA256, format!("AWS4{}", config.secret_key).as_bytes());
+        let scope = [&time[..8], region, "s3", "aws4_request"];
+        let secret = hmac::Key::new(hmac::HMAC_SHA256, format!("AWS4{}", keys.secret_key).as_bytes());
         let derive = |key, part: &&str| hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, part.as_bytes()).as_ref());
         let (key, scope) = (scope.iter().fold(secret, derive), scope.join("/"));
 
         let mut signed = vec![("host", host), ("x-amz-content-sha256", "UNSIGNED-PAYLOAD"), ("x-amz-date", &time)];
-        signed.extend(config.session_token.as_deref().map(|token| ("x-amz-security-token", token)));
+        signed.extend(keys.token.as_deref().map(|token| ("x-amz-security-token", token)));
         let lines = |end: &str| signed.iter().map(|(name, value)| format!("{name}:{value}{end}")).collect::<String>();
         let names = signed.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(";");
-        let credential = format!("Credential={}/{scope}, SignedHeaders={names}", config.access_key);
+        let credential = format!("Credential={}/{scope}, SignedHeaders={names}", keys.key_id);
         Self {
             second: now.timestamp(),
             key,
@@ -79,48 +80,24 @@ impl Signer {
 }
 
 pub(super) struct Client {
-    config: StoreConfig,
+    /// The general client's, so that both use the same keys if those change.
+    keys: AwsCredentialProvider,
+    region: String,
     /// As the `host` header has it.
     host: String,
     dialer: Dialer,
     backoff: Arc<Backoff>,
     /// The bucket and prefix, escaped, between slashes.
     folder: String,
-    signer: Mutex<Arc<Signer>>,
+    signer: Mutex<Option<Arc<Signer>>>,
     /// Longest idle first. There are never more than there were requests in flight.
     idle: Mutex<VecDeque<(Instant, Connection)>>,
 }
 
-/// A reply's head.
-struct Head {
-    status: u16,
-    len: usize,
-    body_len: Option<usize>,
-    keep_alive: bool,
-}
-
-impl Head {
-    fn parse(received: &[u8]) -> io::Result<Option<Head>> {
-        let mut headers = [httparse::EMPTY_HEADER; 64];
-        let mut reply = httparse::Response::new(&mut headers);
-        let httparse::Status::Complete(len) = reply.parse(received).map_err(io::Error::other)? else { return Ok(None) };
-        let header = |name: &str| {
-            let header = reply.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
-            str::from_utf8(header.value).ok()
-        };
-        let closing = header("connection").is_some_and(|value| value.eq_ignore_ascii_case("close"));
-        Ok(Some(Head {
-            status: reply.code.unwrap_or(0),
-            len,
-            body_len: header("content-length").and_then(|value| value.parse().ok()),
-            keep_alive: reply.version == Some(1) && !closing,
-        }))
-    }
-}
-
 impl Client {
     pub fn new(
-        config: &StoreConfig,
+        keys: AwsCredentialProvider,
+        region: &str,
         url: &Url,
         bucket: &str,
         prefix: &Path,
@@ -130,24 +107,18 @@ impl Client {
         let host = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
         let prefix = utf8_percent_encode(prefix.as_ref(), ESCAPED).to_string();
         let folder = format!("/{bucket}/{prefix}{}", if prefix.is_empty() { "" } else { "/" });
-        let signer = Mutex::new(Arc::new(Signer::new(config, &host, Utc::now())));
-        Ok(Self {
-            config: config.clone(),
-            host,
-            dialer: Dialer::new(url)?,
-            backoff,
-            folder,
-            signer,
-            idle: Mutex::default(),
-        })
+        let (region, dialer, (signer, idle)) = (region.to_owned(), Dialer::new(url)?, Default::default());
+        Ok(Self { keys, region, host, dialer, backoff, folder, signer, idle })
     }
 
-    fn signer(&self) -> Arc<Signer> {
-        let (now, mut signer) = (Utc::now(), self.signer.lock());
-        if signer.second != now.timestamp() {
-            *signer = Arc::new(Signer::new(&self.config, &self.host, now));
+    async fn signer(&self) -> io::Result<Arc<Signer>> {
+        let second = Utc::now().timestamp();
+        if let Some(signer) = self.signer.lock().as_ref().filter(|signer| signer.second == second) {
+            return Ok(signer.clone());
         }
-        signer.clone()
+        let keys = self.keys.get_credential().await?;
+        let signer = Arc::new(Signer::new(&keys, &self.region, &self.host, Utc::now()));
+        Ok(self.signer.lock().insert(signer).clone())
     }
 
     /// The connection used last, if the server has not closed it.
@@ -190,37 +161,18 @@ impl Client {
             Some(connection) => connection,
             None => self.dialer.connect().await?,
         };
-        connection.write_all(self.signer().request(&self.folder, name, range).as_bytes()).await?;
+        let request = self.signer().await?.request(&self.folder, name, range);
+        connection.write_all(request.as_bytes()).await?;
+        drop(request);
         connection.flush().await?;
         // The buffer is not needed for most of the wait.
         socket(&connection).readable().await?;
-        let wanted = (range.end - range.start) as usize;
-        let mut received = Vec::with_capacity(USUAL_HEAD + wanted);
-        let head = loop {
-            receive(&mut connection, &mut received, LONGEST_HEAD + wanted).await?;
-            if let Some(head) = Head::parse(&received)? {
-                break head;
-            }
-        };
-        let Some(body_len) = head.body_len.filter(|len| *len <= wanted.max(LONGEST_HEAD)) else {
-            return match head.status {
-                200 | 206 => Err(io::Error::other("a reply has no length, or is longer than the range asked for")),
-                // S3 sends its errors in chunks. What came with the head usually has the code.
-                status => Ok((status, Bytes::from(received).slice(head.len..))),
-            };
-        };
-        let end = head.len + body_len;
-        received.reserve_exact(end.saturating_sub(received.len()));
-        while received.len() < end {
-            receive(&mut connection, &mut received, end + 1).await?;
-        }
+        let Reply { status, body, reusable } = reply::read(&mut connection, (range.end - range.start) as usize).await?;
         // S3 asks for a new connection after an error of its own, which then reaches another of its servers.
-        if head.keep_alive && head.status < 500 && received.len() == end {
+        if reusable && status < 500 {
             self.keep(connection);
         }
-        let mut body = Bytes::from(received);
-        body.advance(head.len);
-        Ok((head.status, body))
+        Ok((status, body))
     }
 }
 
@@ -230,28 +182,50 @@ fn error_code(body: &[u8]) -> Option<&str> {
     rest.split_once('<').map(|(code, _)| code).filter(|code| code.bytes().all(|byte| byte.is_ascii_alphanumeric()))
 }
 
-/// Reads more, up to `most` in all. A read that leaves room tells the runtime that the socket is drained.
-async fn receive(connection: &mut Connection, received: &mut Vec<u8>, most: usize) -> io::Result<()> {
-    let room = most.saturating_sub(received.len());
-    match connection.read_buf(&mut received.limit(room)).await? {
-        0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "a reply was cut short")),
-        _ => Ok(()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use object_store::{CredentialProvider, StaticCredentialProvider};
+    use tidewrack_store::{Args, Server};
     use tokio::net::TcpListener;
 
     use super::*;
+
+    fn client(keys: AwsCredentialProvider, url: &Url) -> Client {
+        Client::new(keys, "eu-west-1", url, "bucket", &Path::default(), Arc::default()).unwrap()
+    }
+
+    /// Gives expired keys once, and then good ones.
+    #[derive(Debug)]
+    struct Renewing(Mutex<&'static str>);
+
+    #[async_trait::async_trait]
+    impl CredentialProvider for Renewing {
+        type Credential = AwsCredential;
+
+        async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+            let key_id = std::mem::replace(&mut *self.0.lock(), "new").into();
+            Ok(Arc::new(AwsCredential { key_id, secret_key: "secret".into(), token: Some("token".into()) }))
+        }
+    }
+
+    #[tokio::test]
+    async fn renewed_keys_are_used_within_a_second() {
+        let folder = tempfile::tempdir().unwrap();
+        let args =
+            Args { access_key: Some("new".into()), secret_key: Some("secret".into()), ..Args::local(folder.path()) };
+        let server = Server::start(args).await.unwrap();
+        let client = client(Arc::new(Renewing("old".into())), &server.url().parse().unwrap());
+        assert!(client.get(7, "name", 0..1).await.unwrap_err().to_string().contains("InvalidAccessKeyId"));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(client.get(7, "name", 0..1).await, Err(StoreError::Gone(7)));
+    }
 
     /// Reads from a server that gives this error as S3 does.
     async fn refused_with(status: u16, code: &str) -> StoreError {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = Url::parse(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
-        let (access_key, secret_key, region) = ("a".into(), "s".into(), "eu-west-1".into());
-        let config = StoreConfig { urls: Vec::new(), access_key, secret_key, session_token: None, region };
-        let client = Client::new(&config, &url, "bucket", &Path::default(), Arc::default()).unwrap();
+        let keys = AwsCredential { key_id: "a".into(), secret_key: "s".into(), token: None };
+        let client = client(Arc::new(StaticCredentialProvider::new(keys)), &url);
         let body = format!("<Error><Code>{code}</Code></Error>");
         let reply = format!(
             "HTTP/1.1 {status} No\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n",

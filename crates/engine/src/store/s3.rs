@@ -6,6 +6,8 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
+use http::{Method, header::CONTENT_LENGTH};
 use object_store::{
     ClientOptions, RetryConfig,
     aws::{AmazonS3Builder, Checksum},
@@ -68,7 +70,7 @@ impl HttpConnector for Direct {
     }
 }
 
-/// Takes from each reply what the general client does not pass on.
+/// Takes from each reply what the general client does not pass on, and adds the length that it insists on.
 #[derive(Debug)]
 struct Observed {
     client: reqwest::Client,
@@ -78,7 +80,7 @@ struct Observed {
 #[async_trait::async_trait]
 impl HttpService for Observed {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let sent = request.headers().get(CHECKSUM).cloned();
+        let (sent, is_get) = (request.headers().get(CHECKSUM).cloned(), request.method() == Method::GET);
         let mut reply = self.client.call(request).await?;
         self.backoff.observe(reply.status().as_u16());
         if sent.is_some() && reply.headers().get(CHECKSUM) == sent.as_ref() {
@@ -86,6 +88,12 @@ impl HttpService for Observed {
         } else {
             // The store's own sum of what it got proves nothing, and must not reach `part_was_checked`.
             reply.headers_mut().remove(CHECKSUM);
+        }
+        if is_get && reply.status().is_success() && !reply.headers().contains_key(CONTENT_LENGTH) {
+            // It is a named object or a page of a listing, which would be read whole anyway.
+            let body = std::mem::replace(reply.body_mut(), Bytes::new().into()).bytes().await?;
+            reply.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+            *reply.body_mut() = body.into();
         }
         Ok(reply)
     }
@@ -160,13 +168,19 @@ fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::er
     }
     let s3 = Arc::new(builder.build()?);
     let prefix = Path::from_url_path(prefix)?;
-    let ranged = Some(Arc::new(ranged::Client::new(config, &url, bucket, &prefix, backoff.clone())?));
+    let ranged = Some(Arc::new(ranged::Client::new(
+        s3.credentials().clone(),
+        &config.region,
+        &url,
+        bucket,
+        &prefix,
+        backoff.clone(),
+    )?));
     Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix, backoff })
 }
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;

@@ -160,6 +160,16 @@ async fn no_write_succeeds_that_a_store_without_checksums_has_damaged() {
 }
 
 #[tokio::test]
+async fn ranges_may_come_in_chunks_and_a_completion_may_be_slow() {
+    let faults = Faults { chunked: true, complete_ms: "2500".parse().unwrap(), ..Faults::default() };
+    let (_folder, _server, engine) = on_s3(faults).await;
+    let (bytes, len, work) = (upload(&engine, 1, 6 * MIB).await, 6 * MIB as u64, engine.work(1, Class::Upkeep));
+    assert!(work.read(1, len, &[0..len], Reuse::Never).await.unwrap() == [bytes]);
+    engine.store().put_named("name", "bytes".into()).await.unwrap();
+    assert_eq!(engine.store().get_named("name").await, Ok(Some("bytes".into())));
+}
+
+#[tokio::test]
 async fn a_listing_that_takes_six_seconds_finishes() {
     let (_folder, _server, engine) = on_s3(Faults { list_ms: "6000".parse().unwrap(), ..Faults::default() }).await;
     upload(&engine, 1, 1).await;

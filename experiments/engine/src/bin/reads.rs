@@ -2,9 +2,11 @@
 
 use std::time::Instant;
 
+use anyhow::Context;
 use clap::Parser;
 use engine_experiments::{cpu, engine, peak_mib, summary};
 use futures::future::try_join_all;
+use object_store::{RetryConfig, aws::AmazonS3Builder};
 use rustix::time::ClockId;
 use tidewrack_engine::{Class, PAGE, Reuse, Stats, Store, StoreConfig};
 
@@ -18,6 +20,9 @@ struct Options {
     /// Write the objects first
     #[arg(long)]
     load: bool,
+    /// Read through `object_store`, and not the ranged client
+    #[arg(long)]
+    general: bool,
     #[arg(long, default_value_t = 30)]
     clients: u32,
     #[arg(long, default_value_t = 50)]
@@ -36,12 +41,25 @@ struct Options {
     gap: u64,
 }
 
+fn general(config: &StoreConfig) -> anyhow::Result<Store> {
+    let (endpoint, bucket) = config.urls[0].rsplit_once('/').context("the URL has no bucket")?;
+    let s3 = AmazonS3Builder::new()
+        .with_endpoint(endpoint)
+        .with_allow_http(true)
+        .with_bucket_name(bucket)
+        .with_access_key_id(&config.access_key)
+        .with_secret_access_key(&config.secret_key)
+        .with_unsigned_payload(true)
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+    Ok(Store::with_parts(std::sync::Arc::new(s3.build()?)))
+}
+
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let (access_key, secret_key, region) = ("test".into(), "test".into(), "us-east-1".into());
     let config = StoreConfig { urls: vec![options.url.clone()], access_key, secret_key, session_token: None, region };
-    let engine = engine(2 << 30, Store::s3(&config)?)?;
+    let engine = engine(2 << 30, if options.general { general(&config)? } else { Store::s3(&config)? })?;
     for id in (0..OBJECTS).filter(|_| options.load) {
         let mut upload = engine.work(0, Class::Upkeep).upload(id);
         upload.write(vec![id as u8; LEN as usize].into()).await?;
