@@ -19,7 +19,6 @@ use crate::{
     },
     members::left_of,
     node::Core,
-    read::{DEADLINE, in_time},
     upkeep::{Assign, Checkpointed},
 };
 
@@ -36,7 +35,7 @@ impl Node {
     /// Hides a trace from every later request, and keeps its spans from ever being saved again.
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
         let delete = self.0.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
-        in_time(work.arrived() + DEADLINE, delete).await?;
+        work.within(delete).await??;
         Ok(())
     }
 

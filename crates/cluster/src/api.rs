@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Overloaded, Past, Permit, Stats};
+use tidewrack_engine::{Late, Overloaded, Past, Permit, Stats};
 use tidewrack_index::{Filter, Hit, Order, Snippet};
 use tidewrack_spans::{Status, otlp::Span, query::Query};
 
@@ -46,6 +46,15 @@ pub type Result<T> = std::result::Result<T, Error>;
 impl From<Overloaded> for Error {
     fn from(refusal: Overloaded) -> Self {
         Self::Overloaded(refusal.retry_after)
+    }
+}
+
+impl From<Late> for Error {
+    fn from(late: Late) -> Self {
+        match late {
+            Late::Overloaded(refusal) => refusal.into(),
+            Late::Stalled | Late::TooLong(_) => Self::Unavailable(late.to_string()),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Why a step inside the cluster failed, in enough detail to decide what to try next.
 
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Overloaded, StoreError};
+use tidewrack_engine::{Late, Overloaded, StoreError};
 use tidewrack_mesh::{JournalError, NetError, raft::Unavailable};
 
 use crate::{Error, ledger::Refusal};
@@ -64,6 +64,12 @@ impl From<Refusal> for Fault {
 impl From<Overloaded> for Fault {
     fn from(refusal: Overloaded) -> Self {
         Self::Final(refusal.into())
+    }
+}
+
+impl From<Late> for Fault {
+    fn from(late: Late) -> Self {
+        Self::Final(late.into())
     }
 }
 

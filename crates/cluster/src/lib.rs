@@ -11,6 +11,7 @@ mod admission;
 mod api;
 mod bucket;
 mod config;
+mod delegate;
 mod fault;
 mod growth;
 mod headcount;

@@ -18,6 +18,7 @@ use crate::{
     Config, Host, StartError,
     admission::KnownKeys,
     bucket::Charter,
+    delegate::{Delegated, Extend},
     ledger::{Ledger, root::Roster},
     members::{self, Members},
     metrics::Metrics,
@@ -54,6 +55,7 @@ pub struct Core {
     pub members: Members,
     pub keys: KnownKeys,
     pub views: Views,
+    pub delegated: Delegated,
     pub tails: Tails,
     pub writing: Writing,
     pub reading: Reading,
@@ -95,6 +97,7 @@ impl Node {
             members: Members::new(&config, &charter),
             keys: KnownKeys::default(),
             views: Views::default(),
+            delegated: Delegated::default(),
             tails: Tails::new(engine.shares().tails),
             writing: Writing::default(),
             reading: Reading::default(),
@@ -113,6 +116,7 @@ impl Node {
             ledgers,
             journal,
         });
+        core.serve::<Extend>();
         members::start(&core);
         write::start(&core);
         read::start(&core);

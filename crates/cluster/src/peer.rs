@@ -43,6 +43,7 @@ pub enum Service {
     Checkpoint,
     Seats,
     Hurry,
+    Extend,
 }
 
 impl Service {

@@ -15,7 +15,7 @@ use std::{
 
 use parking_lot::Mutex;
 use scopeguard::{ScopeGuard, guard};
-use tidewrack_engine::Class;
+use tidewrack_engine::{Class, Work};
 use tidewrack_index::Tail;
 use tokio::{
     sync::{Notify, OwnedRwLockReadGuard, RwLock, Semaphore},
@@ -23,7 +23,6 @@ use tokio::{
 };
 
 use crate::{
-    Error,
     fault::{Fault, Outcome},
     growth::{Growth, Turn},
     ledger::TeamId,
@@ -32,8 +31,6 @@ use crate::{
 
 /// How much of the journal a replay reads at a time.
 const REPLAY_BYTES: usize = 2 << 20;
-/// How long a write waits for sealing to free memory.
-const ROOM_PATIENCE: Duration = Duration::from_millis(700);
 /// How long a replay waits for other tails to be let go. It goes ahead then, since only sealing frees memory for good.
 const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
 /// How long the replay of a giant text waits for another to go. By then that has been sealed, or has become spare.
@@ -58,11 +55,28 @@ pub struct Held {
     waiting: AtomicBool,
 }
 
+/// A tail that can't be dropped while this is held. It still takes writes.
+pub struct Pinned {
+    held: Arc<Held>,
+    batches: u32,
+    /// Dropped after the tail.
+    _release: ScopeGuard<Arc<Notify>, fn(Arc<Notify>)>,
+}
+
+impl Pinned {
+    /// Keeps writes out until the result is dropped.
+    pub async fn read(&self) -> tidewrack_index::Result<OwnedRwLockReadGuard<Tail>> {
+        let tail = self.held.tail.clone().read_owned().await;
+        // A later replay that fails empties it.
+        let emptied = || tidewrack_index::Error::Unavailable("an extent could not be rebuilt".into());
+        if tail.indexed_batches() >= self.batches { Ok(tail) } else { Err(emptied()) }
+    }
+}
+
 /// A tail that can't be dropped or added to while this is held.
 pub struct InUse {
     tail: OwnedRwLockReadGuard<Tail>,
-    /// Dropped after the tail.
-    _release: ScopeGuard<Arc<Notify>, fn(Arc<Notify>)>,
+    _pinned: Pinned,
 }
 
 impl Deref for InUse {
@@ -185,8 +199,8 @@ impl Core {
     }
 
     /// Waits until the team may add to its tails. Past the budget only those with less than their share may.
-    pub async fn room_in_tails(&self, team: TeamId) -> Outcome<()> {
-        let (budget, deadline) = (self.tails.budget, Instant::now() + ROOM_PATIENCE);
+    pub async fn room_in_tails(&self, team: TeamId) {
+        let budget = self.tails.budget;
         while self.metrics.tail_bytes.get() as usize > budget {
             let freed = self.tails.freed.notified();
             let teams = self.trim_tails();
@@ -194,36 +208,36 @@ impl Core {
             if total <= budget || (own <= budget / 4 / teams.len() && total < self.tails.ceiling()) {
                 break;
             }
-            if Instant::now() >= deadline {
-                return Err(Error::BUSY.into());
-            }
             timeout(SPARE_POLL, freed).await.ok();
         }
-        Ok(())
     }
 
     /// Waits for the turn to index a part. Otherwise any number of parts could find the same room, and all grow into it.
-    pub async fn turn_to_grow(&self, bytes: usize) -> Outcome<Turn> {
+    pub async fn turn_to_grow(&self, bytes: usize) -> Turn {
         let turn = self.tails.growth.turn(bytes).await;
-        timeout(ROOM_PATIENCE, self.below_ceiling(|| false)).await.map_err(|_| Error::BUSY)?;
-        Ok(turn)
+        self.below_ceiling(|| false).await;
+        turn
+    }
+
+    /// The same as [`Self::pin_tail`], for a seal.
+    pub async fn tail(self: &Arc<Self>, team: TeamId, extent: u64, batches: u32) -> Outcome<InUse> {
+        let pinned = self.pin_tail(&self.engine.work(team, Class::Search), extent, batches).await?;
+        Ok(InUse { tail: pinned.read().await?, _pinned: pinned })
     }
 
     /// An extent's tail with at least its first `batches`, or an error: never just what this node happens to have.
-    pub async fn tail(self: &Arc<Self>, team: TeamId, extent: u64, batches: u32) -> Outcome<InUse> {
-        let in_use = |tail| InUse { tail, _release: guard(self.tails.released.clone(), |all| all.notify_waiters()) };
-        let stream = stream(team, extent);
+    pub async fn pin_tail(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<Pinned> {
+        let stream = stream(work.team(), extent);
         let held = self.tails.entry(stream, false);
-        let tail = held.tail.clone().read_owned().await;
-        if tail.indexed_batches() >= batches {
-            return Ok(in_use(tail));
+        if held.tail.read().await.indexed_batches() < batches {
+            if self.journal.len(stream) < batches {
+                return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.me)));
+            }
+            // A task of its own, because a tail can't be left halfway through a record.
+            let replay = self.clone().replay(work.without_place(), stream, held.clone(), batches);
+            tokio::spawn(replay).await.map_err(Fault::elsewhere)??;
         }
-        drop(tail);
-        if self.journal.len(stream) < batches {
-            return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.me)));
-        }
-        // A task of its own, because a tail can't be left halfway through a record.
-        tokio::spawn(self.clone().replay(stream, held, batches)).await.map_err(Fault::elsewhere)?.map(in_use)
+        Ok(Pinned { held, batches, _release: guard(self.tails.released.clone(), |all| all.notify_waiters()) })
     }
 
     /// A tail that is in use can't be dropped, and one search may use all of a team's. Open ones stop short of this.
@@ -241,16 +255,10 @@ impl Core {
         }
     }
 
-    async fn replay(
-        self: Arc<Self>,
-        stream: u128,
-        held: Arc<Held>,
-        batches: u32,
-    ) -> Outcome<OwnedRwLockReadGuard<Tail>> {
-        let work = self.engine.work(team_of(stream), Class::Search);
+    async fn replay(self: Arc<Self>, work: Work, stream: u128, held: Arc<Held>, batches: u32) -> Outcome<()> {
         let mut tail = held.tail.clone().write_owned().await;
         if tail.indexed_batches() >= batches {
-            return Ok(tail.downgrade());
+            return Ok(());
         }
         let _turn = self.tails.replays.acquire().await;
         timeout(REPLAY_PATIENCE, self.below_ceiling(|| false)).await.ok();
@@ -287,7 +295,7 @@ impl Core {
             tail = indexed.await;
             self.weigh(&held, &tail);
         }
-        Ok(tail.downgrade())
+        Ok(())
     }
 }
 

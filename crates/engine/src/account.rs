@@ -15,17 +15,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::fair::{Class, Flow};
-
-/// The longest that a search or an ingest request waits for its turns, in all. The promise is 2 s; timers run late.
-pub(crate) const WAIT_LIMIT: Duration = Duration::from_millis(1900);
-
-/// By this age a request has given up on data that doesn't come, so that it can be refused within 5 s.
-const GIVING_UP: Duration = Duration::from_millis(4500);
-/// With less than this left, one slow read is no reason to give up: the request may have much real work.
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
-/// Past this age a refusal would be late anyway, so nothing is gained by haste.
-const LAST_REFUSAL: Duration = Duration::from_millis(4900);
+use crate::{
+    deadline::{Deadline, WAIT_LIMIT, earned_by},
+    fair::{Class, Flow},
+};
 
 /// Where each level of service ends. A cached top-20 stays in the first and a cold one in the first three.
 const LEVELS: [Duration; 5] = [
@@ -69,12 +62,14 @@ pub struct Past {
     pub age: Duration,
     /// How much of that counts toward the limit on waiting for turns.
     pub waited: Duration,
+    /// The age that its work has earned it.
+    pub earned: Duration,
 }
 
 impl Past {
-    /// That of a request which has waited for no turn.
+    /// That of a request which has waited for no turn, and done no work.
     pub fn aged(age: Duration) -> Self {
-        Self { age, waited: Duration::ZERO }
+        Self { age, ..Self::default() }
     }
 }
 
@@ -88,7 +83,7 @@ pub(crate) enum Phase {
 struct Tally {
     /// The costs are this node's. The time queued is that of the longest chain of waits through any nodes.
     local: Stats,
-    arrived: Instant,
+    deadline: Deadline,
     /// Time queued before this node let the request in, here or elsewhere.
     outside: Duration,
     /// How many pieces are in each phase.
@@ -132,7 +127,8 @@ pub(crate) struct Account {
 impl Account {
     pub fn new(class: Class, team: u32, number: u64) -> Arc<Self> {
         let (local, outside, pieces, stalled_since, forgiven) = Default::default();
-        let tally = Mutex::new(Tally { local, arrived: Instant::now(), outside, pieces, stalled_since, forgiven });
+        let deadline = Deadline::new(class, Instant::now());
+        let tally = Mutex::new(Tally { local, deadline, outside, pieces, stalled_since, forgiven });
         Arc::new(Self { class, team, number: number.into(), attained: 0.into(), tally, delayed: Notify::new() })
     }
 
@@ -155,9 +151,17 @@ impl Account {
         change(&mut self.tally.lock().local);
     }
 
-    pub fn spend_cpu(&self, cpu: Duration) {
+    /// Records a slice that held a thread for `wall`. On a starved machine that is far more than its CPU time.
+    pub fn spend_cpu(&self, cpu: Duration, wall: Duration) {
         self.attain(cpu);
-        self.record(|stats| stats.cpu += cpu);
+        let mut tally = self.tally.lock();
+        tally.local.cpu += cpu;
+        tally.deadline.earn(earned_by(cpu, 0, 0).max(2 * wall), Instant::now());
+    }
+
+    /// Moves the deadline for reads that have landed, or bytes that are being moved.
+    pub fn progress(&self, reads: u64, bytes: u64) {
+        self.tally.lock().deadline.earn(earned_by(Duration::ZERO, reads, bytes), Instant::now());
     }
 
     /// The part's time queued includes the [`Past`] that it was given, and overlaps whatever was queued here meanwhile.
@@ -166,41 +170,39 @@ impl Account {
         let mut tally = self.tally.lock();
         let more = part.queued.saturating_sub(tally.waited());
         tally.local.queued += more;
+        tally.deadline.earn(earned_by(part.cpu, part.store_requests, part.store_bytes), Instant::now());
         drop(tally);
         if !more.is_zero() {
             self.delayed.notify_waiters();
         }
     }
 
-    pub fn arrived(&self) -> Instant {
-        self.tally.lock().arrived
+    pub fn deadline(&self) -> Deadline {
+        self.tally.lock().deadline
+    }
+
+    pub fn extend_to(&self, time: Instant) {
+        self.tally.lock().deadline.extend_to(time, Instant::now());
+    }
+
+    pub fn limit_age(&self, age: Duration) {
+        let (deadline, now) = (&mut self.tally.lock().deadline, Instant::now());
+        let earned = std::mem::take(&mut deadline.earned);
+        deadline.arrived = now - (now - deadline.arrived).min(age);
+        deadline.earn(earned, now);
     }
 
     pub fn past(&self) -> Past {
         let tally = self.tally.lock();
-        Past { age: tally.arrived.elapsed(), waited: tally.waited() }
+        Past { age: tally.deadline.arrived.elapsed(), waited: tally.waited(), earned: tally.deadline.earned }
     }
 
     pub fn inherit(&self, past: Past) {
         let mut tally = self.tally.lock();
-        tally.arrived = tally.arrived.checked_sub(past.age).unwrap_or(tally.arrived);
+        tally.deadline.arrived = tally.deadline.arrived.checked_sub(past.age).unwrap_or(tally.deadline.arrived);
+        tally.deadline.earned += past.earned;
         tally.local.queued += past.waited;
         tally.outside += past.waited;
-    }
-
-    /// How long to wait for data that doesn't come: `usual`, unless the request's other waits have left less.
-    pub fn patience(&self, usual: Duration) -> Duration {
-        let left = GIVING_UP.saturating_sub(self.arrived().elapsed());
-        if left < LEAST_PATIENCE { usual } else { left.min(usual) }
-    }
-
-    /// For a read that begins too late for [`Self::patience`] to refuse it in time: when to start watching the whole
-    /// store for a `silence` that would.
-    pub fn last_look(&self, silence: impl FnOnce() -> Duration) -> Option<(Instant, Duration)> {
-        let (arrived, now) = (self.arrived(), Instant::now());
-        let silence = (self.class != Class::Upkeep && now + LEAST_PATIENCE > arrived + GIVING_UP).then(silence)?;
-        let from = now.max(arrived + GIVING_UP.saturating_sub(silence));
-        (from + silence <= arrived + LAST_REFUSAL).then_some((from, silence))
     }
 
     /// Counts one piece of the request as being in `phase` until the guard drops.
@@ -236,7 +238,7 @@ impl Account {
         self.number.store(number, Relaxed);
         self.forget_service();
         let mut tally = self.tally.lock();
-        (tally.forgiven, tally.arrived) = (tally.queued(), Instant::now());
+        (tally.forgiven, tally.deadline) = (tally.queued(), Deadline::new(self.class, Instant::now()));
     }
 
     /// Ends once the request has waited as long as it may. Upkeep may wait for ever.

@@ -9,6 +9,7 @@
 mod account;
 mod budget;
 mod cache;
+mod deadline;
 mod door;
 mod engine;
 mod fair;
@@ -23,6 +24,7 @@ mod work;
 
 pub use account::{Past, Stats};
 pub use budget::Permit;
+pub use deadline::{LAST_TURN, LONGEST_READ, Late};
 pub use door::Overloaded;
 pub use engine::{Engine, Limits};
 pub use fair::Class;

@@ -8,6 +8,9 @@
 //! In a crowd of teams, one team's share is too thin for a costly request to finish before it is overdue, and all that
 //! it was given would be wasted. So then every other turn goes to the oldest request, once that is old.
 //!
+//! Of one request's tasks the oldest goes first. They then finish one after another, which frees their memory sooner
+//! and shows early how long all will take.
+//!
 //! A flood is also [made to rest](crate::restraint) while it delays other teams outside the pool.
 
 use std::{
@@ -16,7 +19,7 @@ use std::{
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -57,6 +60,8 @@ enum Kind {
 
 struct Job {
     task: Runnable,
+    /// The task's, in order of spawning.
+    number: u64,
     waiting: InPhase,
     since: Instant,
     /// When its request arrived.
@@ -80,7 +85,7 @@ struct State {
 impl State {
     fn push(&mut self, job: Job) {
         let (flow, arrived) = (job.waiting.account.flow(), job.arrived);
-        let ticket = self.queue.push(flow, job);
+        let ticket = self.queue.insert(flow, job.number, job);
         if flow.class != Class::Upkeep {
             self.by_age.insert((arrived, ticket));
         }
@@ -135,6 +140,7 @@ struct Shared {
 pub(crate) struct Pool {
     shared: Arc<Shared>,
     cores: usize,
+    spawned: AtomicU64,
 }
 
 impl Pool {
@@ -152,6 +158,7 @@ impl Pool {
                 refused: AtomicU32::new(0),
             }),
             cores,
+            spawned: AtomicU64::new(0),
         };
         for (kind, name, threads) in [(Kind::Bulk, "pool", cores), (Kind::Express, "express", cores.div_ceil(2))] {
             for _ in 0..threads {
@@ -171,10 +178,10 @@ impl Pool {
         account: Arc<Account>,
         future: impl Future<Output = T> + Send + 'static,
     ) -> async_task::Task<T> {
-        let shared = self.shared.clone();
+        let (shared, number) = (self.shared.clone(), self.spawned.fetch_add(1, Relaxed));
         let schedule = move |task, info: ScheduleInfo| match info.woken_while_running {
             true => AWAKE.set(Some(task)),
-            false => shared.enqueue(task, &account),
+            false => shared.enqueue(Job::new(task, number, &account), &account),
         };
         let (task, result) = async_task::Builder::new().propagate_panic(true).spawn(|()| future, WithInfo(schedule));
         task.schedule();
@@ -223,14 +230,19 @@ impl Drop for Pool {
 }
 
 impl Job {
-    fn new(task: Runnable, account: &Arc<Account>) -> Self {
-        Self { task, waiting: account.enter(Phase::Waiting), since: Instant::now(), arrived: account.arrived() }
+    fn new(task: Runnable, number: u64, account: &Arc<Account>) -> Self {
+        Self {
+            task,
+            number,
+            waiting: account.enter(Phase::Waiting),
+            since: Instant::now(),
+            arrived: account.deadline().arrived,
+        }
     }
 }
 
 impl Shared {
-    fn enqueue(&self, task: Runnable, account: &Arc<Account>) {
-        let job = Job::new(task, account);
+    fn enqueue(&self, job: Job, account: &Account) {
         let mut state = self.state.lock();
         if state.closed {
             // Only cancelled tasks outlive the pool. Dropping one may schedule another, so the lock goes first.
@@ -255,9 +267,9 @@ impl Shared {
             let served = account.enter(Phase::Served);
             drop(job.waiting);
             let (start, before) = (Instant::now(), thread_cpu());
-            let awake = run_slice(job.task).map(|task| Job::new(task, &account));
+            let awake = run_slice(job.task).map(|task| Job::new(task, job.number, &account));
             let cpu = thread_cpu().saturating_sub(before);
-            account.spend_cpu(cpu);
+            account.spend_cpu(cpu, start.elapsed());
             drop(served);
             if let Some(chore) = self.after_slice.get() {
                 chore();

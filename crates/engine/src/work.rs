@@ -8,11 +8,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Class, Engine, Overloaded, Past, Permit, Reuse, Stats, StoreError, Upload,
-    account::{Account, WAIT_LIMIT},
+    Class, Engine, Late, Overloaded, Past, Permit, Reuse, Stats, StoreError, Upload,
+    account::{Account, Phase},
+    deadline::{TO_FINISH, WAIT_LIMIT},
     door::Place,
 };
 
@@ -30,6 +31,11 @@ pub struct Work {
 impl Work {
     pub(crate) fn new(engine: Engine, account: Arc<Account>, place: Option<Place>) -> Self {
         Self { engine, account, _place: place.map(Arc::new) }
+    }
+
+    /// The same account, for work that may outlast the request and must not keep its place at the door.
+    pub fn without_place(&self) -> Self {
+        Self { _place: None, ..self.clone() }
     }
 
     /// Whose request it is.
@@ -55,7 +61,7 @@ impl Work {
         }
         let mut future = Box::pin(future);
         poll_fn(|context| {
-            self.account.spend_cpu(SIMULATED_POLL);
+            self.account.spend_cpu(SIMULATED_POLL, Duration::ZERO);
             future.as_mut().poll(context)
         })
         .await
@@ -78,8 +84,50 @@ impl Work {
         }
     }
 
-    /// Waits for something, but only until the request is [overdue](Self::overdue).
-    pub async fn unless_overdue<T>(&self, turn: impl Future<Output = T>) -> Result<T, Overloaded> {
+    /// Runs a request, or another node's part of one, and drops it with all its waits and steps once it is late: at its
+    /// deadline, or for a search when it is overdue. It belongs outside [`Self::run`], where it needs no turn itself.
+    pub async fn within<T>(&self, request: impl Future<Output = T>) -> Result<T, Late> {
+        tokio::select! {
+            biased;
+            outcome = request => Ok(outcome),
+            refusal = self.overdue(), if self.class() == Class::Search => Err(refusal.into()),
+            () = self.only_left(Duration::ZERO) => {
+                self.promote();
+                Err(self.account.deadline().cause())
+            }
+        }
+    }
+
+    /// Waits for a turn that the engine does not give out. It counts as any other wait for a turn.
+    pub async fn turn<T>(&self, turn: impl Future<Output = T>) -> Result<T, Overloaded> {
+        let mut turn = std::pin::pin!(turn);
+        if let std::task::Poll::Ready(granted) = futures::poll!(&mut turn) {
+            return Ok(granted);
+        }
+        let _waiting = self.account.enter(Phase::Waiting);
+        self.unless_overdue(self.leaving_time(turn)).await?
+    }
+
+    /// Waits for something, but only while that leaves time to finish a write.
+    pub async fn leaving_time<T>(&self, wait: impl Future<Output = T>) -> Result<T, Overloaded> {
+        tokio::select! {
+            biased;
+            outcome = wait => Ok(outcome),
+            () = self.only_left(TO_FINISH) => Err(self.refusal()),
+        }
+    }
+
+    /// Ends when the deadline is no further off than this. Upkeep has none.
+    async fn only_left(&self, left: Duration) {
+        if self.class() == Class::Upkeep {
+            return std::future::pending().await;
+        }
+        while Instant::now() + left < self.deadline() {
+            sleep_until(self.deadline() - left).await;
+        }
+    }
+
+    async fn unless_overdue<T>(&self, turn: impl Future<Output = T>) -> Result<T, Overloaded> {
         tokio::select! {
             biased;
             granted = turn => Ok(granted),
@@ -97,12 +145,17 @@ impl Work {
     /// request against this bounds its wait for the CPU too. For upkeep it never ends.
     pub async fn overdue(&self) -> Overloaded {
         self.account.overdue().await;
-        if let Some(pool) = &self.engine.0.pool {
-            pool.promote(&self.account);
-        }
-        let class = self.account.class as usize;
-        self.engine.0.overdue[class].fetch_add(1, Relaxed);
-        self.engine.door(self.account.class).hint(&self.account, WAIT_LIMIT / 2)
+        self.promote();
+        self.refusal()
+    }
+
+    fn promote(&self) {
+        self.engine.0.pool.iter().for_each(|pool| pool.promote(&self.account));
+    }
+
+    fn refusal(&self) -> Overloaded {
+        self.engine.0.overdue[self.class() as usize].fetch_add(1, Relaxed);
+        self.engine.door(self.class()).hint(&self.account, WAIT_LIMIT / 2)
     }
 
     /// Makes the rest of the request count as a new one, in its waits and in its team's order. A streamed reply calls
@@ -111,9 +164,29 @@ impl Work {
         self.account.renew(self.engine.next_number());
     }
 
-    /// When the request came to its first door, or was last [delivered](Self::delivered). Deadlines count from this.
+    /// When the request came to its first door, or was last [delivered](Self::delivered).
     pub fn arrived(&self) -> Instant {
-        self.account.arrived()
+        self.account.deadline().arrived
+    }
+
+    /// When the request is refused, unless work that is done for it by then earns it more time.
+    pub fn deadline(&self) -> Instant {
+        self.account.deadline().at()
+    }
+
+    /// Moves the deadline to that of a part of the request on another node, if that is later.
+    pub fn extend_to(&self, deadline: Instant) {
+        self.account.extend_to(deadline);
+    }
+
+    /// Earns the time to move so many bytes between nodes.
+    pub fn moving(&self, bytes: usize) {
+        self.account.progress(0, bytes as u64);
+    }
+
+    /// Takes the request to be no older than this, because the rest of its age was its client's doing.
+    pub fn limit_age(&self, age: Duration) {
+        self.account.limit_age(age);
     }
 
     /// To be sent with any part of the request that goes to another node.
@@ -121,7 +194,8 @@ impl Work {
         self.account.past()
     }
 
-    /// Takes on the past of the request that this is a part of, so that its waits on all nodes have one limit.
+    /// Takes on the past of the request that this is a part of, so that it has one deadline on all nodes, and one limit
+    /// on its waits.
     pub fn inherit(self, past: Past) -> Self {
         self.account.inherit(past);
         self

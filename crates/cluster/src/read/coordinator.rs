@@ -52,7 +52,7 @@ impl Node {
             };
             Snapshot::read(&core, &caller, &inner, cursor.snapshot, page).await
         };
-        Ok(work.unless_overdue(work.run(page)).await??)
+        Ok(work.within(work.run(page)).await??)
     }
 }
 

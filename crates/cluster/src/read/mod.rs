@@ -7,6 +7,7 @@ mod coordinator;
 mod cursor;
 mod gathered;
 mod owners;
+mod pace;
 mod plan;
 mod recent;
 mod route;
@@ -24,7 +25,6 @@ use std::{
 
 pub use catalog::Catalog;
 use recent::Recent;
-pub use snapshot::{DEADLINE, in_time};
 use tokio::sync::Semaphore;
 pub use trace::TraceReader;
 
@@ -63,7 +63,7 @@ impl Default for Reading {
 
 pub fn start(core: &Arc<Core>) {
     core.serve::<route::Coordinate>();
-    core.serve::<searcher::Ask>();
+    core.serve::<searcher::Asked>();
     core.serve::<warm::Warm>();
     core.keep_running(warm::prefetch(core.clone()));
 }

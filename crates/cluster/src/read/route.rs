@@ -9,11 +9,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Work;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-use super::snapshot::{DEADLINE, Snapshot, in_time};
 use crate::{
     Caller, Node, Result, SearchReply, SearchRequest,
+    delegate::Delegation,
     fault::{Fault, Outcome},
     headcount::{Counted, Headcount},
     ledger::TeamId,
@@ -62,6 +62,7 @@ impl Routes {
 #[derive(Serialize, Deserialize)]
 pub struct Coordinate {
     caller: Caller,
+    delegation: Delegation,
     request: Arc<SearchRequest>,
     /// Whether a coordinator with a far larger crowd than it should have may send it back.
     is_first_try: bool,
@@ -79,12 +80,13 @@ impl Call for Coordinate {
                 return Err(Fault::elsewhere("the team needs more coordinators"));
             }
             let node = Node(core.clone());
-            let work = node.admit_read(&self.caller, self.request.is_scan()).await?;
+            let caller = Caller { past: self.delegation.past, ..self.caller };
+            let work = node.admit_read(&caller, self.request.is_scan()).await?;
             let search = work.run({
                 let work = work.clone();
-                async move { node.0.coordinate(&self.caller, &self.request, &work).await }
+                async move { node.0.coordinate(&caller, &self.request, &work).await }
             });
-            core.unless_cut_off(team, async { work.unless_overdue(search).await? }).await
+            core.unless_cut_off(team, core.serve_delegated(self.delegation, &work, search)).await
         };
         Ok(((answer.await, crowd), Vec::new()))
     }
@@ -93,6 +95,10 @@ impl Call for Coordinate {
 impl Node {
     /// Searches one snapshot, which holds every span acknowledged before this call.
     pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply> {
+        Ok(work.within(self.route(caller, work, request)).await??)
+    }
+
+    async fn route(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Outcome<SearchReply> {
         let (core, placement, request) = (&self.0, self.0.placement(), Arc::new(request));
         let (routes, team) = (&core.reading.routes, caller.team);
         let (ranked, mut tried) = (placement.searchers(team), Vec::new());
@@ -106,33 +112,19 @@ impl Node {
                 break;
             }
             let node = fit[core.random.number() as usize % fit.len()];
-            let so_far = Caller { past: work.past(), ..*caller };
-            let call = Coordinate { caller: so_far, request: request.clone(), is_first_try: tried.is_empty() };
-            let outcome = tokio::select! {
-                biased;
-                outcome = core.call(node, &call) => outcome,
-                late = core.too_late(caller, work) => Err(late),
+            let call = async |delegation| {
+                let (request, is_first_try) = (request.clone(), tried.is_empty());
+                core.call(node, &Coordinate { caller: *caller, delegation, request, is_first_try }).await
             };
+            let outcome = core.delegate(node, (work, work.past()), call).await;
             match outcome.inspect(|&(_, crowd)| learn(among, crowd)).and_then(|(reply, _)| reply) {
                 Err(Fault::Elsewhere(_)) => tried.push(node),
-                outcome => return Ok(outcome.inspect(|reply| work.charge_remote(reply.stats))?),
+                outcome => return outcome.inspect(|reply| work.charge_remote(reply.stats)),
             }
         }
         let (_place, crowd) = routes.enter(team);
         learn(count(), crowd);
-        Ok(work.unless_overdue(core.coordinate(caller, &request, work)).await??)
-    }
-}
-
-impl Core {
-    /// Returns at the deadline of a search that was passed on, in case its coordinator's refusal is slow to come.
-    async fn too_late(self: &Arc<Self>, caller: &Caller, work: &Work) -> Fault {
-        // The deadline depends on the team's size, which is worth asking for only when it is near.
-        let least = work.arrived() + DEADLINE;
-        sleep_until(least - Duration::from_secs(1)).await;
-        let snapshot = in_time(least, Snapshot::take(self, caller, work, None)).await;
-        sleep_until(snapshot.map_or(least, |snapshot| snapshot.deadline())).await;
-        Fault::unavailable("the search's coordinator did not answer in time")
+        core.coordinate(caller, &request, work).await
     }
 }
 

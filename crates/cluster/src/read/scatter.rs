@@ -81,8 +81,8 @@ impl Snapshot {
         async move {
             let mut gathered = Gathered::new(&self.core.engine, &self.work, &question.operation, places(&targets));
             let groups = self.assign(targets, &tried)?.into_iter();
-            let (is_first_choice, past) = (tried.is_empty(), self.work.past());
-            let ask = |targets| Ask { question: question.clone(), targets, is_first_choice, past };
+            let is_first_choice = tried.is_empty();
+            let ask = |targets| Ask { question: question.clone(), targets, is_first_choice };
             let asked = groups.map(|(node, targets)| self.ask_or_pass_on(node, ask(targets), &tried));
             let mut asked = asked.collect::<FuturesUnordered<_>>();
             while let Some(one) = asked.try_next().await? {

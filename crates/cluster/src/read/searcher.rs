@@ -6,9 +6,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Past, Stats, Work};
+use tidewrack_engine::{Class, Stats, Work};
 use tidewrack_index::{self as index, Counts, Facets, Hit, Mark, Place, Search, Segment, Snippet, Source, Visible};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
@@ -17,8 +17,9 @@ use tidewrack_spans::{
     query::Query,
 };
 
-use super::{gathered::Gathered, warm::is_large};
+use super::{gathered::Gathered, pace::Pace, warm::is_large};
 use crate::{
+    delegate::Delegation,
     fault::{Fault, Outcome},
     ledger::TeamId,
     node::Core,
@@ -58,6 +59,13 @@ pub struct Target {
     pub places: Vec<Place>,
 }
 
+impl Target {
+    /// The size of its stored object. A tail has none.
+    fn stored_bytes(&self) -> u64 {
+        if let Stored::Segment(segment) = &self.stored { segment.object.len } else { 0 }
+    }
+}
+
 /// How many hits the targets name.
 pub fn places(targets: &[Arc<Target>]) -> usize {
     targets.iter().map(|target| target.places.len()).sum()
@@ -74,14 +82,12 @@ pub struct Question {
     pub operation: Operation,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Ask {
     pub question: Arc<Question>,
     pub targets: Vec<Arc<Target>>,
     /// Whether it goes where the next such question will go too, unlike a hedge.
     pub is_first_choice: bool,
-    /// As of this sending, so that a searcher that takes over has only the time that is left.
-    pub past: Past,
 }
 
 impl Ask {
@@ -141,23 +147,28 @@ impl Told {
     }
 }
 
-impl Call for Ask {
+/// An [`Ask`] on its way to another node.
+#[derive(Serialize, Deserialize)]
+pub struct Asked(Ask, Delegation);
+
+impl Call for Asked {
     const SERVICE: Service = Service::Ask;
     type Reply = Told;
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        core.engine.note_search(self.question.team);
-        let work = core.engine.work(self.question.team, Class::Search).inherit(self.past);
+        let Self(ask, delegation) = self;
+        core.engine.note_search(ask.question.team);
+        let work = core.engine.work(ask.question.team, Class::Search).inherit(delegation.past);
         // With so little to gather, a turn on the pool would cost more than it shares out.
-        let is_small = self.targets.len() <= 2 && !self.is_bulky();
-        let inner = work.clone();
+        let is_small = ask.targets.len() <= 2 && !ask.is_bulky();
+        let (node, inner) = (core.clone(), work.clone());
         let answer = async move {
-            let mut told = core.answer(&self, &inner).await?;
+            let mut told = node.answer(&ask, &inner).await?;
             let payload = encode_in_any_order(std::mem::take(&mut told.spans));
             Outcome::Ok((told, payload))
         };
-        let (told, payload) =
-            work.unless_overdue(async { if is_small { answer.await } else { work.run(answer).await } }).await??;
+        let answer = async { if is_small { answer.await } else { work.run(answer).await } };
+        let (told, payload) = core.serve_delegated(delegation, &work, answer).await?;
         Ok((Told { remote: work.stats(), ..told }, payload))
     }
 }
@@ -177,13 +188,15 @@ impl Core {
         if *node == self.me {
             return self.answer(ask, work).await;
         }
-        let message = frame(ask, Vec::new());
-        let reply = if ask.is_bulky() {
-            self.send_on::<Ask>(node, Lane::Bulk, message).await
-        } else {
-            self.send::<Ask>(node, message).await
+        let call = async |delegation| {
+            let message = frame(&Asked(ask.clone(), delegation), Vec::new());
+            if ask.is_bulky() {
+                self.send_on::<Asked>(node, Lane::Bulk, message).await
+            } else {
+                self.send::<Asked>(node, message).await
+            }
         };
-        let (mut told, payload) = reply?;
+        let (mut told, payload) = self.delegate(node, (work, work.past()), call).await?;
         work.charge_remote(told.remote);
         if !payload.is_empty() {
             told.spans = work.run(async move { otlp::parse(payload) }).await.map_err(Fault::elsewhere)?.spans;
@@ -198,13 +211,23 @@ impl Core {
             large.for_each(|segment| self.reading.warming.hurry((segment.object, segment.hot())));
         }
         self.reading.searched.fetch_add(ask.targets.len(), Relaxed);
-        let each = stream::iter(&ask.targets).map(|target| self.answer_one(&ask.question, target, work));
+        let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.config.cores);
+        let each = stream::iter(&ask.targets).map(|target| {
+            self.answer_one(&ask.question, target, work).inspect_ok(|_| pace.finished(target.stored_bytes()))
+        });
         let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();
         let mut gathered = Gathered::new(&self.engine, work, &ask.question.operation, places(&ask.targets));
-        while let Some(one) = each.try_next().await? {
-            gathered.add(one)?;
+        let all = async {
+            while let Some(one) = each.try_next().await? {
+                gathered.add(one)?;
+            }
+            Ok(gathered.finish())
+        };
+        tokio::select! {
+            biased;
+            told = all => told,
+            late = pace.too_slow(work) => Err(late.into()),
         }
-        Ok(gathered.finish())
     }
 
     async fn answer_one(
@@ -214,12 +237,17 @@ impl Core {
         work: &Work,
     ) -> Outcome<Told> {
         let tail = match &target.stored {
-            Stored::Extent { id, saved } => Some(Arc::new(self.tail(question.team, *id, saved.len() as u32).await?)),
+            Stored::Extent { id, saved } => Some(Arc::new(self.pin_tail(work, *id, saved.len() as u32).await?)),
             Stored::Segment(_) => None,
         };
         let operation = |io: Arc<Reader>| {
             let (question, target, tail) = (question.clone(), target.clone(), tail.clone());
             async move {
+                // Only now that it has memory and the CPU, since a locked tail takes no writes.
+                let tail = match &tail {
+                    Some(pinned) => Some(pinned.read().await?),
+                    None => None,
+                };
                 let source = match (&target.stored, &tail) {
                     (Stored::Extent { saved, .. }, Some(tail)) => Source::Tail { tail, saved },
                     (Stored::Segment(segment), _) => Source::Segment(segment),

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
 use tidewrack_index::{Filter, Order, Place};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::sleep;
 
 use super::{
     MARKS,
@@ -26,18 +26,6 @@ const PATIENCE: Duration = Duration::from_millis(1_500);
 const REPLANS: usize = 8;
 /// A search's place at the door covers this many marks.
 const FEW_MARKS: usize = 4_096;
-/// Time enough for a group to replace its leader.
-const ELECTION: Duration = Duration::from_secs(1);
-/// A request meets several waits, each with a limit of its own. Together they must leave time to refuse within five seconds.
-pub const DEADLINE: Duration = Duration::from_millis(4_700);
-/// A request to a large team may have real work for longer: another second for each of these many bytes or segments.
-const SLOWEST: (u64, u64) = (8 << 20, 500);
-
-/// Gives up on a request at its [`Snapshot::deadline`].
-pub async fn in_time<T>(deadline: Instant, request: impl Future<Output = Outcome<T>>) -> Outcome<T> {
-    let late = || Fault::unavailable("the data that this needs did not come in time");
-    timeout_at(deadline, request).await.unwrap_or_else(|_| Err(late()))
-}
 
 /// The team's spans as of one sequence number, and where they are according to one view. A later view does as well.
 ///
@@ -61,9 +49,7 @@ pub struct Snapshot {
 impl Snapshot {
     /// Takes the newest snapshot, or an earlier one that a cursor names.
     pub async fn take(core: &Arc<Core>, caller: &Caller, work: &Work, sequence: Option<u64>) -> Outcome<Self> {
-        // A large team's request has more time for its data, but not for finding a majority.
-        let (usual, now) = (work.arrived() + DEADLINE, Instant::now());
-        let current = in_time(if now < usual { usual } else { now + ELECTION }, core.view_for(caller)).await?;
+        let current = core.view_for(caller).await?;
         let (view, placement) = (&current.view, core.placement());
         let sequence = sequence.unwrap_or(view.sequence);
         if !(view.settings.horizon..=view.sequence).contains(&sequence) {
@@ -86,7 +72,7 @@ impl Snapshot {
         })
     }
 
-    /// Takes a snapshot and reads it within its deadline, again whenever data has moved meanwhile.
+    /// Takes a snapshot and reads it, again whenever data has moved meanwhile.
     pub async fn read<T, F: Future<Output = Outcome<T>>>(
         core: &Arc<Core>,
         caller: &Caller,
@@ -95,17 +81,13 @@ impl Snapshot {
         read: impl Fn(Arc<Self>) -> F,
     ) -> Outcome<T> {
         let mut snapshot = Arc::new(Self::take(core, caller, work, sequence).await?);
-        let deadline = snapshot.deadline();
-        let plans = async {
-            for replans in 0.. {
-                match read(snapshot.clone()).await {
-                    Err(fault) => snapshot = Arc::new(snapshot.replan(fault, replans).await?),
-                    done => return done,
-                }
+        for replans in 0.. {
+            match read(snapshot.clone()).await {
+                Err(fault) => snapshot = Arc::new(snapshot.replan(fault, replans).await?),
+                done => return done,
             }
-            unreachable!("replanning gives up")
-        };
-        in_time(deadline, plans).await
+        }
+        unreachable!("replanning gives up")
     }
 
     /// Called with the fault of a read. If the data may only have moved, it returns the same snapshot in a newer view.
@@ -122,13 +104,6 @@ impl Snapshot {
             sleep(Duration::from_millis(100)).await;
         }
         Ok(newer)
-    }
-
-    /// When the request is refused.
-    pub fn deadline(&self) -> Instant {
-        let unsealed: u64 = self.extents.iter().map(|(_, extent, _)| extent.content.bytes).sum();
-        let bytes = self.current.catalog().stored + unsealed;
-        self.work.arrived() + DEADLINE + Duration::from_secs(bytes / SLOWEST.0 + u64::from(self.segments()) / SLOWEST.1)
     }
 
     /// The team's searchers, of which the fit ones may be asked.

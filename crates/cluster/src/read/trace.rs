@@ -8,12 +8,7 @@ use tidewrack_index::{Filter, Hit, Order, Search};
 use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{
-    coordinator::plain_search,
-    plan::Plan,
-    searcher::Operation,
-    snapshot::{Snapshot, in_time},
-};
+use super::{coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
 use crate::{
     Caller, Node, Result, TraceChunk,
     fault::{Fault, Outcome},
@@ -50,7 +45,7 @@ impl Node {
     ) -> Result<TraceReader> {
         let filter = Filter { trace: Some(trace), span, ..Filter::default() };
         Ok(TraceReader {
-            snapshot: Arc::new(Snapshot::take(&self.0, caller, work, None).await?),
+            snapshot: Arc::new(work.within(Snapshot::take(&self.0, caller, work, None)).await??),
             search: plain_search(Query::And(Vec::new()), filter, Order::Oldest, PAGE),
             located: VecDeque::new(),
             more: Some(None),
@@ -67,7 +62,7 @@ impl TraceReader {
             // The time that the client took over the last chunk is not the cluster's.
             self.snapshot.work.delivered();
         }
-        Ok(in_time(self.snapshot.deadline(), self.find_next()).await?)
+        Ok(self.snapshot.work.clone().within(self.find_next()).await??)
     }
 
     async fn find_next(&mut self) -> Outcome<Option<TraceChunk>> {

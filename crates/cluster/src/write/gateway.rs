@@ -10,12 +10,12 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewrack_engine::{Past, Stats, Work};
+use tidewrack_engine::{Stats, Work};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
     sync::{RwLock, Semaphore},
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep},
 };
 
 use super::{
@@ -33,25 +33,10 @@ use crate::{
     node::Core,
 };
 
-/// Leaves time to refuse within five seconds.
-const PATIENCE: Duration = Duration::from_millis(4_400);
-/// A request's parts have had their turns by this age, apart from the time that their earlier parts may take.
-pub const TURNS: Duration = Duration::from_millis(3_300);
-/// A part may wait this long for its turn even if the request is older.
-const LEAST_TURN: Duration = Duration::from_millis(200);
-/// Spans may take a second for each of these many bytes, or of their number.
-const SLOWEST: (usize, usize) = (2 << 20, 10_000);
-/// The usual patience covers this much of that, and a larger request gets the rest on top.
-const COVERED: Duration = Duration::from_secs(2);
-/// Meanwhile it gives the ledger this long to show that it has a majority, which is longer than an election takes.
-const PROBE: Duration = Duration::from_millis(2_800);
-/// The first probe has this long even if the request's own waits have left it less.
-const LEAST_PROBE: Duration = Duration::from_secs(1);
 /// Bytes of one team that a gateway has with writers at once, so that a flood can't fill the links between nodes.
 const IN_FLIGHT: usize = 24 << 20;
-const TURN_PATIENCE: Duration = Duration::from_secs(1);
 const PARTS_AT_ONCE: usize = 4;
-/// For how long a refused part of a staged request is offered again, and how often.
+/// For how long a refused part of a staged request is offered again, and how often. Each offer earns it time.
 const PERSISTENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(100));
 /// After the ledger refused a team for its backlog, the gateway refuses it for this long without asking.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
@@ -81,10 +66,6 @@ struct Attempt {
     /// The request as it came, until that turns out not to be one part.
     packed: Option<Packed>,
     request: u64,
-    /// When the request came, without the time that its client took to send it.
-    arrived: Instant,
-    /// When its first parts must have had their turns.
-    turn_by: Instant,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
     /// Whether an earlier try was refused, so that writers should look at the ledger before they write.
@@ -112,27 +93,17 @@ impl Node {
         packed: Option<Packed>,
     ) -> Result<()> {
         if spans.is_empty() {
-            return self.0.view_for(caller).await.map(drop).map_err(Error::from);
+            return Ok(work.within(self.0.view_for(caller)).await?.map(drop)?);
         }
-        let bytes: usize = spans.iter().map(|span| span.body.len()).sum();
         // Its waits so far count toward the five seconds. The time that a slow client took to send it does not.
-        let spent = work.arrived().elapsed().min(uploads::PATIENCE + work.stats().queued);
+        work.limit_age(uploads::PATIENCE + work.stats().queued);
         let began = Instant::now();
-        let (arrived, usual) = (began - spent, began + PATIENCE.saturating_sub(spent));
-        let deadline = usual + time_for(bytes, spans.len()).saturating_sub(COVERED);
         let spans = cpu_if(spans.len() > 256, work, async move {
             split::settle(&mut spans);
             Arc::new(spans)
         });
         let spans = spans.await;
-        let saved = timeout_at(deadline, async {
-            tokio::select! {
-                biased;
-                saved = self.0.save(caller, work, arrived, &spans, packed) => saved,
-                fault = self.0.majority_lost(caller.team, usual), if deadline > usual => Err(fault),
-            }
-        });
-        let (saved, gate) = (saved.await, self.0.gate(caller.team));
+        let (saved, gate) = (work.within(self.0.save(caller, work, &spans, packed)).await, self.0.gate(caller.team));
         if !matches!(saved, Ok(Ok(()))) {
             gate.advised.store(false, Ordering::Relaxed);
         }
@@ -140,10 +111,7 @@ impl Node {
         if saved != Ok(Err(Refusal::Backlog.into())) {
             gate.saving.note(began.elapsed());
         }
-        if !matches!(saved, Ok(Ok(()))) && arrived.elapsed() > TURNS {
-            tracing::debug!(team = caller.team, bytes, ?spent, took = ?began.elapsed(), ?saved, "a refusal was late");
-        }
-        saved.unwrap_or_else(|_| Err(Fault::unavailable("the spans were not saved in time")))?;
+        saved??;
         self.0.metrics.saved_spans.inc_by(spans.len() as u64);
         Ok(())
     }
@@ -166,25 +134,10 @@ impl Core {
         self.gate(team).saving.usual()
     }
 
-    /// Ends if the team's ledger group does not answer by `by`, or stops answering later. So a request with more time
-    /// than is usual is refused as soon as any other.
-    async fn majority_lost(&self, team: TeamId, by: Instant) -> Fault {
-        let mut by = by.max(Instant::now() + LEAST_PROBE);
-        loop {
-            sleep_until(by.checked_sub(PROBE).unwrap_or(by)).await;
-            match timeout_at(by, self.query(self.group_of(team), Query::Advice { team })).await {
-                Ok(Ok(_)) => by += PROBE,
-                Ok(Err(fault)) => return fault,
-                Err(_) => return Fault::unavailable("no majority of the team's ledger group answers"),
-            }
-        }
-    }
-
     async fn save(
         self: &Arc<Self>,
         caller: &Caller,
         work: &Work,
-        arrived: Instant,
         spans: &Arc<Vec<Span>>,
         packed: Option<Packed>,
     ) -> Outcome<()> {
@@ -207,8 +160,6 @@ impl Core {
                 gate: gate.clone(),
                 packed: packed.clone(),
                 request,
-                arrived,
-                turn_by: if again { Instant::now() } else { arrived } + TURNS,
                 staged: false,
                 again,
                 company: RwLock::default(),
@@ -258,12 +209,7 @@ impl Attempt {
             self.propose(TeamCommand::Stage { request, spans: spans.len() as u64, parts: Vec::new() }).await?;
         }
         let (count, at_once) = (pieces.len(), if self.staged { PARTS_AT_ONCE } else { pieces.len() });
-        let mut before = (0, 0);
-        let written = stream::iter(pieces).map(|piece| {
-            let turn_by = self.turn_by + time_for(before.0, before.1);
-            before = (before.0 + piece.bytes, before.1 + piece.spans.len());
-            self.save_piece(piece, turn_by, count > 1, spans, &writers)
-        });
+        let written = stream::iter(pieces).map(|piece| self.save_piece(piece, count > 1, spans, &writers));
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let began = Instant::now();
@@ -287,26 +233,25 @@ impl Attempt {
     async fn save_piece(
         &self,
         piece: Piece,
-        turn_by: Instant,
         has_others: bool,
         spans: &[Span],
         writers: &[Addr],
     ) -> Outcome<Option<Arc<Part>>> {
         if !self.staged {
-            return Ok(Some(self.write(&piece, turn_by, spans, writers).await?));
+            return Ok(Some(self.write(&piece, spans, writers).await?));
         }
         let beside_others = self.company.read().await;
-        let mut outcome = self.write(&piece, turn_by, spans, writers).await;
+        let mut outcome = self.write(&piece, spans, writers).await;
         drop(beside_others);
         // Giving up would waste all the other parts, and it may be only those that this one waited for.
         if has_others
             && is_refused(&outcome)
-            && let Ok(_alone) = timeout_at(turn_by, self.company.write()).await
+            && let Ok(_alone) = self.work.leaving_time(self.company.write()).await
         {
-            let until = turn_by.min(Instant::now() + PERSISTENCE.0);
+            let until = Instant::now() + PERSISTENCE.0;
             while is_refused(&outcome) && Instant::now() < until {
-                sleep(PERSISTENCE.1).await;
-                outcome = self.write(&piece, turn_by, spans, writers).await;
+                self.work.leaving_time(sleep(PERSISTENCE.1)).await?;
+                outcome = self.write(&piece, spans, writers).await;
             }
         }
         self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![outcome?] }).await?;
@@ -314,12 +259,9 @@ impl Attempt {
     }
 
     /// Offers a piece to its own writer, or else the next.
-    async fn write(&self, piece: &Piece, turn_by: Instant, spans: &[Span], writers: &[Addr]) -> Outcome<Arc<Part>> {
-        let turn_by = turn_by.max(Instant::now() + LEAST_TURN);
+    async fn write(&self, piece: &Piece, spans: &[Span], writers: &[Addr]) -> Outcome<Arc<Part>> {
         let turn = self.gate.in_flight.acquire_many(piece.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
-        // A small request that waits longer would be written, and then run out of time before its commit.
-        let limit = if self.staged { turn_by } else { turn_by.min(Instant::now() + TURN_PATIENCE) };
-        let turn = timeout_at(limit, turn).await.or(Err(Error::BUSY))?;
+        let turn = self.work.leaving_time(turn).await?;
         let write = || Write {
             team: self.caller.team,
             lane: piece.slot.lane,
@@ -327,8 +269,6 @@ impl Attempt {
             advice: self.gate.advice.lock().clone(),
             staged: self.staged.then_some(self.request),
             again: self.again,
-            past: Past::aged(self.arrived.elapsed()),
-            turn_by: turn_by - self.arrived,
         };
         let spans = Arc::new(piece.spans.iter().map(|&at| spans[at as usize].clone()).collect());
         let first = writers.iter().position(|node| *node == piece.slot.node).unwrap_or(0);
@@ -352,24 +292,20 @@ impl Attempt {
         let (began, bytes, before) = (Instant::now(), write.bytes, self.work.stats().queued);
         let outcome = self.core.write_at(node, write, spans, self.packed.as_ref(), &self.work).await;
         let waited = match &outcome {
-            Ok((_, stages)) => stages.waited(),
+            Ok((_, stages)) => stages.stats.queued,
             Err(Fault::Final(Error::Overloaded(wait))) => began.elapsed().max(*wait),
             Err(_) => return outcome.map(|(part, _)| part),
         };
         let pressure = &self.core.writing.at_all_writers;
         pressure.note(waited);
-        self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..Stats::default() });
+        let cost = outcome.as_ref().map_or_else(|_| Stats::default(), |(_, stages)| stages.stats);
+        self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..cost });
         let (part, stages) = outcome?;
         if began.elapsed() > SLOW {
             tracing::debug!(%node, team = self.caller.team, bytes, took = ?began.elapsed(), ?stages, "a part was slow");
         }
         Ok(part)
     }
-}
-
-/// The longest that so many bytes and spans should take, in whole seconds.
-fn time_for(bytes: usize, spans: usize) -> Duration {
-    Duration::from_secs((bytes / SLOWEST.0 + spans / SLOWEST.1) as u64)
 }
 
 fn is_refused<T>(outcome: &Outcome<T>) -> bool {

@@ -6,10 +6,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use tidewrack_engine::{Overloaded, Past, Work};
+use tidewrack_engine::{LAST_TURN, Overloaded, Past, Work};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::gateway::TURNS;
 use crate::{Caller, Node, headcount::Headcount, ledger::TeamId};
 
 /// An upload that has not passed the door by then is refused, which leaves it time to be saved within five seconds.
@@ -52,12 +51,12 @@ impl Node {
     pub async fn admit_upload(&self, caller: &Caller, bytes: usize) -> Result<Work, Overloaded> {
         let (kept, began) = (&self.0.writing.uploads, Instant::now());
         // One that is let in too late would be written in part, and refused all the same.
-        let patience = TURNS.saturating_sub(self.0.time_to_save(caller.team)).clamp(LONGEST_PAUSE, PATIENCE);
+        let patience = LAST_TURN.saturating_sub(self.0.time_to_save(caller.team)).clamp(LONGEST_PAUSE, PATIENCE);
         let deadline = began + patience.saturating_sub(caller.past.age);
         let mut refusal = Overloaded { retry_after: LONGEST_PAUSE };
         loop {
             let age = caller.past.age + began.elapsed();
-            let caller = Caller { past: Past { age, waited: age.saturating_sub(UNCOUNTED) }, ..*caller };
+            let caller = Caller { past: Past { waited: age.saturating_sub(UNCOUNTED), ..Past::aged(age) }, ..*caller };
             if !kept.is_paused(caller.team, bytes) {
                 match timeout_at(deadline, self.admit_write(&caller)).await.or(Err(refusal))? {
                     Ok(work) => return Ok(work),

@@ -7,12 +7,12 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Past, Work};
+use tidewrack_engine::{Class, Past, Stats, Work};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore, oneshot},
-    time::{Instant, timeout_at},
+    time::Instant,
 };
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
     wire::{self, Form, Packed},
 };
 use crate::{
-    Error,
+    delegate::Delegation,
     fault::{Fault, Outcome},
     growth::Turn,
     ledger::{Advice, Part, TeamId, Version},
@@ -29,9 +29,6 @@ use crate::{
     peer::{Call, Service, frame},
 };
 
-/// How long a part waits for its turn in a lane, and a second more for each so many of its bytes: the one before it
-/// may be its like, from the same request.
-const TURN_PATIENCE: (Duration, usize) = (Duration::from_millis(1_500), 8 << 20);
 /// The memory for parts that arrive compressed.
 const INFLATING_BYTES: usize = 64 << 20;
 /// A step on fewer bytes takes less than the hop to the CPU pool.
@@ -61,10 +58,6 @@ pub struct Write {
     /// The staged request that the part belongs to.
     pub staged: Option<u64>,
     pub again: bool,
-    /// As of this sending. Its waits so far don't count, since [`Self::turn_by`] limits those to come.
-    pub past: Past,
-    /// The age at which the part is refused if it is still waiting for its turn.
-    pub turn_by: Duration,
 }
 
 /// Where a part's time at its writer went, in order.
@@ -80,15 +73,8 @@ pub struct Stages {
     replicating: Duration,
     /// For sealed copies, beside all the above.
     checking: Duration,
-    /// How much of all that was spent waiting for the CPU.
-    queued: Duration,
-}
-
-impl Stages {
-    /// The time that more capacity would have saved.
-    pub fn waited(&self) -> Duration {
-        self.lane + self.queued
-    }
+    /// What it cost. The time queued is what more capacity would have saved.
+    pub stats: Stats,
 }
 
 /// A batch that a majority of its extent's holders has on disk.
@@ -100,30 +86,28 @@ struct Appended {
 
 /// Asks a writer to take the spans in the payload.
 #[derive(Serialize, Deserialize)]
-pub struct Forward(Write, Form);
+pub struct Forward(Write, Form, Delegation);
 
 impl Call for Forward {
     const SERVICE: Service = Service::Write;
     type Reply = (Part, Stages);
 
     async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let Self(write, form) = self;
+        let Self(write, form, delegation) = self;
         let _place = core.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-        let work = core.work_on(&write);
-        // Small parts are covered by the slack in the budgets, and must not queue behind a flood of large ones.
-        let large = form.inflated().filter(|&bytes| bytes > 1 << 20).map_or(0, |bytes| bytes.min(INFLATING_BYTES));
-        let memory = timeout_at(work.arrived() + write.turn_by, core.writing.inflating.0.acquire_many(large as u32));
-        let _memory = if large > 0 { memory.await.or(Err(Error::BUSY))?.ok() } else { None };
-        let spans = Arc::new(work.run(async move { wire::unpack(form, payload) }).await?);
-        Ok((core.unless_cut_off(write.team, core.write(write, &spans, &work)).await?, Vec::new()))
+        let (team, work) = (write.team, core.engine.work(write.team, Class::Ingest).inherit(delegation.past));
+        let part = async {
+            // Small parts are covered by the slack in the budgets, and must not queue behind a flood of large ones.
+            let large = form.inflated().filter(|&bytes| bytes > 1 << 20).map_or(0, |bytes| bytes.min(INFLATING_BYTES));
+            let _memory = work.turn(core.writing.inflating.0.acquire_many(large as u32)).await?;
+            let spans = Arc::new(work.run(async move { wire::unpack(form, payload) }).await?);
+            core.unless_cut_off(team, core.write(write, &spans, &work)).await
+        };
+        Ok((core.serve_delegated(delegation, &work, part).await?, Vec::new()))
     }
 }
 
 impl Core {
-    fn work_on(&self, write: &Write) -> Work {
-        self.engine.work(write.team, Class::Ingest).inherit(write.past)
-    }
-
     pub(super) async fn write_at(
         self: &Arc<Self>,
         node: &Addr,
@@ -132,18 +116,25 @@ impl Core {
         packed: Option<&Packed>,
         work: &Work,
     ) -> Outcome<(Part, Stages)> {
-        if *node == self.me {
-            let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-            let work = self.work_on(&write);
-            return self.write(write, spans, &work).await;
-        }
-        let (shared, compress) = (spans.clone(), wire::is_remote(node));
-        let packed = packed.filter(|_| compress).cloned();
-        let message = cpu_if(packed.as_ref().is_none_or(|packed| packed.len() > SMALL_PART), work, async move {
-            let (form, payload) = packed.map_or_else(|| wire::pack(&shared, compress), |packed| Ok(packed.into()))?;
-            Outcome::Ok(frame(&Forward(write, form), payload))
-        });
-        let ((part, stages), _) = self.send::<Forward>(node, message.await?).await?;
+        work.moving(write.bytes);
+        // A part's waits at its writer have a limit of their own, so that one that is refused can try another.
+        let (past, shared) = (Past { waited: Duration::ZERO, ..work.past() }, spans.clone());
+        let call = async |delegation| {
+            if *node == self.me {
+                let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
+                let work = self.engine.work(write.team, Class::Ingest).inherit(past);
+                return self.serve_delegated(delegation, &work, self.write(write, spans, &work)).await;
+            }
+            let compress = wire::is_remote(node);
+            let packed = packed.filter(|_| compress).cloned();
+            let message = cpu_if(packed.as_ref().is_none_or(|packed| packed.len() > SMALL_PART), work, async move {
+                let (form, payload) =
+                    packed.map_or_else(|| wire::pack(&shared, compress), |packed| Ok(packed.into()))?;
+                Outcome::Ok(frame(&Forward(write, form, delegation), payload))
+            });
+            Ok(self.send::<Forward>(node, message.await?).await?.0)
+        };
+        let (part, stages) = self.delegate(node, (work, past), call).await?;
         if part.spans.len() == spans.len() { Ok((part, stages)) } else { Err(Fault::garbled()) }
     }
 
@@ -181,18 +172,16 @@ impl Core {
                 Fault::Moved(cause) => Fault::Elsewhere(cause),
                 other => other,
             })?;
-        let stages = Stages { checking, queued: work.stats().queued, ..stages };
-        self.writing.at_this_writer.note(stages.waited());
+        let stages = Stages { checking, stats: work.stats(), ..stages };
+        self.writing.at_this_writer.note(stages.stats.queued);
         Ok((Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, sealed }, stages))
     }
 
     async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Appended> {
         let began = Instant::now();
         let lane = self.writing.lanes.lock().entry((write.team, write.lane)).or_default().clone();
-        let patience = TURN_PATIENCE.0 + Duration::from_secs((write.bytes / TURN_PATIENCE.1) as u64);
-        let turn_by = work.arrived() + write.turn_by;
-        let mut lane = timeout_at(turn_by.min(began + patience), lane.lock_owned()).await.or(Err(Error::BUSY))?;
-        timeout_at(turn_by, self.room_in_tails(write.team)).await.or(Err(Error::BUSY))??;
+        let mut lane = work.turn(lane.lock_owned()).await?;
+        work.turn(self.room_in_tails(write.team)).await?;
         let waited = began.elapsed();
         lane.iter().filter(|own| self.is_broken(own)).for_each(|own| self.retire(own));
         let claim = loop {
@@ -202,7 +191,7 @@ impl Core {
             }
         };
         let opening = began.elapsed() - waited;
-        let turn = timeout_at(turn_by, self.turn_to_grow(write.bytes)).await.or(Err(Error::BUSY))??;
+        let turn = work.turn(self.turn_to_grow(write.bytes)).await?;
         let waited = began.elapsed() - opening;
         // A task of its own, because a batch that was begun must reach the tail and the replicas even if its caller
         // leaves: the batches after it refer to its text.

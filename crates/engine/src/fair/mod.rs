@@ -62,7 +62,7 @@ pub(crate) struct Ticket {
 struct Team<T> {
     served: u128,
     turns: u32,
-    /// By request, then in order of arrival.
+    /// By request, then by number.
     items: BTreeMap<(u64, u64), T>,
     /// The level of each request with items.
     levels: Map<u64, u8>,
@@ -159,18 +159,23 @@ impl<T> FairQueue<T> {
     }
 
     pub fn push(&mut self, flow: Flow, item: T) -> Ticket {
+        self.next += 1;
+        self.insert(flow, self.next, item)
+    }
+
+    /// For a queue whose owner numbers the items. No two that are queued may have the same number.
+    pub fn insert(&mut self, flow: Flow, number: u64, item: T) -> Ticket {
         let lane = &mut self.lanes[flow.class as usize];
         if lane.waiting.is_empty() {
             lane.served = lane.served.max(self.clock.saturating_sub(self.credit));
         }
-        self.next += 1;
         self.len += 1;
         let team = lane.team(flow.team, self.credit);
-        team.items.insert((flow.work, self.next), item);
+        team.items.insert((flow.work, number), item);
         team.rank(flow.work, flow.level);
         let served = team.served;
         lane.waiting.insert((served, flow.team));
-        Ticket { class: flow.class, team: flow.team, work: flow.work, number: self.next }
+        Ticket { class: flow.class, team: flow.team, work: flow.work, number }
     }
 
     pub fn get(&self, ticket: Ticket) -> Option<&T> {

@@ -40,8 +40,6 @@ const STALLED: Duration = Duration::from_secs(1);
 const MOST_SUSPECTS: usize = 4096;
 /// Dropping a request closes its connection, so a flight that nobody awaits gets this long to land.
 const GRACE: Duration = Duration::from_millis(200);
-/// An endpoint that answers no read at all for this long, and for so many times as long as a slow read takes, is silent.
-const SILENCE: (Duration, u32) = (Duration::from_millis(400), 3);
 
 /// Verified pages as stored, and the number of the first.
 pub(super) type Landed = (u64, Bytes);
@@ -75,16 +73,13 @@ pub(crate) struct Flights {
     hedging: Mutex<Hedging>,
     last_failure: Mutex<Option<(Instant, String)>>,
     suspects: Mutex<BTreeMap<u128, Range<u64>>>,
-    /// How many reads each endpoint has answered.
-    answers: Vec<AtomicU64>,
 }
 
 impl Flights {
     pub fn new(store: Store, slots: Size) -> Arc<Self> {
         let (counters, airborne, last_failure, suspects) = Default::default();
         let (slots, hedging) = (Budget::new(slots, None), Mutex::new(Hedging::new()));
-        let answers = store.each_endpoint().map(|_| AtomicU64::new(0)).collect();
-        Arc::new(Self { store, slots, counters, airborne, hedging, last_failure, suspects, answers })
+        Arc::new(Self { store, slots, counters, airborne, hedging, last_failure, suspects })
     }
 
     pub fn take_suspects(&self) -> Vec<Suspect> {
@@ -108,29 +103,6 @@ impl Flights {
 
     /// Gets at least the pages of `run`. It waits until they come, or until the store says that they never will.
     pub async fn fetch(self: &Arc<Self>, account: &Arc<Account>, run: Run) -> Result<Landed, StoreError> {
-        let id = run.id;
-        tokio::select! {
-            biased;
-            landed = self.wait_for(account, run) => landed,
-            silent = self.silent_at_the_last(account, id) => Err(silent),
-        }
-    }
-
-    /// Ends if the request is nearly five seconds old, and the object's endpoint answers nobody.
-    async fn silent_at_the_last(&self, account: &Account, id: u128) -> StoreError {
-        if let Some((from, silence)) = account.last_look(|| SILENCE.0.max(SILENCE.1 * self.hedging.lock().delay)) {
-            let (began, answers) = (Instant::now(), &self.answers[self.store.endpoint_of(id)]);
-            sleep_until(from).await;
-            let before = answers.load(Relaxed);
-            sleep(silence).await;
-            if answers.load(Relaxed) == before {
-                return self.trouble(began);
-            }
-        }
-        std::future::pending().await
-    }
-
-    async fn wait_for(self: &Arc<Self>, account: &Arc<Account>, run: Run) -> Result<Landed, StoreError> {
         let mut flight = match self.join(&run) {
             Some(flight) => flight,
             None => {
@@ -235,7 +207,6 @@ impl Flights {
         let start = Instant::now();
         let reply = tokio::time::timeout(patience, self.store.get(run.id, run.stored())).await;
         let stored = reply.map_err(|_| self.trouble(start))??;
-        self.answers[self.store.endpoint_of(run.id)].fetch_add(1, Relaxed);
         self.hedging.lock().observe(stored.len(), start.elapsed());
         self.counters.bytes.fetch_add(stored.len() as u64, Relaxed);
         account.record(|stats| stats.store_bytes += stored.len() as u64);

@@ -27,6 +27,7 @@ use crate::{
     Class, Spawned, StoreError,
     account::{Account, Phase},
     cache::{DiskCache, MemoryCache},
+    deadline::STALL,
     page::{Run, pages_of, payloads},
     pool::Pool,
 };
@@ -39,8 +40,7 @@ const LONGEST_RUN: u64 = 128;
 const WIDEST_READ: usize = 256;
 /// The most pages that one read takes from the disk cache without yielding.
 const MOST_INLINE_PAGES: u64 = 128;
-/// How long a read waits for the store to deliver anything. A search must fail within 5 s, retries elsewhere included.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// How long upkeep, which has no deadline, waits for the store to deliver anything.
 const UPKEEP_PATIENCE: Duration = Duration::from_secs(30);
 /// Requests below this level of service are not held back for the CPU's sake: they add little to its queue.
 const PAUSED_LEVEL: u8 = 3;
@@ -183,8 +183,7 @@ impl Read {
     ) -> Result<(), StoreError> {
         self.wait_for_cpu().await;
         let (start, round) = (Instant::now(), self.account.local().read_rounds + 1);
-        let patience =
-            if self.account.class == Class::Upkeep { UPKEEP_PATIENCE } else { self.account.patience(PATIENCE) };
+        let patience = if self.account.class == Class::Upkeep { UPKEEP_PATIENCE } else { STALL };
         let from_store = coalesce(&absent, GAP, LONGEST_RUN).into_iter().map(|pages| (self.run(pages), None));
         let runs: Vec<_> = from_store.chain(on_disk.into_iter().map(|(run, slot)| (run, Some(slot)))).collect();
         let mut arrivals = stream::iter(runs).map(|(run, slot)| self.obtain(run, slot)).buffer_unordered(WIDEST_READ);
@@ -195,6 +194,7 @@ impl Read {
             let Arrival { pages, first, stored, from_store } = arrival?;
             let source = if from_store { &self.reader.sources.store } else { &self.reader.sources.disk };
             self.deliver(gather, pages, (first, &stored), source);
+            self.account.progress(1, stored.len() as u64);
             used_store |= from_store;
         }
         if used_store {

@@ -197,36 +197,28 @@ async fn a_disk_cache_that_cannot_open_is_done_without() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn earlier_waits_leave_less_patience_for_the_store() {
-    let (_engine, store, work) = start(limits()).await;
-    *store.always.lock() = Some(Fate::Take(Duration::from_secs(3600)));
-    sleep(Duration::from_secs(3)).await;
-    assert!(matches!(read(&work, &[0], Reuse::Never).await, Err(StoreError::Unavailable(_))));
-    assert_eq!(work.arrived().elapsed(), Duration::from_millis(4500));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_request_that_meets_a_silent_store_late_is_still_refused_in_time() {
-    for (age, fate) in [3_600, 4_000, 4_400].into_iter().zip([Fate::Fail, Fate::Take(Duration::MAX), Fate::Fail]) {
-        let (_engine, store, work) = start(limits()).await;
-        *store.always.lock() = Some(fate);
-        sleep(Duration::from_millis(age)).await;
-        assert!(matches!(read(&work, &[0], Reuse::Never).await, Err(StoreError::Unavailable(_))));
-        assert!(work.arrived().elapsed() <= Duration::from_millis(4_900), "{:?}", work.arrived().elapsed());
+    for age in [3_000, 3_600, 4_000, 4_400, 4_650] {
+        for fate in [Fate::Fail, Fate::Take(Duration::MAX)] {
+            let (_engine, store, work) = start(limits()).await;
+            *store.always.lock() = Some(fate);
+            sleep(Duration::from_millis(age)).await;
+            assert_eq!(work.within(read(&work, &[0], Reuse::Never)).await, Err(tidewrack_engine::Late::Stalled));
+            assert_eq!(work.arrived().elapsed(), Duration::from_millis(4_700));
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_request_outlasts_a_slow_read_while_the_store_answers_others() {
-    let (engine, store, work) = start(limits()).await;
-    sleep(Duration::from_secs(4)).await;
-    let other = engine.work(2, Class::Search);
-    let answered_meanwhile = async {
-        sleep(Duration::from_millis(200)).await;
-        store.next.lock().push_back(Fate::Take(LATENCY));
-        read(&other, &[900], Reuse::Never).await
+async fn a_long_request_outlasts_a_slow_read_and_its_usual_deadline() {
+    let (_engine, store, work) = start(limits()).await;
+    let request = async {
+        while work.arrived().elapsed() < Duration::from_secs(20) {
+            let pages = Vec::from_iter((0..20).map(|page| page * 20));
+            read(&work, &pages, Reuse::Never).await?;
+        }
+        *store.always.lock() = Some(Fate::Take(Duration::from_secs(2)));
+        read(&work, &[0], Reuse::Never).await
     };
-    *store.always.lock() = Some(Fate::Take(Duration::from_secs(2)));
-    let (slow, quick) = tokio::join!(read(&work, &[0], Reuse::Never), answered_meanwhile);
-    assert_eq!((slow, quick), (Ok(Duration::from_secs(2)), Ok(LATENCY)));
+    assert_eq!(work.within(request).await, Ok(Ok(Duration::from_secs(2))));
 }

@@ -92,12 +92,8 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     let answer = async move {
         Result::Ok(results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived))
     };
-    let results = tokio::select! {
-        biased;
-        results = work.run(answer) => results?,
-        // The search's own check would need a turn on the pool first.
-        refusal = work.overdue() => return Err(refusal.into()),
-    };
+    // The search's own check would need a turn on the pool first.
+    let results = work.within(work.run(answer)).await.map_err(tidewrack_cluster::Error::from)??;
     Ok((work, results))
 }
 

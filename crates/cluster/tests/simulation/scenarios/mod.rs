@@ -4,6 +4,7 @@
 
 mod caches;
 mod damage;
+mod deadlines;
 mod deferral;
 mod large;
 mod log;

@@ -1,0 +1,115 @@
+//! A request has one deadline on all nodes, which only real work moves.
+
+use tidewrack_cluster::{Error, Node, Result, Scope, SearchRequest};
+use tidewrack_engine::{Class, Permit};
+use tidewrack_index::{Filter, Order};
+use tidewrack_spans::query::Query;
+use tokio::time::Instant;
+
+use super::*;
+
+const SEGMENTS: u64 = 3_000;
+
+impl World {
+    /// Takes all of each node's memory for steps, but for `left` bytes of the team's own headroom.
+    async fn take_step_memory(&self, left: usize) -> Vec<[Permit; 2]> {
+        let mut permits = Vec::new();
+        for machine in self.machines() {
+            let key = self.clients.key(TEAM);
+            let take = async move |node: Node| {
+                let (engine, team) = (node.engine(), node.authenticate(&key, Scope::Read).await.unwrap().team);
+                let all = engine.work(team + 1, Class::Search).reserve_step(usize::MAX).await.unwrap();
+                let own = (all.bytes() / 16).saturating_sub(left);
+                [all, engine.work(team, Class::Search).reserve_step(own).await.unwrap()]
+            };
+            permits.push(machine.ask(take).await.unwrap());
+        }
+        permits
+    }
+
+    /// Counts the team's spans, however long that takes.
+    async fn count_via(&self, via: &Machine) -> (Result<u64>, Duration) {
+        let (key, began) = (self.clients.key(TEAM), Instant::now());
+        let request = SearchRequest {
+            query: Query::parse("NOT marker").unwrap(),
+            filter: Filter::default(),
+            order: Order::Newest,
+            limit: 0,
+            count: true,
+            snippets: false,
+            count_by: Default::default(),
+            by_trace: false,
+            cursor: None,
+        };
+        let count = async move |node: Node| {
+            let caller = node.authenticate(&key, Scope::Read).await?;
+            let work = node.admit_read(&caller, true).await?;
+            Ok(node.search(&caller, &work, request).await?.total.unwrap())
+        };
+        (via.ask(count).await.unwrap(), began.elapsed())
+    }
+}
+
+/// Plays a scenario with many segments, cold caches and a slow store.
+fn play_with_many_segments(scenario: impl AsyncFnOnce(&World)) {
+    play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
+        for first in (1..SEGMENTS).step_by(100) {
+            world.save(TEAM, &Vec::from_iter((first..first + 100).map(span))).await;
+            world.flush().await;
+        }
+        world.restart_all().await;
+        wait(2_000).await;
+        world.bucket.set_weather(250..300, 0.0);
+        scenario(world).await;
+    });
+}
+
+#[test]
+fn a_scan_that_makes_progress_on_other_nodes_outlasts_the_usual_deadline() {
+    play_with_many_segments(async |world| {
+        // Its slowest searcher is not always its coordinator.
+        for via in world.machines() {
+            world.restart_all().await;
+            wait(2_000).await;
+            let _taken = world.take_step_memory(usize::MAX).await;
+            world.bucket.set_weather(380..400, 0.0);
+            let (total, took) = world.count_via(&via).await;
+            assert!(total == Ok(SEGMENTS) && took > seconds(8), "{total:?} after {took:?}");
+        }
+    });
+}
+
+#[test]
+fn a_scan_that_cannot_finish_within_its_limit_is_refused_on_its_estimate() {
+    play_with_many_segments(async |world| {
+        let _taken = world.take_step_memory(256 << 10).await;
+        let (total, took) = world.count_via(&world.any()).await;
+        let names_the_limit = matches!(&total, Err(Error::Unavailable(why)) if why.contains("60 s"));
+        assert!(names_the_limit && took < seconds(5), "{total:?} after {took:?}");
+    });
+}
+
+#[test]
+fn a_large_team_gets_no_more_time_for_searchers_that_do_not_answer() {
+    play_with_many_segments(async |world| {
+        world.sim.intercept(|message| only_if(is(message, Service::Ask), Verdict::Hold));
+        let (total, took) = world.count_via(&world.any()).await;
+        assert!(matches!(total, Err(Error::Unavailable(_))) && took < seconds(5), "{total:?} after {took:?}");
+    });
+}
+
+#[test]
+fn a_search_that_waits_for_memory_keeps_no_write_waiting() {
+    play(3, calm(), async |world| {
+        let via = world.any();
+        world.save_via(&via, &[span(1)]).await;
+        let _taken = world.take_step_memory(0).await;
+        let write = async {
+            wait(100).await;
+            let began = Instant::now();
+            (world.write(TEAM, &via, &[span(2)]).await, began.elapsed())
+        };
+        let (found, (saved, took)) = tokio::join!(world.spans_via(&via), write);
+        assert!(found.is_none() && saved && took.as_millis() < 300, "{found:?} {saved} {took:?}");
+    });
+}

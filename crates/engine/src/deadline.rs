@@ -1,0 +1,116 @@
+//! A request's one deadline.
+//!
+//! A request that lacks a majority or its data must be refused within 5 s, yet a count of a large team or an upload of
+//! 256 MiB has more real work than that. What it will cost is unknown when it arrives. So all requests start with the
+//! same deadline, and work that gets done earns time: never far ahead, so that a request which stalls is refused soon,
+//! and never past a limit. See `journal/deadlines.md`.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::{Class, Overloaded};
+
+/// Every request has this long. The promise is 5 s; timers run late, and the refusal has to travel.
+const USUAL: Duration = Duration::from_millis(4_700);
+/// How long a request that was making progress may go without any. It is also how long one read waits for the store.
+pub(crate) const STALL: Duration = Duration::from_secs(3);
+/// No read lasts longer than this, whatever its progress. Each part of a streamed reply is a read of its own.
+pub const LONGEST_READ: Duration = Duration::from_secs(60);
+const LONGEST_WRITE: Duration = Duration::from_secs(180);
+/// The longest that a request waits for its turns, in all. The promise is 2 s.
+pub(crate) const WAIT_LIMIT: Duration = Duration::from_millis(1_900);
+/// A write must have had its turn with this much left, or it would be written and then refused before its commit.
+pub(crate) const TO_FINISH: Duration = Duration::from_millis(1_400);
+/// The age by which a write that has done no work must have had its turns.
+pub const LAST_TURN: Duration = USUAL.saturating_sub(TO_FINISH);
+
+const _: () = {
+    assert!(STALL.as_millis() < USUAL.as_millis(), "a read that fails at once says why, before the deadline");
+    assert!(TO_FINISH.as_millis() < STALL.as_millis(), "a write that makes progress may wait for a turn");
+    assert!(WAIT_LIMIT.as_millis() < LAST_TURN.as_millis(), "a part that one writer refuses can try another");
+};
+
+/// A request keeps up with its deadline on one part in so many of a core, or so many reads or bytes a second.
+const SLOWEST_CPU: u32 = 16;
+const SLOWEST_READS: u32 = 100;
+const SLOWEST_BYTES: f64 = (8 << 20) as f64;
+
+/// Why a request was ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Late {
+    /// It has waited too long for its turns.
+    #[error(transparent)]
+    Overloaded(#[from] Overloaded),
+    /// Its deadline came.
+    #[error("the data or the nodes that this needs did not answer in time")]
+    Stalled,
+    /// It was still at work when it reached its limit, or it would be.
+    #[error("this takes longer than the limit of {} s; narrow it", .0.as_secs())]
+    TooLong(Duration),
+}
+
+/// The time that this much work earns.
+pub(crate) fn earned_by(cpu: Duration, reads: u64, bytes: u64) -> Duration {
+    let seconds = reads as f64 / f64::from(SLOWEST_READS) + bytes as f64 / SLOWEST_BYTES;
+    cpu * SLOWEST_CPU + Duration::from_secs_f64(seconds)
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Deadline {
+    pub arrived: Instant,
+    /// The age that its work has earned it so far.
+    pub earned: Duration,
+    limit: Duration,
+}
+
+impl Deadline {
+    pub fn new(class: Class, arrived: Instant) -> Self {
+        let limit = if class == Class::Search { LONGEST_READ } else { LONGEST_WRITE };
+        Self { arrived, earned: Duration::ZERO, limit }
+    }
+
+    pub fn at(&self) -> Instant {
+        self.arrived + self.earned.clamp(USUAL, self.limit)
+    }
+
+    /// Why the request ends once its deadline has come.
+    pub fn cause(&self) -> Late {
+        if self.earned >= self.limit { Late::TooLong(self.limit) } else { Late::Stalled }
+    }
+
+    pub fn earn(&mut self, time: Duration, now: Instant) {
+        self.extend_to(self.arrived + self.earned + time, now);
+    }
+
+    pub fn extend_to(&mut self, time: Instant, now: Instant) {
+        self.earned = self.earned.max(time.min(now + STALL).saturating_duration_since(self.arrived));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The age at which a search ends that gets `cpu` in every tenth of a second until the age `until`.
+    fn end(cpu_ms: u64, until: Duration) -> (Duration, Late) {
+        let mut deadline = Deadline::new(Class::Search, Instant::now());
+        let mut now = deadline.arrived;
+        while now < deadline.at() {
+            if now <= deadline.arrived + until {
+                deadline.earn(earned_by(Duration::from_millis(cpu_ms), 0, 0), now);
+            }
+            now += Duration::from_millis(100);
+        }
+        (now - deadline.arrived, deadline.cause())
+    }
+
+    #[test]
+    fn only_real_work_earns_time_and_only_while_it_lasts() {
+        let seconds = Duration::from_secs;
+        assert_eq!(end(1, seconds(999)), (USUAL, Late::Stalled), "retrying is no work");
+        assert_eq!(end(100, seconds(1)), (USUAL, Late::Stalled), "time can't be saved up");
+        assert_eq!(end(10, seconds(20)), (seconds(20) + STALL, Late::Stalled));
+        assert_eq!(end(100, seconds(999)), (LONGEST_READ, Late::TooLong(LONGEST_READ)));
+    }
+}
