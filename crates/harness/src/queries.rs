@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use crate::client::{Order, Search};
 use crate::corpus::Spans;
-use crate::oracle::text::{decoded, spaced, uncoloured, values};
+use crate::oracle::text::{Number, decoded, readings, spaced, typed_values, uncoloured, values};
 use crate::oracle::{Matcher, hit_of};
 use crate::otlp::Record;
 use crate::rng::{Rng, zipf_shares};
@@ -232,6 +232,30 @@ impl<'a> Drawer<'a> {
         Ok((counts, traces.iter().map(Vec::len).sum()))
     }
 
+    /// A phrase that runs through the place where the two readings of some value part: in one of them, or from one
+    /// into the other. `None` if the team has next to no such values.
+    fn beside_escape(&self, rng: &mut Rng) -> anyhow::Result<Option<String>> {
+        for _ in 0..20 {
+            let (trace, mut pairs) = (self.spans.any_trace(rng)?, Vec::new());
+            values(rng.pick(&trace), |_, value| {
+                let both: Vec<String> = readings(value).map(|reading| spaced(&reading)).collect();
+                pairs.extend(<[String; 2]>::try_from(both).ok().filter(|[first, second]| first != second));
+            });
+            let Some(pair) = pairs.get(rng.below(pairs.len().max(1))) else { continue };
+            let [first, second] = pair.each_ref().map(|tokens| Vec::from_iter(tokens.split_whitespace()));
+            let same = first.iter().zip(&second).take_while(|(a, b)| a == b).count();
+            let [start, rest] = [0; 2].map(|_| if rng.chance(0.8) { &second } else { &first });
+            let (before, after) = (*rng.pick(&[0, 0, 1, 3, 20]), *rng.pick(&[0, 0, 1, 6, 150]));
+            let tokens = start.iter().take(same + 1).skip(same.saturating_sub(before));
+            let tokens: Vec<&str> = tokens.chain(rest.iter().skip(same + 1).take(after)).copied().collect();
+            let phrase = tokens.join(" ");
+            if (1..8000).contains(&phrase.len()) {
+                return Ok(Some(quote(&phrase)));
+            }
+        }
+        Ok(None)
+    }
+
     /// A search that uses the API's other options too. It always asks for a count.
     pub fn varied(&self, rng: &mut Rng) -> anyhow::Result<Search> {
         let kind = *rng.pick(&Kind::ALL);
@@ -239,13 +263,19 @@ impl<'a> Drawer<'a> {
         let trace = self.spans.any_trace(rng)?;
         let hit = hit_of(rng.pick(&trace));
         let nameable = kind != Kind::Boolean && !field.contains(|c: char| c.is_whitespace() || "\"():".contains(c));
-        let mut search = Search::new(match rng.below(12) {
+        let mut search = Search::new(match rng.below(18) {
             0 | 1 if nameable => format!("@{field}:{query}"),
             2 if nameable => format!("{query} NOT @{field}:{query}"),
             3 => format!("NOT ({query})"),
             4 if spaced(&hit.name) != " " => format!("@name:{} OR ({query})", quote(&hit.name)),
             5 if rng.chance(0.5) => String::new(),
             6 if kind != Kind::Boolean => query.to_uppercase(),
+            7..10 => self.beside_escape(rng)?.unwrap_or(query),
+            10 | 11 => equality(rng.pick(&trace), rng),
+            12 => format!("{} OR ({query}) NOT {}", equality(rng.pick(&trace), rng), equality(rng.pick(&trace), rng)),
+            13 if kind != Kind::Boolean && !query.contains(['“', '”']) => {
+                format!("@{}:“{}”", quote(&field), query.trim_matches('"'))
+            }
             _ => query,
         });
         (search.count, search.limit) = (true, *rng.pick(&[0, 1, 20, 20, 20, 20, 100, 300]));
@@ -266,6 +296,24 @@ impl<'a> Drawer<'a> {
         }
         Ok(search)
     }
+}
+
+/// `@field:=value` for one of a span's values, or for one that is nearly the same.
+fn equality(record: &Record, rng: &mut Rng) -> String {
+    let mut equalities = Vec::new();
+    typed_values(record, |field, text, number| {
+        let value = match (text.filter(|text| text.len() < 2000), number, rng.below(6)) {
+            (_, Some(Number::Double(double)), _) => format!("{double:?}"),
+            (_, Some(Number::Int(int)), 0) => format!("{int}.0"),
+            (_, Some(Number::Int(int)), 1..3) => int.to_string(),
+            (Some(text), _, 0) => quote(&text.to_uppercase()),
+            (Some(text), _, 1) => quote(text.trim_end_matches(char::is_alphanumeric)),
+            (Some(text), ..) => quote(text),
+            (None, ..) => return,
+        };
+        equalities.push(format!("@{}:={value}", quote(field)));
+    });
+    rng.pick(&equalities).clone()
 }
 
 fn absent(rng: &mut Rng) -> String {

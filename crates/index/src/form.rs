@@ -11,7 +11,7 @@
 //! | 8 | a lifted string closes before the piece |
 //! | 9-10 | 0, or the [`Style`] of a lifted string that opens after the piece |
 
-use tidewrack_spans::text::{Mode, Tokenizer};
+use tidewrack_spans::text::{Mode, Reading, Tokenizer};
 use wide::u8x16;
 
 use crate::Result;
@@ -42,6 +42,11 @@ impl Form {
 
     pub fn mode(self) -> Mode {
         Mode(self.0 & 0xff)
+    }
+
+    /// The same piece in the given reading of its value.
+    pub fn read_as(self, reading: Reading) -> Form {
+        Form::new(self.mode().read_as(reading), self.closes(), self.opens())
     }
 
     fn closes(self) -> bool {

@@ -8,7 +8,7 @@
 //! skeleton = count:varint  gap:varint*count  literal bytes
 //! ```
 //!
-//! with a gap for each value: 0 if it is not in the message as text (a number or a boolean), else one more than the
+//! with a gap for each value: 0 if it is not in the message as text (numbers, a boolean or a second reading), else one more than the
 //! literal bytes between it and the text value before it. An origin's message is its resource followed by its scope,
 //! and its skeleton starts with the resource's length.
 //!

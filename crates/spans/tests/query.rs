@@ -19,12 +19,27 @@ fn queries_parse_as_documented() {
     check(r#"@out.value:"C:\new""#, r#"@out.value:"c new" OR @out.value:"c ew""#);
     check(r#""\n""#, "n");
     check(r#"@name:AND @:x "time*""#, "@name:and AND x AND time");
+    check(
+        "“no such” „file or“ @f:”directory” it“s İptal",
+        r#""no such" AND "file or" AND @f:directory AND "it s" AND iptal"#,
+    );
+    check(
+        r#"@"guid:request-id":abc @"a \"b\\":"c d" @"plain":e"#,
+        r#"@"guid:request-id":abc AND @"a \"b\\":"c d" AND @plain:e"#,
+    );
+    check(
+        r#"@m:="GPT \"4\" \n" @m:=“a b” @n:=-5.0 @p:=a* @e:="""#,
+        r#"@m:="GPT \"4\" \\n" AND @m:="a b" AND @n:=-5.0 AND @p:=a* AND @e:="""#,
+    );
+    check("@html:<div> <b> /usr/bin/ [x] TRACE (a)", r#"@html:div AND b AND "usr bin" AND x AND trace AND a"#);
 }
 
 #[test]
 fn queries_that_would_mislead_are_refused_with_their_cause() {
     let check = |text: &str, cause: &str| assert!(understood(text).contains(cause), "{text}: {}", understood(text));
-    ["\"a", r#""a\""#, "@f:\"a"].iter().for_each(|text| check(text, "unclosed quote"));
+    ["\"a", r#""a\""#, "@f:\"a", "@f:=\"a", "@\"f:a", "“a b", "a ”"]
+        .iter()
+        .for_each(|text| check(text, "unclosed quote"));
     check("(a", "unclosed bracket");
     check("a)", "closing bracket");
     ["a AND", "OR a", "NOT", "()", "a AND OR b"].iter().for_each(|text| check(text, "dangling operator"));
@@ -34,6 +49,13 @@ fn queries_that_would_mislead_are_refused_with_their_cause() {
     ["-foo", "!foo", "a - b"].iter().for_each(|text| check(text, "use NOT"));
     ["status:error", "code:500", "a.b:\"c\"", "a:(b)"].iter().for_each(|text| check(text, "use @field:word"));
     ["@f:", "@f: a", "@f:(a)", "@f:@g:a"].iter().for_each(|text| check(text, "right after its colon"));
+    ["@n:>500", "@n:<=0.25", "@n:>\"5\"", "@n:==5", "@n:>=", "@n:=<5"]
+        .iter()
+        .for_each(|text| check(text, "only sign is ="));
+    [">5", "<=-1", "@n>500", "(@n=5)"].iter().for_each(|text| check(text, "@field:=500"));
+    ["[1 TO 5]", "@n:{a TO b}"].iter().for_each(|text| check(text, "no ranges"));
+    ["/a[0-9]+/", "@f:/a|b/", r"(/\d/)"].iter().for_each(|text| check(text, "no regular expressions"));
+    check("a TRACE(b)", "TRACE(...) is not supported");
 }
 
 #[test]
@@ -72,8 +94,39 @@ fn an_alias_selects_its_keys_and_its_own_name() {
 #[test]
 fn random_queries_are_refused_or_mean_what_their_echo_says() {
     let fragments = [
-        "a", "B", "7", "字", "é", " ", " ", " ", " AND ", " OR ", "NOT ", "(", ")", "\"", "\"x y\"", "\\", "\\n",
-        "@f:", "@", ":", "-", "~", "*", ".", "\u{a0}", "\u{301}", "\x1b[1m", "\\u4f60",
+        "a",
+        "B",
+        "7",
+        "字",
+        "é",
+        " ",
+        " ",
+        " ",
+        " AND ",
+        " OR ",
+        "NOT ",
+        "(",
+        ")",
+        "\"",
+        "\"x y\"",
+        "\\",
+        "\\n",
+        "@f:",
+        "@",
+        ":",
+        "-",
+        "~",
+        "*",
+        ".",
+        "\u{a0}",
+        "\u{301}",
+        "\x1b[1m",
+        "\\u4f60",
+        "“",
+        "=",
+        ">",
+        "@f:=",
+        "@\"a:b\":",
     ];
     let mut rng = fastrand::Rng::with_seed(1);
     let mut accepted = 0;

@@ -121,7 +121,7 @@ impl Snapshot {
 
     async fn unknown_fields(&self, query: &Query) -> Outcome<Vec<String>> {
         let (known, team) = (&self.core.reading.known_fields, self.current.view.team);
-        let fields = query.phrases().into_iter().filter_map(|phrase| phrase.fields.as_ref());
+        let fields = query.fields().into_iter();
         let names: BTreeSet<_> = fields.filter(|fields| !fields.is_alias()).map(|fields| fields.name()).collect();
         let check = async |name: &str| {
             let key = (team, xxh3_64(name.as_bytes()));

@@ -5,65 +5,80 @@ use std::collections::HashMap;
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use anyhow::Context;
 
-use super::query::{Phrase, Query};
-use super::text::{decoded, spaced, spaced_into, values};
+use super::query::{Equality, Leaf, Phrase, Query};
+use super::text::{readings, spaced, spaced_into, typed_values};
 use crate::client::Snippet;
 use crate::otlp::Record;
 
 const SNIPPET_CHARS: usize = 400;
+const SNIPPET_BYTES: usize = 16 << 10;
 
 /// A list of queries, compiled.
 pub struct Matcher {
     queries: Vec<Query>,
-    phrases: Vec<Phrase>,
+    /// These two are the leaves, each with its index.
+    phrases: Vec<(usize, Phrase)>,
+    equalities: Vec<(usize, Equality)>,
     automaton: AhoCorasick,
 }
 
 impl Matcher {
     /// Compiles the queries.
     pub fn new<'a>(queries: impl IntoIterator<Item = &'a str>) -> anyhow::Result<Matcher> {
-        let (mut phrases, mut numbers) = (Vec::new(), HashMap::new());
-        let mut number = |phrase: Phrase| {
-            *numbers.entry(phrase.clone()).or_insert_with(|| {
-                phrases.push(phrase);
-                phrases.len() - 1
-            })
+        let (mut phrases, mut equalities, mut known) = (Vec::new(), Vec::new(), HashMap::new());
+        let mut index = |leaf: Leaf| {
+            let next = phrases.len() + equalities.len();
+            match leaf {
+                Leaf::Phrase(phrase) => *known.entry(phrase.clone()).or_insert_with(|| {
+                    phrases.push((next, phrase));
+                    next
+                }),
+                Leaf::Equality(equality) => {
+                    equalities.push((next, equality));
+                    next
+                }
+            }
         };
-        let parse = |text| Query::parse(text, &mut number).with_context(|| format!("parsing {text:?}"));
+        let parse = |text| Query::parse(text, &mut index).with_context(|| format!("parsing {text:?}"));
         let queries = queries.into_iter().map(parse).collect::<anyhow::Result<_>>()?;
         // The DFA is twice as fast, and takes up to a kilobyte for each byte of the phrases.
-        let small = phrases.iter().map(|phrase| phrase.spaced.len()).sum::<usize>() < 400_000;
+        let small = phrases.iter().map(|(_, phrase)| phrase.spaced.len()).sum::<usize>() < 400_000;
         let automaton = AhoCorasick::builder()
             .kind(Some(if small { AhoCorasickKind::DFA } else { AhoCorasickKind::ContiguousNFA }))
             .prefilter(false)
-            .build(phrases.iter().map(|phrase| &phrase.spaced))?;
-        Ok(Matcher { queries, phrases, automaton })
+            .build(phrases.iter().map(|(_, phrase)| &phrase.spaced))?;
+        Ok(Matcher { queries, phrases, equalities, automaton })
     }
 
-    /// Which phrases a span holds.
-    pub fn phrases_in(&self, record: &Record) -> Vec<bool> {
-        let (mut found, mut tokens) = (vec![false; self.phrases.len()], Vec::new());
-        values(record, |field, value| {
-            spaced_into(&decoded(value), &mut tokens);
-            for occurrence in self.automaton.find_overlapping_iter(&tokens) {
-                let index = occurrence.pattern().as_usize();
-                found[index] |= self.phrases[index].looks_in(field);
+    /// Which leaves match a span.
+    pub fn leaves_in(&self, record: &Record) -> Vec<bool> {
+        let (mut found, mut tokens) = (vec![false; self.phrases.len() + self.equalities.len()], Vec::new());
+        typed_values(record, |field, text, number| {
+            for reading in readings(text.unwrap_or_default()) {
+                spaced_into(&reading, &mut tokens);
+                for occurrence in self.automaton.find_overlapping_iter(&tokens) {
+                    let (index, phrase) = &self.phrases[occurrence.pattern().as_usize()];
+                    found[*index] |= phrase.looks_in(field);
+                }
+            }
+            for (index, equality) in &self.equalities {
+                found[*index] |= equality.accepts(field, text, number);
             }
         });
         found
     }
 
-    /// Which queries match a span that holds the `found` phrases, in ascending order.
+    /// Which queries match a span that holds the `found` leaves, in ascending order.
     pub fn queries_matching(&self, found: &[bool]) -> Vec<u32> {
         (0..self.queries.len() as u32).filter(|&index| self.queries[index as usize].matches(found)).collect()
     }
 
     /// Which queries match a span, in ascending order.
     pub fn matches(&self, record: &Record) -> Vec<u32> {
-        self.queries_matching(&self.phrases_in(record))
+        self.queries_matching(&self.leaves_in(record))
     }
 
-    /// Checks a hit's snippets. `text` is each of the span's values as (field, spaced tokens).
+    /// Checks a hit's snippets. `text` is each reading of the span's values as (field, spaced tokens).
     pub(super) fn check_snippets(
         &self,
         query: usize,
@@ -71,8 +86,9 @@ impl Matcher {
         text: &[(String, String)],
         snippets: &[Snippet],
     ) -> Result<(), String> {
-        let positive = self.queries[query].positive_phrases().into_iter().filter(|&index| found[index]);
-        let positive: Vec<&Phrase> = positive.map(|index| &self.phrases[index]).collect();
+        let phrase = |leaf| Some(&self.phrases[self.phrases.binary_search_by_key(&leaf, |phrase| phrase.0).ok()?].1);
+        let positive = self.queries[query].positive_leaves().into_iter().filter(|&leaf| found[leaf]);
+        let positive: Vec<&Phrase> = positive.filter_map(phrase).collect();
         let allowed = if positive.is_empty() { 0..=0 } else { 1..=3 };
         if !allowed.contains(&snippets.len()) {
             return Err(format!("has {} snippets, not {allowed:?}", snippets.len()));
@@ -80,9 +96,15 @@ impl Matcher {
         for Snippet { field, text: shown } in snippets {
             let tokens = spaced(shown);
             let of_field = positive.iter().filter(|phrase| phrase.looks_in(field));
+            if shown.len() > SNIPPET_BYTES {
+                return Err(format!("has a snippet of {} bytes", shown.len()));
+            }
+            let is_cut = of_field.clone().any(|phrase| is_cut_match(shown, &phrase.spaced));
             let held: Vec<&str> =
                 of_field.map(|phrase| phrase.spaced.as_str()).filter(|phrase| tokens.contains(phrase)).collect();
-            if held.is_empty() {
+            if held.is_empty() && is_cut {
+                continue;
+            } else if held.is_empty() {
                 return Err(format!("has a snippet without a match: {shown:?}"));
             }
             // Its first and last tokens may be cut short.
@@ -96,6 +118,15 @@ impl Matcher {
         }
         Ok(())
     }
+}
+
+/// Whether a snippet is the two ends of a match that is too long to show. The cut may go through a token.
+fn is_cut_match(shown: &str, phrase: &str) -> bool {
+    let are_its_ends = |(at, cut): (usize, &str)| {
+        let [head, tail] = [&shown[..at], &shown[at + cut.len()..]].map(spaced);
+        phrase.starts_with(head.trim_end()) && phrase.ends_with(tail.trim_start())
+    };
+    shown.len() > SNIPPET_BYTES - 8 && shown.match_indices(" … ").any(are_its_ends)
 }
 
 /// The length in characters of the first match in a text that holds one.

@@ -108,12 +108,14 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
         answer.reply.hits.iter().for_each(|hit| claims.entry(key_of(hit)).or_default().push((index, hit)));
     }
     let row = |record: &Record| {
-        let (hit, found) = (hit_of(record), matcher.phrases_in(record));
+        let (hit, found) = (hit_of(record), matcher.leaves_in(record));
         let (key, end) = (key_of(&hit), hit.end_time_unix_nano);
         let mut wrong_snippets = Vec::new();
         if let Some(claims) = claims.get(&key) {
             let mut text = Vec::new();
-            text::values(record, |field, value| text.push((field.into(), text::spaced(&text::decoded(value)))));
+            text::values(record, |field, value| {
+                text.extend(text::readings(value).map(|reading| (field.into(), text::spaced(&reading))));
+            });
             for &(index, claim) in claims {
                 let checked = matcher.check_snippets(index, &found, &text, &claim.snippets);
                 wrong_snippets.extend(checked.err().map(|why| (index, why)));

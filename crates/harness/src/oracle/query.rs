@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 
-use super::text::{spaced, split_at_quote, unescaped};
+use super::text::{Number, spaced, split_at_quote, unescaped};
 
 /// Tokens that must stand next to each other in one value.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -20,11 +20,38 @@ impl Phrase {
     }
 }
 
-/// A parsed query. Its leaves are indexes into a list of phrases.
+/// What a whole value must be.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Equality {
+    /// The value's field or an alias of it.
+    field: String,
+    text: String,
+    /// A number that will do as well.
+    number: Option<Number>,
+}
+
+impl Equality {
+    /// Whether a value satisfies it.
+    pub fn accepts(&self, field: &str, text: Option<&str>, number: Option<Number>) -> bool {
+        (text == Some(&self.text) || number.is_some() && number == self.number)
+            && super::aliases::selects(&self.field, field)
+    }
+}
+
+/// A condition on one value.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Leaf {
+    /// It holds a phrase.
+    Phrase(Phrase),
+    /// It is some text or number.
+    Equality(Equality),
+}
+
+/// A parsed query. Its leaves are indexes into a list of them.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Query {
-    /// The phrase matches.
-    Phrase(usize),
+    /// The leaf matches.
+    Leaf(usize),
     /// The query does not.
     Not(Box<Query>),
     /// All of them do.
@@ -43,31 +70,72 @@ fn ends_word(c: char) -> bool {
     c.is_whitespace() || "\"()".contains(c)
 }
 
-fn split_field(text: &str) -> Option<(&str, &str)> {
-    let (field, rest) = text.strip_prefix('@')?.split_once(':')?;
-    let has_operand = rest.starts_with(|c| c == '"' || !ends_word(c));
-    (!field.is_empty() && !field.contains(ends_word) && has_operand).then_some((field, rest))
+/// A word, or the text inside quotes; whether it is the latter; and what follows.
+fn split_operand(text: &str) -> Option<(&str, bool, &str)> {
+    if let Some((typed, after)) = text.strip_prefix('"').map(split_at_quote) {
+        return Some((typed, true, after?));
+    }
+    if let Some(inside) = text.strip_prefix(['“', '”', '„']) {
+        return inside.split_once(['“', '”']).map(|(typed, after)| (typed, true, after));
+    }
+    let (word, after) = text.split_at(text.find(ends_word).unwrap_or(text.len()));
+    (!word.is_empty()).then_some((word, false, after))
 }
 
-fn lex<'a>(mut text: &'a str, number: &mut impl FnMut(Phrase) -> usize) -> anyhow::Result<Vec<Lexeme<'a>>> {
+fn unquoted(text: &str) -> String {
+    text.split("\\\\").map(|part| part.replace("\\\"", "\"")).collect::<Vec<_>>().join("\\")
+}
+
+fn split_field(text: &str) -> Option<(String, &str)> {
+    let named = text.strip_prefix('@')?;
+    let (field, rest) = match named.strip_prefix('"').map(split_at_quote) {
+        Some((field, rest)) => (unquoted(field), rest?.strip_prefix(':')?),
+        None => named
+            .split_once(':')
+            .filter(|(field, _)| !field.is_empty() && !field.contains(ends_word))
+            .map(|(field, rest)| (field.to_owned(), rest))?,
+    };
+    split_operand(rest).map(|_| (field, rest))
+}
+
+fn parse_number(word: &str) -> Option<Number> {
+    let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    let mantissa = word.strip_prefix('-').unwrap_or(word).split(['e', 'E']).next()?;
+    let number = if word.contains(['.', 'e', 'E']) {
+        word.parse().map(Number::Double).ok()
+    } else {
+        word.parse().map(Number::Int).ok()
+    };
+    number.filter(|_| mantissa.split('.').all(is_digits))
+}
+
+fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::Result<Vec<Lexeme<'a>>> {
     let mut lexemes = Vec::new();
     loop {
         text = text.trim_start();
         if text.is_empty() {
             return Ok(lexemes);
         }
-        let (field, rest) = split_field(text).map_or((None, text), |(field, rest)| (Some(field), rest));
-        let (typed, after) = match rest.strip_prefix('"').map(split_at_quote) {
-            Some((typed, after)) => (typed, after.context("unclosed quote")?),
-            None => rest.split_at(rest.find(ends_word).unwrap_or(rest.len()).max(1)),
-        };
-        text = after;
-        if field.is_none() && !rest.starts_with('"') && ["(", ")", "AND", "OR", "NOT"].contains(&typed) {
-            lexemes.push(Lexeme::Operator(typed));
+        let (bare, after) = text.split_at(text.find(ends_word).unwrap_or(text.len()).max(1));
+        if ["(", ")", "AND", "OR", "NOT"].contains(&bare) {
+            lexemes.push(Lexeme::Operator(bare));
+            text = after;
             continue;
         }
+        let (field, rest) = split_field(text).map_or((None, text), |(field, rest)| (Some(field), rest));
+        if let Some((field, (typed, is_quoted, after))) =
+            field.clone().zip(rest.strip_prefix('=').and_then(split_operand))
+        {
+            let (whole, number) =
+                if is_quoted { (unquoted(typed), None) } else { (typed.to_owned(), parse_number(typed)) };
+            lexemes.push(Lexeme::Operand(Query::Leaf(index(Leaf::Equality(Equality { field, text: whole, number })))));
+            text = after;
+            continue;
+        }
+        let (typed, _, after) = split_operand(rest).context("unclosed quote")?;
+        text = after;
         let readings = [spaced(typed), spaced(&unescaped(typed))].into_iter().filter(|reading| reading != " ");
-        let leaf = |spaced| Query::Phrase(number(Phrase { field: field.map(str::to_owned), spaced }));
+        let leaf = |spaced| Query::Leaf(index(Leaf::Phrase(Phrase { field: field.clone(), spaced })));
         let mut readings: Vec<Query> = readings.map(leaf).collect();
         readings.dedup();
         ensure!(!readings.is_empty(), "nothing to search for in {typed:?}");
@@ -114,31 +182,31 @@ impl Parser<'_> {
 }
 
 impl Query {
-    /// Parses a query. `number` gives each phrase its index.
-    pub fn parse(text: &str, number: &mut impl FnMut(Phrase) -> usize) -> anyhow::Result<Query> {
-        let mut parser = Parser(lex(text, number)?);
+    /// Parses a query. `index` gives each leaf its index.
+    pub fn parse(text: &str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::Result<Query> {
+        let mut parser = Parser(lex(text, index)?);
         parser.0.reverse();
         let query = if parser.0.is_empty() { Query::And(Vec::new()) } else { parser.either()? };
         ensure!(parser.0.is_empty(), "closing bracket without an opening one");
         Ok(query)
     }
 
-    /// Whether it matches a span, given which phrases do.
+    /// Whether it matches a span, given which leaves do.
     pub fn matches(&self, found: &[bool]) -> bool {
         match self {
-            Query::Phrase(index) => found[*index],
+            Query::Leaf(index) => found[*index],
             Query::Not(inner) => !inner.matches(found),
             Query::And(parts) => parts.iter().all(|part| part.matches(found)),
             Query::Or(parts) => parts.iter().any(|part| part.matches(found)),
         }
     }
 
-    /// Its phrases outside any `NOT`.
-    pub fn positive_phrases(&self) -> Vec<usize> {
+    /// Its leaves outside any `NOT`.
+    pub fn positive_leaves(&self) -> Vec<usize> {
         match self {
-            Query::Phrase(index) => vec![*index],
+            Query::Leaf(index) => vec![*index],
             Query::Not(_) => Vec::new(),
-            Query::And(parts) | Query::Or(parts) => parts.iter().flat_map(Query::positive_phrases).collect(),
+            Query::And(parts) | Query::Or(parts) => parts.iter().flat_map(Query::positive_leaves).collect(),
         }
     }
 }

@@ -15,7 +15,11 @@ fn span(number: u64, value: &str) -> Record {
         name: "step".into(),
         start_time_unix_nano: number,
         end_time_unix_nano: 100 + number,
-        attributes: vec![otlp::text("out", value), otlp::attribute("code", Value::IntValue(-500))],
+        attributes: vec![
+            otlp::text("out", value),
+            otlp::attribute("code", Value::IntValue(-500)),
+            otlp::attribute("cost:usd", Value::DoubleValue(2.0)),
+        ],
         ..Span::default()
     };
     Record { origin: Origin::service("svc"), span }
@@ -31,11 +35,23 @@ const CASES: &[(&str, &str, bool)] = &[
     (r"C:\new", "new", true),
     (r"C:\new", r#""C:\new""#, true),
     (r#"{"a":"{\"b\":\"x\\nyes\"}"#, "yes", true),
-    (r#"{"a":"plain \\nyes"}"#, "yes", false),
+    (r#"{"a":"plain \\nyes"}"#, "yes nyes", true),
     (r#"["\u4f60\u597d\ud840\udc00"]"#, "好𠀀", true),
     (r#"[1, "a\tb"]"#, "b", true),
-    (r#"[x, "a\tb"]"#, "b", false),
-    (r#""a\tb" and more"#, "b", false),
+    (r#"[x, "a\tb"]"#, "tb", true),
+    (r#"[1, "a\tb"]"#, "tb", false),
+    (r#""a\tb" and more"#, "tb", true),
+    (r"failed\nAssertionError: x\ty", r#""failed AssertionError x y""#, true),
+    (r"failed\nAssertionError: x\ty", r#""AssertionError x ty""#, false),
+    (r"a\\\\\\\\nb", "b", true),
+    (r"a\\\\\\\\\\\\\\\\nb", "b", false),
+    ("İPTAL ﬁ\u{307}", "“iptal fi”", true),
+    ("gpt-4o", "@out:=gpt-4o @out:=\"gpt-4o\" @out:=“gpt-4o”", true),
+    ("gpt-4o", "@out:=gpt OR @out:=GPT-4o OR @name:=gpt-4o", false),
+    (r#"a "\n""#, r#"@out:="a \"\\n\"""#, true),
+    ("", r#"@out:="" @status.message:="""#, true),
+    ("x", r#"@code:=-500 @code:=-5e2 @code:="-500" @"cost:usd":=2 @"cost:usd":=2.0"#, true),
+    ("5", r#"@out:=5.0 OR @code:="-500.0" OR @code:=500 OR @"cost:usd":="2.0" OR @"cost:usd":2"#, false),
     ("\x1b[31mFAILED\x1b[0m", "failed", true),
     ("cafe\u{301} STRASSE", r#""café straße""#, true),
     ("请求超时了", "超时", true),
@@ -55,7 +71,7 @@ fn hostile(rng: &mut Rng) -> String {
     const PARTS: &[&str] = &[
         "\"", "\"", "\\\"", "\\\\\\\"", "\\", "\\\\", "{", "[", "{\"", "{\\\"", " ", " ", "n", "a", "B", "1", ",",
         "null", "\\n", "\\u00e9", "\\ud83d", "\\ude00", "\\x41", "\\u001b", "u", "\x1b", "[3m", "\u{301}", "ß", "İ",
-        "ς", "你", "\u{1100}", "\u{1161}", "\u{fe0f}", "=", "\u{338}", "'", "\x0b",
+        "ς", "你", "\u{1100}", "\u{1161}", "\u{fe0f}", "=", "\u{338}", "'", "\x0b", "i", "\u{307}",
     ];
     let start = *rng.pick(&["", "{\"", "[\"{\\\"", "\"", "[1", " ["]);
     std::iter::once(start).chain((0..rng.below(14)).map(|_| *rng.pick(PARTS))).collect()
@@ -73,8 +89,9 @@ fn matching_follows_the_rules_and_any_reference_given() {
     let mut queries: Vec<String> = CASES.iter().map(|case| case.1.to_owned()).collect();
     for record in &spans {
         text::values(record, |field, value| {
-            let tokens = text::spaced(&text::decoded(value));
-            queries.extend((field == "out" && tokens != " ").then(|| queries::quote(&tokens)));
+            for tokens in text::readings(value).map(|reading| text::spaced(&reading)) {
+                queries.extend((field == "out" && tokens != " ").then(|| queries::quote(&tokens)));
+            }
         });
     }
     let generated =

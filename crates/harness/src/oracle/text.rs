@@ -10,13 +10,40 @@ use crate::otlp::{AnyValue, Record, Value};
 
 const MAX_JSON_DEPTH: usize = 4;
 
-/// Calls `each` with every (field, value) of a span.
+/// An integer or a double.
+#[derive(Debug, Clone, Copy)]
+pub enum Number {
+    /// An integer.
+    Int(i128),
+    /// A double.
+    Double(f64),
+}
+
+impl PartialEq for Number {
+    fn eq(&self, other: &Number) -> bool {
+        match (*self, *other) {
+            (Number::Int(a), Number::Int(b)) => a == b,
+            (Number::Double(a), Number::Double(b)) => a == b,
+            (Number::Int(int), Number::Double(double)) | (Number::Double(double), Number::Int(int)) => {
+                int as f64 == double && double as i128 == int
+            }
+        }
+    }
+}
+
+/// Calls `each` with the field and text of every value that has text.
 pub fn values(record: &Record, mut each: impl FnMut(&str, &str)) {
-    fn walk(field: &str, value: Option<&AnyValue>, each: &mut impl FnMut(&str, &str)) {
+    typed_values(record, |field, text, _| text.into_iter().for_each(|text| each(field, text)));
+}
+
+/// Calls `each` with the field, text and number of every value. A double has no text.
+pub fn typed_values(record: &Record, mut each: impl FnMut(&str, Option<&str>, Option<Number>)) {
+    fn walk(field: &str, value: Option<&AnyValue>, each: &mut impl FnMut(&str, Option<&str>, Option<Number>)) {
         match value.and_then(|value| value.value.as_ref()) {
-            Some(Value::StringValue(text)) => each(field, text),
-            Some(Value::IntValue(number)) => each(field, &number.to_string()),
-            Some(Value::BoolValue(flag)) => each(field, &flag.to_string()),
+            Some(Value::StringValue(text)) => each(field, Some(text), None),
+            Some(&Value::IntValue(int)) => each(field, Some(&int.to_string()), Some(Number::Int(int.into()))),
+            Some(&Value::DoubleValue(double)) => each(field, None, Some(Number::Double(double))),
+            Some(Value::BoolValue(flag)) => each(field, Some(&flag.to_string()), None),
             Some(Value::ArrayValue(array)) => array.values.iter().for_each(|item| walk(field, Some(item), each)),
             Some(Value::KvlistValue(list)) => {
                 list.values
@@ -27,9 +54,9 @@ pub fn values(record: &Record, mut each: impl FnMut(&str, &str)) {
         }
     }
     let span = &record.span;
-    each("name", &span.name);
-    each("status.message", span.status.as_ref().map_or("", |status| &status.message));
-    span.events.iter().for_each(|event| each("event.name", &event.name));
+    each("name", Some(&span.name), None);
+    each("status.message", Some(span.status.as_ref().map_or("", |status| &status.message)), None);
+    span.events.iter().for_each(|event| each("event.name", Some(&event.name), None));
     let of_events = span.events.iter().flat_map(|event| &event.attributes);
     let of_links = span.links.iter().flat_map(|link| &link.attributes);
     for attribute in span.attributes.iter().chain(&record.origin.resource.attributes).chain(of_events).chain(of_links) {
@@ -131,6 +158,14 @@ pub fn decoded(text: &str) -> Cow<'_, str> {
     decoded_at(text, 0)
 }
 
+/// A value's decoded text, and that with its remaining escapes decoded too, if it has any.
+pub fn readings(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let first = decoded(text);
+    let again = || (0..MAX_JSON_DEPTH).fold(first.to_string(), |text, _| unescaped(&text).into_owned());
+    let second = first.contains('\\').then(again).filter(|second| *second != first);
+    std::iter::once(first).chain(second.map(Cow::Owned))
+}
+
 /// The text without terminal colour codes.
 pub fn uncoloured(mut text: &str) -> Cow<'_, str> {
     if !text.contains('\x1b') {
@@ -219,7 +254,14 @@ pub fn spaced_into(text: &str, out: &mut Vec<u8>) {
         // The last ASCII character may combine with what follows it; nothing combines with a later one.
         let plain = if other > 0 { ascii.saturating_sub(1) } else { ascii };
         push_ascii(&rest.as_bytes()[..plain], out);
-        rest[plain..ascii + other].nfc().for_each(|c| push_char(c, out));
+        let mut after_i = false;
+        for c in rest[plain..ascii + other].nfc() {
+            // `İ` folds to `i` and a combining dot, and that dot is dropped after any `i`.
+            if c != '\u{307}' || !after_i {
+                push_char(if c == 'İ' { 'i' } else { c }, out);
+            }
+            after_i = !matches!(c, 'İ' | '\u{307}') && out.ends_with(b"i");
+        }
         rest = &rest[ascii + other..];
     }
     push_space(out);

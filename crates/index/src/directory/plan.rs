@@ -37,7 +37,7 @@ impl Plan {
     fn of(query: &Query, negated: bool, budget: usize, with_words: bool) -> Plan {
         match (query, negated) {
             // That a segment holds a phrase says nothing of its spans without it.
-            (Query::Phrase(_) | Query::HasField(_), true) => Plan::ANYTHING,
+            (Query::Phrase(_) | Query::Equals(_) | Query::HasField(_), true) => Plan::ANYTHING,
             (Query::Phrase(phrase), false) => {
                 let mut keys = telling_keys(&phrase.tokens, budget.min(KEYS_PER_PHRASE));
                 if with_words && budget > WORDS_PER_PHRASE {
@@ -45,6 +45,7 @@ impl Plan {
                 }
                 Plan::all(keys.into_iter().map(Plan::Has))
             }
+            (Query::Equals(equality), false) => Plan::of(&equality.implied(), false, budget, with_words),
             (Query::HasField(name), false) => Plan::Has(Key::field(name)),
             (Query::Not(inner), _) => Plan::of(inner, !negated, budget, with_words),
             (Query::And(parts), false) | (Query::Or(parts), true) => {

@@ -118,6 +118,7 @@ impl Content {
             Query::Phrase(Phrase { tokens, .. }) => {
                 self.values.iter().any(|value| value.windows(tokens.len()).any(|window| window == tokens))
             }
+            Query::Equals(equality) => self.matches(&equality.implied()),
             Query::HasField(name) => *name == field(self.number),
             Query::Not(inner) => !self.matches(inner),
             Query::And(parts) => parts.iter().all(|part| self.matches(part)),

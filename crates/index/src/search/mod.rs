@@ -11,6 +11,7 @@
 
 mod bits;
 mod candidates;
+mod equality;
 mod fetch;
 mod fields;
 mod findings;

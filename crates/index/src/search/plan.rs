@@ -2,8 +2,9 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use tidewrack_spans::query::{Phrase, Query};
+use tidewrack_spans::query::{Equality, Phrase, Query};
 
+use super::equality::TextPlan;
 use super::selection::{Selection, Selections};
 use super::{List, Reader, schedule};
 use crate::Search;
@@ -44,6 +45,7 @@ enum Node {
 #[derive(Debug, Clone)]
 pub(super) enum Leaf {
     Phrase(PhrasePlan),
+    Text(TextPlan),
     Field(u32),
 }
 
@@ -161,7 +163,7 @@ impl Plan {
     pub fn phrases(&self) -> impl Iterator<Item = (usize, &PhrasePlan)> {
         self.leaves.iter().enumerate().filter_map(|(index, leaf)| match leaf {
             Leaf::Phrase(phrase) => Some((index, phrase)),
-            Leaf::Field(_) => None,
+            Leaf::Text(_) | Leaf::Field(_) => None,
         })
     }
 
@@ -218,7 +220,7 @@ impl Plan {
                     let times = [32, 2].get(phrase.probes.len() - 1).filter(|_| phrase.fields.is_none());
                     u64::from(phrase.probes[0].list.count) * times.unwrap_or(&1)
                 }
-                Leaf::Field(_) => ANY,
+                Leaf::Text(_) | Leaf::Field(_) => ANY,
             },
             Node::And(parts) => parts.iter().map(|part| self.plenty_of(part)).min().unwrap_or(ANY),
             Node::Or(parts) => parts.iter().map(|part| self.plenty_of(part)).sum(),
@@ -259,6 +261,7 @@ impl<R: Reader> Planner<'_, R> {
             Query::And(parts) => Node::And(parts.iter().map(|part| self.node(part)).collect()),
             Query::Or(parts) => Node::Or(parts.iter().map(|part| self.node(part)).collect()),
             Query::Phrase(phrase) => self.phrase(phrase).unwrap_or(Node::Never),
+            Query::Equals(equality) => self.equality(equality),
             Query::HasField(name) => self.fields.named(name).map_or(Node::Never, |field| self.leaf(Leaf::Field(field))),
         }
     }
@@ -266,6 +269,19 @@ impl<R: Reader> Planner<'_, R> {
     fn leaf(&mut self, leaf: Leaf) -> Node {
         self.leaves.push(leaf);
         Node::Leaf(self.leaves.len() - 1)
+    }
+
+    fn equality(&mut self, equality: &Equality) -> Node {
+        // Only the values of spans that hold the text's words are compared with it.
+        let words = equality.phrase_of_text().map_or(Some(Node::And(Vec::new())), |phrase| self.phrase(&phrase));
+        let text = words.and_then(|words| {
+            Some(Node::And(vec![
+                words,
+                self.leaf(Leaf::Text(TextPlan::new(equality, self.fields.of(&equality.fields))?)),
+            ]))
+        });
+        let number = equality.phrase_of_number().and_then(|phrase| self.phrase(&phrase));
+        Node::Or(text.into_iter().chain(number).collect())
     }
 
     /// `None` if it cannot match.

@@ -48,6 +48,7 @@ impl<'q> Selections<'q> {
     fn note(&mut self, query: &'q Query) {
         match query {
             Query::Phrase(phrase) => phrase.fields.iter().for_each(|fields| self.note_fields(fields)),
+            Query::Equals(equality) => self.note_fields(&equality.fields),
             Query::HasField(name) => _ = self.exact.insert(name, None),
             Query::Not(inner) => self.note(inner),
             Query::And(parts) | Query::Or(parts) => parts.iter().for_each(|part| self.note(part)),

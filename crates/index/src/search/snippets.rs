@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidewrack_spans::query::{Phrase, Query};
-use tidewrack_spans::text::{Tokenizer, snippet};
+use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, snippet};
 
 use super::Reader;
 use super::selection::Selections;
@@ -77,15 +77,25 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
         let excerpt = excerpt.ok_or_else(|| corrupt("a match is not in its span"))?;
         let shown = excerpt.parts.iter().flat_map(|part| pieces.overlapping(part.clone()));
         scratch.cover(4 * shown.map(|piece| piece.text.len() + 8).sum::<usize>())?;
-        decoded.clear();
-        for part in &excerpt.parts {
-            decoded.extend(part.is_empty().then_some(CUT));
-            for piece in pieces.overlapping(part.clone()).filter(|_| !part.is_empty()) {
-                piece.form.decode(&piece.text, &mut tokenizer, &mut decoded)?;
-                pace.spent(50 + 2 * piece.text.len()).await;
+        let mut text = None;
+        for reading in Reading::BOTH {
+            let mut has_numbers = false;
+            decoded.clear();
+            for part in &excerpt.parts {
+                decoded.extend(part.is_empty().then_some(CUT));
+                for piece in pieces.overlapping(part.clone()).filter(|_| !part.is_empty()) {
+                    has_numbers |= piece.form.mode() == Mode::NUMBERS;
+                    piece.form.read_as(reading).decode(&piece.text, &mut tokenizer, &mut decoded)?;
+                    pace.spent(50 + 2 * piece.text.len()).await;
+                }
+            }
+            let cut = |value| snippet(value, &phrase.tokens);
+            text = if has_numbers { Number::integers(&decoded).find_map(cut) } else { cut(&decoded) };
+            if text.is_some() {
+                break;
             }
         }
-        let text = shortened(snippet(&decoded, &phrase.tokens).ok_or_else(|| corrupt("a match is not in its text"))?);
+        let text = shortened(text.ok_or_else(|| corrupt("a match is not in its text"))?);
         let field = fields.get(&excerpt.field).map_or("", String::as_str);
         claim.grow(text.len() + field.len())?;
         let snippet = Snippet { field: field.to_owned(), text };

@@ -3,11 +3,12 @@
 use foldhash::HashMap;
 
 use super::candidates::Proof;
+use super::equality::{Suspects, TextPlan};
 use super::plan::{Leaf, PhrasePlan, Plan};
 use super::{Blocks, Check, Findings, Judge, Reader};
 use crate::Result;
 use crate::budget::{Claim, Pace};
-use crate::recipe::{Owner, Path, Run};
+use crate::recipe::{Owner, Path, Run, SKELETON};
 use crate::term::coalesce;
 
 /// How many of an owner's candidates the first round tries, if there are many and each may cost a read. The first one
@@ -31,6 +32,8 @@ struct Attempt {
 struct Round {
     checks: Vec<Check>,
     known: HashMap<Check, usize>,
+    /// For a leaf that compares whole values, these are the checks.
+    values: Suspects,
     attempts: Vec<Attempt>,
     /// Owners that have no candidates beyond these attempts.
     exhausted: Vec<usize>,
@@ -79,6 +82,14 @@ impl Round {
         }
     }
 
+    fn try_text(&mut self, index: usize, owner: Owner, runs: &[Run], text: &TextPlan) {
+        self.seen += usize::from(runs.iter().any(|run| text.allows(run)));
+        let is_last_part = runs.last().is_some_and(|run| run.field == SKELETON);
+        let by_default = text.is_default && is_last_part && self.seen == 0 && matches!(owner, Owner::Span(_));
+        let checks = text.values_among(runs).map(|value| vec![self.values.add(value)]).chain(by_default.then(Vec::new));
+        self.attempts.extend(checks.map(|checks| Attempt { owner: index, checks, last: 0, run: 0 }));
+    }
+
     fn try_field(&mut self, owner: usize, runs: &[Run], field: u32) {
         if self.seen == 0 && runs.iter().any(|run| run.field == field) {
             self.seen = 1;
@@ -87,7 +98,7 @@ impl Round {
     }
 
     fn memory(&self) -> usize {
-        48 * self.checks.len() + 96 * self.attempts.len() + 16 * self.exhausted.len()
+        48 * self.checks.len() + self.values.memory() + 96 * self.attempts.len() + 16 * self.exhausted.len()
     }
 }
 
@@ -117,6 +128,7 @@ pub(super) async fn settle<R: Reader>(
                 }
                 match &plan.leaves[index] {
                     Leaf::Field(field) => round.try_field(owner, runs, *field),
+                    Leaf::Text(text) => round.try_text(owner, owners[owner], runs, text),
                     Leaf::Phrase(phrase) => {
                         let candidates = &leaves[index].candidates;
                         let is_cheap = candidates.are_cheap_to_settle();
@@ -137,9 +149,8 @@ pub(super) async fn settle<R: Reader>(
         recipes.await?;
 
         let answers = plan.leaves.iter().zip(leaves).zip(&rounds);
-        let answers = answers.map(|((leaf, owners), round)| {
-            answer(reader, &findings.postings, leaf, owners.candidates.proof, &round.checks)
-        });
+        let answers = answers
+            .map(|((leaf, owners), round)| answer(reader, &findings.postings, leaf, owners.candidates.proof, round));
         let answers = futures::future::try_join_all(answers.collect::<Vec<_>>()).await?;
         for (leaf, (round, spelled)) in rounds.iter().zip(answers).enumerate() {
             for attempt in round.attempts.iter().filter(|attempt| attempt.checks.iter().all(|&check| spelled[check])) {
@@ -156,13 +167,14 @@ async fn answer<R: Reader>(
     postings: &Blocks<'_, R::Io>,
     leaf: &Leaf,
     proof: Proof,
-    checks: &[Check],
+    Round { checks, values, .. }: &Round,
 ) -> Result<Vec<bool>> {
     match leaf {
         Leaf::Phrase(phrase) if !checks.is_empty() && proof == Proof::Postings => {
             probe(reader, postings, phrase, checks).await
         }
         Leaf::Phrase(phrase) if !checks.is_empty() => reader.spells(&phrase.terms, checks).await,
+        Leaf::Text(text) => values.compare(reader, text).await,
         _ => Ok(Vec::new()),
     }
 }

@@ -1,4 +1,8 @@
 //! Cuts incoming spans into texts, and keeps those that the tail lacks.
+//!
+//! Two kinds of value are only searched, and have no place in the message. Numbers are values of their own kind, with
+//! neighbours packed together. A second reading is a further value of the same field: the same texts again, but for those
+//! that read differently, each of which has a *twin* with the same bytes and another form.
 
 use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
@@ -7,13 +11,13 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use hashbrown::HashTable;
 use tidewrack_spans::otlp::{Origin, Span, Value};
-use tidewrack_spans::text::{Mode, cut};
+use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, cut};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::parts::{LONG, cut_json, long_strings, split_head};
 use super::{Batch, Draft, Prepared, SpanEntry, Tail, Text, Texts, Values};
 use crate::budget::{Pace, heap};
-use crate::codec::put_len;
+use crate::codec::{put_len, utf8};
 use crate::form::{Form, Style};
 use crate::lift::lift;
 use crate::names::{NameList, Names};
@@ -21,6 +25,7 @@ use crate::recipe::{SKELETON, Skeleton};
 
 /// A skeleton is stored in parts of this size, so that a large bytes attribute makes no large block.
 const SKELETON_PART: usize = 64 << 10;
+const UNREAD: u32 = u32::MAX;
 
 /// The numbers that a tail has given out, by what they stand for. Only its writer needs them.
 #[derive(Debug, Default)]
@@ -30,6 +35,8 @@ pub(super) struct Known {
     /// The texts of each long string, by a seeded hash of it. A string that is sent again is not cut again.
     strings: HashMap<u128, KnownString>,
     string_texts: Vec<u32>,
+    /// By text, what stands for it in a second reading: its twin, itself, or [`UNREAD`].
+    twins: Vec<u32>,
     /// By digest.
     origins: HashMap<u128, u32>,
     fields: Names,
@@ -50,6 +57,7 @@ impl Known {
         self.texts.allocation_size()
             + self.strings.capacity() * size_of::<(u128, KnownString)>()
             + heap(&self.string_texts)
+            + heap(&self.twins)
             + self.origins.capacity() * size_of::<(u128, u32)>()
             + self.fields.memory()
             + self.labels.memory()
@@ -67,6 +75,7 @@ struct Preparer<'a> {
     texts: Vec<u32>,
     pieces: Vec<(Range<usize>, Mode)>,
     scratch: String,
+    tokenizer: Tokenizer,
     pace: Pace,
 }
 
@@ -89,6 +98,7 @@ impl Tail {
             texts: Vec::new(),
             pieces: Vec::new(),
             scratch: String::new(),
+            tokenizer: Tokenizer::new(),
             pace: Pace::default(),
         };
         for spans in spans.chunk_by(|a, b| Arc::ptr_eq(&a.origin, &b.origin)) {
@@ -105,6 +115,25 @@ impl Tail {
         let mut prepared = Prepared::new(batch, known);
         let draft = prepared.batch.draft(prepared.chunk.clone()).await;
         (prepared, draft)
+    }
+}
+
+impl Batch {
+    /// A text of its own, or of the tail that it is for.
+    #[inline]
+    fn text<'a>(&'a self, tail: &'a Tail, id: u32) -> (&'a [u8], Option<Form>) {
+        match (id as usize).checked_sub(tail.texts.len()) {
+            Some(new) => self.texts[new].of(&self.chunk),
+            None => tail.text(id),
+        }
+    }
+}
+
+fn number(value: Value) -> Option<Number> {
+    match value {
+        Value::Int(int) => Some(Number::Int(int)),
+        Value::Double(double) => Some(Number::Double(double)),
+        Value::Text { .. } | Value::Bool(_) | Value::Omitted => None,
     }
 }
 
@@ -150,27 +179,79 @@ impl<'a> Preparer<'a> {
     }
 
     async fn add_values(&mut self, out: &mut Values) {
-        let mut digits = itoa::Buffer::new();
-        let mut values = std::mem::take(&mut self.values);
-        for (field, value) in values.drain(..) {
+        let (mut values, mut numbers) = (std::mem::take(&mut self.values), String::new());
+        let mut rest = values.drain(..).peekable();
+        while let Some((field, value)) = rest.next() {
+            self.texts.clear();
+            if let Some(first) = number(value) {
+                numbers.clear();
+                first.push_to(&mut numbers);
+                while numbers.len() < LONG
+                    && let Some(next) = rest.peek().filter(|next| next.0 == field).and_then(|next| number(next.1))
+                {
+                    next.push_to(&mut numbers);
+                    rest.next();
+                }
+                self.add_text(&numbers, Form::new(Mode::NUMBERS, false, None));
+                self.end_value(field, None, out);
+                self.pace.spent(80 + 10 * numbers.len()).await;
+                continue;
+            }
             let (text, place) = match value {
                 Value::Text { text, at } => (text, Some(at..at + text.len())),
                 Value::Bool(value) => (if value { "true" } else { "false" }, None),
-                Value::Int(value) => (digits.format(value), None),
+                _ => ("", None),
             };
-            self.skeleton.value(place);
-            self.texts.clear();
             if text.len() <= LONG {
                 self.add_text(text, Form::new(Mode::of_whole(text), false, None));
             } else {
                 self.add_long(text).await;
             }
-            for (index, texts) in self.texts.chunk_by(|a, b| a + 1 == *b).enumerate() {
-                out.texts.push(Texts { first: texts[0], count: texts.len() as u32, field, opens: index == 0 });
+            self.end_value(field, place, out);
+            if self.read_again().await {
+                self.end_value(field, None, out);
             }
             self.pace.spent(80).await;
         }
+        drop(rest);
         self.values = values;
+    }
+
+    /// Makes a value of the texts in hand. `place` is where it stands in the message, if it does.
+    fn end_value(&mut self, field: u32, place: Option<Range<usize>>, out: &mut Values) {
+        self.skeleton.value(place);
+        for (index, texts) in self.texts.chunk_by(|a, b| a + 1 == *b).enumerate() {
+            out.texts.push(Texts { first: texts[0], count: texts.len() as u32, field, opens: index == 0 });
+        }
+    }
+
+    /// Turns the texts in hand into those of their value's second reading. Returns whether that changed any.
+    async fn read_again(&mut self) -> bool {
+        self.known.twins.resize(self.tail.texts.len() + self.batch.texts.len(), UNREAD);
+        let mut differs = false;
+        for index in 0..self.texts.len() {
+            let id = self.texts[index];
+            if self.known.twins[id as usize] == UNREAD {
+                self.known.twins[id as usize] = self.add_twin(id).unwrap_or(id);
+                self.pace.spent(20 + self.batch.text(self.tail, id).0.len() / 2).await;
+            }
+            self.texts[index] = self.known.twins[id as usize];
+            differs |= self.texts[index] != id;
+        }
+        differs
+    }
+
+    /// Adds a text's twin, if it needs one.
+    fn add_twin(&mut self, id: u32) -> Option<u32> {
+        let (text, form) = self.batch.text(self.tail, id);
+        memchr::memchr(b'\\', text)?;
+        let (text, form) = (utf8(text).ok()?, form?);
+        if !self.tokenizer.is_ambiguous(text, form.mode()) {
+            return None;
+        }
+        let (twin, at) = (text.to_owned(), self.batch.chunk.len());
+        self.batch.chunk.extend_from_slice(twin.as_bytes());
+        Some(self.push_text(at..at + twin.len(), Some(form.read_as(Reading::Second))))
     }
 
     /// Adds the texts of a value, or of a lifted string.
@@ -259,7 +340,8 @@ impl<'a> Preparer<'a> {
         let short = hasher.finish() as u32;
         // The table wants hash bits at both ends of the word, and asks again when it grows.
         let spread = |short: u32| u64::from(short) * 0x1_0000_0001;
-        let is_it = |&(hash, id): &(u32, u32)| hash == short && self.text(id) == (text.as_bytes(), Some(form));
+        let is_it =
+            |&(hash, id): &(u32, u32)| hash == short && self.batch.text(self.tail, id) == (text.as_bytes(), Some(form));
         if let Some(&(_, id)) = self.known.texts.find(spread(short), is_it) {
             return self.texts.push(id);
         }
@@ -268,14 +350,6 @@ impl<'a> Preparer<'a> {
         let id = self.push_text(at..at + text.len(), Some(form));
         self.known.texts.insert_unique(spread(short), (short, id), |&(hash, _)| spread(hash));
         self.texts.push(id);
-    }
-
-    #[inline]
-    fn text(&self, id: u32) -> (&[u8], Option<Form>) {
-        match (id as usize).checked_sub(self.tail.texts.len()) {
-            Some(new) => self.batch.texts[new].of(&self.batch.chunk),
-            None => self.tail.text(id),
-        }
     }
 
     /// Ends an owner's values with its skeleton, which is the batch's bytes from `start` on.

@@ -170,10 +170,26 @@ impl Author {
         json
     }
 
+    fn number(&mut self) -> Value {
+        match self.rng.u8(..20) {
+            0 => Value::DoubleValue(f64::NAN),
+            1..8 => Value::DoubleValue(f64::from(self.rng.i8(-16..16)) / 2.0),
+            _ => Value::IntValue(self.rng.i64(-7..8)),
+        }
+    }
+
     fn attribute(&mut self) -> KeyValue {
         let key = FIELDS[self.rng.usize(..FIELDS.len())];
-        match self.rng.u8(..12) {
-            0 => attribute(key, Value::IntValue(self.rng.i64(-7..8))),
+        match self.rng.u8(..15) {
+            0 | 12 => attribute(key, self.number()),
+            13 => {
+                let values = (0..self.rng.usize(..150)).map(|_| AnyValue { value: Some(self.number()) }).collect();
+                attribute(key, Value::ArrayValue(ArrayValue { values }))
+            }
+            14 => text(
+                ["status.message", key][self.rng.usize(..2)],
+                ["7", "-7", "7 ", "", "-", "7.0"][self.rng.usize(..6)],
+            ),
             1 => attribute(key, Value::BoolValue(self.rng.bool())),
             2 => attribute("blob", Value::BytesValue(self.prose(9).into())),
             3 => {

@@ -7,7 +7,7 @@ use tidewrack_index::directory::Directory;
 use tidewrack_index::{Error, Filter, Keep, Mark, Order, Saved, Search, Segment, Source, Tail, Visible, Written};
 use tidewrack_index::{merge, merge_memory_within, seal};
 use tidewrack_spans::otlp::Span;
-use tidewrack_spans::query::{Fields, Phrase, Query};
+use tidewrack_spans::query::{Equality, Fields, Phrase, Query};
 use tidewrack_spans::text::cut;
 use tidewrack_spans::{SpanKey, Status};
 
@@ -63,6 +63,23 @@ impl Case {
         tokens
     }
 
+    /// Some value, perhaps slightly changed or in another field.
+    fn equality(&mut self) -> Equality {
+        let copy = self.any_copy();
+        let value = self.rng().choice(&copy.values).unwrap();
+        let mut text = value.sent.clone().unwrap_or_else(|| format!("{:?}", value.number.unwrap()));
+        let mut field = value.field.as_str();
+        match self.rng().u8(..12) {
+            0 => text.push(' '),
+            1 => text = text.to_uppercase(),
+            2 => _ = text.pop(),
+            3 => field = "input",
+            4 => (field, text) = ("status.message", String::new()),
+            _ => {}
+        }
+        Equality { fields: Fields::new(field), text, is_quoted: self.rng().bool() }
+    }
+
     fn query(&mut self, depth: u8) -> Query {
         match self.rng().u8(..if depth == 0 { 14 } else { 20 }) {
             0 => Query::HasField(["note", "rare.3", "blob", "service.name"][self.rng().usize(..4)].into()),
@@ -70,6 +87,7 @@ impl Case {
                 let fields = Some(Fields::new(["input", "name", FIELDS[2], FIELDS[1]][self.rng().usize(..4)]));
                 Query::Phrase(Phrase { fields, tokens: self.tokens() })
             }
+            4 | 5 => Query::Equals(self.equality()),
             14 | 15 => Query::Not(Box::new(self.query(depth - 1))),
             16 | 17 => Query::And((0..self.rng().usize(..3)).map(|_| self.query(depth - 1)).collect()),
             18 | 19 => Query::Or((0..self.rng().usize(1..5)).map(|_| self.query(depth - 1)).collect()),
@@ -361,7 +379,9 @@ fn the_same_bytes_give_other_tokens_inside_json() {
     let words = r"first\nsecond ".repeat(400);
     let batch = |start, value: String| spans(vec![draft(1, start, vec![text("note", value)])]);
     let batches = [batch(1, words.clone()), batch(2, format!("[\"{words}\"]")), batch(3, format!("[\"{words}"))];
-    assert_eq!(check_everywhere(&batches, [phrase(["first", "second"]), phrase(["first", "nsecond"])]), [2, 1]);
+    // Plain text has both readings, but no phrase runs from one into the other.
+    let queries = ["first second", "first nsecond", "nsecond first second"].map(|words| phrase(words.split(' ')));
+    assert_eq!(check_everywhere(&batches, queries), [3, 1, 0]);
 }
 
 #[test]

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use prost::Message;
 use tidewrack_index::{Breakdown, Facets, Hit, Keep, Mark, Order, Search, Snippet, Source, Visible};
-use tidewrack_spans::otlp::{Span, Value};
-use tidewrack_spans::query::{Phrase, Query};
-use tidewrack_spans::text::{Mode, Tokenizer};
+use tidewrack_spans::otlp::{STATUS_MESSAGE, Span, Value};
+use tidewrack_spans::query::{Equality, Phrase, Query};
+use tidewrack_spans::text::{Mode, Reading, Tokenizer};
 
 use crate::shelf::Shelf;
 
@@ -18,12 +19,18 @@ pub struct Copy {
     pub values: Vec<Text>,
 }
 
+/// One reading of a value.
 #[derive(Debug, Clone)]
 pub struct Text {
     pub field: String,
     /// Its tokens between spaces, so that a phrase is a substring.
     pub spaced: String,
     decoded: String,
+    is_second: bool,
+    /// The value as it was sent, unless it is a double.
+    pub sent: Option<String>,
+    /// Only small integers are drawn, so a double holds each.
+    pub number: Option<f64>,
 }
 
 fn spaced(text: &str, mode: Mode) -> String {
@@ -39,18 +46,38 @@ fn needle(phrase: &Phrase) -> String {
     format!(" {} ", phrase.tokens.join(" "))
 }
 
+impl Text {
+    fn equals(&self, Equality { fields, text, is_quoted }: &Equality) -> bool {
+        let number = text.parse().ok().filter(|_| !is_quoted && text.ends_with(|last: char| last.is_ascii_digit()));
+        fields.contains(&self.field) && (self.sent.as_ref() == Some(text) || number.is_some() && number == self.number)
+    }
+
+    /// A backslash that ends a piece is shown, although in a second reading it escapes the quote after it.
+    fn shows(&self, snippet: &str) -> bool {
+        let bare = |text: &str| text.replace('\\', "");
+        self.decoded.contains(snippet) || self.is_second && bare(&self.decoded).contains(&bare(snippet))
+    }
+}
+
 impl Copy {
     pub fn new(span: &Span, saved: u64) -> Copy {
         let mut values = Vec::new();
         let mut add = |field: &str, value: Value| {
-            let text = match value {
-                Value::Text { text, .. } => text.to_owned(),
-                Value::Int(number) => number.to_string(),
-                Value::Bool(truth) => truth.to_string(),
+            let (sent, number) = match value {
+                Value::Double(double) => (None, Some(double)),
+                Value::Int(int) => (Some(int.to_string()), Some(int as f64)),
+                _ => (Some(value.to_text().into_owned()), None),
             };
-            let mut decoded = String::new();
-            Tokenizer::new().decode(&text, Mode::of_whole(&text), &mut decoded);
-            values.push(Text { field: field.to_owned(), spaced: spaced(&text, Mode::of_whole(&text)), decoded });
+            let text = sent.as_deref().unwrap_or_default();
+            for reading in Reading::BOTH {
+                let (mode, mut decoded) = (Mode::of_whole(text).read_as(reading), String::new());
+                Tokenizer::new().decode(text, mode, &mut decoded);
+                let is_second = reading == Reading::Second;
+                if !is_second || values.last().is_some_and(|first: &Text| first.decoded != decoded) {
+                    let (field, spaced, sent) = (field.to_owned(), spaced(text, mode), sent.clone());
+                    values.push(Text { field, spaced, decoded, is_second, sent, number });
+                }
+            }
         };
         span.values(&mut add);
         span.origin.values(&mut add);
@@ -89,11 +116,22 @@ impl Copy {
     pub fn matches(&self, query: &Query) -> bool {
         match query {
             Query::Phrase(phrase) => self.values_with(phrase).next().is_some(),
+            Query::Equals(Equality { fields, text, .. })
+                if text.is_empty() && fields.name() == STATUS_MESSAGE && !self.has_status_message() =>
+            {
+                true
+            }
+            Query::Equals(equality) => self.values.iter().any(|value| value.equals(equality)),
             Query::HasField(field) => self.values.iter().any(|value| value.field == *field),
             Query::Not(inner) => !self.matches(inner),
             Query::And(parts) => parts.iter().all(|part| self.matches(part)),
             Query::Or(parts) => parts.iter().any(|part| self.matches(part)),
         }
+    }
+
+    fn has_status_message(&self) -> bool {
+        let span = opentelemetry_proto::tonic::trace::v1::Span::decode(&self.span.body[..]).unwrap();
+        span.status.is_some_and(|status| !status.message.is_empty())
     }
 
     fn passes(&self, search: &Search) -> bool {
@@ -121,7 +159,7 @@ impl Copy {
             if let Some((head, tail)) = snippet.text.split_once(" … ").filter(|_| snippet.text.len() > 16_000) {
                 // It is the two ends of a longer match, and the cut may go through a token.
                 let [first, last] = [head, tail].map(|end| spaced(end, Mode::PLAIN));
-                let is_of = |value: &Text| value.decoded.contains(head) && value.decoded.contains(tail);
+                let is_of = |value: &Text| value.shows(head) && value.shows(tail);
                 let shown = |phrase: &&Phrase| {
                     needle(phrase).starts_with(first.trim_end())
                         && needle(phrase).ends_with(last.trim_start())
@@ -131,7 +169,7 @@ impl Copy {
                 continue;
             }
             let tokens = spaced(&snippet.text, Mode::PLAIN);
-            let is_of = |value: &Text| value.field == snippet.field && value.decoded.contains(&snippet.text);
+            let is_of = |value: &Text| value.field == snippet.field && value.shows(&snippet.text);
             let shown = |phrase: &&Phrase| tokens.contains(&needle(phrase)) && self.values_with(phrase).any(is_of);
             assert!(phrases.iter().any(shown), "{query}: {snippet:?}");
         }

@@ -140,6 +140,16 @@ impl Span {
     pub fn values<'a>(&'a self, each: impl FnMut(&str, Value<'a>)) {
         values::of_span(&self.body, each);
     }
+
+    /// Calls `each` with the values that a person is shown: those that were sent, with the resource's last.
+    pub fn shown_values<'a>(&'a self, mut each: impl FnMut(&str, Value<'a>)) {
+        self.values(|field, value| {
+            if value != Value::Omitted {
+                each(field, value);
+            }
+        });
+        self.origin.values(each);
+    }
 }
 
 fn normal(message: Message, bytes: Bytes) -> Result<Bytes, Invalid> {

@@ -1,5 +1,7 @@
 //! Field names in queries, and the aliases that stand for the usual keys of several tracing conventions.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 /// Each alias with its keys. A key also covers the fields below it (`key.more`), which is how structured values and
@@ -110,6 +112,19 @@ impl Fields {
 
     fn keys(&self) -> &'static [&'static str] {
         ALIASES.iter().find(|(alias, _)| *alias == self.0).map_or(&[], |(_, keys)| keys)
+    }
+}
+
+/// As in a query, from the `@` to the colon.
+impl fmt::Display for Fields {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("@")?;
+        if !self.0.is_empty() && super::lex::bare_name(&self.0) == self.0 {
+            f.write_str(&self.0)?;
+        } else {
+            super::write_quoted(f, &self.0)?;
+        }
+        f.write_str(":")
     }
 }
 

@@ -1,7 +1,10 @@
-//! Splits a query into brackets, operators and phrases.
+//! Splits a query into brackets, operators and conditions.
 
-use super::{Fields, MAX_BYTES, MAX_TOKENS, Phrase, Query, QueryError};
+use super::{Equality, Fields, MAX_BYTES, MAX_TOKENS, Phrase, Query, QueryError, foreign};
 use crate::text::{Mode, Tokenizer, unescape};
+
+const CURLY_OPENING: [char; 3] = ['“', '”', '„'];
+const CURLY_CLOSING: [char; 2] = ['“', '”'];
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Lexeme {
@@ -10,7 +13,7 @@ pub(super) enum Lexeme {
     And,
     Or,
     Not,
-    /// A word or phrase: one reading, or either of two.
+    /// An equality, or a word or phrase: one reading, or either of two.
     Text(Query),
 }
 
@@ -28,6 +31,14 @@ struct Lexer<'a> {
     tokenizer: Tokenizer,
 }
 
+/// A word, or the text between quotes.
+struct Operand<'a> {
+    typed: &'a str,
+    /// For a word, the query from its start on.
+    word_onward: Option<&'a str>,
+    rest: &'a str,
+}
+
 impl Lexer<'_> {
     fn next(&mut self) -> Option<Result<Lexeme, QueryError>> {
         self.rest = self.rest.trim_start_matches(is_space);
@@ -41,48 +52,61 @@ impl Lexer<'_> {
             "AND" => Lexeme::And,
             "OR" => Lexeme::Or,
             "NOT" => Lexeme::Not,
-            _ => return Some(self.text().map(Lexeme::Text)),
+            _ if self.rest.starts_with("TRACE(") => return Some(Err(QueryError::AcrossSpans)),
+            _ => return Some(self.condition().map(Lexeme::Text)),
         };
         self.rest = &self.rest[bare.len()..];
         Some(Ok(lexeme))
     }
 
-    fn text(&mut self) -> Result<Query, QueryError> {
+    fn condition(&mut self) -> Result<Query, QueryError> {
         let whole = self.rest;
-        // A field with nothing after it stays part of the word, and is refused as such.
-        let (field, body) = match field_prefix(whole) {
-            Some((field, body)) if body.starts_with('"') || !word(body).is_empty() => (Some(field), body),
-            _ => (None, whole),
+        // A sign or a field with nothing after it stays part of the word, and is mostly refused as such.
+        let fielded = field_prefix(whole).and_then(|(fields, body)| {
+            let signed = signs(body).find_map(|sign| Some((Some(sign), operand(&body[sign.len()..])?)));
+            let (sign, operand) = signed.or_else(|| Some((None, operand(body)?)))?;
+            Some((Some(fields), sign, operand))
+        });
+        let (fields, sign, operand) =
+            fielded.or_else(|| Some((None, None, operand(whole)?))).ok_or(QueryError::UnclosedQuote)?;
+        self.rest = operand.rest;
+        let lexeme = &whole[..whole.len() - self.rest.len()];
+        let (query, tokens) = match (fields, sign) {
+            (Some(fields), Some(sign)) => (equality(fields, sign, &operand, lexeme)?, 1),
+            (fields, _) => self.phrases(fields, &operand, lexeme)?,
         };
-        let typed;
-        if let Some(quoted) = body.strip_prefix('"') {
-            let end = closing_quote(quoted).ok_or(QueryError::UnclosedQuote)?;
-            (typed, self.rest) = (&quoted[..end], &quoted[end + 1..]);
-        } else {
-            (typed, self.rest) = body.split_at(word(body).len());
-            if let Some(advice) = foreign_syntax(body) {
-                return Err(QueryError::ForeignSyntax { word: typed.to_owned(), advice });
-            }
-        }
+        self.tokens += tokens;
+        if self.tokens > MAX_TOKENS { Err(QueryError::TooManyTokens) } else { Ok(query) }
+    }
 
+    /// The phrases that an operand may mean, and how many tokens that counts as.
+    fn phrases(&mut self, fields: Option<Fields>, text: &Operand, lexeme: &str) -> Result<(Query, usize), QueryError> {
+        let Operand { typed, word_onward, rest } = *text;
+        if word_onward.is_some() && typed.ends_with(['@', ':', '=']) && rest.starts_with('"') && quoted(rest).is_none()
+        {
+            // That is why it was not read as a field, and says more than what is wrong with it as a word.
+            return Err(QueryError::UnclosedQuote);
+        }
+        if let Some(advice) = word_onward.and_then(foreign::advice) {
+            return Err(QueryError::ForeignSyntax { word: typed.to_owned(), advice });
+        }
         // People paste both from raw JSON and from decoded text, so a backslash is read both ways.
-        let mut readings = vec![self.tokens_of(typed), self.tokens_of(&unescape(typed))];
+        let mut readings = Vec::from([typed, &unescape(typed)].map(|text| self.tokenizer.words(text, Mode::PLAIN)));
         readings.retain(|tokens| !tokens.is_empty());
         readings.dedup();
-        let lexeme = &whole[..whole.len() - self.rest.len()];
-        self.tokens += readings.first().ok_or_else(|| QueryError::NoToken(lexeme.to_owned()))?.len();
-        if self.tokens > MAX_TOKENS {
-            return Err(QueryError::TooManyTokens);
-        }
-        let phrase = |tokens| Query::Phrase(Phrase { fields: field.map(Fields::new), tokens });
-        Ok(super::parse::group(readings.into_iter().map(phrase).collect(), Query::Or))
+        let count = readings.first().ok_or_else(|| QueryError::NoToken(lexeme.to_owned()))?.len();
+        let phrase = |tokens| Query::Phrase(Phrase { fields: fields.clone(), tokens });
+        Ok((super::parse::group(readings.into_iter().map(phrase).collect(), Query::Or), count))
     }
+}
 
-    fn tokens_of(&mut self, text: &str) -> Vec<String> {
-        let mut tokens = Vec::new();
-        self.tokenizer.tokens(text, Mode::PLAIN, |token| tokens.push(String::from_utf8_lossy(token).into_owned()));
-        tokens
+fn equality(fields: Fields, sign: &str, operand: &Operand, lexeme: &str) -> Result<Query, QueryError> {
+    let is_quoted = operand.word_onward.is_none();
+    if sign != "=" || !is_quoted && operand.typed.starts_with(['<', '>', '=']) {
+        return Err(QueryError::UnknownSign(lexeme.to_owned()));
     }
+    let text = if is_quoted { unquoted(operand.typed) } else { operand.typed.to_owned() };
+    Ok(Query::Equals(Equality { fields, text, is_quoted }))
 }
 
 /// Unicode's white space, and the four ASCII information separators.
@@ -95,40 +119,57 @@ fn word(text: &str) -> &str {
     &text[..text.find(|c| is_space(c) || matches!(c, '"' | '(' | ')')).unwrap_or(text.len())]
 }
 
-/// The name in a leading `@name:`, and the text after it.
-fn field_prefix(text: &str) -> Option<(&str, &str)> {
-    let named = text.strip_prefix('@')?;
-    let colon = word(named).find(':').filter(|&colon| colon > 0)?;
-    Some((&named[..colon], &named[colon + 1..]))
+/// The unquoted field name that `text` starts with, possibly empty.
+pub(super) fn bare_name(text: &str) -> &str {
+    word(text).split(':').next().unwrap_or_default()
 }
 
-fn closing_quote(quoted: &str) -> Option<usize> {
-    let mut escaped = false;
-    quoted.bytes().position(|byte| {
+/// The fields of a leading `@name:` or `@"name":`, and the text after it.
+fn field_prefix(text: &str) -> Option<(Fields, &str)> {
+    let named = text.strip_prefix('@')?;
+    let (name, rest) = match (quoted(named), bare_name(named)) {
+        (Some((name, rest)), _) => (unquoted(name), rest),
+        (None, "") => return None,
+        (None, name) => (name.to_owned(), &named[name.len()..]),
+    };
+    Some((Fields::new(&name), rest.strip_prefix(':')?))
+}
+
+/// The signs that `text` may start with, longest first. The `<` of a tag, as in `<div>`, is none.
+fn signs(text: &str) -> impl Iterator<Item = &'static str> {
+    let opens_tag = |rest: &str| rest.starts_with(|c: char| c.is_ascii_alphabetic() || matches!(c, '/' | '!' | '|'));
+    let is_tag = text.strip_prefix('<').is_some_and(opens_tag);
+    [">=", ">", "<=", "<", "="].into_iter().filter(move |sign| !is_tag && text.starts_with(sign))
+}
+
+fn operand(text: &str) -> Option<Operand<'_>> {
+    let in_quotes = |(typed, rest)| Operand { typed, word_onward: None, rest };
+    if let Some(curly) = text.strip_prefix(CURLY_OPENING) {
+        return curly.split_once(CURLY_CLOSING).map(in_quotes);
+    }
+    match text.split_at(word(text).len()) {
+        ("", _) => quoted(text).map(in_quotes),
+        (typed, rest) => Some(Operand { typed, word_onward: Some(text), rest }),
+    }
+}
+
+/// What stands between the straight quotes that `text` starts with, and the text after them.
+fn quoted(text: &str) -> Option<(&str, &str)> {
+    let (inside, mut escaped) = (text.strip_prefix('"')?, false);
+    let end = inside.bytes().position(|byte| {
         let closes = byte == b'"' && !escaped;
         escaped = byte == b'\\' && !escaped;
         closes
-    })
+    })?;
+    Some((&inside[..end], &inside[end + 1..]))
 }
 
-/// Advice, if the word that `text` starts with is written in another engine's syntax.
-fn foreign_syntax(text: &str) -> Option<&'static str> {
-    let word = word(text);
-    let after = |at: usize| text[at + 1..].chars().next();
-    let is_fuzzy = |(at, _)| after(at).is_none_or(|c| c.is_ascii_digit() || c == ')' || is_space(c));
-    let name = word.bytes().take_while(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(byte)).count();
-    let is_named = word.starts_with(|c: char| c.is_ascii_alphabetic() || c == '_')
-        && word[name..].starts_with(':')
-        && after(name).is_some_and(|c| !is_space(c) && !matches!(c, ':' | '/' | ')'));
-    if word.contains('*') {
-        Some("there are no wildcards")
-    } else if word.match_indices('~').any(is_fuzzy) {
-        Some("there is no fuzzy or proximity search")
-    } else if word.starts_with('!') || word.starts_with('-') && !after(0).is_some_and(|c| c.is_ascii_digit()) {
-        Some("use NOT to exclude a word")
-    } else if is_named {
-        Some("use @field:word to search one field")
-    } else {
-        field_prefix(text).map(|_| "a field needs one word or phrase right after its colon")
-    }
+/// Drops the backslash of each `\"` and `\\`.
+fn unquoted(inside: &str) -> String {
+    let mut chars = inside.chars().peekable();
+    std::iter::from_fn(|| match chars.next()? {
+        '\\' => chars.next_if(|c| matches!(c, '"' | '\\')).or(Some('\\')),
+        other => Some(other),
+    })
+    .collect()
 }

@@ -1,11 +1,14 @@
 //! The query language, which `docs/query-language.md` describes.
 
+mod equality;
 mod fields;
+mod foreign;
 mod lex;
 mod parse;
 
 use std::fmt;
 
+pub use equality::Equality;
 pub use fields::Fields;
 use serde::{Deserialize, Serialize};
 
@@ -16,11 +19,13 @@ pub const MAX_TOKENS: usize = 1024;
 /// How deep brackets and `NOT` may nest.
 pub const MAX_DEPTH: usize = 64;
 
-/// A condition on a span's text.
+/// A condition on a span's values.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Query {
     /// Some value holds the phrase.
     Phrase(Phrase),
+    /// Some value, as a whole, is equal to a text or number.
+    Equals(Equality),
     /// The span has a value of this field. There is no syntax for it.
     HasField(String),
     /// The query does not match.
@@ -67,6 +72,12 @@ pub enum QueryError {
     /// A word or phrase is all separators.
     #[error("nothing to search for in {0}: it has no token (letters or digits)")]
     NoToken(String),
+    /// A field is followed by a sign other than one `=`.
+    #[error("{0}: the only sign is =, as in @tokens:=500 or @model:=\"gpt-4o\"; quote text that starts with a sign")]
+    UnknownSign(String),
+    /// `TRACE(` is reserved.
+    #[error("TRACE(...) is not supported: search for its query first, then for the rest with the trace_id filter")]
+    AcrossSpans,
     /// A word means something in another query language, and would silently mean something else here.
     #[error("{word}: {advice}; quote it to search for it as text")]
     ForeignSyntax {
@@ -97,11 +108,22 @@ impl Query {
         found
     }
 
+    /// The fields that its phrases and equalities name, from left to right.
+    pub fn fields(&self) -> Vec<&Fields> {
+        match self {
+            Query::Phrase(phrase) => phrase.fields.iter().collect(),
+            Query::Equals(equality) => vec![&equality.fields],
+            Query::HasField(_) => Vec::new(),
+            Query::Not(inner) => inner.fields(),
+            Query::And(parts) | Query::Or(parts) => parts.iter().flat_map(Query::fields).collect(),
+        }
+    }
+
     fn collect<'a>(&'a self, negated_too: bool, found: &mut Vec<&'a Phrase>) {
         match self {
             Query::Phrase(phrase) => found.push(phrase),
             Query::Not(inner) if negated_too => inner.collect(negated_too, found),
-            Query::Not(_) | Query::HasField(_) => {}
+            Query::Not(_) | Query::Equals(_) | Query::HasField(_) => {}
             Query::And(parts) | Query::Or(parts) => parts.iter().for_each(|part| part.collect(negated_too, found)),
         }
     }
@@ -119,6 +141,7 @@ impl fmt::Display for Query {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (parts, operator) = match self {
             Query::Phrase(phrase) => return write!(f, "{phrase}"),
+            Query::Equals(equality) => return write!(f, "{equality}"),
             Query::HasField(field) => return write!(f, "@{field}:*"),
             Query::Not(inner) => return f.write_str("NOT ").and_then(|()| inner.write_operand(f)),
             Query::And(parts) => (parts, " AND "),
@@ -135,11 +158,15 @@ impl fmt::Display for Query {
 impl fmt::Display for Phrase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(fields) = &self.fields {
-            write!(f, "@{}:", fields.name())?;
+            write!(f, "{fields}")?;
         }
         match self.tokens.as_slice() {
             [term] => f.write_str(term),
             tokens => write!(f, "\"{}\"", tokens.join(" ")),
         }
     }
+}
+
+fn write_quoted(f: &mut fmt::Formatter<'_>, text: &str) -> fmt::Result {
+    write!(f, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
 }

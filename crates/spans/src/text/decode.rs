@@ -1,15 +1,15 @@
-//! Decodes one piece: the escapes of JSON, level by level, and then terminal colour codes.
+//! Decodes one piece: the escapes of JSON, level by level, for a second reading those that remain, and then terminal colour codes.
 
 use super::block::Positions;
-use super::escape::{escape_at, starts_like_json};
-use super::mode::{MAX_LEVELS, Mode, State};
+use super::escape::{escape_at, has_letter_escape, starts_like_json, unescape_to};
+use super::mode::{MAX_LEVELS, Mode, Reading, State};
 
 pub(super) const ESC: u8 = 0x1B;
 
 /// Whether decoding would leave the piece as it is.
 #[inline]
 pub(super) fn is_verbatim(piece: &str, mode: Mode) -> bool {
-    let special = if mode.start().levels == 0 { ESC } else { b'\\' };
+    let special = if mode == Mode::PLAIN { ESC } else { b'\\' };
     memchr::memchr2(ESC, special, piece.as_bytes()).is_none()
 }
 
@@ -22,16 +22,36 @@ pub(super) struct Decoder {
 impl Decoder {
     pub fn decode(&mut self, piece: &str, mode: Mode, out: &mut String) {
         let from = out.len();
-        let start = mode.start();
-        if start.levels == 0 {
-            out.push_str(piece);
-        } else {
-            json(piece, Context { level: 1, start, levels_at_end: mode.levels_at_end() }, &mut self.inner, out);
+        self.first_reading(piece, mode, out);
+        for _ in 0..if mode.reading() == Reading::Second { MAX_LEVELS } else { 0 } {
+            if memchr::memchr(b'\\', &out.as_bytes()[from..]).is_some() {
+                move_tail(out, from, &mut self.inner[0]);
+                unescape_to(&self.inner[0], out);
+            }
         }
         if memchr::memchr(ESC, &out.as_bytes()[from..]).is_some() {
             let coloured = &mut self.inner[0];
             move_tail(out, from, coloured);
             drop_colours(coloured, out);
+        }
+    }
+
+    /// False only if both readings of the piece have the same tokens.
+    pub fn is_ambiguous(&mut self, piece: &str, mode: Mode, scratch: &mut String) -> bool {
+        if mode == Mode::PLAIN || memchr::memchr(b'\\', piece.as_bytes()).is_none() {
+            return has_letter_escape(piece.as_bytes());
+        }
+        scratch.clear();
+        self.first_reading(piece, mode, scratch);
+        has_letter_escape(scratch.as_bytes())
+    }
+
+    fn first_reading(&mut self, piece: &str, mode: Mode, out: &mut String) {
+        let start = mode.start();
+        if start.levels == 0 {
+            out.push_str(piece);
+        } else {
+            json(piece, Context { level: 1, start, levels_at_end: mode.levels_at_end() }, &mut self.inner, out);
         }
     }
 }

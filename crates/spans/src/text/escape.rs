@@ -47,6 +47,11 @@ pub(super) fn escape_at(bytes: &[u8], at: usize) -> (char, usize) {
 /// The text with its escapes decoded once.
 pub(crate) fn unescape(text: &str) -> String {
     let mut out = String::with_capacity(text.len());
+    unescape_to(text, &mut out);
+    out
+}
+
+pub(super) fn unescape_to(text: &str, out: &mut String) {
     let mut from = 0;
     while let Some(found) = memchr::memchr(b'\\', &text.as_bytes()[from..]) {
         let (decoded, next) = escape_at(text.as_bytes(), from + found);
@@ -54,7 +59,14 @@ pub(crate) fn unescape(text: &str) -> String {
         out.push(decoded);
         from = next;
     }
-    out + &text[from..]
+    out.push_str(&text[from..]);
+}
+
+/// Whether some backslash, itself escaped or not, starts an escape that takes a letter. Decoding the other escapes only
+/// drops backslashes before other separators, which changes no token however often it is done.
+pub(super) fn has_letter_escape(bytes: &[u8]) -> bool {
+    memchr::memchr_iter(b'\\', bytes)
+        .any(|at| bytes.get(at + 1).is_some_and(u8::is_ascii_alphabetic) && escape_at(bytes, at).1 > at + 1)
 }
 
 /// The unit at `at` of what `bytes` would be if it were unescaped `times` times.

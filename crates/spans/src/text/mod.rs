@@ -6,6 +6,8 @@
 //!
 //! > The tokens of a value's pieces, concatenated, are the tokens of the whole value.
 //!
+//! It holds for either [`Reading`] of the value.
+//!
 //! The matching rules themselves are in `docs/query-language.md`. Tokens, [`Mode`] and [`token_hash`] are part of the
 //! stored format. Where the cuts fall is not: changing that costs only some sharing between old and new segments.
 
@@ -14,6 +16,7 @@ mod cut;
 mod decode;
 mod escape;
 mod mode;
+mod number;
 mod seam;
 mod snippet;
 mod split;
@@ -24,7 +27,9 @@ use std::ops::ControlFlow;
 
 pub use cut::cut;
 pub(crate) use escape::unescape;
-pub use mode::Mode;
+pub use mode::{Mode, Reading};
+pub(crate) use number::Key;
+pub use number::Number;
 pub use snippet::{first_match, snippet};
 pub use token::Token;
 
@@ -50,6 +55,9 @@ impl Tokenizer {
     /// Like [`Tokenizer::tokens`], for callers that hash or compare every token.
     #[inline]
     pub fn tokens_with_heads(&mut self, piece: &str, mode: Mode, mut each: impl FnMut(Token)) {
+        if mode == Mode::NUMBERS {
+            return number::tokens(piece, &mut each);
+        }
         let text = if decode::is_verbatim(piece, mode) {
             piece
         } else {
@@ -70,6 +78,18 @@ impl Tokenizer {
     /// Appends the piece as a person reads it: escapes decoded and colour codes dropped.
     pub fn decode(&mut self, piece: &str, mode: Mode, out: &mut String) {
         self.decoder.decode(piece, mode, out);
+    }
+
+    /// Whether the piece may have other tokens in the second reading of its value than in the first.
+    pub fn is_ambiguous(&mut self, piece: &str, mode: Mode) -> bool {
+        self.decoder.is_ambiguous(piece, mode, &mut self.decoded)
+    }
+
+    /// The tokens of a piece, as strings.
+    pub fn words(&mut self, piece: &str, mode: Mode) -> Vec<String> {
+        let mut words = Vec::new();
+        self.tokens(piece, mode, |token| words.push(String::from_utf8_lossy(token).into_owned()));
+        words
     }
 }
 

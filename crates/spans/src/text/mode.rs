@@ -7,15 +7,34 @@
 //! | 0-2 | JSON levels open at the piece's start, 0 to 4 |
 //! | 3 | the piece starts inside a string, of the innermost level, that does not start like JSON |
 //! | 4-6 | JSON levels open at the piece's end, if it ends inside a string that goes on; otherwise 0 |
+//! | 7 | the piece stands in its value's second reading |
+//!
+//! [`Mode::NUMBERS`] has more levels than any text.
 
 use serde::{Deserialize, Serialize};
 
 /// How many times JSON inside JSON is decoded.
 pub(super) const MAX_LEVELS: u8 = 4;
 
+const SECOND: u16 = 1 << 7;
+
 /// The decoding context of a piece. The same bytes give other tokens inside JSON than outside it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Mode(pub u16);
+
+/// A backslash outside JSON may be an escape or stand for itself, so a value is read both ways.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reading {
+    /// Only the escapes of embedded JSON are decoded.
+    First,
+    /// The escapes that this leaves are decoded too.
+    Second,
+}
+
+impl Reading {
+    /// Both, with the one that is shown by preference first.
+    pub const BOTH: [Reading; 2] = [Reading::First, Reading::Second];
+}
 
 /// Where a position stands among the JSON levels of its value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +56,18 @@ impl State {
 impl Mode {
     /// Text that is not JSON.
     pub const PLAIN: Mode = Mode(0);
+
+    /// A piece that [`Number::push_to`](super::Number::push_to) wrote.
+    pub const NUMBERS: Mode = Mode(7);
+
+    /// The same piece in the given reading of its value.
+    pub fn read_as(self, reading: Reading) -> Mode {
+        Mode(self.0 & !SECOND | if reading == Reading::Second { SECOND } else { 0 })
+    }
+
+    pub(super) fn reading(self) -> Reading {
+        if self.0 & SECOND == 0 { Reading::First } else { Reading::Second }
+    }
 
     /// The mode that decodes `value` as one piece.
     pub fn of_whole(value: &str) -> Mode {

@@ -7,7 +7,7 @@ use std::ops::{ControlFlow, Range};
 
 use super::block::{Block, Carry, WIDTH};
 use super::token::{HEAD, Token};
-use super::unicode::{CASE, Class, NFC, class, is_inert};
+use super::unicode::{Class, NFC, class, fold, is_inert};
 
 /// Buffers for splitting.
 #[derive(Debug, Default)]
@@ -89,7 +89,7 @@ fn by_character(normal: &str, mut each: impl FnMut(Token, Range<usize>) -> Contr
             continue;
         }
         if let Some(start) = word.take() {
-            each(Token::new(CASE.fold_string(&normal[start..at]).as_bytes()), start..at)?;
+            each(Token::new(fold(&normal[start..at]).as_bytes()), start..at)?;
         }
         if class == Class::Alone {
             // These scripts have no case.

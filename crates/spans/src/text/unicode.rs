@@ -1,12 +1,14 @@
 //! Character classes, normalisation and case folding, all from one pinned release of the ICU data.
 
+use std::borrow::Cow;
+
 use icu_casemap::CaseMapperBorrowed;
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use icu_properties::{CodePointMapData, CodePointMapDataBorrowed};
 
 pub(super) static NFC: ComposingNormalizerBorrowed<'static> = ComposingNormalizerBorrowed::new_nfc();
-pub(super) static CASE: CaseMapperBorrowed<'static> = CaseMapperBorrowed::new();
+static CASE: CaseMapperBorrowed<'static> = CaseMapperBorrowed::new();
 static CATEGORY: CodePointMapDataBorrowed<'static, GeneralCategory> = CodePointMapData::new();
 
 const IN_TOKENS: GeneralCategoryGroup =
@@ -32,6 +34,12 @@ pub(super) fn class(c: char) -> Class {
     } else {
         Class::Word
     }
+}
+
+/// Folds case. Unicode folds `İ` to `i` and a combining dot, which no one types, so that dot is dropped.
+pub(super) fn fold(word: &str) -> Cow<'_, str> {
+    let folded = CASE.fold_string(word);
+    if folded.contains('\u{307}') { folded.replace("i\u{307}", "i").into() } else { folded }
 }
 
 /// Common characters that normalisation leaves alone among each other, which is quicker to see than to look up.

@@ -21,7 +21,7 @@ fn values_nest_24_deep_and_no_more() {
     let spans = parse(nested(24)).unwrap().spans;
     let mut fields = Vec::new();
     spans[0].values(|field, _| fields.push(field.to_owned()));
-    assert_eq!(fields, [["k"; 13].join(".")]);
+    assert_eq!(fields, [&["k"; 13].join("."), "name"]);
     assert_eq!(parse(otlp::json_to_protobuf(&to_json(&spans)).unwrap()).unwrap().spans, spans);
     assert_eq!(parse(nested(25)), Err(Invalid::TooDeep));
 }

@@ -20,6 +20,7 @@ fn expected_any(field: &str, value: Option<&AnyValue>, out: &mut Values) {
         Some(Any::StringValue(text)) => out.push((field.into(), format!("{text:?}"))),
         Some(Any::IntValue(int)) => out.push((field.into(), int.to_string())),
         Some(Any::BoolValue(bool)) => out.push((field.into(), bool.to_string())),
+        Some(Any::DoubleValue(double)) => out.push((field.into(), format!("{:#x}", double.to_bits()))),
         Some(Any::ArrayValue(array)) => array.values.iter().for_each(|value| expected_any(field, Some(value), out)),
         Some(Any::KvlistValue(list)) => {
             list.values
@@ -36,14 +37,17 @@ fn expected_attributes(attributes: &[KeyValue], out: &mut Values) {
 
 fn expected_values(span: &trace::Span) -> Values {
     let named = |field: &str, text: &str| (!text.is_empty()).then(|| (field.to_owned(), format!("{text:?}")));
+    let empty = |field: &str| (field.to_owned(), r#""""#.to_owned());
     let mut out = Values::from_iter(named("name", &span.name));
     expected_attributes(&span.attributes, &mut out);
     for event in &span.events {
         out.extend(named("event.name", &event.name));
         expected_attributes(&event.attributes, &mut out);
+        out.extend(event.name.is_empty().then(|| empty("event.name")));
     }
     span.links.iter().for_each(|link| expected_attributes(&link.attributes, &mut out));
     out.extend(span.status.as_ref().and_then(|status| named("status.message", &status.message)));
+    out.extend(span.name.is_empty().then(|| empty("name")));
     out
 }
 
@@ -59,6 +63,8 @@ fn collector<'a>(whole: &'a [u8], out: &'a mut Values) -> impl FnMut(&str, Value
             }
             Value::Int(int) => int.to_string(),
             Value::Bool(bool) => bool.to_string(),
+            Value::Omitted => r#""""#.into(),
+            Value::Double(double) => format!("{:#x}", double.to_bits()),
         };
         out.push((field.into(), shown));
     }

@@ -5,7 +5,7 @@ mod model;
 
 use std::collections::BTreeSet;
 
-use tidewrack_spans::text::{Mode, Tokenizer, cut, snippet, token_hash};
+use tidewrack_spans::text::{Mode, Reading, Tokenizer, cut, snippet, token_hash};
 
 fn pieces(value: &str) -> Vec<(&str, Mode)> {
     let mut found = Vec::new();
@@ -44,7 +44,7 @@ fn tokens_follow_the_documented_rules() {
     check(r#"{"k": "{\u0022p\u0022: \u0022a\u005cnb\u0022}"}"#, "k p a b");
     check("\x1b[31mFAIL\x1b[0;1mED \x1b[2", "failed 2");
     check(r#"["e\u001b[m\u0301"]"#, "é");
-    check("STRASSE Straße İ ΣΟΦΟΣ", "strasse strasse i\u{307} σοφοσ");
+    check("STRASSE Straße İ ΣΟΦΟΣ", "strasse strasse i σοφοσ");
     check("a<\u{338}b a \u{338}b", "a b a \u{338}b");
     check("1\u{fe0f}\u{20e3}x \u{2764}\u{fe0f}love", "1 x love");
     check("\u{1112}\u{1161}\u{11ab}글 か\u{3099}ไทยabc", "한 글 が ไ ท ย abc");
@@ -69,6 +69,24 @@ fn pieces_give_the_tokens_and_text_of_the_whole_value() {
         modes.extend(pieces(&value).iter().map(|(_, mode)| mode.0 & 15));
     }
     assert_eq!(Vec::from_iter(modes), [0, 1, 2, 3, 4, 9, 10, 11, 12], "a piece must have started in every state");
+}
+
+#[test]
+fn only_ambiguous_pieces_need_reading_again_for_the_second_reading() {
+    let (mut tokenizer, mut differing) = (Tokenizer::new(), 0);
+    let values =
+        (0..generate::seeds(1000)).map(generate::value).chain((0..generate::seeds(20_000)).map(generate::scrap));
+    for value in values {
+        let mut tokens = Vec::new();
+        for (piece, mode) in pieces(&value) {
+            let reading = if tokenizer.is_ambiguous(piece, mode) { Reading::Second } else { Reading::First };
+            tokens.extend(tokenizer.words(piece, mode.read_as(reading)));
+        }
+        assert!(tokens == model::tokens(&model::second_reading(&value)), "{value:?}");
+        differing += usize::from(tokens != read(&value).0);
+    }
+    assert!(differing > 3000, "{differing}");
+    assert!(!tokenizer.is_ambiguous(r#"\"C:\\Program Files\users\xml\' \d+"#, Mode::PLAIN));
 }
 
 #[test]

@@ -53,6 +53,11 @@ pub fn display(value: &str) -> String {
     COLOUR.replace_all(&decoded(value, 0), "").into_owned()
 }
 
+/// The same, with the remaining escapes decoded too.
+pub fn second_reading(value: &str) -> String {
+    COLOUR.replace_all(&(0..4).fold(decoded(value, 0), |text, _| unescape(&text)), "").into_owned()
+}
+
 /// The tokens of display text.
 pub fn tokens(text: &str) -> Vec<String> {
     let mut spaced = String::new();
@@ -71,5 +76,10 @@ pub fn tokens(text: &str) -> Vec<String> {
             _ => spaced.push(c),
         }
     }
-    icu_casemap::CaseMapper::new().fold_string(&spaced).split_whitespace().map(str::to_owned).collect()
+    icu_casemap::CaseMapper::new()
+        .fold_string(&spaced)
+        .replace("i\u{307}", "i")
+        .split_whitespace()
+        .map(str::to_owned)
+        .collect()
 }

@@ -51,7 +51,7 @@ pub struct ErrorBody {
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Search {
-    /// Words, "quoted phrases", AND, OR, NOT, brackets and @field:word. Empty matches every span.
+    /// Words, "quoted phrases", AND, OR, NOT, brackets, @field:word and @field:=value. Empty matches every span.
     pub q: Option<String>,
     /// The most hits to return, up to 10,000. The default is 20.
     pub limit: Option<usize>,

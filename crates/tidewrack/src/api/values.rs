@@ -107,24 +107,11 @@ async fn load(team: &Team, (trace, span): &Ids, start: Option<&str>) -> Result<(
     Ok((work, chunk, at))
 }
 
-fn each_value<'a>(span: &'a Span, mut each: impl FnMut(&str, Value<'a>)) {
-    span.values(&mut each);
-    span.origin.values(each);
-}
-
-fn as_text(value: Value<'_>) -> Cow<'_, str> {
-    match value {
-        Value::Text { text, .. } => text.into(),
-        Value::Int(int) => int.to_string().into(),
-        Value::Bool(bool) => bool.to_string().into(),
-    }
-}
-
 fn page(span: &Span, skip: usize, limit: usize) -> ValueList {
     let (mut values, mut total, mut name_bytes) = (Vec::new(), 0, 0);
-    each_value(span, |field, value| {
+    span.shown_values(|field, value| {
         if total >= skip && values.len() < limit && name_bytes < MAX_NAME_BYTES {
-            let text = as_text(value);
+            let text = value.to_text();
             let preview = text[..text.floor_char_boundary(PREVIEW_BYTES)].to_owned();
             values.push(ValueSummary { field: field.to_owned(), index: 0, size_bytes: text.len(), preview });
             name_bytes += field.len();
@@ -135,7 +122,7 @@ fn page(span: &Span, skip: usize, limit: usize) -> ValueList {
     // Only the page's own fields are counted, since a span may have millions.
     let mut seen: BTreeMap<String, usize> = values.iter().map(|value| (value.field.clone(), 0)).collect();
     let mut position = 0usize;
-    each_value(span, |field, _| {
+    span.shown_values(|field, _| {
         if let Some(count) = seen.get_mut(field) {
             if let Some(value) = position.checked_sub(skip).and_then(|at| values.get_mut(at)) {
                 value.index = *count;
@@ -150,13 +137,13 @@ fn page(span: &Span, skip: usize, limit: usize) -> ValueList {
 
 fn find<'a>(span: &'a Span, field: &str, index: usize) -> Result<Cow<'a, str>> {
     let (mut count, mut found) = (0, None);
-    each_value(span, |name, value| {
+    span.shown_values(|name, value| {
         if name == field {
             found = found.or((count == index).then_some(value));
             count += 1;
         }
     });
-    found.map(as_text).ok_or_else(|| Error::not_found(format!("the span has {count} values of that field")))
+    found.map(Value::to_text).ok_or_else(|| Error::not_found(format!("the span has {count} values of that field")))
 }
 
 async fn decode(value: &str) -> String {

@@ -54,7 +54,7 @@ pub struct Args {
 /// Which spans match.
 #[derive(Debug, clap::Args)]
 pub struct Filters {
-    /// Words, "phrases", AND, OR, NOT, brackets and @field:word. Empty matches every span
+    /// Words, "phrases", AND, OR, NOT, brackets, @field:word and @field:=value. Empty matches every span
     query: Vec<String>,
     /// Only spans that started within this time, such as 90m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "start")]

@@ -74,17 +74,15 @@ async fn copy_out(mut reply: Response) -> Result<()> {
 fn print_values(span: &otlp::Span) -> Result<()> {
     let mut tokenizer = Tokenizer::new();
     let mut values = Vec::new();
-    let mut add = |field: &str, value: Value<'_>| {
+    let add = |field: &str, value: Value<'_>| {
         let mut shown = String::new();
         match value {
             Value::Text { text, .. } => tokenizer.decode(text, Mode::of_whole(text), &mut shown),
-            Value::Int(number) => shown = number.to_string(),
-            Value::Bool(truth) => shown = truth.to_string(),
+            _ => shown = value.to_text().into_owned(),
         }
         values.push((Style::Strong.paint(field), terminal::text(&shown).replace('\n', "\n    ")));
     };
-    span.values(&mut add);
-    span.origin.values(&mut add);
+    span.shown_values(add);
     values.iter().try_for_each(|(field, value)| print(&format!("{field}: {value}")))
 }
 

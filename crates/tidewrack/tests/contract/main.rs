@@ -14,6 +14,7 @@ mod encryption;
 mod grpc;
 mod ingest;
 mod logs;
+mod matching;
 mod mcp;
 mod memory;
 mod outage;

@@ -12,7 +12,7 @@ use crate::bench::Bench;
 use crate::client::Search;
 use crate::corpus::Spans;
 use crate::figures::{self, ms};
-use crate::oracle::text::values;
+use crate::oracle::text::typed_values;
 use crate::queries::{Ask, Drawer, Kind};
 use crate::rng::Rng;
 
@@ -80,8 +80,8 @@ fn fields_of(spans: &Spans) -> BTreeSet<String> {
         let of_spans = spans.map_trace(index, |record| {
             let mut fields = Vec::new();
             // The scan gives a span without a status message an empty one.
-            values(record, |field, value| {
-                fields.extend((field != "status.message" || !value.is_empty()).then(|| field.to_owned()));
+            typed_values(record, |field, text, _| {
+                fields.extend((field != "status.message" || text != Some("")).then(|| field.to_owned()));
             });
             fields
         });

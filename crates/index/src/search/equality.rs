@@ -1,0 +1,107 @@
+//! Finds the values that are exactly some text. Postings know only words, so this takes their recipes and their text.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use tidewrack_spans::otlp::STATUS_MESSAGE;
+use tidewrack_spans::query::Equality;
+use tidewrack_spans::text::{Mode, Tokenizer};
+
+use super::selection::Selection;
+use super::{PieceText, Reader};
+use crate::Result;
+use crate::budget::Pace;
+use crate::form::Joiner;
+use crate::recipe::{Run, values_of};
+use crate::term::coalesce;
+
+/// How many values have their text in memory together.
+const GROUP: usize = 256;
+
+/// A text, and the fields of one source in which a value may equal it.
+#[derive(Debug, Clone)]
+pub(super) struct TextPlan {
+    text: String,
+    tokens: u64,
+    fields: Selection,
+    /// Whether a span without a value of the field matches.
+    pub is_default: bool,
+}
+
+impl TextPlan {
+    /// `None` if it cannot match.
+    pub fn new(equality: &Equality, fields: Selection) -> Option<TextPlan> {
+        let Equality { fields: wanted, text, .. } = equality;
+        let is_default = text.is_empty() && wanted.name() == STATUS_MESSAGE;
+        let mut tokens = 0;
+        Tokenizer::new().tokens(text, Mode::of_whole(text), |_| tokens += 1);
+        (is_default || !fields.is_empty()).then(|| TextPlan { text: text.clone(), tokens, fields, is_default })
+    }
+
+    /// The values in a part of a recipe that may equal the text.
+    pub fn values_among<'a>(&self, runs: &'a [Run]) -> impl Iterator<Item = &'a [Run]> {
+        values_of(runs).filter(|value| {
+            // Each run adds a byte at least, unless it is all of an empty value.
+            self.allows(&value[0])
+                && value.len() <= self.text.len().max(1)
+                && value.iter().map(|run| u64::from(run.len)).sum::<u64>() == self.tokens
+        })
+    }
+
+    pub fn allows(&self, run: &Run) -> bool {
+        self.fields.binary_search(&run.field).is_ok()
+    }
+
+    fn is_made_of<'a>(&self, pieces: impl Iterator<Item = &'a PieceText<'a>>) -> Result<bool> {
+        let (mut joiner, mut joined) = (Joiner::default(), Vec::new());
+        for piece in pieces {
+            if piece.form.mode() == Mode::NUMBERS || joined.len() + piece.text.len() > self.text.len() {
+                return Ok(false);
+            }
+            joiner.push(piece.form, &piece.text, &mut joined)?;
+        }
+        Ok(joined == self.text.as_bytes())
+    }
+}
+
+/// The distinct values that are to be compared with a text, each as the positions of its runs, with its number.
+#[derive(Debug, Default)]
+pub(super) struct Suspects {
+    numbers: HashMap<Vec<Range<u32>>, usize>,
+    memory: usize,
+}
+
+impl Suspects {
+    /// The value's index in the answer.
+    pub fn add(&mut self, value: &[Run]) -> usize {
+        let next = self.numbers.len();
+        *self.numbers.entry(value.iter().map(Run::extent).collect()).or_insert_with(|| {
+            self.memory += 128 + size_of_val(value);
+            next
+        })
+    }
+
+    pub fn memory(&self) -> usize {
+        self.memory
+    }
+
+    /// Whether each is the text.
+    pub async fn compare(&self, reader: &impl Reader, plan: &TextPlan) -> Result<Vec<bool>> {
+        let mut values: Vec<_> = self.numbers.iter().collect();
+        values.sort_unstable_by_key(|&(extents, &number)| (extents[0].start, number));
+        let (bulky, usual): (Vec<_>, Vec<_>) =
+            values.into_iter().partition(|(extents, _)| extents.iter().any(|extent| reader.is_bulky(extent)));
+        let (mut equal, mut pace) = (vec![false; self.numbers.len()], Pace::default());
+        for group in usual.chunks(GROUP).chain(bulky.chunks(1)) {
+            let mut ranges = group.iter().flat_map(|(extents, _)| extents.iter().cloned()).collect();
+            coalesce(&mut ranges, 0);
+            let pieces = reader.pieces(&ranges).await?;
+            for &(extents, &number) in group {
+                equal[number] =
+                    plan.is_made_of(extents.iter().flat_map(|extent| pieces.overlapping(extent.clone())))?;
+                pace.spent(100 + plan.text.len()).await;
+            }
+        }
+        Ok(equal)
+    }
+}

@@ -1,0 +1,57 @@
+//! The condition on a whole value, `@field:=text`.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Fields, Phrase, Query, write_quoted};
+use crate::text::{Key, Mode, Tokenizer};
+
+/// How many of a text's tokens are looked up to find the values that may equal it.
+const TELLING_TOKENS: usize = 64;
+
+/// Some value of these fields is exactly this text, as it was sent, or is an equal number.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Equality {
+    /// The fields that the value may belong to.
+    pub fields: Fields,
+    /// The text, without quotes.
+    pub text: String,
+    /// If so, the only number that it equals is an integer that is spelled the same.
+    pub is_quoted: bool,
+}
+
+impl Equality {
+    /// A phrase that every value with the text holds, if that has tokens.
+    pub fn phrase_of_text(&self) -> Option<Phrase> {
+        let mut tokens = Tokenizer::new().words(&self.text, Mode::of_whole(&self.text));
+        tokens.truncate(TELLING_TOKENS);
+        self.phrase(tokens)
+    }
+
+    /// The phrase that just the equal numbers hold, if there are any.
+    pub fn phrase_of_number(&self) -> Option<Phrase> {
+        if !self.is_quoted {
+            return self.phrase(vec![Key::parse(&self.text)?.as_str().to_owned()]);
+        }
+        self.text.parse::<i64>().ok().filter(|int| int.to_string() == self.text)?;
+        self.phrase(Tokenizer::new().words(&self.text, Mode::NUMBERS))
+    }
+
+    /// A query of phrases alone that every match satisfies.
+    pub fn implied(&self) -> Query {
+        let Some(text) = self.phrase_of_text() else { return Query::And(Vec::new()) };
+        Query::Or(std::iter::once(text).chain(self.phrase_of_number()).map(Query::Phrase).collect())
+    }
+
+    fn phrase(&self, tokens: Vec<String>) -> Option<Phrase> {
+        (!tokens.is_empty()).then(|| Phrase { fields: Some(self.fields.clone()), tokens })
+    }
+}
+
+impl fmt::Display for Equality {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}=", self.fields)?;
+        if self.is_quoted { write_quoted(f, &self.text) } else { f.write_str(&self.text) }
+    }
+}

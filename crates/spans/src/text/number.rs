@@ -1,0 +1,137 @@
+//! Integers and doubles as tokens that sort as the numbers do.
+//!
+//! ```text
+//! piece = (entry " ")*       neighbouring numbers of one field, so that a long array is few pieces
+//! entry = an integer in decimal | the key of a double
+//! key   = "#" and 78 bits, six to a character from "0" on, without the "0"s at the end
+//! ```
+//!
+//! The first 64 bits order the greatest double that is not above the number. The rest say how far above that it is, since
+//! not every large integer is a double. An integer gives two tokens, its digits and its key, so no phrase runs from one
+//! integer into the next. A double gives only its key. No word starts with `#`.
+
+use std::fmt::Write;
+
+use super::Token;
+
+const MARK: char = '#';
+/// The mark and 13 characters.
+const KEY_BYTES: usize = 14;
+const EXCESS_BITS: u32 = 14;
+
+/// An integer or a double.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Number {
+    /// An integer.
+    Int(i64),
+    /// A double.
+    Double(f64),
+}
+
+/// The token of a number.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Key {
+    bytes: [u8; KEY_BYTES],
+    len: usize,
+}
+
+impl Number {
+    /// Appends it to a piece whose mode is [`Mode::NUMBERS`](super::Mode::NUMBERS). NaN compares with nothing, and adds
+    /// nothing.
+    pub fn push_to(self, piece: &mut String) {
+        match self {
+            Number::Int(int) => _ = write!(piece, "{int} "),
+            Number::Double(double) if double.is_nan() => {}
+            Number::Double(double) => piece.extend([Key::new(double, 0).as_str(), " "]),
+        }
+    }
+
+    /// The integers of such a piece, in decimal.
+    pub fn integers(piece: &str) -> impl Iterator<Item = &str> {
+        piece.split_ascii_whitespace().filter(|entry| !entry.starts_with(MARK))
+    }
+}
+
+impl Key {
+    fn new(floor: f64, excess: u16) -> Key {
+        let magnitude = floor.abs().to_bits();
+        let order = if floor < 0.0 { (1 << 63) - magnitude } else { (1 << 63) + magnitude };
+        let bits = u128::from(order) << EXCESS_BITS | u128::from(excess);
+        let mut key = Key { bytes: [MARK as u8; KEY_BYTES], len: KEY_BYTES - bits.trailing_zeros() as usize / 6 };
+        for (byte, shift) in key.bytes[1..].iter_mut().rev().zip((0..).step_by(6)) {
+            *byte = b'0' + (bits >> shift & 63) as u8;
+        }
+        key
+    }
+
+    fn of_int(int: i64) -> Key {
+        let nearest = int as f64;
+        let floor = if nearest as i128 > i128::from(int) { nearest.next_down() } else { nearest };
+        Key::new(floor, (i128::from(int) - floor as i128) as u16)
+    }
+
+    /// The key of a number as JSON writes it, but for leading zeros. An integer is never rounded, so
+    /// one that no value can equal has none.
+    pub fn parse(text: &str) -> Option<Key> {
+        let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+        let unsigned = text.strip_prefix('-').unwrap_or(text);
+        let mantissa = unsigned.split(['e', 'E']).next()?;
+        let nearest: f64 = text.parse().ok().filter(|_| mantissa.split('.').all(is_digits))?;
+        if !is_digits(unsigned) {
+            return Some(Key::new(nearest, 0));
+        }
+        if let Ok(int) = text.parse() {
+            return Some(Key::of_int(int));
+        }
+        (format!("{:.0}", nearest.abs()) == unsigned.trim_start_matches('0')).then(|| Key::new(nearest, 0))
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.bytes[..self.len]).unwrap_or_default()
+    }
+}
+
+pub(super) fn tokens(piece: &str, each: &mut dyn FnMut(Token)) {
+    for entry in piece.split_ascii_whitespace() {
+        if let Ok(int) = entry.parse() {
+            each(Token::new(entry.trim_start_matches('-').as_bytes()));
+            each(Token::new(Key::of_int(int).as_str().as_bytes()));
+        } else if entry.bytes().all(|byte| byte.is_ascii_graphic()) {
+            each(Token::new(entry.as_bytes()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_sort_as_numbers_do_and_only_equal_numbers_share_one() {
+        let ascending: [&[&str]; 17] = [
+            &["-1e999"],
+            &["-9223372036854777856", "-9.223372036854778e18"],
+            &["-9223372036854775808", "-9223372036854775808.0"],
+            &["-9223372036854775807"],
+            &["-9007199254740993"],
+            &["-2", "-2.0", "-0.2E1"],
+            &["-5e-324"],
+            &["0", "-0", "-0.0", "000", "1e-999"],
+            &["5e-324"],
+            &["0.25"],
+            &["500", "5e2", "500.0", "0500"],
+            &["501"],
+            &["9007199254740992", "9007199254740993.0"],
+            &["9007199254740993"],
+            &["9223372036854775807"],
+            &["9223372036854775808", "9223372036854775807.0"],
+            &["1e999"],
+        ];
+        let key = |text: &&str| Key::parse(text).unwrap().as_str().to_owned();
+        assert!(ascending.iter().all(|equal| equal.iter().all(|text| key(text) == key(&equal[0]))));
+        assert!(ascending.map(|equal| key(&equal[0])).is_sorted_by(|a, b| a < b));
+        for other in ["9223372036854775809", "", "-", "+1", "1.", ".5", "1e", "1_0", "inf", "NaN", "0x1", "1.2.3"] {
+            assert!(Key::parse(other).is_none(), "{other}");
+        }
+    }
+}
