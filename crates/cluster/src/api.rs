@@ -199,6 +199,8 @@ pub struct TeamStatus {
     pub unsealed_bytes: u64,
     /// Merges that are running or due.
     pub compactions_pending: u64,
+    /// Stored bytes that an earlier release wrote, and that are still to be rewritten.
+    pub upgrade_pending_bytes: u64,
     /// Deleted traces that have not yet left its segments.
     pub deletions_pending: u64,
     /// Names of its segment objects that are missing or corrupt.

@@ -6,7 +6,7 @@ use tidewrack_spans::query::Query;
 use crate::search::{self, Gate};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
-use crate::{Counts, Found, Io, Place, Result, Search, Segment, Snippet, Tail, Visible};
+use crate::{Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Visible, Written};
 
 /// Looking a trace up in a segment costs about as much as checking so many rows.
 const ROWS_PER_LOOK_UP: usize = 16;
@@ -79,6 +79,12 @@ impl Source<'_> {
         everything.filter.start = from;
         let gate = Gate { any_deleted: self.may_hold_deleted(io, visible).await?, ..Gate::new(&everything, visible) };
         with_reader!(self, io, |reader| search::fields(reader, &gate, first, room).await)
+    }
+
+    /// Indexes anew what `keep` keeps of its spans, and writes that as segments of today's format. `memory` comes from
+    /// [`rewrite_memory`](crate::rewrite_memory), and decides how many they are.
+    pub async fn rewrite(&self, io: &impl Io, keep: &Keep, memory: usize, out: &mut impl Output) -> Result<Written> {
+        with_reader!(self, io, |reader| crate::rewrite::rewrite(reader, keep, memory, out).await)
     }
 
     /// A deleted trace is in few segments, and the others can then be counted without a look at each row.

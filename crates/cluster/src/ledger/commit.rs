@@ -41,6 +41,7 @@ impl Account {
             closed: false,
             saved: Vec::new(),
             content: Content::NONE,
+            outdated: false,
         };
         let id = self.new_id(nonce);
         self.change(Change::Extent(id, Arc::new(extent)));

@@ -295,6 +295,7 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
         stored_bytes: segments().map(|segment| segment.object.len).chain(directories).sum(),
         unsealed_bytes: contents().map(|content| content.bytes).sum(),
         compactions_pending: (merging + policy::merges(view, caps).len()) as u64,
+        upgrade_pending_bytes: view.outdated_bytes(),
         deletions_pending: view.purging.len() as u64,
         damaged_objects: damaged.map(|sealed| format!("{:032x}", sealed.id())).collect(),
         retention: view.settings.retention,

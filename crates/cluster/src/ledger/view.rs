@@ -36,6 +36,8 @@ pub struct Extent {
     pub saved: Vec<u64>,
     /// What its committed batches hold.
     pub content: Content,
+    /// An earlier release wrote it, so its spans are indexed anew when it is sealed.
+    pub outdated: bool,
 }
 
 /// A summary of some spans.
@@ -280,6 +282,13 @@ impl View {
     /// Every batch up to this sequence number is in a segment.
     pub fn sealed_through(&self) -> u64 {
         self.extents.values().flat_map(|extent| extent.sequences()).min().map_or(self.sequence, |first| first - 1)
+    }
+
+    /// The bytes of the segments and extents that an earlier release wrote.
+    pub fn outdated_bytes(&self) -> u64 {
+        let segments = self.segments.values().map(|sealed| &sealed.segment).filter(|segment| segment.is_outdated());
+        let extents = self.extents.values().filter(|extent| extent.outdated).map(|extent| extent.content.bytes);
+        segments.map(|segment| segment.object.len).chain(extents).sum()
     }
 
     /// The marks that may name a copy within these bounds, in order.

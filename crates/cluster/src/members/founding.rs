@@ -25,7 +25,7 @@ pub fn serve_hello(core: &Core) {
     core.network.serve(HELLO, Arc::new(move |_| std::future::ready(id.clone()).boxed()));
 }
 
-/// Refuses seeds that run with another secret or, given the charter, as another cluster. Silent ones pass.
+/// Refuses seeds that run with another secret or protocol or, given the charter, as another cluster. Silent ones pass.
 pub async fn check_seeds(
     config: &Config,
     network: &Arc<dyn Network>,
@@ -42,6 +42,10 @@ pub async fn check_seeds(
                 Err(format!("{seed} belongs to another cluster than this node's bucket"))
             }
             Ok(Err(NetError::Refused(cause))) if cause.contains("secret") => Err(cause),
+            // Starting would convert this node's data, and stop the others from changing the bucket.
+            Ok(Err(NetError::Refused(cause))) if cause.contains("speaks protocol") => {
+                Err(format!("{cause}; stop every node before starting one of this release"))
+            }
             _ => Ok(()),
         };
     join_all(others.map(hello)).await.into_iter().collect::<Result<(), _>>().map_err(StartError::Mismatch)

@@ -1,6 +1,9 @@
 //! Which segments and directories to merge. It is a pure function of a team's view.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Segment, directory::Directory, merge_memory};
@@ -47,12 +50,16 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     let mut due = directory_merges(view, caps, &busy);
     let mut free: Vec<&Sealed> = view.segments.values().map(|sealed| &**sealed).collect();
     free.retain(|sealed| !sealed.damaged && !busy.contains(&sealed.id()));
+    let mut outdated: Vec<_> = free.extract_if(.., |sealed| sealed.segment.is_outdated()).collect();
     for run in runs(&free, view.settings.compact_through, caps) {
         busy.extend(&run);
         due.push(Inputs::Segments(run));
     }
     free.retain(|sealed| !busy.contains(&sealed.id()));
     due.extend(rewrites(view, &free).into_iter().map(|id| Inputs::Segments(vec![id])));
+    // They come last, so that the small segments which they become don't pile up.
+    outdated.sort_by_key(|sealed| Reverse(sealed.segment.last_start));
+    due.extend(outdated.iter().map(|sealed| Inputs::Segments(vec![sealed.id()])));
     due
 }
 

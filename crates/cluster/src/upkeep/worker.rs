@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Permit, Work};
-use tidewrack_index::{self as index, Keep, Mark, Written, directory::Directory};
+use tidewrack_index::{self as index, Keep, Mark, Source, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
 use super::{deferral::Deferring, policy::live_columns};
@@ -16,7 +16,7 @@ use crate::{
     node::Core,
     objects::{UPLOAD_MEMORY, Uploader, metered},
     peer::{Call, Service},
-    tails::stream,
+    tails::{InUse, stream},
 };
 
 /// A node does not take a job again for this long after it failed there, so that another gets its turn.
@@ -204,6 +204,13 @@ impl Taken {
         let mut bursting = self.core.upkeep.bursting.subscribe();
         bursting.wait_for(|bursting| !bursting).await.ok();
         let tail = async || self.core.tail(self.team, id, extent.saved.len() as u32).await;
+        if extent.outdated {
+            return Ok(outputs(
+                self.rewrite_tail(job, tail().await?, extent.visible(), keep).await?,
+                marked_through,
+                view,
+            ));
+        }
         // The tail is let go in between, so that it can be dropped while this waits for memory.
         let memory = index::seal_memory(&*tail().await?);
         let _memory = self.reserve_for_seal(memory + UPLOAD_MEMORY.min(memory)).await?;
@@ -214,6 +221,22 @@ impl Taken {
             out.0.stored().await.map(|()| written)
         });
         Ok(outputs(written.await?, marked_through, view))
+    }
+
+    /// Seals an extent of an earlier release, in sealing's own memory.
+    async fn rewrite_tail(&self, job: u64, tail: InUse, saved: Vec<u64>, keep: Keep) -> Outcome<Written> {
+        let own = self.core.engine.shares().upkeep - self.core.upkeep.merging_bytes;
+        let memory = index::rewrite_memory(tail.spans(), tail.text_bytes(), own.saturating_sub(UPLOAD_MEMORY));
+        let inputs = Arc::new((tail, saved, keep));
+        let rewrite = |io: Arc<_>| {
+            let (inputs, mut out) = (inputs.clone(), self.uploader(job));
+            async move {
+                let (tail, saved, keep) = &*inputs;
+                let written = Source::Tail { tail, saved }.rewrite(&*io, keep, memory, &mut out).await?;
+                out.stored().await.map(|()| written)
+            }
+        };
+        metered(&self.work, memory + UPLOAD_MEMORY.min(memory), rewrite).await
     }
 
     async fn reserve_for_seal(&self, memory: usize) -> Outcome<Permit> {
@@ -231,17 +254,25 @@ impl Taken {
         let stored = segments.iter().map(|segment| segment.object.len).sum();
         // The marks are gathered, sorted and reported, which makes three copies.
         let marks: usize = bounds.iter().map(|&bounds| view.marks_within(bounds).count()).sum();
-        let memory =
-            index::merge_memory_within(&segments, self.core.upkeep.caps.memory) + 3 * marks * size_of::<Mark>();
+        let allowance = self.core.upkeep.caps.memory;
+        let (is_rewrite, memory) = match &segments[..] {
+            [old] if old.is_outdated() => {
+                (true, index::rewrite_memory(old.spans as usize, old.text_bytes as usize, allowance))
+            }
+            _ => (false, index::merge_memory_within(&segments, allowance)),
+        };
         let merge = |io: Arc<_>| {
             let (segments, (keep, marked_through)) = (segments.clone(), self.keep(view, &bounds, None));
             let mut out = Deferring(self.uploader(job), self.core.upkeep.deferring.subscribe());
             async move {
-                let written = index::merge(&*io, &segments, &keep, &mut out).await?;
+                let written = match is_rewrite {
+                    true => Source::Segment(&segments[0]).rewrite(&*io, &keep, memory, &mut out).await?,
+                    false => index::merge(&*io, &segments, &keep, &mut out).await?,
+                };
                 out.0.stored().await.map(|()| (written, marked_through))
             }
         };
-        let (written, marked_through) = self.merge(memory, stored, merge).await?;
+        let (written, marked_through) = self.merge(memory + 3 * marks * size_of::<Mark>(), stored, merge).await?;
         Ok(outputs(written, marked_through, view))
     }
 

@@ -48,6 +48,12 @@ impl Clients {
         self.histories.replace(vec![History::default(); self.teams()]);
     }
 
+    /// Goes on with a team that an earlier run had.
+    pub fn adopt(&self, key: String, history: History) {
+        self.keys.borrow_mut().push(key);
+        self.histories.borrow_mut().push(history);
+    }
+
     /// Panics if any team's history breaks a promise. Returns how many reads could not be judged.
     pub fn check(&self) -> usize {
         let check = |(team, history)| {

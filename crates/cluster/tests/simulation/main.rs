@@ -17,6 +17,7 @@ mod history;
 mod random;
 mod scenarios;
 mod spans;
+mod upgrade;
 mod workload;
 mod world;
 

@@ -128,6 +128,9 @@ fn read_at_once(input: &Segment) -> u64 {
 
 /// Writes what `keep` keeps of some segments as one. That may have more than `keep.max_spans`.
 pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl Output) -> Result<Written> {
+    if inputs.iter().any(Segment::is_outdated) {
+        return Err(Error::UnknownFormat("a segment of an earlier format must be rewritten before a merge".into()));
+    }
     if merge_memory(inputs) == usize::MAX {
         return Err(Error::Outgrown(usize::MAX));
     }

@@ -94,6 +94,11 @@ pub(crate) struct Layout {
 }
 
 impl Segment {
+    /// Whether an earlier release indexed it. Then it can be searched and rewritten, but not merged.
+    pub fn is_outdated(&self) -> bool {
+        self.format < crate::FORMAT
+    }
+
     /// The footer and tables, which every search needs and a searcher therefore prefetches.
     pub fn hot(&self) -> Range<u64> {
         self.object.len.saturating_sub(self.layout.hot_len)..self.object.len

@@ -7,6 +7,7 @@ mod corruption;
 mod exact;
 mod oracle;
 mod pairs;
+mod rewrite;
 mod rounds;
 mod samples;
 mod shelf;

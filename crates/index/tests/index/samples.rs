@@ -79,13 +79,16 @@ fn version_1_records_replay() {
 }
 
 #[test]
-fn a_version_1_segment_opens_and_merges() {
+fn a_version_1_segment_opens_and_is_rewritten_but_never_merged() {
     let (shelf, batches) = (Shelf::default(), batches());
     let segment = record(SEGMENT_RECORD);
     shelf.put(segment.object.id, Bytes::from_static(SEGMENT));
     let copies: Vec<Copy> = copies(&batches).iter().filter_map(|copy| copy.kept(&keep(&batches))).collect();
     let merged = shelf.run(merge(&shelf, std::slice::from_ref(&segment), &Keep::default(), &mut shelf.output()));
-    for segment in [&segment, &merged.unwrap().segments[0].0] {
+    assert!(matches!(merged, Err(Error::UnknownFormat(_))));
+    let rewritten =
+        shelf.run(Source::Segment(&segment).rewrite(&shelf, &Keep::default(), usize::MAX, &mut shelf.output()));
+    for segment in [&segment, &rewritten.unwrap().segments[0].0] {
         check_answers(&shelf, Source::Segment(segment), &copies, 1, [2, 2, 2, 1, 0, 1]);
         check_answers(&shelf, Source::Segment(segment), &copies, 2, [3, 3, 3, 1, 2, 2]);
         let span = &batches[1][1];
@@ -102,8 +105,8 @@ fn a_later_version_is_refused_and_not_taken_for_damage() {
     let later = |sample: &[u8], at: usize| Bytes::from([&sample[..at], &[FORMAT + 1], &sample[at + 1..]].concat());
     shelf.put(segment.object.id, later(SEGMENT, SEGMENT.len() - footer_len));
     shelf.cache_only(None);
-    let merged = shelf.run(merge(&shelf, &[segment], &Keep::default(), &mut shelf.output()));
-    for error in [merged.err(), shelf.run(Tail::new().replay(&later(RECORDS[0], 0))).err()] {
+    let read = shelf.run(Source::Segment(&segment).rewrite(&shelf, &Keep::default(), usize::MAX, &mut shelf.output()));
+    for error in [read.err(), shelf.run(Tail::new().replay(&later(RECORDS[0], 0))).err()] {
         assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 3")), "{error:?}");
     }
 }

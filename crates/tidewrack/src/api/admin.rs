@@ -127,6 +127,7 @@ async fn status(Admin(node): Admin) -> Result<Json<ClusterReport>> {
         nodes: status.nodes.into_iter().map(node_report).collect(),
         unsealed_bytes: status.teams.iter().map(|team| team.unsealed_bytes).sum(),
         compactions_pending: status.teams.iter().map(|team| team.compactions_pending).sum(),
+        upgrade_pending_bytes: status.teams.iter().map(|team| team.upgrade_pending_bytes).sum(),
         teams: status.teams.into_iter().map(|team| (team.name.clone(), team_report(team))).collect(),
     }))
 }
@@ -180,6 +181,7 @@ fn team_report(team: TeamStatus) -> TeamReport {
         stored_bytes: team.stored_bytes,
         unsealed_bytes: team.unsealed_bytes,
         compactions_pending: team.compactions_pending,
+        upgrade_pending_bytes: team.upgrade_pending_bytes,
         deletions_pending: team.deletions_pending,
         damaged_objects: team.damaged_objects,
         retention_seconds: team.retention.map(|retention| retention.as_secs()),

@@ -364,6 +364,8 @@ pub struct TeamReport {
     pub unsealed_bytes: u64,
     /// Merges that are running or due.
     pub compactions_pending: u64,
+    /// Stored bytes that an earlier release wrote, and that are still to be rewritten.
+    pub upgrade_pending_bytes: u64,
     /// Deleted traces that have not yet left its segments.
     pub deletions_pending: u64,
     /// Its objects that are missing or corrupt.
@@ -421,6 +423,8 @@ pub struct ClusterReport {
     pub unsealed_bytes: u64,
     /// Merges that are running or due.
     pub compactions_pending: u64,
+    /// Stored bytes that an earlier release wrote, and that are still to be rewritten.
+    pub upgrade_pending_bytes: u64,
     /// Its teams, by name.
     pub teams: BTreeMap<String, TeamReport>,
 }

@@ -192,6 +192,9 @@ fn status(report: &ClusterReport) -> Result<()> {
         ByteSize(report.unsealed_bytes),
         count(report.compactions_pending, "compaction"),
     ))?;
+    if report.upgrade_pending_bytes > 0 {
+        print(&format!("Upgrading: {} left to rewrite\n", ByteSize(report.upgrade_pending_bytes)))?;
+    }
     table(["NODE", "STATE", "PEER ADDRESS", "ZONE", "ROLES"], report.nodes.iter().map(node_row))?;
     print("")?;
     teams(&Vec::from_iter(report.teams.values().cloned()))

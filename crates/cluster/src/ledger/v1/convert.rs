@@ -85,6 +85,7 @@ fn extent(old: &old::Extent) -> Extent {
         opened: old.opened,
         deletions: old.deletions,
         closed: true,
+        outdated: true,
         saved: old.saved.clone(),
         content: Content {
             spans: old.spans,
