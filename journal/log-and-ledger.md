@@ -56,8 +56,8 @@ by the read barrier or the commit that the request needs anyway, a revocation ta
 broadcast, and no request waits for the root group.
 
 **The ledger has a clock of its own.** Cursors must last 10 minutes and retention deletes data, so neither can follow a
-leader's wall clock. The leader commits how much time it saw pass, at most 2 s a tick, and the retention cutoff moves at
-no more than twice that rate. A clock that jumps a year ahead expires spans a few seconds early, not all of them.
+leader's wall clock. The leader commits how much time it saw pass, at most 2 s a tick. [retention.md](retention.md) says where
+the time of day comes from.
 
 **A seal does not apply a replacement that is itself unsealed.** Otherwise a restore from the bucket could find the old copy
 marked as replaced and the new one gone, and a flushed span would vanish. Such marks stay in the ledger, and the repair after

@@ -4,17 +4,19 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, future::try_join_all, stream};
 use tidewrack_engine::Work;
+use tidewrack_index::{Filter, Order};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::TraceId;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope,
+    Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest,
     admission::hash,
     fault::{Fault, Outcome},
     ledger::{
         Answer, Command, Done, Held, Query, Refusal, TeamCommand, TeamId,
+        retention::{Now, cutoff},
         root::{RootCommand, Standing},
     },
     members::left_of,
@@ -29,6 +31,10 @@ const MAX_NAME: usize = 128;
 
 fn key_id(hash: &[u8; 32]) -> String {
     hex::encode(&hash[..8])
+}
+
+fn no_such_key() -> Error {
+    Error::NotFound("the team has no key with that id".into())
 }
 
 impl Node {
@@ -63,11 +69,31 @@ impl Node {
         }
     }
 
-    /// Sets how long after its start a span is kept. Spans that have expired stay expired.
+    /// Sets how long after its start a span is kept. Copies that have expired stay expired.
     pub async fn set_retention(&self, team: &str, retention: Option<Duration>) -> Result<()> {
-        let command = TeamCommand::Retention { retention, now: (self.0.wall_clock)(), nonce: self.0.random.number() };
-        self.0.propose(self.0.find_team(team).await?, command).await?;
+        let team = self.0.find_team(team).await?;
+        let now = if retention.is_some() { self.0.agreed_now().await? } else { Now { earliest: 0, latest: u64::MAX } };
+        self.0.propose(team, TeamCommand::Retention { retention, now, nonce: self.0.random.number() }).await?;
         Ok(())
+    }
+
+    /// What a retention would remove if it were set now: the start time before which spans expire, and how many do.
+    pub async fn preview_retention(&self, team: &str, retention: Option<Duration>) -> Result<(u64, u64)> {
+        let caller = Caller::operator(self.0.find_team(team).await?);
+        let end = if retention.is_some() { cutoff(retention, self.0.agreed_now().await?.earliest) } else { 0 };
+        let count = SearchRequest {
+            query: tidewrack_spans::query::Query::And(Vec::new()),
+            filter: Filter { end: Some(end), ..Filter::default() },
+            order: Order::Newest,
+            limit: 0,
+            count: true,
+            snippets: false,
+            count_by: Default::default(),
+            by_trace: false,
+            cursor: None,
+        };
+        let work = self.admit_read(&caller, true).await?;
+        Ok((end, self.search(&caller, &work, count).await?.total.ok_or_else(Fault::garbled)?))
     }
 
     /// A team's keys.
@@ -91,7 +117,10 @@ impl Node {
     /// Revokes a key and makes one of the same scope, in one step.
     pub async fn rotate_key(&self, team: &str, id: &str) -> Result<NewKey> {
         let (team, hash, scope) = self.0.find_key(team, id).await?;
-        Ok(self.0.add_key(team, scope, Some(hash), false).await?)
+        match self.0.add_key(team, scope, Some(hash), false).await {
+            Err(Fault::Ledger(Refusal::NoKey)) => Err(no_such_key()),
+            outcome => Ok(outcome?),
+        }
     }
 
     /// The cluster's nodes and teams.
@@ -142,19 +171,16 @@ impl Node {
         let found = members
             .find(|(address, member)| address.as_str() == node || member.profile.url == node.trim_end_matches('/'));
         let (address, _) = found.ok_or_else(|| Error::NotFound("no node has that URL or peer address".into()))?;
-        let others = roster.members.iter().filter(|(other, member)| *other != address && member.takes_work()).count();
-        if others < core.charter.replicas.unwrap_or(3) {
+        let propose = async |command| core.root.propose(0, command).await.map_err(Fault::from);
+        if !propose(RootCommand::Drain { node: address.clone(), least: core.charter.replicas.unwrap_or(3) }).await? {
             return Err(Error::Invalid(
                 "too few working nodes would be left for the replicas; add a node first".into(),
             ));
         }
-        let set = async |standing| {
-            core.root.propose(0, RootCommand::Standing(address.clone(), standing)).await.map_err(Fault::from)
-        };
-        set(Standing::Draining).await?;
         core.wait_until_unseated(address).await?;
         core.seal_all(Some(address.clone())).await?;
-        Ok(set(Standing::Left).await?)
+        propose(RootCommand::Drained(address.clone())).await?;
+        Ok(())
     }
 }
 
@@ -174,8 +200,7 @@ impl Core {
     async fn find_key(&self, team: &str, id: &str) -> Outcome<(TeamId, [u8; 32], Scope)> {
         let view = self.latest(self.find_team(team).await?).await?.view;
         let key = view.settings.keys.iter().find(|(hash, _)| key_id(hash) == id);
-        key.map(|(&hash, &scope)| (view.team, hash, scope))
-            .ok_or_else(|| Error::NotFound("the team has no key with that id".into()).into())
+        key.map(|(&hash, &scope)| (view.team, hash, scope)).ok_or_else(|| no_such_key().into())
     }
 
     async fn add_key(&self, team: TeamId, scope: Scope, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::{
     Caller, Error, Node, Scope,
     fault::{Fault, Outcome},
-    ledger::{Answer, Query, Refusal},
+    ledger::{Answer, Query, Refusal, TeamId},
     node::Core,
     views::Current,
 };
@@ -28,6 +28,15 @@ impl KnownKeys {
 /// Keys are long and random, so a plain hash is enough to store them by.
 pub fn hash(api_key: &str) -> [u8; 32] {
     blake3::hash(api_key.as_bytes()).into()
+}
+
+/// Stands in for the hash of a key when an operator's request reads a team. No key can be found that has it.
+const OPERATOR: [u8; 32] = [0; 32];
+
+impl Caller {
+    pub(crate) fn operator(team: TeamId) -> Self {
+        Self { team, key: OPERATOR, past: Past::default() }
+    }
 }
 
 impl Node {
@@ -75,6 +84,7 @@ impl Core {
     /// The newest view of the caller's team, if the caller's key is still valid in it.
     pub async fn view_for(&self, caller: &Caller) -> Outcome<Current> {
         let current = self.latest(caller.team).await?;
-        if current.view.settings.keys.contains_key(&caller.key) { Ok(current) } else { Err(self.keys.revoked(caller)) }
+        let valid = caller.key == OPERATOR || current.view.settings.keys.contains_key(&caller.key);
+        if valid { Ok(current) } else { Err(self.keys.revoked(caller)) }
     }
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `charter` | the [`Charter`] |
 //! | `place` | at each of the store's endpoints, its position in their list and the list's length |
+//! | `epochs/{number}` | a random number; it claims that epoch for one `accept-loss` or `restore` |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
 //! | `{cluster}/voters` | the root group's voters, for nodes whose seeds are all gone; it may be out of date |
 //! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |

@@ -50,6 +50,9 @@ impl From<Fault> for Error {
             Fault::Ledger(Refusal::TooManyDeleted) => Self::Unavailable(
                 "the ids of deleted traces fill the ledger's memory; raise --memory-limit, or use retention".into(),
             ),
+            Fault::Ledger(Refusal::TooManyTeams) => {
+                Self::Invalid("the ledger group of that name has no number left for another team".into())
+            }
             other => Self::Unavailable(other.to_string()),
         }
     }

@@ -1,6 +1,7 @@
 //! A node: the parts that it is made of, and its start and stop.
 
 use std::{
+    panic::AssertUnwindSafe,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -8,11 +9,12 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewrack_engine::Engine;
 use tidewrack_mesh::{Addr, Disk, Journal, Network, raft::Groups};
-use tokio::task::JoinSet;
+use tokio::{sync::watch, task::JoinSet};
 
 use crate::{
     Config, Host, StartError,
@@ -62,7 +64,11 @@ pub struct Core {
     pub upkeep: Upkeep,
     pub metrics: Metrics,
     pub stopping: AtomicBool,
+    /// Held while this node carries out an `accept-loss`.
+    pub rescuing: tokio::sync::Mutex<()>,
     loops: Mutex<JoinSet<()>>,
+    /// The first panic in a background loop.
+    failure: watch::Sender<Option<String>>,
 }
 
 impl Node {
@@ -104,7 +110,9 @@ impl Node {
             upkeep: Upkeep::new(&config, charter.groups, &engine),
             metrics: Metrics::default(),
             stopping: AtomicBool::new(false),
+            rescuing: Default::default(),
             loops: Mutex::default(),
+            failure: Default::default(),
             config,
             charter,
             disk,
@@ -117,6 +125,8 @@ impl Node {
             journal,
         });
         core.serve::<Extend>();
+        core.serve::<crate::clocks::ReadClock>();
+        core.serve::<crate::rescue::AcceptLoss>();
         members::start(&core);
         write::start(&core);
         read::start(&core);
@@ -142,7 +152,14 @@ impl Node {
         if self.0.stopping.load(Ordering::Relaxed) {
             return Err("shutting down".into());
         }
-        self.0.readiness()
+        self.0.failure.borrow().clone().map_or_else(|| self.0.readiness(), Err)
+    }
+
+    /// Returns, with the cause, once a background loop has panicked. The node must then be stopped, since it would
+    /// otherwise keep duties that it no longer does.
+    pub async fn failed(&self) -> String {
+        let mut failure = self.0.failure.subscribe();
+        failure.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone()).unwrap_or_default()
     }
 
     /// Seals what the node was writing and hands over what it leads, then stops. None of that is needed for safety.
@@ -164,6 +181,17 @@ impl Node {
 impl Core {
     /// Runs a background loop until the node shuts down.
     pub fn keep_running(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.loops.lock().spawn(task);
+        self.loops.lock().spawn(self.watched(task));
+    }
+
+    /// Makes a panic in a background loop fail the node.
+    pub fn watched<F: Future<Output = ()>>(&self, task: F) -> impl Future<Output = ()> + use<F> {
+        let failure = self.failure.clone();
+        AssertUnwindSafe(task).catch_unwind().map(move |ended| {
+            let Err(panic) = ended else { return };
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            let cause = format!("a background task panicked: {}", text.unwrap_or("for no stated cause"));
+            failure.send_modify(|first| _ = first.get_or_insert(cause));
+        })
     }
 }

@@ -44,6 +44,8 @@ pub enum Service {
     Seats,
     Hurry,
     Extend,
+    Clock,
+    AcceptLoss,
 }
 
 impl Service {

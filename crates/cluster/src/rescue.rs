@@ -1,16 +1,21 @@
 //! Going on without a majority that is lost for good, after saying what that may lose.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 
 use crate::{
-    Node, Result,
+    Node, Result, epochs,
     fault::Outcome,
     ledger::{
-        Command, Held, TeamCommand,
+        Command, Held, Ledger, TeamCommand,
         root::{RootCommand, Standing},
     },
     node::Core,
+    peer::{Call, Service},
     tails::stream,
     write::Holds,
 };
@@ -19,46 +24,72 @@ impl Node {
     /// Goes on without the nodes that don't answer, even if they are a majority. Unless `confirmed`, it only reports.
     pub async fn accept_loss(&self, confirmed: bool) -> Result<String> {
         let core = &self.0;
-        let silent = core.silent_nodes().await;
-        let names = if silent.is_empty() {
-            "none".into()
-        } else {
-            silent.iter().map(Addr::as_str).collect::<Vec<_>>().join(", ")
-        };
+        let (answering, silent) = core.call_the_roll().await;
         if !confirmed {
             return Ok(format!(
-                "Nodes that don't answer: {names}.\n\
+                "Nodes that don't answer: {}.\n\
                  Going on removes them from the cluster, so they must be stopped for good, and their data folders never \
                  used again. Whatever only they held is lost: acknowledged spans that were not yet sealed, and the latest \
-                 changes to teams, keys and deletions. Flushed spans are kept. Open cursors expire."
+                 changes to teams, keys and deletions. Flushed spans are kept. Open cursors expire.",
+                names(&silent)
             ));
         }
+        // Two at once could each found a group anew, so all go to one node.
+        Ok(core.call(answering.first().unwrap_or(&core.me), &AcceptLoss).await?)
+    }
+}
+
+fn names(nodes: &[Addr]) -> String {
+    if nodes.is_empty() { "none".into() } else { nodes.iter().map(Addr::as_str).collect::<Vec<_>>().join(", ") }
+}
+
+/// Asks a node to go on without those that don't answer it.
+#[derive(Serialize, Deserialize)]
+pub struct AcceptLoss;
+
+impl Call for AcceptLoss {
+    const SERVICE: Service = Service::AcceptLoss;
+    type Reply = String;
+
+    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(String, Vec<u8>)> {
+        let _turn = core.rescuing.lock().await;
+        let (_, silent) = core.call_the_roll().await;
         let lost = core.go_on_without(&silent).await?;
-        Ok(format!("Removed nodes: {names}.\nGave up {lost} unsealed batches that no remaining node holds."))
+        let removed = names(&silent);
+        Ok((
+            format!("Removed nodes: {removed}.\nGave up {lost} unsealed batches that no remaining node holds."),
+            Vec::new(),
+        ))
     }
 }
 
 impl Core {
-    async fn silent_nodes(&self) -> Vec<Addr> {
+    /// The members that answer, and those that don't, in order.
+    async fn call_the_roll(&self) -> (Vec<Addr>, Vec<Addr>) {
         let roster = self.placement().roster.clone();
         let members = roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
-        let silent = members.map(async |(node, _)| self.call(node, &Holds(0)).await.is_err().then(|| node.clone()));
-        join_all(silent).await.into_iter().flatten().collect()
+        let answers = members.map(async |(node, _)| (node.clone(), self.call(node, &Holds(0)).await.is_ok()));
+        let answers = join_all(answers).await;
+        let those = |wanted| answers.iter().filter(|(_, ok)| *ok == wanted).map(|(node, _)| node.clone()).collect();
+        (those(true), those(false))
     }
 
     /// Returns how many batches were given up.
     async fn go_on_without(&self, silent: &[Addr]) -> Outcome<u32> {
+        let (store, groups) = (self.engine.store(), self.charter.groups);
+        let epoch = epochs::claim(store, &self.random).await?;
         let force = async |group: u32| {
             // The survivors' log may end before a checkpoint, which may have let objects be deleted.
-            let checkpoint = self.charter.newest_checkpoint(self.engine.store(), group).await?;
-            self.ledgers.force(group).await?;
-            Outcome::Ok(self.ledgers.propose(group, Command::Leap(checkpoint)).await??)
+            let leap = Command::Leap { epoch, checkpoint: self.charter.newest_checkpoint(store, group).await? };
+            let voters = self.ledgers.force(group, epoch, &leap, &Ledger::new(group, groups)).await?;
+            // A group that kept its majority has not leapt yet, and its cursors may name batches that are given up.
+            self.ledgers.propose(group, Command::Leap { epoch, checkpoint: None }).await??;
+            Outcome::Ok(voters)
         };
-        try_join_all((0..self.charter.groups).map(force)).await?;
-        self.root.force(0).await?;
-        for node in silent {
-            self.root.propose(0, RootCommand::Standing(node.clone(), Standing::Left)).await?;
-        }
+        let voters = try_join_all((0..groups).map(force)).await?;
+        let leap = RootCommand::Leap { epoch, lost: silent.to_vec(), voters };
+        self.root.force(0, epoch, &leap, &self.placement().roster).await?;
+        self.root.propose(0, leap).await?;
         // Until a heartbeat brought the news, new extents would still count the lost nodes toward their majority.
         self.refresh_roster().await?;
         let mut lost = 0;

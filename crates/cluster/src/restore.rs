@@ -51,7 +51,9 @@ pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore
     if !asked.confirmed {
         return Ok(report);
     }
-    let new = old.successor(Random::new(&seed).number(), secret);
+    let random = Random::new(&seed);
+    let new = old.successor(random.number(), secret);
+    crate::epochs::claim(store, &random).await?;
     for (group, checkpoint) in (0..).zip(&checkpoints) {
         let Some(checkpoint) = checkpoint else { continue };
         let bytes = bucket::encode(checkpoint);

@@ -10,6 +10,7 @@ pub(crate) struct Keeper {
     deleted: Vec<TraceId>,
     horizon: u64,
     retain_from: u64,
+    former_cutoffs: Vec<(u64, u64)>,
 }
 
 impl Keeper {
@@ -18,7 +19,13 @@ impl Keeper {
         marks.sort_unstable();
         marks.dedup();
         deleted.sort_unstable();
-        Keeper { marks, deleted, horizon: keep.horizon, retain_from: keep.retain_from }
+        Keeper {
+            marks,
+            deleted,
+            horizon: keep.horizon,
+            retain_from: keep.retain_from,
+            former_cutoffs: keep.former_cutoffs.clone(),
+        }
     }
 
     pub fn marks_of(&self, row: &Row) -> impl Iterator<Item = Mark> {
@@ -33,6 +40,7 @@ impl Keeper {
         let is_kept = row.saved != 0
             && replaced.is_none_or(|replaced| replaced > self.horizon.max(row.saved))
             && row.key.start >= self.retain_from
+            && self.former_cutoffs.iter().all(|&(through, from)| row.saved > through || row.key.start >= from)
             && self.deleted.binary_search(&row.key.trace).is_err();
         is_kept.then_some(Row { replaced: replaced.unwrap_or(0), ..row })
     }

@@ -193,6 +193,8 @@ pub struct Keep {
     pub horizon: u64,
     /// Spans that start before this time are dropped.
     pub retain_from: u64,
+    /// As (sequence number, time): so are copies that were saved up to that number and start before that time.
+    pub former_cutoffs: Vec<(u64, u64)>,
     /// The most copies in one sealed segment.
     pub max_spans: u32,
     /// The memory that a merge may use if it helps. See [`merge_memory_within`](crate::merge_memory_within).
@@ -210,6 +212,7 @@ impl Default for Keep {
             deleted: Vec::new(),
             horizon: 0,
             retain_from: 0,
+            former_cutoffs: Vec::new(),
             max_spans: u32::MAX,
             memory: usize::MAX,
             pair_bytes: None,

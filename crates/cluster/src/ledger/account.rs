@@ -3,14 +3,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
 use super::{
-    Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View, commit::Context, paged::Paged, recent::Recent,
+    Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View,
+    commit::Context,
+    epoch::{self, Epoch},
+    paged::Paged,
+    recent::Recent,
     spread::Spread,
 };
 use crate::Scope;
@@ -32,8 +35,6 @@ const MARKS_KEPT: (usize, usize) = (1_000, 100_000);
 const DELETED: (usize, u64) = (10_000, 8);
 /// Deletions that may wait to leave storage. Every search is sent all of them.
 pub const MAX_PURGING: usize = 50_000;
-/// Further than any counter advances in the part of a log that can be lost.
-const LEAP: u64 = 1 << 40;
 
 pub type Deleted = Paged<TraceId, ()>;
 
@@ -56,8 +57,8 @@ pub struct Account {
     /// Kept for good, so that a retry never revives a trace or a key.
     pub deleted: Deleted,
     pub revoked: Arc<BTreeSet<[u8; 32]>>,
-    /// Requests that were applied lately, in two generations.
-    pub applied: [Arc<BTreeSet<u64>>; 2],
+    /// Requests that were applied lately, in two generations, each with the cutoff of retention that judged it.
+    pub applied: [Arc<BTreeMap<u64, u64>>; 2],
     pub spread: Spread,
     /// (clock, sealed through) and (clock, sequence), oldest first.
     floors: VecDeque<(u64, u64)>,
@@ -106,10 +107,10 @@ impl Account {
         }
     }
 
-    /// The number for a new extent or job. It skips ahead at random, so that a log which has lost its end is unlikely
-    /// to give out a number again that holders and workers know as something else.
+    /// The number for a new extent or job. It skips ahead at random for the one loss that no epoch marks: a lone node's
+    /// disk that was rolled back unnoticed.
     pub fn new_id(&self, nonce: u64) -> u64 {
-        self.view.next_id + nonce % (1 << 24)
+        self.view.next_id + nonce % (1 << 16)
     }
 
     pub fn view_since(&self, version: Option<u64>) -> Answer {
@@ -125,11 +126,15 @@ impl Account {
     }
 
     pub fn was_applied(&self, request: u64) -> bool {
-        self.applied.iter().any(|generation| generation.contains(&request))
+        self.judged_by(request).is_some()
+    }
+
+    pub fn judged_by(&self, request: u64) -> Option<u64> {
+        self.applied.iter().find_map(|generation| generation.get(&request).copied())
     }
 
     pub fn remember(&mut self, request: u64) {
-        Arc::make_mut(&mut self.applied[0]).insert(request);
+        Arc::make_mut(&mut self.applied[0]).insert(request, self.view.settings.retain_from);
     }
 
     pub fn change_keys(
@@ -141,6 +146,13 @@ impl Account {
         if first && self.view.version > 0 && add.is_none_or(|(key, _)| self.check_key(&key).is_err()) {
             return Err(Refusal::Taken);
         }
+        // A key is rotated once. A rival rotation, or one that a revocation overtook, must not leave a new key.
+        if let (Some((new, _)), Some(old)) = (add, revoke)
+            && self.check_key(&new).is_err()
+            && !self.revoked.contains(&new)
+        {
+            self.check_key(&old)?;
+        }
         Arc::make_mut(&mut self.revoked).extend(revoke);
         let add = add.filter(|(key, _)| !self.revoked.contains(key));
         self.change_settings(|settings| {
@@ -148,17 +160,6 @@ impl Account {
             settings.keys.retain(|key, _| Some(*key) != revoke);
         });
         Ok(Done::Plain)
-    }
-
-    pub fn set_retention(&mut self, retention: Option<Duration>, now: u64, nonce: u64) -> Done {
-        if !self.was_applied(nonce) {
-            self.remember(nonce);
-            self.change_settings(|settings| {
-                settings.retention = retention;
-                settings.retain_from = settings.retain_from.max(cutoff(retention, now));
-            });
-        }
-        Done::Plain
     }
 
     pub fn delete(&mut self, key: &[u8; 32], trace: TraceId, context: Context) -> Result<Done, Refusal> {
@@ -183,10 +184,12 @@ impl Account {
             + self.staged.values().map(|staged| staged.spans).sum::<u64>()
     }
 
-    pub fn leap(&mut self) {
-        self.view.version += LEAP;
-        self.view.sequence += LEAP;
-        self.view.next_id += LEAP;
+    pub fn leap(&mut self, epoch: Epoch) {
+        let View { version, layout, sequence, next_id, deletions, jobs, .. } = &mut self.view;
+        [&mut *version, sequence, next_id, deletions].into_iter().for_each(|counter| epoch::advance(counter, epoch));
+        *layout = *version;
+        // A worker may have taken its marks and deletions from the lost end.
+        *jobs = Arc::default();
         self.changes.clear();
         // Cursors from before may name snapshots that no longer exist.
         let sequence = self.view.sequence;
@@ -203,7 +206,8 @@ impl Account {
             self.unstage(request);
         }
         self.raise_floor(now);
-        self.raise_cutoffs(tick, now);
+        self.raise_horizon(now);
+        self.follow_clocks(tick);
         self.spread.tick(tick);
         let busy = std::mem::take(&mut self.changes_since_tick);
         let heavy = busy == 0 && self.changes.iter().any(|change| change.marks() > MARKS_KEPT.0);
@@ -228,7 +232,7 @@ impl Account {
         }
     }
 
-    fn raise_cutoffs(&mut self, tick: &Tick, now: u64) {
+    fn raise_horizon(&mut self, now: u64) {
         let (mut horizon, sequence) = (self.view.settings.horizon, self.view.sequence);
         if self.horizons.back().map_or(sequence > horizon, |&(at, last)| sequence > last && at + HORIZON_STEP_MS <= now)
         {
@@ -237,17 +241,8 @@ impl Account {
         while let Some((_, sequence)) = self.horizons.pop_front_if(|(at, _)| *at + HORIZON_LAG_MS <= now) {
             horizon = horizon.max(sequence);
         }
-        // A leader whose clock is far ahead can't expire spans at once: the cutoff moves at twice real time at most.
-        let before = self.view.settings.retain_from;
-        let fastest = before.saturating_add(2_000_000 * tick.elapsed);
-        let retain_from = cutoff(self.view.settings.retention, tick.wall).clamp(before, fastest);
-        if (horizon, retain_from) != (self.view.settings.horizon, before) {
-            self.change_settings(|settings| (settings.horizon, settings.retain_from) = (horizon, retain_from));
-            self.drop_expired();
+        if horizon != self.view.settings.horizon {
+            self.change_settings(|settings| settings.horizon = horizon);
         }
     }
-}
-
-fn cutoff(retention: Option<Duration>, now: u64) -> u64 {
-    retention.map_or(0, |retention| u128::from(now).saturating_sub(retention.as_nanos()) as u64)
 }

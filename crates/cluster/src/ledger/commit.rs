@@ -112,8 +112,8 @@ impl Account {
         staged: usize,
         context: Context,
     ) -> Result<Done, Refusal> {
-        if self.was_applied(request) {
-            return Ok(Done::Write(self.advice()));
+        if let Some(retain_from) = self.judged_by(request) {
+            return Ok(Done::Saved { advice: self.advice(), retain_from });
         }
         let admitted = self.staged.contains_key(&request);
         let earlier = self.unstage(request);
@@ -133,7 +133,7 @@ impl Account {
             if extent.saved.get(part.batch as usize).is_some_and(|&saved| saved != 0) {
                 return Err(Refusal::Gone);
             }
-            if part.checked_through < self.floor {
+            if part.checked_through < self.floor || part.checked_in < self.view.epoch() {
                 return Err(Refusal::Stale);
             }
         }
@@ -152,7 +152,7 @@ impl Account {
         marks.shrink_to_fit();
         self.change(Change::Commit(batches, marks));
         self.remember(request);
-        Ok(Done::Write(self.advice()))
+        Ok(Done::Saved { advice: self.advice(), retain_from: self.view.settings.retain_from })
     }
 
     /// Marks the loser wherever a span of the part meets an earlier copy, and says which of its spans stand.
@@ -165,7 +165,7 @@ impl Account {
                 if key.start < self.view.settings.retain_from {
                     return false;
                 }
-                let earlier = recent.or(sealed);
+                let earlier = recent.or(sealed).filter(|copy| key.start >= self.view.settings.cutoff_for(copy.saved));
                 // An exact resend loses: nobody can tell, and its mark retires at the next seal with no rewrite.
                 let loses = self.deleted.contains(&key.trace)
                     || earlier.is_some_and(|copy| copy.version.end > version.end || copy.version == version);

@@ -12,6 +12,7 @@ use super::{
     Answer, Change, Command, Done, Held, Query, Refusal, TeamCommand, TeamId, Tick, View,
     account::{Account, Deleted},
     commit::Context,
+    epoch::{self, Epoch},
     object_maker,
 };
 use crate::{
@@ -29,6 +30,7 @@ const DELETED_PER_IDENTITY: u64 = 6;
 pub struct Ledger {
     pub(super) group: u32,
     pub(super) groups: u32,
+    pub(super) epoch: Epoch,
     /// Milliseconds of ticks.
     pub clock: u64,
     /// Counts the changes that a checkpoint must cover.
@@ -56,16 +58,16 @@ impl Ledger {
     }
 
     /// The state that a checkpoint holds. Extents' bytes were with their replicas, so they are given up.
-    pub fn restored(group: u32, groups: u32, checkpoint: Checkpoint) -> Self {
+    pub fn restored(group: u32, groups: u32, epoch: Epoch, checkpoint: Option<Checkpoint>) -> Self {
         let mut ledger = Self::new(group, groups);
-        ledger.leap(Some(checkpoint));
+        ledger.leap(epoch, checkpoint);
         for Held { team, extent, .. } in ledger.extents(None) {
             ledger.edit(team, |account| account.give_up(extent, 0));
         }
         ledger
     }
 
-    fn leap(&mut self, checkpoint: Option<Checkpoint>) {
+    fn leap(&mut self, epoch: Epoch, checkpoint: Option<Checkpoint>) {
         if let Some(checkpoint) = checkpoint.filter(|checkpoint| checkpoint.durable > self.durable) {
             *self = Self { durable: checkpoint.durable, clock: self.clock, ..Self::new(self.group, self.groups) };
             for (view, deleted) in checkpoint.teams {
@@ -73,8 +75,10 @@ impl Ledger {
                 self.accounts.insert(view.team, Arc::new(Account::restored(view, deleted)));
             }
         }
-        self.accounts.values_mut().for_each(|account| Arc::make_mut(account).leap());
-        self.durable += 1;
+        self.accounts.values_mut().for_each(|account| Arc::make_mut(account).leap(epoch));
+        self.epoch = epoch;
+        self.abandoned += 1;
+        epoch::advance(&mut self.durable, epoch);
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
@@ -106,7 +110,8 @@ impl Ledger {
             let unused = self.accounts.get(&team).is_some_and(|account| account.view.version == 0);
             return if first == nonce || unused { Ok(Done::Id(team.into())) } else { Err(Refusal::Taken) };
         }
-        let team = (self.accounts.len() as u32 + 1) * self.groups + self.group;
+        let last = self.accounts.keys().next_back().copied();
+        let team = epoch::next_team(last, (self.group, self.groups), self.epoch).ok_or(Refusal::TooManyTeams)?;
         Arc::make_mut(&mut self.names).insert(name.clone(), (team, nonce));
         self.accounts.insert(team, Arc::new(Account::new(team, name)));
         self.durable += 1;
@@ -235,7 +240,8 @@ impl Machine for Ledger {
             Command::CreateTeam { name, nonce } => return self.create_team(name, nonce),
             Command::Team(team, command) => return self.team_command(team, command),
             Command::Tick(tick) => self.tick(&tick),
-            Command::Leap(checkpoint) => self.leap(checkpoint),
+            Command::Leap { epoch, checkpoint } if epoch > self.epoch => self.leap(epoch, checkpoint),
+            Command::Leap { .. } => {}
             Command::Compact => self.edit_all(|account| {
                 let sealed = account.view.sealed_through();
                 account.change_settings(|settings| settings.compact_through = sealed);

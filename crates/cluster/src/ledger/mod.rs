@@ -5,12 +5,14 @@
 
 mod account;
 mod commit;
+pub mod epoch;
 mod group;
 mod identities;
 mod jobs;
 mod paged;
 mod recent;
 mod records;
+pub mod retention;
 pub mod root;
 mod spread;
 pub mod v1;

@@ -10,7 +10,7 @@ use tidewrack_index::{Mark, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
-use super::{Change, Checkpoint, Content, Job, Listing, TeamId, View};
+use super::{Change, Checkpoint, Content, Job, Listing, TeamId, View, epoch::Epoch, retention::Now};
 use crate::{Scope, TeamStatus, upkeep::policy::Caps};
 
 /// A command to a team group.
@@ -24,9 +24,12 @@ pub enum Command {
     },
     Team(TeamId, TeamCommand),
     Tick(Tick),
-    /// An operator has accepted that the log may have lost its end. Numbers jump past any that the lost end used,
-    /// and the bucket's checkpoint takes the state's place if it is newer.
-    Leap(Option<Checkpoint>),
+    /// An operator has accepted that the log may have lost its end. Numbers move into the new epoch, and the
+    /// bucket's checkpoint takes the state's place if it is newer.
+    Leap {
+        epoch: Epoch,
+        checkpoint: Option<Checkpoint>,
+    },
     /// Has every team's present segments merged into as few as can be.
     Compact,
 }
@@ -42,7 +45,7 @@ pub enum TeamCommand {
     },
     Retention {
         retention: Option<Duration>,
-        now: u64,
+        now: Now,
         nonce: u64,
     },
     Open {
@@ -117,8 +120,8 @@ pub struct Tick {
     /// The group's clock before the tick, in milliseconds.
     pub from: u64,
     pub elapsed: u64,
-    /// The leader's Unix time in nanoseconds, for retention.
-    pub wall: u64,
+    /// For retention, if any team has one and enough clocks could be read.
+    pub now: Option<Now>,
     /// How many identities and marks the group should hold at most.
     pub budget: u64,
     /// The bytes a second that one writer should take from one team.
@@ -136,6 +139,8 @@ pub struct Part {
     pub spans: Vec<(SpanKey, Version)>,
     /// The writer looked for the spans in segments that hold everything up to this sequence number.
     pub checked_through: u64,
+    /// The epoch of those segments. An earlier one's may hold copies that were lost with its log.
+    pub checked_in: Epoch,
     /// What it found there, by index into `spans`.
     pub sealed: Vec<(u32, Copy)>,
 }
@@ -180,6 +185,11 @@ pub enum Done {
     /// The number of the new team, extent or job.
     Id(u64),
     Write(Advice),
+    /// The request is committed, without its spans that start before `retain_from`.
+    Saved {
+        advice: Advice,
+        retain_from: u64,
+    },
 }
 
 /// What a team's next write should know.
@@ -206,7 +216,7 @@ pub enum Refusal {
     Taken,
     /// The extent is closed, or the job, input or staged request is no longer current.
     Gone,
-    /// A part was checked through less than the floor.
+    /// A part was checked through less than the floor, or in an earlier epoch.
     Stale,
     /// Too much of the team's data waits to be sealed, or to be purged.
     Backlog,
@@ -214,6 +224,8 @@ pub enum Refusal {
     Repairing,
     /// The ids of deleted traces have all the memory that they may.
     TooManyDeleted,
+    /// The group has no number left for a team.
+    TooManyTeams,
 }
 
 /// A question to a team group.

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, raft::Machine};
 
+use super::epoch::{self, Epoch};
 use crate::Roles;
 
 /// What a node says about itself.
@@ -62,7 +63,19 @@ pub enum RootCommand {
         seen_at: u64,
         nodes: Vec<(Addr, Option<Profile>)>,
     },
-    Standing(Addr, Standing),
+    /// Starts draining a node, unless fewer than `least` others would be left at work.
+    Drain {
+        node: Addr,
+        least: usize,
+    },
+    Drained(Addr),
+    /// An operator has accepted that the log may have lost its end, and that these nodes are gone.
+    Leap {
+        epoch: Epoch,
+        lost: Vec<Addr>,
+        /// The voters that the team groups were left with.
+        voters: Vec<Vec<Addr>>,
+    },
     Voters {
         seen_at: u64,
         voters: Vec<Vec<Addr>>,
@@ -87,20 +100,32 @@ impl Roster {
 
     /// Takes in the result of [`Self::since`].
     pub fn absorb(&mut self, news: Self) {
+        // News of another epoch lists every member, and may lack some that only the lost end knew.
+        if epoch::of(news.version) > epoch::of(self.version) {
+            self.members = Arc::default();
+        }
         Arc::make_mut(&mut self.members).extend(Arc::unwrap_or_clone(news.members));
         (self.version, self.voters) = (news.version, news.voters);
+    }
+
+    /// Moves a member on, if it stands where it is expected to. So a command that comes late undoes nothing.
+    fn pass(&mut self, node: &Addr, from: Standing, to: Standing) {
+        if let Some(member) = Arc::make_mut(&mut self.members).get_mut(node).filter(|member| member.standing == from) {
+            (member.standing, member.changed) = (to, self.version + 1);
+        }
     }
 }
 
 impl Machine for Roster {
     type Command = RootCommand;
-    type Outcome = ();
+    /// Whether it was carried out.
+    type Outcome = bool;
     type Query = ();
     type Answer = Self;
     type Former = super::v1::root::Roster;
 
-    fn apply(&mut self, command: RootCommand) {
-        let version = self.version + 1;
+    fn apply(&mut self, command: RootCommand) -> bool {
+        let mut version = self.version + 1;
         match command {
             RootCommand::Liveness { seen_at, nodes } if seen_at == self.version => {
                 for (addr, profile) in nodes {
@@ -114,15 +139,31 @@ impl Machine for Roster {
                     }
                 }
             }
-            RootCommand::Standing(addr, standing) => {
-                if let Some(member) = Arc::make_mut(&mut self.members).get_mut(&addr) {
-                    (member.standing, member.changed) = (standing, version);
+            RootCommand::Drain { node, least } => {
+                let others = self.members.iter().filter(|(other, member)| **other != node && member.takes_work());
+                let serving = self.members.get(&node).is_some_and(|member| member.standing == Standing::Serving);
+                if serving && others.count() < least {
+                    return false;
                 }
+                self.pass(&node, Standing::Serving, Standing::Draining);
+            }
+            RootCommand::Drained(node) => self.pass(&node, Standing::Draining, Standing::Left),
+            RootCommand::Leap { epoch, lost, voters } if epoch > epoch::of(self.version) => {
+                epoch::advance(&mut version, epoch);
+                for (node, member) in Arc::make_mut(&mut self.members) {
+                    member.changed = version;
+                    if lost.contains(node) {
+                        member.standing = Standing::Left;
+                    }
+                }
+                let listed = Arc::make_mut(&mut self.voters);
+                listed.iter_mut().zip(voters).for_each(|(listed, left)| *listed = left);
             }
             RootCommand::Voters { seen_at, voters } if seen_at == self.version => self.voters = Arc::new(voters),
-            RootCommand::Liveness { .. } | RootCommand::Voters { .. } => return,
+            RootCommand::Liveness { .. } | RootCommand::Voters { .. } | RootCommand::Leap { .. } => return false,
         }
         self.version = version;
+        true
     }
 
     fn answer(&self, (): &()) -> Self {

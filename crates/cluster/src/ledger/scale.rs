@@ -71,8 +71,10 @@ fn the_records_of_400_tb_fit_in_one_group() {
     let largest = ledger.views().next().unwrap().0.clone();
     let segments: usize = ledger.views().map(|(view, _)| view.segments.len()).sum();
     let checkpoint = timed("checkpoint", || bucket::encode(&ledger.checkpoint())).len();
-    timed("tick", || ledger.apply(Command::Tick(Tick { from: 0, elapsed: 1_000, wall: 0, budget: 1, writer_rate: 1 })))
-        .unwrap();
+    timed("tick", || {
+        ledger.apply(Command::Tick(Tick { from: 0, elapsed: 1_000, now: None, budget: 1, writer_rate: 1 }))
+    })
+    .unwrap();
     timed("largest team's catalog", || Catalog::new(&largest));
     timed("largest team's merge plan", || policy::merges(&largest, &Caps { spans: 1_000_000, memory: 500 << 20 }));
     println!("{segments} segments, each with a directory of its own: {checkpoint} bytes");

@@ -26,6 +26,10 @@ fn version(end: u64, text: u8) -> Version {
     Version { end, digest: [text; 16] }
 }
 
+fn at(time: u64) -> retention::Now {
+    retention::Now { earliest: time, latest: time }
+}
+
 impl Team {
     fn new() -> Self {
         let mut ledger = Ledger::new(0, 1);
@@ -58,7 +62,15 @@ impl Team {
 
     fn part(&mut self, extent: u64, spans: Vec<(SpanKey, Version)>) -> Part {
         self.batches += 1;
-        Part { extent, batch: self.batches - 1, bytes: 100, spans, checked_through: 0, sealed: Vec::new() }
+        Part {
+            extent,
+            batch: self.batches - 1,
+            bytes: 100,
+            spans,
+            checked_through: 0,
+            checked_in: 0,
+            sealed: Vec::new(),
+        }
     }
 
     fn commit(&mut self, part: Part) -> Result<Done, Refusal> {
@@ -87,7 +99,8 @@ impl Team {
 
     fn wait(&mut self, seconds: u64, wall: u64, budget: u64) {
         for _ in 0..seconds {
-            let tick = Tick { from: self.ledger.clock, elapsed: 1_000, wall, budget, writer_rate: 1 << 20 };
+            let tick =
+                Tick { from: self.ledger.clock, elapsed: 1_000, now: Some(at(wall)), budget, writer_rate: 1 << 20 };
             self.ledger.apply(Command::Tick(tick)).unwrap();
         }
     }
@@ -253,7 +266,7 @@ fn neither_cursors_nor_spans_expire_early_whatever_the_clocks_say() {
     let extent = team.open();
     team.save(extent, 1, version(5, 1)).unwrap();
     let retention = Some(std::time::Duration::from_secs(86_400));
-    team.run(TeamCommand::Retention { retention, now: 10 * DAY, nonce: 0 }).unwrap();
+    team.run(TeamCommand::Retention { retention, now: at(10 * DAY), nonce: 0 }).unwrap();
     team.wait(600, 1_000 * DAY, 1_000);
     assert_eq!(team.view().settings.horizon, 0);
     assert_eq!(team.view().settings.retain_from, 9 * DAY + 1_200 * 1_000_000_000);
@@ -350,4 +363,64 @@ fn a_team_is_widened_by_what_it_offers_and_narrows_when_that_stops() {
     assert_eq!(width(&team), 50);
     team.wait(120, 0, 1_000);
     assert_eq!(width(&team), 1);
+}
+
+#[test]
+fn a_commit_that_is_retried_is_told_the_cutoff_that_judged_it() {
+    let mut team = Team::new();
+    let retain = |seconds: Option<u64>, nonce| TeamCommand::Retention {
+        retention: seconds.map(std::time::Duration::from_nanos),
+        now: at(5_000),
+        nonce,
+    };
+    team.run(retain(Some(1_000), 100)).unwrap();
+    let extent = team.open();
+    let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 1))]))];
+    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0 };
+    for nonce in [101, 102] {
+        assert!(matches!(team.run(commit.clone()), Ok(Done::Saved { retain_from: 4_000, .. })));
+        team.run(retain(None, nonce)).unwrap();
+    }
+}
+
+#[test]
+fn a_key_is_rotated_once() {
+    let mut team = Team::new();
+    let rotate = |new| TeamCommand::Keys { add: Some(([new; 32], Scope::Full)), revoke: Some(KEY), first: false };
+    let outcomes = [1, 2, 1].map(|new| team.run(rotate(new)));
+    assert_eq!(outcomes, [Ok(Done::Plain), Err(Refusal::NoKey), Ok(Done::Plain)]);
+    assert!(team.view().settings.keys.keys().eq([&[1; 32]]));
+}
+
+/// Each life starts from the same state, as after losses that each took all that came before.
+#[test]
+fn no_number_of_a_lost_end_is_given_out_again() {
+    let mut used = std::collections::BTreeSet::new();
+    for epoch in 0..4 {
+        let mut team = Team::new();
+        team.ledger.apply(Command::Leap { epoch, checkpoint: None }).unwrap();
+        let Ok(Done::Id(other)) = team.ledger.apply(Command::CreateTeam { name: "b".into(), nonce: 2 }) else {
+            panic!()
+        };
+        let extent = team.open();
+        let part = Part { checked_in: epoch, ..team.part(extent, vec![(key(1), version(5, 1))]) };
+        team.commit(part).unwrap();
+        team.run(TeamCommand::Delete { key: KEY, trace: key(1).trace }).unwrap();
+        team.seal(extent);
+        let View { version, layout, sequence, deletions, .. } = team.view();
+        for number in [other, extent, version, layout, sequence, deletions, team.ledger.durable].into_iter().enumerate()
+        {
+            assert!(used.insert(number), "epoch {epoch} repeats {number:?}");
+        }
+    }
+}
+
+#[test]
+fn work_that_began_before_a_loss_is_not_taken_after_it() {
+    let mut team = Team::new();
+    let (sealing, open) = (team.open(), team.open());
+    let Ok(Done::Id(job)) = team.begin(sealing, 1) else { panic!() };
+    team.ledger.apply(Command::Leap { epoch: 1, checkpoint: None }).unwrap();
+    assert_eq!(team.finish(job, Vec::new()), Err(Refusal::Gone));
+    assert_eq!(team.save(open, 1, version(5, 1)), Err(Refusal::Stale));
 }

@@ -13,7 +13,11 @@ use tidewrack_index::{Mark, Object, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
-use super::{TeamId, paged::Paged};
+use super::{
+    TeamId,
+    epoch::{self, Epoch},
+    paged::Paged,
+};
 use crate::Scope;
 
 /// In place of a sequence number: the batch is committed, but none of its spans stood. So it needs no marks.
@@ -142,6 +146,8 @@ pub struct Settings {
     pub retention: Option<Duration>,
     /// Spans that start before this have expired.
     pub retain_from: u64,
+    /// Later cutoffs than that, each for the copies saved up to a sequence number, as (number, cutoff), oldest first.
+    pub former_cutoffs: Vec<(u64, u64)>,
     /// Snapshots from this one on can be read.
     pub horizon: u64,
     /// Segments that hold nothing saved after this sequence number are merged as far as the caps allow.
@@ -277,6 +283,11 @@ impl View {
         segments.extend(swap.new_segments.iter().map(|sealed| (sealed.id(), sealed.clone())));
         directories.extend(swap.new_directories.iter().map(|listing| (listing.directory.object.id, listing.clone())));
         swap.marks.iter().for_each(|mark| self.marks.remove(&(mark.key, mark.saved)));
+    }
+
+    /// The last epoch that the team was carried into.
+    pub fn epoch(&self) -> Epoch {
+        epoch::of(self.version)
     }
 
     /// Every batch up to this sequence number is in a segment.

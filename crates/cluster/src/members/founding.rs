@@ -81,10 +81,9 @@ impl Core {
         }
         let restored =
             (0..groups).map(async |group| bucket::get(store, &self.charter.name(&format!("restored/{group}"))).await);
+        let epoch = crate::epochs::last(store).await?;
         for (group, checkpoint) in (0..).zip(futures::future::try_join_all(restored).await?) {
-            let ledger =
-                checkpoint.map_or_else(|| Ledger::new(group, groups), |kept| Ledger::restored(group, groups, kept));
-            self.ledgers.found(group, &founders, ledger);
+            self.ledgers.found(group, &founders, Ledger::restored(group, groups, epoch, checkpoint));
         }
         self.root.found(0, &founders, Roster::founding(&founders, groups));
         Ok(())

@@ -1,6 +1,7 @@
 //! Searches the extents and segments that a coordinator names, as of the snapshot that it describes.
 
 use std::{
+    borrow::Cow,
     collections::HashMap,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -55,6 +56,8 @@ pub struct Target {
     pub tag: u32,
     pub stored: Stored,
     pub marks: Vec<Mark>,
+    /// Its spans that start earlier have expired.
+    pub retain_from: u64,
     /// The hits whose snippets or spans are wanted.
     pub places: Vec<Place>,
 }
@@ -77,8 +80,6 @@ pub struct Question {
     pub team: TeamId,
     pub snapshot: u64,
     pub deleted: Vec<TraceId>,
-    /// Spans that start earlier have expired. A search has that in its filter too.
-    pub retain_from: u64,
     pub operation: Operation,
 }
 
@@ -266,7 +267,11 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
     let mut told = Told::default();
     match &question.operation {
         Operation::Search(search) => {
-            let found = source.search(io, search, &visible()).await?;
+            let mut search = Cow::Borrowed(search);
+            if search.filter.start < target.retain_from {
+                search.to_mut().filter.start = target.retain_from;
+            }
+            let found = source.search(io, &search, &visible()).await?;
             told.hits = found.hits.into_iter().map(|hit| (target.tag, hit)).collect();
             (told.total, told.facets) = (found.total, found.facets);
         }
@@ -275,7 +280,7 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
         }
         Operation::Spans => told.spans = source.spans(io, &target.places).await?,
         Operation::Fields { first, room } => {
-            told.fields = source.fields(io, &visible(), question.retain_from, first, *room).await?
+            told.fields = source.fields(io, &visible(), target.retain_from, first, *room).await?
         }
     }
     Ok(told)

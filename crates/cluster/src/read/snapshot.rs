@@ -135,7 +135,8 @@ impl Snapshot {
     pub fn sources(&self, filter: &Filter, order: Order) -> (Vec<u32>, Vec<u32>) {
         let relevant = |&source: &u32| {
             let Bounds { starts, saved } = self.bounds(source);
-            saved.0 <= self.sequence && starts.1 >= filter.start && filter.end.is_none_or(|end| starts.0 < end)
+            let start = filter.start.max(self.current.view.settings.cutoff_for(saved.1));
+            saved.0 <= self.sequence && starts.1 >= start && filter.end.is_none_or(|end| starts.0 < end)
         };
         let mut segments = self.current.catalog().in_order(order);
         segments.retain(relevant);
@@ -144,13 +145,7 @@ impl Snapshot {
 
     pub fn question(&self, operation: Operation) -> Arc<Question> {
         let view = &self.current.view;
-        Arc::new(Question {
-            team: view.team,
-            snapshot: self.sequence,
-            deleted: view.deleted_since(0),
-            retain_from: view.settings.retain_from,
-            operation,
-        })
+        Arc::new(Question { team: view.team, snapshot: self.sequence, deleted: view.deleted_since(0), operation })
     }
 
     /// Cuts sources into groups whose marks may be copied at once, each with their number. Only a mass of replacements
@@ -179,7 +174,8 @@ impl Snapshot {
         };
         let marks = self.current.view.marks_within(self.bounds(source)).filter(|mark| mark.replaced <= self.sequence);
         let marks = if places.is_empty() { marks.collect() } else { Vec::new() };
-        Arc::new(Target { tag: source, stored, marks, places })
+        let retain_from = self.current.view.settings.cutoff_for(self.bounds(source).saved.1);
+        Arc::new(Target { tag: source, stored, marks, retain_from, places })
     }
 
     /// What the request has cost on all nodes.

@@ -79,7 +79,8 @@ impl TraceReader {
                     let newer = self.snapshot.replan(fault, replans).await?;
                     // Spans that left in between would make a cut trace look whole.
                     let (old, new) = (&self.snapshot.current.view, &newer.current.view);
-                    let expired = self.delivered.is_some_and(|key| key.start < new.settings.retain_from);
+                    let expired =
+                        self.delivered.is_some_and(|key| key.start < new.settings.cutoff_for(self.snapshot.sequence));
                     if self.delivered.is_some() && (old.deletions != new.deletions || expired) {
                         return Err(Fault::unavailable("spans were deleted while the trace was being read"));
                     }

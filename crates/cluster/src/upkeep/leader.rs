@@ -28,11 +28,11 @@ pub async fn lead(core: Arc<Core>) {
             }
             led.entry(group).or_insert_with(|| {
                 let (mut duties, cleared) = (JoinSet::new(), Arc::new(collector::Cleared::default()));
-                duties.spawn(tick(core.clone(), group));
-                duties.spawn(planner::plan(core.clone(), group));
-                duties.spawn(purge::purge(core.clone(), group, cleared.clone()));
-                duties.spawn(collector::collect(core.clone(), group, cleared));
-                duties.spawn(rewarm(core.clone(), group));
+                duties.spawn(core.watched(tick(core.clone(), group)));
+                duties.spawn(core.watched(planner::plan(core.clone(), group)));
+                duties.spawn(core.watched(purge::purge(core.clone(), group, cleared.clone())));
+                duties.spawn(core.watched(collector::collect(core.clone(), group, cleared)));
+                duties.spawn(core.watched(rewarm(core.clone(), group)));
                 duties
             });
         }
@@ -42,17 +42,19 @@ pub async fn lead(core: Arc<Core>) {
 
 async fn tick(core: Arc<Core>, group: u32) {
     loop {
-        let Some(from) = core.ledgers.leading(group).map(|ledger| ledger.clock) else {
+        let expires = |(view, _): (&View, _)| view.settings.retention.is_some() || view.settings.retain_from > 0;
+        let state = core.ledgers.leading(group).map(|ledger| (ledger.clock, ledger.views().any(expires)));
+        let Some((from, needs_time)) = state else {
             sleep(TICK).await;
             continue;
         };
         let began = Instant::now();
-        sleep(TICK).await;
+        let (now, ()) = futures::join!(async { if needs_time { core.now().await } else { None } }, sleep(TICK));
         let tick = Tick {
             from,
             // A leader that was paused, or whose clock jumped, must not age everything at once.
             elapsed: began.elapsed().min(2 * TICK).as_millis() as u64,
-            wall: (core.wall_clock)(),
+            now,
             budget: core.ledger_budget(group),
             writer_rate: core.writer_rate(),
         };

@@ -125,7 +125,7 @@ impl Core {
                 view.next_id,
                 jobs,
                 settings.horizon + settings.compact_through,
-                settings.retain_from / 10_000_000_000,
+                settings.retain_from / 10_000_000_000 + settings.former_cutoffs.len() as u64,
             ]
         };
         let mut due = Vec::new();

@@ -101,6 +101,7 @@ fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
             segment.standing < segment.spans - segment.spans / 4 && segment.last_replaced <= settings.horizon;
         mostly_replaced
             || segment.first_start.saturating_add(slack) < settings.retain_from
+            || settings.former_cutoffs.iter().any(|&(to, from)| segment.last_saved <= to && segment.first_start < from)
             || !listed.contains(&sealed.id())
     };
     let mut due: BTreeSet<_> = free.iter().filter(|sealed| stale(sealed)).map(|sealed| sealed.id()).collect();

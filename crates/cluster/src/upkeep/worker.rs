@@ -187,6 +187,7 @@ impl Taken {
             deleted: view.deleted_since(0),
             horizon: view.settings.horizon,
             retain_from: view.settings.retain_from,
+            former_cutoffs: view.settings.former_cutoffs.clone(),
             max_spans: self.core.upkeep.caps.spans,
             memory: self.core.upkeep.caps.memory,
             pair_bytes: None,

@@ -20,7 +20,11 @@ use tokio::time::Instant;
 use super::cpu_if;
 use crate::{
     fault::{Fault, Outcome},
-    ledger::{Advice, Copy, Sealed, TeamId, Version, View, object_maker},
+    ledger::{
+        Advice, Copy, Sealed, TeamId, Version, View,
+        epoch::{self, Epoch},
+        object_maker,
+    },
     node::Core,
     objects::{USUAL_MEMORY, metered},
 };
@@ -44,6 +48,9 @@ pub struct Checker {
     through: u64,
     segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
 }
+
+/// The sequence number checked through and its epoch, and the standing sealed copy of each span that has one.
+type Checked = (u64, Epoch, Vec<(u32, Copy)>);
 
 #[derive(Default)]
 pub struct Checkers {
@@ -130,13 +137,12 @@ impl Checkers {
 }
 
 impl Core {
-    /// Returns the sequence number checked through, and the standing sealed copy of each span that has one.
     pub(super) async fn find_sealed(
         self: &Arc<Self>,
         part: &Work,
         advice: &Advice,
         spans: &[(SpanKey, Version)],
-    ) -> Outcome<(u64, Vec<(u32, Copy)>)> {
+    ) -> Outcome<Checked> {
         let (team, past) = (part.team(), Past::aged(part.arrived().elapsed()));
         let keys: Arc<[SpanKey]> = spans.iter().map(|(key, _)| *key).collect();
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
@@ -162,7 +168,7 @@ impl Core {
         keys: &Arc<[SpanKey]>,
         part: &Work,
         work: &Work,
-    ) -> Outcome<(u64, Vec<(u32, Copy)>)> {
+    ) -> Outcome<Checked> {
         let covered = |sealed: &Sealed| {
             let from = keys.partition_point(|key| key.start < sealed.segment.first_start);
             from..keys.partition_point(|key| key.start <= sealed.segment.last_start)
@@ -199,7 +205,7 @@ impl Core {
                 }
             }
         }
-        Ok((checker.through, found.into_iter().collect()))
+        Ok((checker.through, epoch::of(checker.layout), found.into_iter().collect()))
     }
 
     async fn fingerprints(&self, sealed: &Arc<Sealed>, work: &Work) -> Outcome<Arc<Fingerprints>> {

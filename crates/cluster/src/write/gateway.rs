@@ -84,36 +84,37 @@ impl Node {
 
     /// Saves all of the spans or none. On success, a majority of replicas has them on disk and searches find them.
     ///
-    /// `packed` is the request that they were parsed from, if it is at hand in that form.
+    /// Returns how many were left out for being past the team's retention. `packed` is the request that they were parsed from, if it is at hand in that form.
     pub async fn ingest(
         &self,
         caller: &Caller,
         work: &Work,
         mut spans: Vec<Span>,
         packed: Option<Packed>,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         if spans.is_empty() {
-            return Ok(work.within(self.0.view_for(caller)).await?.map(drop)?);
+            return Ok(work.within(self.0.view_for(caller)).await?.map(|_| 0)?);
         }
         // Its waits so far count toward the five seconds. The time that a slow client took to send it does not.
         work.limit_age(uploads::PATIENCE + work.stats().queued);
         let began = Instant::now();
         let spans = cpu_if(spans.len() > 256, work, async move {
-            split::settle(&mut spans);
-            Arc::new(spans)
+            let repeats = split::settle(&mut spans);
+            (Arc::new(spans), repeats)
         });
-        let spans = spans.await;
+        let (spans, repeats) = spans.await;
         let (saved, gate) = (work.within(self.0.save(caller, work, &spans, packed)).await, self.0.gate(caller.team));
-        if !matches!(saved, Ok(Ok(()))) {
+        if !matches!(saved, Ok(Ok(_))) {
             gate.advised.store(false, Ordering::Relaxed);
         }
         // A backlog is refused at once, which says nothing of the writers.
         if saved != Ok(Err(Refusal::Backlog.into())) {
             gate.saving.note(began.elapsed());
         }
-        saved??;
-        self.0.metrics.saved_spans.inc_by(spans.len() as u64);
-        Ok(())
+        let retain_from = saved??;
+        let expired = spans.partition_point(|span| span.key.start < retain_from);
+        self.0.metrics.saved_spans.inc_by((spans.len() - expired) as u64);
+        Ok((expired + repeats.partition_point(|&start| start < retain_from)) as u64)
     }
 }
 
@@ -134,13 +135,14 @@ impl Core {
         self.gate(team).saving.usual()
     }
 
+    /// Returns the cutoff of retention that the spans were judged by.
     async fn save(
         self: &Arc<Self>,
         caller: &Caller,
         work: &Work,
         spans: &Arc<Vec<Span>>,
         packed: Option<Packed>,
-    ) -> Outcome<()> {
+    ) -> Outcome<u64> {
         let gate = self.gate(caller.team);
         if gate.closed_until.lock().is_some_and(|until| Instant::now() < until) {
             return Err(Refusal::Backlog.into());
@@ -183,7 +185,7 @@ impl Core {
 }
 
 impl Attempt {
-    async fn run(&mut self, spans: &Arc<Vec<Span>>) -> Outcome<()> {
+    async fn run(&mut self, spans: &Arc<Vec<Span>>) -> Outcome<u64> {
         let placement = self.core.placement();
         let (mut writers, advice) = (placement.writers(self.caller.team), self.gate.advice.lock().clone());
         // A team that needs most of the nodes has nowhere better to go.
@@ -213,12 +215,16 @@ impl Attempt {
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let began = Instant::now();
-        self.propose(TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts }).await?;
+        let commit = TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts };
+        let Done::Saved { advice, retain_from } = self.core.propose(self.caller.team, commit).await? else {
+            return Err(Fault::garbled());
+        };
+        *self.gate.advice.lock() = advice;
         if began.elapsed() > SLOW {
             tracing::debug!(group = self.core.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }
         self.staged = false;
-        Ok(())
+        Ok(retain_from)
     }
 
     async fn propose(&self, command: TeamCommand) -> Outcome<()> {

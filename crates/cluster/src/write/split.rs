@@ -43,11 +43,14 @@ pub fn slots(placement: &Placement, writers: &[Addr], advice: &Advice) -> Vec<Sl
     nodes.iter().flat_map(|node| (0..lanes(node)).map(|lane| Slot { node: node.clone(), lane })).collect()
 }
 
-/// Leaves the copy of each identity that stands: the latest end, and of those the last in the request.
-pub fn settle(spans: &mut Vec<Span>) {
+/// Leaves the copy of each identity that stands: the latest end, and of those the last in the request. Returns the
+/// start times of the others. Both are in order.
+pub fn settle(spans: &mut Vec<Span>) -> Vec<u64> {
     spans.reverse();
     spans.sort_by_key(|span| (span.key, Reverse(span.end)));
+    let repeats = spans.windows(2).filter(|pair| pair[0].key == pair[1].key).map(|pair| pair[0].key.start).collect();
     spans.dedup_by_key(|span| span.key);
+    repeats
 }
 
 /// Splits settled spans among the slots, of which there must be one at least.

@@ -167,14 +167,14 @@ impl Core {
             self.members.lag.note(write.bytes, began.elapsed());
             outcome
         };
-        let (Appended { extent, batch, stages }, (spans, (checked_through, sealed), checking)) =
+        let (Appended { extent, batch, stages }, (spans, (checked_through, checked_in, sealed), checking)) =
             futures::try_join!(append, check).map_err(|fault| match fault {
                 Fault::Moved(cause) => Fault::Elsewhere(cause),
                 other => other,
             })?;
         let stages = Stages { checking, stats: work.stats(), ..stages };
         self.writing.at_this_writer.note(stages.stats.queued);
-        Ok((Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, sealed }, stages))
+        Ok((Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, checked_in, sealed }, stages))
     }
 
     async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Appended> {

@@ -46,6 +46,7 @@ struct Weather {
     listing: Duration,
     hold: Option<Filter>,
     held: u64,
+    panic_on: Option<&'static str>,
 }
 
 fn injected() -> Error {
@@ -63,6 +64,7 @@ impl Bucket {
             listing: Duration::ZERO,
             hold: None,
             held: 0,
+            panic_on: None,
         };
         Self {
             objects: Arc::default(),
@@ -120,6 +122,11 @@ impl Bucket {
         let mut weather = self.weather.lock();
         weather.hold = Some(Box::new(filter));
         weather.held = 0;
+    }
+
+    /// Makes the task panic that asks for an object with this in its path. The simulation takes no notice of that panic.
+    pub fn panic_on(&self, part: &'static str) {
+        self.weather.lock().panic_on = Some(part);
     }
 
     pub fn release(&self) {
@@ -184,6 +191,9 @@ impl Client {
     {
         if self.life.as_ref().is_some_and(|life| !life.step()) {
             return std::future::pending().await;
+        }
+        if self.bucket.weather.lock().panic_on.is_some_and(|part| path.as_ref().contains(part)) {
+            std::panic::resume_unwind(Box::new(format!("a bug on the way to {path}")));
         }
         let (bucket, act) = (self.bucket.clone(), act(self.bucket.objects.clone(), path.clone()));
         self.bucket.runtime.spawn(bucket.serve(verb, path.clone(), act)).await.map_err(|_| injected())?

@@ -132,6 +132,21 @@ impl World {
         }
     }
 
+    /// Whether the node says that a key is unknown, and not that it reads a team.
+    pub async fn is_shut_out(&self, key: &str, via: &Machine) -> bool {
+        let attempt = async || {
+            let key = key.to_owned();
+            let read = async move |node: Node| {
+                let caller = node.authenticate(&key, Scope::Full).await?;
+                node.read_trace(&caller, &node.admit_read(&caller, false).await?, TraceId([1; 16]), None)
+                    .await
+                    .map(drop)
+            };
+            self.in_time(via, Class::Search, read).await
+        };
+        matches!(self.until("a key is judged", attempt).await, Err(Error::Unauthorized(_)))
+    }
+
     /// Sends the spans once, with a marker of their own. Returns whether they were acknowledged.
     pub async fn write(&self, team: usize, via: &Machine, spans: &[Version]) -> bool {
         let (number, sent) = (self.clients.history(team).writes.len(), self.now());

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     bucket::Verb,
-    world::{Machine, POLL, World, seconds},
+    world::{DAY, Machine, POLL, World, seconds},
 };
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -39,14 +39,15 @@ pub enum Fault {
     CorruptUploads,
     SlowListings,
     ClockJump,
+    WrongClock,
     Join,
     Drain,
     Destroy,
 }
 
-pub const ALL: [Fault; 24] = {
+pub const ALL: &[Fault] = {
     use Fault::*;
-    [
+    &[
         Crash,
         PowerLoss,
         PowerLossToAll,
@@ -68,6 +69,7 @@ pub const ALL: [Fault; 24] = {
         CorruptUploads,
         SlowListings,
         ClockJump,
+        WrongClock,
         Join,
         Drain,
         Destroy,
@@ -84,6 +86,8 @@ pub struct Nemesis<'a> {
     /// Counts the faults that really struck.
     pub struck: Cell<u64>,
     pub disks_lost: Cell<u64>,
+    /// Retention is being set, so only one clock may be wrong.
+    retaining: Cell<bool>,
 }
 
 /// Flips a bit in some files, and cuts others short.
@@ -109,6 +113,7 @@ impl<'a> Nemesis<'a> {
             leaving: RefCell::default(),
             struck: Cell::new(0),
             disks_lost: Cell::new(0),
+            retaining: Cell::new(false),
         }
     }
 
@@ -197,8 +202,12 @@ impl<'a> Nemesis<'a> {
             }
             Fault::ClockJump => {
                 sim.jump_clock(&machine.addr, length * *rng.pick(&[1, 1, 400]));
-                machine.clock_error_ms.store(*rng.pick(&[0, 1_000, -3_600_000, 365 * 86_400_000]), Ordering::Relaxed);
+                let error = *rng.pick(&[0, 1_000, -3_600_000, 365 * 86_400_000]);
+                if !self.retaining.get() {
+                    machine.clock_error_ms.store(error, Ordering::Relaxed);
+                }
             }
+            Fault::WrongClock => self.retain_by_wrong_clock(&machine, rng).await,
             Fault::Join if world.machines().len() < MOST_MACHINES => world.boot(&world.add_machine()),
             Fault::Drain | Fault::Destroy => self.replace(machine, fault, length).await,
             Fault::Join => self.spare(),
@@ -225,6 +234,20 @@ impl<'a> Nemesis<'a> {
         }
         sleep(length + POLL).await;
         self.world.boot(machine);
+    }
+
+    /// Two operators set retentions at once that every span is within, one of them through a node with a wrong clock.
+    async fn retain_by_wrong_clock(&self, machine: &Machine, mut rng: Rng) {
+        let world = self.world;
+        if world.clients.teams() == 0 || self.retaining.replace(true) {
+            return self.spare();
+        }
+        world.machines().iter().for_each(|other| other.clock_error_ms.store(0, Ordering::Relaxed));
+        machine.clock_error_ms.store(*rng.pick(&[40, 400, -1]) * DAY.as_millis() as i64, Ordering::Relaxed);
+        let (team, other) = (rng.index(world.clients.teams()), world.any());
+        let mut set = |via| world.set_retention(team, via, *rng.pick(&[None, Some(DAY), Some(DAY * 30)]));
+        join_all([set(machine), set(&other)]).await;
+        self.retaining.set(false);
     }
 
     async fn pause(&self, machine: &Machine, length: Duration) {

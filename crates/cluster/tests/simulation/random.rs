@@ -65,7 +65,7 @@ pub fn run(seed: u64) -> Report {
     let mut rng = Rng::new(seed);
     let (seeds, config, tick_ms) = (*rng.pick(&[3, 3, 5]), some_config(&mut rng), *rng.pick(&[2, 5, 5]));
     // A few kinds of fault at a time go deeper than all at once, which mostly keep the cluster down.
-    let kinds: Vec<_> = (0..*rng.pick(&[1, 2, 3, 5, 19])).map(|_| *rng.pick(&faults::ALL)).collect();
+    let kinds: Vec<_> = (0..*rng.pick(&[1, 2, 3, 5, 19])).map(|_| *rng.pick(faults::ALL)).collect();
     let gap_ms = *rng.pick(&[500, 1_500, 3_000]);
     Sim::run_with_tick(seed, tick_ms, async |sim| {
         tracing::info!("{seeds} nodes, {kinds:?} every {gap_ms} ms, {config:?}");
@@ -217,23 +217,33 @@ async fn lose_a_minority(world: &World) {
 async fn lose_the_majority(world: &World, mut rng: Rng) {
     let (flushed, _) = flush_now(world).await;
     let survivor = world.any();
-    // The survivor must have a copy of every group.
-    if !world.machines().iter().map(|machine| &machine.addr).eq(&world.config.seeds) {
-        return examine_restored(world, flushed, world.bucket.copy()).await;
-    }
     let disaster = async {
         sleep(rng.millis(0..4_000)).await;
         world.isolate(&survivor);
         sleep(rng.millis(0..8_000)).await;
+        let via = world.any();
+        let create = via.ask(async |node| node.create_team("doomed").await);
+        let doomed = timeout(seconds(1), create).await.ok().flatten().and_then(Result::ok);
         tracing::info!("only {} survives", survivor.addr);
         world.machines().iter().filter(|other| other.addr != survivor.addr).for_each(|other| world.switch_off(other));
         world.sim.heal();
+        doomed
     };
-    tokio::join!(disaster, workload::run(world, seconds(10)));
+    let (doomed, ()) = tokio::join!(disaster, workload::run(world, seconds(10)));
     world.clients.check();
     sleep(seconds(2)).await;
-    world.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
+    let accept = || world.admin("the loss is accepted", async |node| node.accept_loss(true).await);
+    join_all((0..*rng.pick(&[1, 2])).map(|_| accept())).await;
     examine_remains(world, flushed, world).await;
+
+    // A team that only the lost nodes knew leaves its number to no other.
+    let kept = world.team_statuses().await.iter().any(|team| team.name == "doomed");
+    if let Some(doomed) = doomed {
+        let number = |key: &str| key.split('_').nth(1).map(str::to_owned);
+        world.add_team().await;
+        assert_ne!(number(&world.clients.key(world.clients.teams() - 1)), number(&doomed.api_key));
+        assert!(kept || world.is_shut_out(&doomed.api_key, &survivor).await);
+    }
 }
 
 /// Checks that what is left of a cluster has all that was flushed, and still settles resends.

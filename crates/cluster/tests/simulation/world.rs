@@ -27,6 +27,8 @@ pub const POLL: Duration = Duration::from_millis(50);
 /// The longest that anything may take once no fault is left.
 const PATIENCE: Duration = Duration::from_secs(90);
 
+pub const DAY: Duration = Duration::from_secs(86_400);
+
 pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
@@ -56,6 +58,8 @@ pub struct Machine {
     pub clock_error_ms: Arc<AtomicI64>,
     pub zone: RefCell<String>,
     pub roles: Cell<Roles>,
+    /// Whether it has room to cache pages, if that is not left to chance.
+    pub caches: Cell<Option<bool>>,
     run: RefCell<Option<Run>>,
 }
 
@@ -158,6 +162,7 @@ impl World {
             clock_error_ms: Arc::default(),
             zone: RefCell::default(),
             roles: Cell::new(self.config.roles),
+            caches: Cell::new(None),
             run: RefCell::default(),
         });
         machines.push(machine.clone());
@@ -214,7 +219,7 @@ impl World {
         });
         let (seed, random) = self.random(|rng| (std::array::from_fn(|_| rng.bits() as u8), rng.bits()));
         // Half the nodes have no room to cache pages, so that they notice objects that are gone.
-        let memory_cache = (random % 2 == 0).then_some(0);
+        let memory_cache = (!machine.caches.get().unwrap_or(random % 2 == 1)).then_some(0);
         let limits = Limits { memory: 1 << 30, cores: 2, disk_cache: None, memory_cache, inline: true, seed: random };
         let store = bucket.store(Some(run.process.life().clone()));
         drop(run.process.clone().run(async move {
@@ -283,6 +288,12 @@ impl World {
 
     pub async fn team_statuses(&self) -> Vec<TeamStatus> {
         self.admin("the status is known", async |node| node.status().await).await.teams
+    }
+
+    /// Asks once. Teams are numbered in the order of their names.
+    pub async fn set_retention(&self, team: usize, via: &Machine, retention: Option<Duration>) -> Option<Result<()>> {
+        let set = async move |node: Node| node.set_retention(&node.status().await?.teams[team].name, retention).await;
+        via.ask(set).await
     }
 
     /// Drains a machine, live or dead, and switches it off.

@@ -135,6 +135,7 @@ impl Case {
             deleted: (0..3).filter_map(|_| self.sometimes(|case| case.any_copy().span.key.trace)).collect(),
             horizon: self.author.rng.u64(..=self.last_saved),
             retain_from: self.sometimes(|case| case.any_copy().span.key.start).unwrap_or(0),
+            former_cutoffs: Vec::new(),
             max_spans: self.sometimes(|case| case.rng().u32(3..20)).unwrap_or(u32::MAX),
             memory: [0, usize::MAX][self.rng().usize(..2)],
             pair_bytes: [None, Some(300), Some(5_000), Some(1 << 20)][self.rng().usize(..4)],

@@ -96,7 +96,8 @@ impl Copy {
         let gone = self.saved == 0
             || replaced.is_some_and(|replaced| replaced == self.saved || replaced <= keep.horizon)
             || keep.deleted.contains(&self.span.key.trace)
-            || self.span.key.start < keep.retain_from;
+            || self.span.key.start < keep.retain_from
+            || keep.former_cutoffs.iter().any(|&(through, from)| self.saved <= through && self.span.key.start < from);
         (!gone).then(|| Copy { replaced, ..self.clone() })
     }
 

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::fence::Fence;
 use super::node::Node;
+use super::recovery::Order;
 use super::route::Route;
 use super::running::Running;
 use super::store::Store;
@@ -45,8 +46,8 @@ struct Status<M: Machine> {
     contact: (Option<Addr>, Instant),
 }
 
-/// An operator's order to make these the voters in this term, and where to say how that went.
-struct Override(BTreeSet<Addr>, u64, oneshot::Sender<io::Result<()>>);
+/// An operator's order, and where to say how that went.
+struct Override(Order, oneshot::Sender<io::Result<()>>);
 
 /// Why a life of a member ends.
 pub enum Exit {
@@ -152,9 +153,9 @@ impl<M: Machine> Member<M> {
         Ok(())
     }
 
-    pub async fn force(&self, voters: BTreeSet<Addr>, term: u64) -> Result<(), Refusal> {
+    pub async fn force(&self, order: Order) -> Result<(), Refusal> {
         let (done, result) = oneshot::channel();
-        if self.overrides.try_send(Override(voters, term, done)).is_err() {
+        if self.overrides.try_send(Override(order, done)).is_err() {
             return refuse("another override is under way");
         }
         Ok(result.await??)
@@ -199,9 +200,9 @@ impl<M: Machine> Member<M> {
             Store::load(self.node.disk.clone(), self.link.group).await?
         };
         self.status.lock().store = Some((store.clone(), self.node.fresh_number()));
-        if let Some(Override(voters, term, done)) = order {
-            tracing::warn!(group = self.link.group, ?voters, "an operator has forced new voters on a Raft group");
-            _ = done.send(recovery::impose(&store, voters, term).await);
+        if let Some(Override(order, done)) = order {
+            tracing::warn!(group = self.link.group, voters = ?order.voters, "an operator has forced new voters on a Raft group");
+            _ = done.send(recovery::impose::<M>(&store, order).await);
         }
         let work = async {
             recovery::recover(self, &store).await?;

@@ -207,10 +207,18 @@ impl<M: Machine> Groups<M> {
     /// voters, from the best of their logs, and returns them. It can be called on any node that has hints.
     ///
     /// Commands that only the lost voters held are lost, and those voters must not still be running somewhere out of
-    /// reach. A group that has a working leader is left alone.
-    pub async fn force(&self, group: u32) -> Result<Vec<Addr>, Unavailable> {
-        let route = self.node().route(group);
-        recovery::force(&route.link, route.leads()).await.map_err(unavailable(group))
+    /// reach. The group applies `first` before any new command. If no copy is left, it starts again on this node from
+    /// `fallback`. A group that has a working leader is left alone.
+    ///
+    /// `epoch` must be higher than that of any earlier override, and two must not run at once.
+    pub async fn force(
+        &self,
+        group: u32,
+        epoch: u16,
+        first: &M::Command,
+        fallback: &M,
+    ) -> Result<Vec<Addr>, Unavailable> {
+        recovery::force(self.node(), group, epoch, first, fallback).await.map_err(unavailable(group))
     }
 
     /// Whether this node hosts the group, has passed recovery, is in touch with a leader and has applied its log.

@@ -6,18 +6,21 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::log::Log;
 use super::member::{Exit, Member};
+use super::node::Node;
 use super::store::{Store, offload};
 use super::survey::{Standing, Survey, Verdict};
-use super::types::{Entry, LeaderId, LogId, Meta, is_genesis, later_vote, only_voters, vote_for_nobody};
-use super::wire::{Link, Refusal, Request, refuse};
+use super::types::{Command, Entry, LeaderId, LogId, Meta, is_genesis, later_vote, only_voters, vote_for_nobody};
+use super::wire::{self, Link, Refusal, Request, refuse};
 use super::{Machine, format, state};
 use crate::{Addr, Lane};
 
@@ -29,8 +32,9 @@ const ABANDONED: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const FETCH_LIMIT: Duration = Duration::from_secs(30);
-/// An override jumps this many terms, to be above any that the lost voters reached unseen.
-const FORCE_TERMS: u64 = 1 << 20;
+/// An override jumps this many terms, to be above any that the lost voters reached unseen. Each epoch starts
+/// at a multiple of the second, which is above all that earlier overrides made, even if nobody remembers them.
+const FORCE_TERMS: (u64, u64) = (1 << 20, 1 << 32);
 
 /// Returns once the store is safe to run Raft on.
 pub async fn recover<M: Machine>(member: &Member<M>, store: &Store) -> Result<(), Exit> {
@@ -77,7 +81,7 @@ pub async fn recover<M: Machine>(member: &Member<M>, store: &Store) -> Result<()
 async fn found<M: Machine>(store: &Store, founders: BTreeSet<Addr>, initial: M) -> io::Result<()> {
     let (meta, file) = offload(move || {
         // Naming the entry after its content lets founders that disagree settle on one.
-        let digest = crc32fast::hash(&super::wire::encode(&(&founders, &initial))?);
+        let digest = crc32fast::hash(&wire::encode(&(&founders, &initial))?);
         let id = LogId::new(LeaderId { term: 0, node_id: format!("{digest:08x}").into() }, 0);
         let meta = Meta { last_log_id: Some(id.clone()), last_membership: only_voters(id, founders) };
         let file = format::encode_snapshot(&meta, &initial)?;
@@ -144,30 +148,62 @@ pub async fn fetch_snapshot(link: &Link, from: &Addr) -> Result<(Meta, Bytes), R
     }
 }
 
+/// An operator's override, for the member that carries it out.
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    pub voters: BTreeSet<Addr>,
+    term: u64,
+    /// The encoded command that goes before any new one.
+    first: Bytes,
+    /// The encoded state to start from, if no copy is left.
+    fallback: Option<Bytes>,
+}
+
 /// Has the member with the best log make the surviving voters the only ones, and returns them.
-pub async fn force(link: &Link, leads: BTreeSet<Addr>) -> Result<Vec<Addr>, Refusal> {
-    let survey = Survey::explore(link, leads).await;
+pub async fn force<M: Machine>(
+    node: &Arc<Node<M>>,
+    group: u32,
+    epoch: u16,
+    first: &M::Command,
+    fallback: &M,
+) -> Result<Vec<Addr>, Refusal> {
+    let route = node.route(group);
+    let survey = Survey::explore(&route.link, route.leads()).await;
     if let Some(leader) = survey.reports.values().find(|report| report.leading) {
         return Ok(leader.membership.voter_ids().collect());
     }
-    let Some((holder, best)) = survey.best() else { return refuse("no node that answers has a copy of it") };
     let survives = |node: &Addr| survey.reports.get(node).is_some_and(|report| report.standing != Standing::Lost);
-    let voters: BTreeSet<Addr> = best.membership.voter_ids().filter(survives).chain([holder.clone()]).collect();
-    let terms = [survey.latest_vote().map(|vote| vote.leader_id.term), best.last.as_ref().map(|id| id.leader_id.term)];
-    let term = terms.into_iter().flatten().max().unwrap_or(0) + FORCE_TERMS;
-    link.call::<()>(holder, Lane::Control, FETCH_LIMIT, Request::Force(voters.clone(), term)).await?;
+    let (holder, voters, fallback) = match survey.best() {
+        Some((holder, best)) => (holder, best.membership.voter_ids().filter(survives).collect(), None),
+        None => {
+            node.host(group);
+            (&survey.me, BTreeSet::new(), Some(wire::encode(fallback)?))
+        }
+    };
+    let voters: BTreeSet<Addr> = voters.into_iter().chain([holder.clone()]).collect();
+    let logged = survey.best().and_then(|(_, best)| best.last.as_ref()).map(|id| id.leader_id.term);
+    let seen = survey.latest_vote().map(|vote| vote.leader_id.term).max(logged).unwrap_or(0);
+    let term = (seen + FORCE_TERMS.0).max(u64::from(epoch) * FORCE_TERMS.1);
+    let order = Order { voters: voters.clone(), term, first: wire::encode(first)?, fallback };
+    route.link.call::<()>(holder, Lane::Bulk, FETCH_LIMIT, Request::Force(order)).await?;
     Ok(voters.into_iter().collect())
 }
 
-/// Ends the log with a membership of `voters`, in a term that makes it the best log of all.
-pub async fn impose(store: &Store, voters: BTreeSet<Addr>, term: u64) -> io::Result<()> {
+/// Ends the log with the order's command and voters, in a term that makes it the best log of all.
+pub async fn impose<M: Machine>(store: &Store, Order { voters, term, first, fallback }: Order) -> io::Result<()> {
+    if let Some(fallback) = fallback.filter(|_| store.read(|held| held.last().is_none())) {
+        found(store, voters.clone(), wire::decode::<M>(&fallback)?).await?;
+    }
     let mut log = store.read(|held| held.log.clone());
     let vote = vote_for_nobody(term);
     if log.last().is_none_or(|last| last.leader_id.term >= term) {
         return Err(io::Error::other("the log has changed since the override was planned"));
     }
-    let log_id = LogId::new(vote.leader_id.clone(), log.next_index());
-    log.push(Entry { log_id, payload: EntryPayload::Membership(voters.into()) });
+    for payload in
+        [EntryPayload::Normal(Command::new(&first, format::VERSION)), EntryPayload::Membership(voters.into())]
+    {
+        log.push(Entry { log_id: LogId::new(vote.leader_id.clone(), log.next_index()), payload });
+    }
     log.vote = later_vote(log.vote, Some(vote));
     store.adopt(log).await
 }

@@ -70,7 +70,7 @@ impl<M: Machine> Call<M> {
             Request::Snapshot => {
                 reply(self.member().and_then(|member| Ok(member.store()?.read(|held| held.snapshot.clone()))))
             }
-            Request::Force(voters, term) => reply(async { self.member()?.force(voters, term).await }.await),
+            Request::Force(order) => reply(async { self.member()?.force(order).await }.await),
         }
     }
 

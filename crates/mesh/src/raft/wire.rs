@@ -12,6 +12,7 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::recovery::Order;
 use super::types::{LeaderId, LogId, Membership, Meta, Types, Vote};
 use crate::{Addr, Lane, Network};
 
@@ -47,8 +48,8 @@ pub enum Request {
     Entries(LogId),
     /// Asks for a chunk of the snapshot file from this offset, and the file's length.
     Chunk(u64),
-    /// Makes these the only voters, in this term, on top of the receiver's log.
-    Force(BTreeSet<Addr>, u64),
+    /// Makes others the only voters, on top of the receiver's log.
+    Force(Order),
     /// Asks the receiver to pass this on to the leader that it knows, which the sender can't reach.
     Relay(Errand),
     /// Asks which snapshot the receiver has.

@@ -12,7 +12,7 @@ use super::{
     extract::{Admin, InPath, JsonBody},
     types::{
         AcceptLoss, ClusterReport, CreatedTeam, Done, Drain, Key, KeyList, LossReport, NewKey, NewTeam, NodeReport,
-        Retention, TeamList, TeamReport,
+        Retention, RetentionPreview, TeamList, TeamReport,
     },
 };
 
@@ -23,6 +23,7 @@ pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(list_teams, create_team))
         .routes(routes!(set_retention))
+        .routes(routes!(preview_retention))
         .routes(routes!(list_keys, create_key))
         .routes(routes!(revoke_key))
         .routes(routes!(rotate_key))
@@ -59,13 +60,34 @@ async fn set_retention(
     InPath(team): InPath<String>,
     JsonBody(retention): JsonBody<Retention>,
 ) -> Result<Json<Retention>> {
+    node.set_retention(&team, length(&retention)?).await?;
+    Ok(Json(retention))
+}
+
+/// Says what a retention would remove at once, and changes nothing.
+#[utoipa::path(
+    post,
+    path = "/v1/admin/teams/{team}/retention/preview",
+    params(("team" = String, Path)),
+    request_body = Retention,
+    responses((status = OK, body = RetentionPreview))
+)]
+async fn preview_retention(
+    Admin(node): Admin,
+    InPath(team): InPath<String>,
+    JsonBody(retention): JsonBody<Retention>,
+) -> Result<Json<RetentionPreview>> {
+    let (cutoff, spans) = node.preview_retention(&team, length(&retention)?).await?;
+    Ok(Json(RetentionPreview { spans, before_unix_nano: cutoff.to_string() }))
+}
+
+fn length(retention: &Retention) -> Result<Option<Duration>> {
     if retention.seconds.is_some_and(|seconds| !(1..=MAX_RETENTION_SECONDS).contains(&seconds)) {
         return Err(Error::invalid(format!(
             "seconds is from 1 to {MAX_RETENTION_SECONDS}, or null to keep everything"
         )));
     }
-    node.set_retention(&team, retention.seconds.map(Duration::from_secs)).await?;
-    Ok(Json(retention))
+    Ok(retention.seconds.map(Duration::from_secs))
 }
 
 /// Lists a team's keys, without their secrets.

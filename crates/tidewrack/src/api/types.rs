@@ -385,6 +385,15 @@ pub struct Retention {
     pub seconds: Option<u64>,
 }
 
+/// What a retention would remove at once.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct RetentionPreview {
+    /// How many spans.
+    pub spans: u64,
+    /// They start before this time.
+    pub before_unix_nano: String,
+}
+
 /// A key to create.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

@@ -1,6 +1,6 @@
 //! The commands that take the admin token.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::api::types::{
     AcceptLoss, ClusterReport, CreatedTeam, Done, Drain, Key, KeyList, LossReport, NewKey, NewTeam, NodeReport,
-    Retention, TeamList, TeamReport,
+    Retention, RetentionPreview, TeamList, TeamReport,
 };
 
 #[derive(Debug, clap::Subcommand)]
@@ -86,6 +86,9 @@ pub enum TeamCommand {
         /// A time such as 30d, or `forever`
         #[arg(value_parser = retention)]
         keep: Retention,
+        /// At a terminal, don't ask before spans are removed
+        #[arg(long)]
+        yes: bool,
     },
 }
 
@@ -150,11 +153,23 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
             common.show(&created, |team| new_key(&team.key_id, &team.api_key))
         }
         TeamCommand::List => common.show(&client.get(&["admin", "teams"]).await?, |list: &TeamList| teams(&list.teams)),
-        TeamCommand::Retention { name, keep } => {
+        TeamCommand::Retention { name, keep, yes } => {
+            if !yes && keep.seconds.is_some() && terminal::is_attended() {
+                confirm_retention(client, &name, &keep).await?;
+            }
             client.send(Method::PUT, &["admin", "teams", &name, "retention"], |request| request.json(&keep)).await?;
             common.show(&keep, |keep| print(&format!("Retention of {}: {}.", line(&name), kept_for(keep.seconds))))
         }
     }
+}
+
+async fn confirm_retention(client: &Client, team: &str, keep: &Retention) -> Result<()> {
+    let preview: RetentionPreview = client.post(&["admin", "teams", team, "retention", "preview"], keep).await?;
+    let before = SystemTime::UNIX_EPOCH + Duration::from_nanos(preview.before_unix_nano.parse()?);
+    let (spans, before) = (count(preview.spans, "span"), humantime::format_rfc3339_seconds(before));
+    let question = format!("This removes {spans} of {} for good: all that start before {before}. Go on?", line(team));
+    ensure!(terminal::agrees(&question)?, "nothing was changed");
+    Ok(())
 }
 
 async fn key(command: KeyCommand, client: &Client, common: &Common) -> Result<()> {

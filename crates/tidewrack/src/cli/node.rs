@@ -107,7 +107,10 @@ pub async fn run(args: Args) -> Result<()> {
     let mut registry = Registry::default();
     node.register(&mut registry);
     tracing::info!(url, "listening");
-    let served = api::serve(node.clone(), api::Config { listeners, admin_token, tls, registry }, stop).await;
+    let served = tokio::select! {
+        served = api::serve(node.clone(), api::Config { listeners, admin_token, tls, registry }, stop) => served,
+        cause = node.failed() => anyhow::bail!(cause),
+    };
     tracing::info!("stopping");
     node.shutdown().await;
     Ok(served?)

@@ -63,6 +63,19 @@ pub fn note(untrusted: &str) {
     let _ = writeln!(io::stderr(), "{}", text(untrusted));
 }
 
+/// Whether a person is there to see a question and answer it.
+pub fn is_attended() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
+}
+
+/// Asks a question, to which anything but a yes is a no.
+pub fn agrees(untrusted: &str) -> Result<bool> {
+    write!(io::stderr(), "{} [y/N] ", line(untrusted))?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
+}
+
 /// Emphasis, on a terminal that wants it.
 #[derive(Clone, Copy)]
 pub enum Style {

@@ -158,6 +158,37 @@ fn teams_and_keys_are_managed() {
 }
 
 #[test]
+fn at_a_terminal_retention_counts_what_it_would_remove_and_asks() {
+    use std::io::{Read, Write};
+
+    use rustix::pty::{OpenptFlags, openpt, ptsname, unlockpt};
+
+    let cluster = Cluster::new("1");
+    cluster.write("a.json", request(1, "old", "").to_string());
+    let key = succeeds(cluster.run(&["team", "create", "acme"]));
+    succeeds(cluster.run(&["import", "a.json", "--key", key.trim()]));
+    for (answer, left) in [("\n", 1), ("y\n", 0)] {
+        let mut keyboard = fs::File::from(openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap());
+        unlockpt(&keyboard).unwrap();
+        let name = ptsname(&keyboard, Vec::new()).unwrap().into_string().unwrap();
+        let terminal = fs::File::options().read(true).write(true).open(name).unwrap();
+        keyboard.write_all(answer.as_bytes()).unwrap();
+        let mut command = tidewrack();
+        command.args(["team", "retention", "acme", "30d", "--dir"]).arg(cluster.dir.path());
+        let output = command.stdin(terminal.try_clone().unwrap()).stderr(terminal).output().unwrap();
+        assert_eq!(output.status.success(), left == 0);
+        let mut shown = Vec::new();
+        while !shown.ends_with(b"[y/N]") {
+            let mut byte = [0];
+            keyboard.read_exact(&mut byte).unwrap();
+            shown.extend(byte);
+        }
+        assert!(String::from_utf8_lossy(&shown).contains("removes 1 span of acme"));
+        assert_eq!(cluster.json(&["search", "--count", "--key", key.trim()])["total"], left);
+    }
+}
+
+#[test]
 fn restore_acts_only_when_confirmed_and_brings_back_what_was_flushed() {
     let cluster = Cluster::new("1");
     cluster.write("a.json", request(1, "flushed", "").to_string());

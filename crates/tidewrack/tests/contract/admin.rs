@@ -145,12 +145,18 @@ fn retention_hides_old_spans_for_good() {
     let path = format!("/v1/admin/teams/{name}/retention");
     admin.put(&path, json!({})).refused(400, "seconds");
     admin.put(&path, json!({"seconds": 0})).refused(400, "seconds");
+    assert_eq!(admin.post(&format!("{path}/preview"), json!({"seconds": 3600})).ok()["spans"], 1);
     admin.put(&path, json!({"seconds": 3600})).ok();
+    let late = document("agent", [span(1, now - 7100, "x")]).to_string();
+    let refusal = &team.export(JSON, "identity", late.clone()).ok()["partialSuccess"];
+    assert!(refusal["rejectedSpans"] == "1" && refusal["errorMessage"].as_str().unwrap().contains("retention"));
     assert_eq!(team.find(json!({"q": "x"})), [now]);
     assert_eq!(team.get("/v1/fields").ok()["fields"], json!(["name", "output.value", "service.name"]));
     assert_eq!(admin.get("/v1/admin/status").ok()["teams"][&name]["retention_seconds"], 3600);
     admin.put(&path, json!({"seconds": null})).ok();
     assert_eq!(numbers(&team.get(&(trace_path(1) + "?view=outline")).ok()["spans"]), [now]);
+    assert_eq!(team.export(JSON, "identity", late).ok(), json!({}));
+    assert_eq!(team.find(json!({"q": "x"})), [now, now - 7100]);
 }
 
 #[test]

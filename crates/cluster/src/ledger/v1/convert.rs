@@ -20,6 +20,7 @@ impl From<&old::Ledger> for Ledger {
         Self {
             group: old.group,
             groups: old.groups,
+            epoch: 0,
             clock: old.clock,
             durable: old.durable,
             abandoned: old.abandoned,
@@ -47,7 +48,7 @@ fn account(old: &old::Account) -> Account {
     let few = old.few.iter().map(|(&key, copy)| (copy.saved, vec![(key, copy.version)]));
     for (saved, spans) in few.chain(old.runs.iter().map(|(saved, part)| (*saved, part.spans.clone()))) {
         let stood = vec![true; spans.len()];
-        let part = Part { extent: 0, batch: 0, bytes: 0, spans, checked_through: 0, sealed: Vec::new() };
+        let part = Part { extent: 0, batch: 0, bytes: 0, spans, checked_through: 0, checked_in: 0, sealed: Vec::new() };
         account.recent.add(saved, Arc::new(part), &stood);
     }
     account
@@ -74,7 +75,7 @@ fn view(old: &old::View) -> View {
 
 fn settings(old: &old::Settings) -> Settings {
     let old::Settings { name, keys, retention, retain_from, horizon, compact_through, lost } = old.clone();
-    Settings { name, keys, retention, retain_from, horizon, compact_through, lost }
+    Settings { name, keys, retention, retain_from, former_cutoffs: Vec::new(), horizon, compact_through, lost }
 }
 
 /// It is closed, as its writer is gone.

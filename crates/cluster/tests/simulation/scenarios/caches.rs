@@ -14,6 +14,8 @@ impl World {
 #[test]
 fn pages_stay_cached_until_their_segment_is_gone() {
     play(3, calm(), async |world| {
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(true)));
+        world.restart_all().await;
         world.seal_each([1, 2]).await;
         assert_eq!(world.spans().await.len(), 2);
         let cached = world.held(PAGES);

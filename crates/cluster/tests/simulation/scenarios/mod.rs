@@ -2,16 +2,19 @@
 //!
 //! A test can't ask which node leads or writes, so most try every node in every part.
 
+mod administration;
 mod caches;
 mod damage;
 mod deadlines;
 mod deferral;
 mod large;
 mod log;
+mod losses;
 mod operations;
 mod partial;
 mod placement;
 mod resends;
+mod retention;
 mod snapshots;
 mod storage;
 mod writes;

@@ -14,6 +14,8 @@ use crate::raft::{Groups, Machine, Unavailable};
 use crate::sim::{Message, Process, Sim, Verdict};
 
 pub const GROUP: u32 = 7;
+/// The number that an override adds before any other.
+pub const OVERRIDDEN: u64 = 999_999;
 /// Small, so that every test takes snapshots.
 const LOG_BYTES: usize = 4 << 10;
 
@@ -150,7 +152,8 @@ impl Cluster {
     }
 
     pub fn force(&self, node: usize) -> impl Future<Output = Result<Vec<Addr>, Unavailable>> + use<> {
-        self.on(node, |groups| async move { groups.force(GROUP).await })
+        let (first, fallback) = ((OVERRIDDEN, bytes::Bytes::new()), List { numbers: vec![7], ..List::default() });
+        self.on(node, |groups| async move { groups.force(GROUP, 1, &first, &fallback).await })
     }
 
     pub fn is_caught_up(&self, node: usize) -> bool {

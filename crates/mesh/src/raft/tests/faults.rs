@@ -1,6 +1,6 @@
 //! Disks that fail, fill up or return damaged files.
 
-use super::cluster::{Cluster, GROUP, addr, addrs, pass_ms};
+use super::cluster::{Cluster, GROUP, OVERRIDDEN, addr, addrs, pass_ms};
 use crate::raft::Unavailable;
 use crate::sim::Sim;
 
@@ -76,7 +76,8 @@ fn a_lone_voter_with_a_damaged_log_waits_for_the_override() {
         assert!(cluster.list(0).await.is_err());
         assert_eq!(cluster.waiting_for(0), "ledger group 7: of its 1 voters, the copy on n0 is missing or damaged");
         assert_eq!(cluster.force(0).await, Ok(addrs([0])));
-        let list = cluster.list(0).await.unwrap();
+        let mut list = cluster.list(0).await.unwrap();
+        assert_eq!(list.pop(), Some(OVERRIDDEN));
         assert!((1..10).contains(&list.len()) && list.iter().copied().eq(0..list.len() as u64));
     });
 }

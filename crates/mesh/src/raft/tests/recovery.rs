@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::cluster::{Cluster, GROUP, List, Seen, addr, addrs, pass_ms};
+use super::cluster::{Cluster, GROUP, List, OVERRIDDEN, Seen, addr, addrs, pass_ms};
 use crate::raft::wire::Request;
 use crate::sim::{Sim, Verdict};
 
@@ -305,7 +305,7 @@ fn a_wiped_founder_that_founds_again_gets_the_real_state() {
         sim.heal();
         assert!(cluster.list(0).await.is_err());
         assert_eq!(cluster.force(0).await, Ok(addrs([2])));
-        assert_eq!(cluster.list(0).await, Ok(vec![1]));
+        assert_eq!(cluster.list(0).await, Ok(vec![1, OVERRIDDEN]));
         // Until its removal has committed, any old voter may lead.
         cluster.until("the only voter to lead", || cluster.leaders() == [2]).await;
         cluster.reconfigure(2, addrs(0..3)).await.unwrap();
@@ -313,7 +313,18 @@ fn a_wiped_founder_that_founds_again_gets_the_real_state() {
         cluster.boot_wiped(1).await;
         cluster.groups(1).found(GROUP, &addrs(0..3), List::default());
         cluster.settle([1]).await;
-        assert_eq!(cluster.groups(1).local(GROUP).unwrap().numbers, [1]);
+        assert_eq!(cluster.groups(1).local(GROUP).unwrap().numbers, [1, OVERRIDDEN]);
+    });
+}
+
+#[test]
+fn the_override_starts_a_group_again_that_has_no_copy_left() {
+    Sim::run(14, async |sim| {
+        let cluster = Cluster::found(sim.clone(), 3, 4).await;
+        cluster.add(3, 1).await.unwrap();
+        (0..3).for_each(|node| sim.power_loss(&addr(node)));
+        assert_eq!(cluster.force(3).await, Ok(addrs([3])));
+        assert_eq!(cluster.list(3).await, Ok(vec![7, OVERRIDDEN]));
     });
 }
 
@@ -352,13 +363,13 @@ fn the_override_keeps_the_best_surviving_log() {
         cluster.boot(4).await;
         assert!(cluster.list(5).await.is_err());
         assert_eq!(cluster.force(5).await, Ok(addrs([3, 4])));
-        assert_eq!(cluster.list(5).await, Ok((0..100).collect()));
+        assert_eq!(cluster.list(5).await, Ok((0..100).chain([OVERRIDDEN]).collect()));
         cluster.settle([3, 4]).await;
         // The lost voters turn up after all, and find that they have been removed.
         for node in 0..3 {
             cluster.boot(node).await;
         }
         cluster.until("dropped copies", || (0..3).all(|node| !cluster.has_copy(node))).await;
-        assert_eq!(cluster.add(0, 100).await, Ok(100));
+        assert_eq!(cluster.add(0, 100).await, Ok(101));
     });
 }

@@ -77,8 +77,11 @@ async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold:
     let (node, inner) = (team.node().clone(), work.clone());
     let decoding = async move { decode(body, format, (&node, &inner), &mut hold).await.map(|request| (request, hold)) };
     let ((request, packed), _hold) = work.run(decoding).await?;
-    team.node().ingest(&team.caller, work, request.spans, packed).await?;
-    let losses = request.losses;
+    let expired = team.node().ingest(&team.caller, work, request.spans, packed).await?;
+    let mut losses = request.losses;
+    if expired > 0 {
+        losses.reject(expired, "its start time is past the team's retention");
+    }
     let partial_success = (!losses.is_empty())
         .then(|| PartialSuccess { rejected: losses.rejected as i64, error_message: losses.to_string() });
     Ok(ExportResponse { partial_success })

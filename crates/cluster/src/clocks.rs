@@ -1,0 +1,61 @@
+//! The time of day, which only retention needs. No one node's clock is believed, unless it is the cluster's only node.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidewrack_mesh::{Addr, Lane};
+use tokio::time::timeout;
+
+use crate::{
+    fault::{Fault, Outcome},
+    ledger::{
+        retention::{Now, SKEW},
+        root::Standing,
+    },
+    node::Core,
+    peer::{Call, Service},
+};
+
+/// How many nodes are asked, and for how long.
+const WITNESSES: usize = 5;
+const PATIENCE: Duration = Duration::from_millis(900);
+
+/// Asks a node for its Unix time in nanoseconds.
+#[derive(Serialize, Deserialize)]
+pub struct ReadClock;
+
+impl Call for ReadClock {
+    const SERVICE: Service = Service::Clock;
+    const LANE: Lane = Lane::Control;
+    type Reply = u64;
+
+    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(u64, Vec<u8>)> {
+        Ok(((core.wall_clock)(), Vec::new()))
+    }
+}
+
+impl Core {
+    /// What most of a few members' clocks vouch for.
+    pub async fn now(&self) -> Option<Now> {
+        let placement = self.placement();
+        let members = placement.roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
+        let mut witnesses = self.healthy_first(&placement, members.map(|(node, _)| node.clone()).collect());
+        witnesses.truncate(WITNESSES);
+        let read = async |node: &Addr| timeout(PATIENCE, self.call(node, &ReadClock)).await.ok()?.ok();
+        let readings = join_all(witnesses.iter().map(read)).await.into_iter().flatten().collect();
+        // A roster that is only assumed from the seeds may have a single one of many members.
+        Now::agreed(readings, witnesses.len().min(2)).filter(|_| placement.roster.version > 0)
+    }
+
+    /// The same, if that leaves no doubt about the time.
+    pub async fn agreed_now(&self) -> Outcome<Now> {
+        let now = self.now().await.ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
+        if now.latest - now.earliest > SKEW {
+            let apart = (now.latest - now.earliest) / 1_000_000_000;
+            return Err(Fault::unavailable(format!("the clocks of the nodes that answer are {apart} s apart")));
+        }
+        Ok(now)
+    }
+}

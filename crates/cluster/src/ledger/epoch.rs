@@ -1,0 +1,28 @@
+//! Numbers that are never given out twice, even by a log that has lost its end.
+//!
+//! Every `accept-loss` and `restore` claims a new epoch in the bucket. Each epoch has a range of its own in every counter
+//! that another node, a client or the bucket may remember, so nothing that the lost end numbered is met again.
+
+use super::TeamId;
+
+/// Counts the losses that a bucket's clusters have accepted.
+pub type Epoch = u16;
+
+const COUNTER_BITS: u32 = 48;
+const TEAM_BITS: u32 = 16;
+
+/// Moves a counter into the epoch's range.
+pub fn advance(counter: &mut u64, epoch: Epoch) {
+    *counter = (*counter + 1).max(u64::from(epoch) << COUNTER_BITS);
+}
+
+/// The last epoch that a counter was moved into.
+pub fn of(counter: u64) -> Epoch {
+    (counter >> COUNTER_BITS) as Epoch
+}
+
+/// The number of a group's next team, unless the epoch has none left.
+pub fn next_team(last: Option<TeamId>, (group, groups): (u32, u32), epoch: Epoch) -> Option<TeamId> {
+    let place = last.map_or(0, |last| last / groups).max(u32::from(epoch) << TEAM_BITS).checked_add(1)?;
+    (place % (1 << TEAM_BITS) != 0).then_some(place)?.checked_mul(groups)?.checked_add(group)
+}

@@ -1,0 +1,99 @@
+//! Which spans have expired. A copy is judged by the retention in force when it is saved, and by every later one.
+//!
+//! The present cutoff covers every copy. When it moves back, the one that it leaves is kept for the copies saved until
+//! then, and the team's extents are closed. A later seal or merge drops what that hides. So an extent or segment
+//! either is wholly older than the change or has nothing to hide, and a search needs only one cutoff for each.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Done, Settings, Tick, account::Account};
+
+/// Clocks that are further apart than these nanoseconds disagree.
+pub const SKEW: u64 = 60_000_000_000;
+
+/// The time in Unix nanoseconds, as far as a majority of clocks vouches for it.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Now {
+    /// Most clocks have reached this. Only this expires spans.
+    pub earliest: u64,
+    /// Most clocks have not passed this. Only this moves a cutoff back.
+    pub latest: u64,
+}
+
+impl Now {
+    /// What these readings agree on, if there are at least `least`.
+    pub fn agreed(mut readings: Vec<u64>, least: usize) -> Option<Self> {
+        readings.sort_unstable();
+        let majority = (readings.len() / 2 + 1).max(least);
+        Some(Self { latest: *readings.get(majority - 1)?, earliest: readings[readings.len() - majority] })
+    }
+}
+
+/// Spans that start before this have expired.
+pub fn cutoff(retention: Option<Duration>, now: u64) -> u64 {
+    retention.map_or(0, |retention| u128::from(now).saturating_sub(retention.as_nanos()) as u64)
+}
+
+impl Settings {
+    /// A copy that was saved at this sequence number has expired if it starts before the time returned.
+    pub fn cutoff_for(&self, saved: u64) -> u64 {
+        self.former_cutoffs.iter().find(|&&(through, _)| saved <= through).map_or(self.retain_from, |&(_, from)| from)
+    }
+
+    fn move_cutoff(&mut self, to: u64, sequence: u64) {
+        if to < self.retain_from && self.former_cutoffs.last().is_none_or(|&(through, _)| through < sequence) {
+            self.former_cutoffs.push((sequence, self.retain_from));
+        }
+        self.former_cutoffs.retain(|&(_, from)| from > to);
+        self.retain_from = to;
+    }
+}
+
+impl Account {
+    pub fn set_retention(&mut self, retention: Option<Duration>, now: Now, nonce: u64) -> Done {
+        if !self.was_applied(nonce) {
+            self.remember(nonce);
+            self.change_settings(|settings| settings.retention = retention);
+            let before = self.view.settings.retain_from;
+            self.move_cutoff(before.max(cutoff(retention, now.earliest)).min(cutoff(retention, now.latest)));
+        }
+        Done::Plain
+    }
+
+    /// Even if every clock jumps ahead, spans don't expire at once: the cutoff moves at twice real time at most. It goes
+    /// back once the clocks that had moved it are put right.
+    pub fn follow_clocks(&mut self, tick: &Tick) {
+        let (Some(now), &Settings { retention, retain_from: before, .. }) = (tick.now, &*self.view.settings) else {
+            return;
+        };
+        let (least, most) = (cutoff(retention, now.earliest), cutoff(retention, now.latest));
+        let fastest = before.saturating_add(2_000_000 * tick.elapsed);
+        self.move_cutoff(if most.saturating_add(SKEW) < before { most } else { least.clamp(before, fastest) });
+    }
+
+    fn move_cutoff(&mut self, to: u64) {
+        let (before, sequence) = (self.view.settings.retain_from, self.view.sequence);
+        if to < before {
+            self.view.extents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| _ = self.close(id));
+        }
+        if to != before {
+            self.change_settings(|settings| settings.move_cutoff(to, sequence));
+            self.drop_expired();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_one_clock_moves_either_bound() {
+        let agreed = |readings: &[u64]| Now::agreed(readings.to_vec(), 2).map(|now| (now.earliest, now.latest));
+        assert_eq!([agreed(&[900, 50, 51]), agreed(&[50, 1, 51])], [Some((51, 51)), Some((50, 50))]);
+        assert_eq!([agreed(&[900, 50, 51, 52]), agreed(&[50, 900])], [Some((51, 52)), Some((50, 900))]);
+        assert_eq!([agreed(&[50]), agreed(&[])], [None; 2]);
+    }
+}

@@ -1,0 +1,96 @@
+//! After a loss is accepted, nothing that a survivor remembers of the lost end is mistaken for something new.
+
+use futures::future::join_all;
+
+use super::*;
+use crate::{bucket::Verb, history::NEVER};
+
+/// The first three nodes vote, and the others only remember.
+fn play_with_bystanders(bystanders: usize, scenario: impl AsyncFnOnce(&World, Vec<Rc<Machine>>)) {
+    play(3, Config { replicas: Some(3), ..calm() }, async |world| {
+        for _ in 0..bystanders {
+            world.add_machine().roles.set(tidewrack_cluster::Roles { ledger: false, ..world.config.roles });
+        }
+        world.start_all().await;
+        wait(1_500).await;
+        scenario(world, world.machines()).await;
+    });
+}
+
+impl World {
+    fn hold_checkpoints(&self) {
+        self.bucket.hold(|verb, path| verb == Verb::Put && path.contains("checkpoints"));
+    }
+
+    /// Destroys two voters, and goes on with the first, which was down meanwhile.
+    async fn go_on_with_the_stale_voter(&self, machines: &[Rc<Machine>]) {
+        machines[1..3].iter().for_each(|machine| self.switch_off(machine));
+        self.boot(&machines[0]);
+        wait(2_000).await;
+        self.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
+    }
+}
+
+#[test]
+fn a_lost_teams_key_opens_no_later_team() {
+    play_with_bystanders(1, async |world, machines| {
+        world.hold_checkpoints();
+        world.sim.crash(&machines[0].addr);
+        world.add_team().await;
+        world.until("it searches", async || world.search(1, &machines[3], Question::everything()).await).await;
+        world.go_on_with_the_stale_voter(&machines).await;
+
+        world.add_team().await;
+        world.save(2, &[span(1)]).await;
+        for machine in world.machines() {
+            assert!(world.is_shut_out(&world.clients.key(1), &machine).await);
+            world
+                .until("the new team is served", async || world.search(2, &machine, Question::everything()).await)
+                .await;
+        }
+    });
+}
+
+#[test]
+fn a_span_that_was_sealed_only_in_the_lost_end_can_be_sent_again() {
+    // Whichever node writes for a team, one of these has a bystander for it.
+    play_with_bystanders(2, async |world, machines| {
+        for _ in 0..5 {
+            world.add_team().await;
+        }
+        wait(6_000).await;
+        world.hold_checkpoints();
+        world.sim.crash(&machines[0].addr);
+        for team in 0..6 {
+            world.save(team, &[span(1)]).await;
+        }
+        tokio::time::timeout(seconds(3), machines[3].ask(async |node| node.flush().await)).await.ok();
+        wait(8_000).await;
+        assert!(world.team_statuses().await.iter().all(|team| team.segments == 1));
+        world.go_on_with_the_stale_voter(&machines).await;
+        for team in 0..6 {
+            world.clients.history(team).writes.iter_mut().for_each(|write| write.acknowledged = NEVER);
+            world.save(team, &[span(1)]).await;
+            assert!(world.audit(team).await.contains(&span(1)));
+        }
+    });
+}
+
+#[test]
+fn groups_that_lost_every_voter_go_on_from_the_bucket_however_many_operators_ask() {
+    play_with_bystanders(3, async |world, machines| {
+        world.seal_each([1]).await;
+        machines[..3].iter().for_each(|machine| world.switch_off(machine));
+        let accept = async |via: &Rc<Machine>| via.ask(async |node| node.accept_loss(true).await).await.unwrap();
+        for report in join_all(machines[3..].iter().map(accept)).await {
+            report.unwrap();
+        }
+        world.start_all().await;
+        for (id, machine) in (2..).zip(world.machines()) {
+            world.save_via(&machine, &[span(id)]).await;
+        }
+        wait(10_000).await;
+        world.switch_off(&machines[3]);
+        assert_eq!(world.spans().await, [1, 2, 3, 4].map(span));
+    });
+}

@@ -1,0 +1,139 @@
+//! No one clock decides what expires, and a span is judged by the retention in force when it arrives.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use tidewrack_cluster::{Error, Node};
+use tidewrack_engine::Class;
+
+use super::*;
+use crate::world::DAY;
+
+/// A span that started so many days before the simulation.
+fn aged(id: u64, days: u64) -> Version {
+    let mut span = span(id);
+    span.key.start -= (DAY * days as u32).as_nanos() as u64;
+    span
+}
+
+fn set_clock(machine: &Machine, days: i64) {
+    machine.clock_error_ms.store(days * DAY.as_millis() as i64, Ordering::Relaxed);
+}
+
+impl World {
+    /// Sends spans that the checker, which knows nothing of retention, is not told of. Returns how many were rejected.
+    async fn offer(&self, spans: &[Version]) -> u64 {
+        let origin = Arc::default();
+        let attempt = async || {
+            let request = spans.iter().map(|span| span.span(&origin)).collect();
+            let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request, None).await;
+            self.request((TEAM, &self.any()), Class::Ingest, ingest).await
+        };
+        self.until("a write is acknowledged", attempt).await.unwrap()
+    }
+
+    async fn retained(&self) -> Vec<Version> {
+        let spans = self.spans().await;
+        self.clients.history(TEAM).reads.clear();
+        spans
+    }
+
+    async fn retain_days(&self, via: &Machine, days: Option<u32>) {
+        assert_eq!(self.set_retention(TEAM, via, days.map(|days| DAY * days)).await, Some(Ok(())));
+    }
+}
+
+#[test]
+fn one_wrong_clock_neither_expires_a_span_nor_keeps_one() {
+    for error in [40, -2] {
+        play_every_cast(calm(), async |world, [wrong, ..]| {
+            world.offer(&[aged(1, 31), aged(2, 29)]).await;
+            world.flush().await;
+            set_clock(&wrong, error);
+            world.retain_days(&wrong, Some(30)).await;
+            assert_eq!((world.offer(&[span(3)]).await, world.retained().await), (0, vec![aged(2, 29), span(3)]));
+
+            // The cutoff goes on moving with the others' time.
+            let now = world.sim.now().as_nanos() as u64;
+            let soon = |id, after: Duration| {
+                let mut span = aged(id, 30);
+                span.key.start += now + after.as_nanos() as u64;
+                span
+            };
+            assert_eq!(world.offer(&[soon(4, seconds(10)), soon(5, seconds(25))]).await, 0);
+            wait(20_000).await;
+            assert_eq!(world.retained().await, [soon(5, seconds(25)), aged(2, 29), span(3)]);
+        });
+    }
+}
+
+#[test]
+fn two_clocks_that_disagree_set_no_retention() {
+    play_every_cast(calm(), async |world, [wrong, down, _]| {
+        world.save(TEAM, &[span(1)]).await;
+        set_clock(&wrong, 40);
+        world.sim.crash(&down.addr);
+        wait(2_000).await;
+        let refusal = world.set_retention(TEAM, &wrong, Some(DAY * 30)).await.unwrap();
+        assert!(matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("clocks")), "{refusal:?}");
+        assert_eq!(world.spans().await, [span(1)]);
+    });
+}
+
+#[test]
+fn writes_are_kept_again_once_the_only_clock_is_put_right() {
+    play(1, calm(), async |world| {
+        let node = world.any();
+        set_clock(&node, 40);
+        world.retain_days(&node, Some(30)).await;
+        assert_eq!(world.offer(&[span(1)]).await, 1);
+        set_clock(&node, 0);
+        wait(3_000).await;
+        assert_eq!((world.offer(&[span(1)]).await, world.retained().await), (0, vec![span(1)]));
+    });
+}
+
+#[test]
+fn a_longer_retention_takes_old_spans_but_brings_none_back() {
+    for sealed in [false, true] {
+        play(3, calm(), async |world| {
+            let [gone, resent, rejected, new, fresh] = [aged(1, 50), aged(2, 49), aged(3, 48), aged(4, 47), span(5)];
+            world.offer(&[gone, finished(resent), fresh]).await;
+            if sealed {
+                world.flush().await;
+                wait(6_000).await;
+            }
+            // The expired copies stay in storage until the store is released.
+            world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Put && path.starts_with("data"));
+            world.retain_days(&world.any(), Some(30)).await;
+            assert_eq!(world.offer(&[rejected, rejected, span(6)]).await, 2);
+            world.retain_days(&world.any(), None).await;
+            assert_eq!(world.retained().await, [fresh, span(6)]);
+
+            assert_eq!(world.offer(&[resent, new]).await, 0);
+            let kept = [resent, new, fresh, span(6)];
+            assert_eq!(world.retained().await, kept);
+            world.bucket.release();
+            world.admin("merging starts", async |node| node.compact().await).await;
+            world.until_segments(1).await;
+            assert_eq!((world.retained().await, world.team_statuses().await[0].spans), (kept.to_vec(), 4));
+        });
+    }
+}
+
+#[test]
+fn what_expired_leaves_the_bucket_though_the_retention_is_lifted() {
+    play(1, calm(), async |world| {
+        world.offer(&[aged(1, 50), span(2)]).await;
+        world.flush().await;
+        let name = world.team_statuses().await.remove(0).name;
+        let preview = world.any().ask(async move |node| node.preview_retention(&name, Some(DAY * 30)).await).await;
+        assert_eq!((preview.unwrap().unwrap().1, world.retained().await.len()), (1, 2));
+        world.bucket.hold(|_, path| path.starts_with("data"));
+        world.retain_days(&world.any(), Some(50)).await;
+        world.retain_days(&world.any(), None).await;
+        world.bucket.release();
+        wait(10_000).await;
+        let status = world.team_statuses().await.remove(0);
+        assert_eq!((status.spans, status.compactions_pending), (1, 0));
+    });
+}
