@@ -14,14 +14,16 @@ macro_rules! script {
 }
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 16] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../web/page/style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("../web/page/icon.svg")),
+    script!("advice.js"),
     script!("api.js"),
     script!("dom.js"),
     script!("highlight.js"),
     script!("histogram.js"),
+    script!("key.js"),
     script!("main.js"),
     script!("messages.js"),
     script!("route.js"),

@@ -1,5 +1,7 @@
 /** Calls to the node that served the page. */
 
+import { savedKey } from "./key.js";
+
 /**
  * @typedef {object} Hit
  * @property {string} trace_id
@@ -26,24 +28,32 @@
  * @property {{took_ms: number}} stats
  */
 
-const STORED_AS = "tidewrack-key";
-const TRIES = 5;
+/** In milliseconds: when a node that has not answered is asked how it is, and the waits between tries. */
+const SLOW = 1000;
+const FIRST_WAIT = 250;
+const LONGEST_WAIT = 5000;
+const UNREACHABLE = "The node that served this page can't be reached.";
+const UNAVAILABLE = "The cluster is unavailable just now.";
+const OVERLOADED = "The cluster is busy just now.";
 
-/** Fires `refused` when the node does not accept the key. */
-export const keyEvents = new EventTarget();
+/**
+ * Fires `refused` when the node does not accept the key, and `trouble` with the reason why calls are waiting, which is
+ * empty once none is.
+ */
+export const apiEvents = new EventTarget();
 
-export const savedKey = () => sessionStorage.getItem(STORED_AS) ?? localStorage.getItem(STORED_AS);
+/** @type {Map<object, string>} why each call that is in trouble waits */
+const troubles = new Map();
 
-/** @type {(key: string, remember: boolean) => void} */
-export const saveKey = (key, remember) => (remember ? localStorage : sessionStorage).setItem(STORED_AS, key);
-
-export function forgetKey() {
-  sessionStorage.removeItem(STORED_AS);
-  localStorage.removeItem(STORED_AS);
+/** @type {(call: object, reason: string) => void} */
+function report(call, reason) {
+  if (reason) troubles.set(call, reason);
+  else troubles.delete(call);
+  apiEvents.dispatchEvent(new CustomEvent("trouble", { detail: [...troubles.values()][0] ?? "" }));
 }
 
 /**
- * Sends a request, again after the wait that a refusal names, and returns the reply's JSON.
+ * Sends a request and returns the reply's JSON. After a failure that may pass it tries again, until `signal` aborts.
  * @param {string} path
  * @param {AbortSignal} signal
  * @param {object} [body]
@@ -51,21 +61,50 @@ export function forgetKey() {
  */
 export async function call(path, signal, body) {
   const headers = { authorization: `Bearer ${savedKey()}`, "content-type": "application/json" };
-  for (let tries = 1; ; tries++) {
-    const response = await fetch(path, {
-      signal,
-      headers,
-      ...(body && { method: "POST", body: JSON.stringify(body) }),
-    });
-    const reply = await response.json().catch(() => null);
-    signal.throwIfAborted();
-    if (response.ok && reply) return reply;
-    const error = reply?.error ?? { message: `The reply was cut short or unreadable (HTTP ${response.status}).` };
-    if (response.status === 401) keyEvents.dispatchEvent(new CustomEvent("refused", { detail: error.message }));
-    if (!error.retry_after_ms || tries === TRIES) throw new Error(error.message);
-    await new Promise((resume) => setTimeout(resume, error.retry_after_ms));
+  const request = { signal, headers, ...(body && { method: "POST", body: JSON.stringify(body) }) };
+  const ended = new AbortController();
+  // A node without a majority takes seconds to refuse, but knows sooner that it is not ready.
+  const probe = setTimeout(async () => {
+    const ready = await fetch("readyz", { signal: ended.signal }).catch(() => null);
+    if (ready?.status === 503 && !ended.signal.aborted) report(request, UNAVAILABLE);
+  }, SLOW);
+  try {
+    for (let wait = FIRST_WAIT; ; wait = Math.min(2 * wait, LONGEST_WAIT)) {
+      const response = await fetch(path, request).catch(() => null);
+      const reply = await response?.json().catch(() => null);
+      signal.throwIfAborted();
+      if (response?.ok && reply) return reply;
+      const reason = passingTrouble(response);
+      const { message = `The request failed (HTTP ${response?.status}).`, retry_after_ms = 0 } = reply?.error ?? {};
+      if (response?.status === 401) apiEvents.dispatchEvent(new CustomEvent("refused", { detail: message }));
+      if (!reason) throw new Error(message);
+      report(request, reason);
+      await pause(Math.max(wait, retry_after_ms), signal);
+    }
+  } finally {
+    clearTimeout(probe);
+    ended.abort();
+    report(request, "");
   }
 }
+
+/**
+ * What to tell the reader about a failure, if it may pass. A success that is unreadable has broken off.
+ * @param {Response | null} response
+ */
+function passingTrouble(response) {
+  if (!response) return UNREACHABLE;
+  if (response.status === 429) return OVERLOADED;
+  return response.ok || [502, 503, 504].includes(response.status) ? UNAVAILABLE : "";
+}
+
+/** @type {(millis: number, signal: AbortSignal) => Promise<unknown>} */
+const pause = (millis, signal) =>
+  new Promise((resume) => {
+    const end = () => resume(signal.removeEventListener("abort", end));
+    signal.addEventListener("abort", end);
+    setTimeout(end, millis);
+  });
 
 /** @type {(request: object, signal: AbortSignal) => Promise<Results>} */
 export const search = async (request, signal) => /** @type {Results} */ (await call("v1/search", signal, request));

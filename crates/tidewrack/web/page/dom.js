@@ -37,22 +37,34 @@ export function find(id, type) {
 }
 
 /**
- * The first `step` items, and a button for more. A span can hold any number of anything.
+ * `step` items, and buttons for more. A span can hold any number of anything.
  * @template T
  * @param {T[]} items
  * @param {number} step
  * @param {(item: T) => Node} render
+ * @param {(item: T) => boolean} [isWanted] The first such item is among those shown.
  */
-export function paged(items, step, render) {
-  const list = div("list");
-  let shown = 0;
-  const more = button("", () => {
-    more.before(...items.slice(shown, shown + step).map(render));
-    shown += step;
-    more.textContent = `Show more (${(items.length - shown).toLocaleString("en")} left)`;
-    if (shown >= items.length) more.remove();
+export function paged(items, step, render, isWanted) {
+  const wanted = isWanted && items.length > step ? items.findIndex(isWanted) : 0;
+  let from = wanted < step ? 0 : Math.min(wanted - Math.floor(step / 2), items.length - step);
+  let to = from;
+  /** @type {(control: HTMLElement, label: string, left: number) => void} */
+  const update = (control, label, left) => {
+    control.textContent = `${label} (${left.toLocaleString("en")} left)`;
+    if (left <= 0) control.remove();
+  };
+  const earlier = button("", () => {
+    earlier.after(...items.slice(Math.max(0, from - step), from).map(render));
+    from -= step;
+    update(earlier, "Show earlier", from);
   });
-  list.append(more);
+  const more = button("", () => {
+    more.before(...items.slice(to, to + step).map(render));
+    to += step;
+    update(more, "Show more", items.length - to);
+  });
+  const list = div("list", earlier, more);
+  update(earlier, "Show earlier", from);
   more.click();
   return list;
 }
@@ -62,11 +74,34 @@ export function paged(items, step, render) {
  * @param {Element} place
  * @param {AbortSignal} signal
  * @param {() => Promise<void>} work
+ * @param {Node[]} remedies shown after the failure
  */
-export function attempt(place, signal, work) {
+export function attempt(place, signal, work, ...remedies) {
   work().catch((error) => {
-    if (!signal.aborted) place.replaceChildren(make("p", { className: "error", role: "alert" }, String(error.message)));
+    if (!signal.aborted)
+      place.replaceChildren(make("p", { className: "error", role: "alert" }, String(error.message)), ...remedies);
   });
+}
+
+/**
+ * Calls `work` at once if it can, but at most once in `millis`, and always after the last request.
+ * @param {number} millis
+ * @param {AbortSignal} signal
+ * @param {() => void} work
+ */
+export function throttled(millis, signal, work) {
+  let [resting, due] = [false, false];
+  const request = () => {
+    due = resting;
+    if (resting || signal.aborted) return;
+    resting = true;
+    setTimeout(() => {
+      resting = false;
+      if (due) request();
+    }, millis);
+    work();
+  };
+  return request;
 }
 
 /** @type {(text: string, length?: number) => string} */

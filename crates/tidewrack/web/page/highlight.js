@@ -12,6 +12,10 @@ const STANDS_ALONE = new RegExp(`^${UNSPACED}$`, "v");
 const PART_TOKENS = 48;
 const MAX_PARTS = 40;
 const MAX_MARKS = 500;
+const QUOTED = '"(?:\\\\.|[^"\\\\])*"';
+/** A bracket; or perhaps a field and a sign, and then a word or phrase. */
+const LEXEME = new RegExp(`[()]|(?:@(?:${QUOTED}|[^:]+):([<>=]*))?(${QUOTED}|[^\\s()]+)`, "gs");
+const TOKEN = new RegExp(`${IN_TOKEN}+`, "gv");
 
 /**
  * The phrases outside any NOT, from a query as the node echoes it.
@@ -22,14 +26,14 @@ function positivePhrases(query) {
   /** For each open bracket, whether it is under a NOT. */
   const negated = [false];
   let afterNot = false;
-  for (const [lexeme, quoted, word] of query.matchAll(/[()]|(?:@[^:]+:)?(?:"([^"]*)"|([^\s()]+))/g)) {
+  for (const [lexeme, sign, text = ""] of query.matchAll(LEXEME)) {
     const excluded = afterNot || negated.at(-1) === true;
     afterNot = lexeme === "NOT";
     if (lexeme === "(") negated.push(excluded);
     else if (lexeme === ")") negated.pop();
-    else if (!excluded && !/^(AND|OR|NOT)$/.test(lexeme)) phrases.push((quoted ?? word ?? "").split(" "));
+    else if (!excluded && !sign && !/^(AND|OR|NOT)$/.test(lexeme)) phrases.push(text.match(TOKEN) ?? []);
   }
-  return phrases;
+  return phrases.filter((tokens) => tokens.length > 0);
 }
 
 /**
@@ -39,7 +43,7 @@ function positivePhrases(query) {
 function pattern(tokens) {
   const spaced = tokens.map((token) => !STANDS_ALONE.test(token));
   const gap = (/** @type {number} */ i) => (i === 0 ? "" : `[^${IN_TOKEN}]${spaced[i - 1] && spaced[i] ? "+" : "*"}`);
-  const body = tokens.map((token, i) => gap(i) + token.replaceAll("ss", "(?:ss|ß)")).join("");
+  const body = tokens.map((token, i) => gap(i) + token.replaceAll("ss", "(?:ss|ß)").replaceAll("i", "[iİ]")).join("");
   return (spaced[0] ? `(?<!${IN_WORD})` : "") + body + (spaced.at(-1) ? `(?!${IN_WORD})` : "");
 }
 

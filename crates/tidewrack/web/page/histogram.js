@@ -20,8 +20,9 @@ export function intervalFor(first, last) {
 /**
  * @param {import("./api.js").Bucket[]} buckets those that are not empty, oldest first
  * @param {number} millis
+ * @param {import("./route.js").Route} route
  */
-export function histogram(buckets, millis) {
+export function histogram(buckets, millis, route) {
   const step = BigInt(millis) * 1000000n;
   const first = BigInt(buckets[0]?.start_time_unix_nano ?? 0);
   const end = BigInt(buckets.at(-1)?.start_time_unix_nano ?? 0) + step;
@@ -32,7 +33,10 @@ export function histogram(buckets, millis) {
     const label = `${instant(start)} UTC: ${count(bucket.count, "span")}`;
     const fill = div("fill");
     fill.style.height = `${(100 * bucket.count) / tallest}%`;
-    const href = linkTo({ since: "", start: String(start), end: String(start + step) });
+    // The first and the last bar may reach past the limits that they were counted within.
+    const from = BigInt(route.start) > start ? route.start : String(start);
+    const until = route.end && BigInt(route.end) < start + step ? route.end : String(start + step);
+    const href = linkTo({ start: from, end: until }, route);
     const bar = make("a", { className: "slot", href, title: label, ariaLabel: label }, fill);
     bar.style.left = `${(100 * Number((start - first) / step)) / slots}%`;
     bar.style.width = `${100 / slots}%`;

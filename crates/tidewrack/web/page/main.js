@@ -1,9 +1,10 @@
 /** Shows what the address names, once there is a key. */
 
-import { forgetKey, keyEvents, savedKey, saveKey } from "./api.js";
+import { apiEvents } from "./api.js";
 import { clip, find } from "./dom.js";
+import { dropKey, forgetKeys, savedKey, saveKey } from "./key.js";
 import { currentRoute, linkTo } from "./route.js";
-import { showSearch } from "./search.js";
+import { searchResults } from "./search.js";
 import { showTrace } from "./waterfall.js";
 
 const CONTROLS = /** @type {const} */ (["q", "since", "status", "group", "order"]);
@@ -13,21 +14,46 @@ const signIn = find("sign-in", HTMLFormElement);
 const forget = find("forget", HTMLButtonElement);
 const refusal = find("refusal", HTMLElement);
 const view = find("view", HTMLElement);
-let showing = new AbortController();
+const trouble = find("trouble", HTMLElement);
+/** @type {AbortController | undefined} ends the work of the trace on screen */
+let tracing;
+/**
+ * The latest search. It is kept while the reader looks at its traces, with the pages loaded and the place in them.
+ * @type {{link: string, element: HTMLElement, scrollTop: number, work: AbortController} | undefined}
+ */
+let results;
+/** @type {string | null} */
+let keyInUse = null;
+
+function dropResults() {
+  results?.work.abort();
+  results = undefined;
+}
 
 function show() {
-  showing.abort();
-  showing = new AbortController();
+  tracing?.abort();
   const route = currentRoute();
   for (const name of CONTROLS) form[name].value = route[name];
   const subject = route.trace ? `Trace ${route.trace}` : route.q;
   document.title = subject ? `${clip(subject, 60)} · Tidewrack` : "Tidewrack";
-  const hasKey = savedKey() !== null;
-  signIn.hidden = hasKey;
-  forget.hidden = !hasKey;
+  const link = linkTo({ trace: "", span: "" });
+  if (results?.element.isConnected) results.scrollTop = view.scrollTop;
+  if (results?.link !== link || keyInUse !== savedKey()) dropResults();
+  keyInUse = savedKey();
+  signIn.hidden = keyInUse !== null;
+  forget.hidden = keyInUse === null;
   view.replaceChildren();
-  if (hasKey) (route.trace ? showTrace : showSearch)(view, route, showing.signal);
-  else signIn.key.focus();
+  if (keyInUse === null) {
+    signIn.key.focus();
+  } else if (route.trace) {
+    tracing = new AbortController();
+    showTrace(view, route, tracing.signal);
+  } else {
+    const work = new AbortController();
+    results ??= { link, element: searchResults(route, work.signal), scrollTop: 0, work };
+    view.append(results.element);
+    view.scrollTop = results.scrollTop;
+  }
 }
 
 /** @param {Partial<import("./route.js").Route>} changes */
@@ -39,15 +65,12 @@ function submit(changes) {
     ...changes,
   });
   if (link !== (location.hash || "#")) history.pushState(null, "", link);
+  dropResults();
   show();
 }
 
-/** @param {string} reason */
-function signOut(reason) {
-  forgetKey();
-  refusal.textContent = reason;
-  show();
-}
+/** @type {(event: Event) => string} */
+const detailOf = (event) => (event instanceof CustomEvent ? event.detail : "");
 
 form.onsubmit = (event) => {
   event.preventDefault();
@@ -62,7 +85,19 @@ signIn.onsubmit = (event) => {
   signIn.reset();
   show();
 };
-forget.onclick = () => signOut("");
-keyEvents.addEventListener("refused", (event) => signOut(event instanceof CustomEvent ? event.detail : ""));
+forget.onclick = () => {
+  forgetKeys();
+  refusal.textContent = "";
+  show();
+};
+apiEvents.addEventListener("refused", (event) => {
+  dropKey();
+  refusal.textContent = detailOf(event);
+  show();
+});
+apiEvents.addEventListener("trouble", (event) => {
+  trouble.textContent = detailOf(event) && `${detailOf(event)} The page keeps trying.`;
+});
+for (const change of ["storage", "pageshow"]) addEventListener(change, () => keyInUse !== savedKey() && show());
 addEventListener("hashchange", show);
 show();

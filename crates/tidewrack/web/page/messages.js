@@ -1,17 +1,22 @@
 /** Reads a span's attributes as conversations and as plain text, whichever convention wrote them. */
 
 /**
- * @typedef {{label: string, text: string}} Part
+ * @typedef {{label: string, text: string, field?: string}} Part The field is given if it is not the conversation's.
  * @typedef {{role: string, parts: Part[]}} Message
  * @typedef {{field: string, messages: Message[]}} Conversation
  * @typedef {[string, unknown]} Attribute
  */
 
 const MAX_DEPTH = 24;
+const MAX_ESCAPE_LEVELS = 5;
 /** Messages written one attribute at a time, by OpenInference and OpenLLMetry. */
 const NUMBERED = /^(llm\.(?:in|out)put_messages|gen_ai\.(?:prompt|completion))\.(\d+)\.(?:message\.)?(.+)$/s;
 // biome-ignore lint/suspicious/noControlCharactersInRegex: a colour code starts with ESC.
 const COLOUR_CODE = /\x1b\[[0-9;:?]*[A-Za-z]/g;
+const ESCAPE = /\\(u[0-9a-fA-F]{4}|["\\/nrt])/g;
+/** The members that may hold the body of a message's part, or the input of a call. */
+const BODIES = ["text", "content", "thinking", "response", "result"];
+const INPUTS = ["arguments", "input", "args"];
 const STARTS_LIKE_JSON = /^\s*(\{\s*"|\[\s*["[{])/;
 
 /**
@@ -36,6 +41,23 @@ function parsed(value) {
   }
 }
 
+/** @type {(text: string) => string} */
+const unescaped = (text) => text.replace(ESCAPE, (one) => JSON.parse(`"${one}"`));
+
+/**
+ * The text, with no more of its escapes decoded than it takes to hold one of the phrases; or nothing if it never does.
+ * @param {string} text
+ * @param {RegExp} phrases
+ */
+export function readingWith(text, phrases) {
+  for (let level = 0, reading = text; level <= MAX_ESCAPE_LEVELS; level++, reading = unescaped(reading)) {
+    const shown = reading.replace(COLOUR_CODE, "");
+    if (shown.search(phrases) >= 0) return shown;
+    if (!reading.includes("\\")) break;
+  }
+  return undefined;
+}
+
 /**
  * A value as indented text, with nested JSON opened up and escapes decoded, also in JSON that was cut short.
  * @param {unknown} raw
@@ -46,11 +68,7 @@ export function readable(raw, depth = 0) {
   const value = parsed(raw);
   if (typeof value !== "object" || value === null) {
     const text = String(value);
-    const escapes = /\\(u[0-9a-fA-F]{4}|["\\/nrt])/g;
-    return (STARTS_LIKE_JSON.test(text) ? text.replace(escapes, (one) => JSON.parse(`"${one}"`)) : text).replace(
-      COLOUR_CODE,
-      "",
-    );
+    return (STARTS_LIKE_JSON.test(text) ? unescaped(text) : text).replace(COLOUR_CODE, "");
   }
   if (depth === MAX_DEPTH) return "… (nested deeper; see the raw view)";
   const lines = Object.entries(value).map(([key, item]) => {
@@ -62,21 +80,40 @@ export function readable(raw, depth = 0) {
   return lines.join("\n") || JSON.stringify(value);
 }
 
+/** @type {(value: unknown) => boolean} */
+const isPresent = (value) => value !== undefined && value !== null && value !== "";
+
+/**
+ * Every member that has no place of its own, under its name.
+ * @param {Record<string, unknown>} members
+ * @param {(string | undefined)[]} placed
+ * @returns {Part[]}
+ */
+const remaining = (members, ...placed) =>
+  Object.entries(members)
+    .filter(([name, value]) => !placed.includes(name) && isPresent(value))
+    .map(([label, value]) => ({ label, text: readable(value) }));
+
 /**
  * @param {unknown} part
- * @returns {Part}
+ * @returns {Part[]}
  */
-function partOf(part) {
-  if (!isObject(part)) return { label: "", text: readable(part) };
-  const { type, ...rest } = isObject(part.function) ? part.function : part;
-  const name = rest.name ?? rest.toolName;
-  const input = rest.arguments ?? rest.input ?? rest.args;
-  if (name && input !== undefined) return { label: `calls ${readable(name)}`, text: readable(input) };
-  const body = rest.text ?? rest.content ?? rest.thinking ?? rest.response ?? rest.result ?? rest;
-  return {
-    label: typeof type === "string" && type !== "text" ? type.replaceAll(/[_-]/g, " ") : "",
-    text: readable(body),
-  };
+function partsOf(part) {
+  if (!isObject(part)) return [{ label: "", text: readable(part) }];
+  if (isObject(part.function))
+    return [...partsOf(part.function), ...remaining(part, "function", part.type === "function" ? "type" : undefined)];
+  const [name, input, body] = [["name", "toolName"], INPUTS, BODIES].map((keys) =>
+    keys.find((key) => isPresent(part[key])),
+  );
+  if (name && input)
+    return [
+      { label: `calls ${readable(part[name])}`, text: readable(part[input]) },
+      ...remaining(part, name, input, "type"),
+    ];
+  if (!body) return remaining(part);
+  const type = typeof part.type === "string" ? part.type : undefined;
+  const label = type && type !== "text" ? type.replaceAll(/[_-]/g, " ") : "";
+  return [{ label, text: readable(part[body]) }, ...remaining(part, body, type && "type")];
 }
 
 /**
@@ -88,42 +125,58 @@ function messagesIn(raw) {
   const value = parsed(raw);
   const list = [isObject(value) ? (value.messages ?? value) : value].flat();
   if (!list.length || !list.every(isObject) || !list.every((item) => typeof item.role === "string")) return;
-  return list.map(({ role, ...rest }) => {
-    const parts = [rest.parts, rest.content, rest.tool_calls]
-      .flat()
-      .filter((part) => part !== undefined && part !== null && part !== "");
-    return { role: String(role), parts: (parts.length ? parts : [rest]).map(partOf) };
-  });
+  return list.map(({ role, parts, content, tool_calls, function_call, ...rest }) => ({
+    role: String(role),
+    parts: [
+      ...[parts, content, tool_calls, function_call].flat().filter(isPresent).flatMap(partsOf),
+      ...remaining(rest),
+    ],
+  }));
 }
 
+/** @type {(message: Message, phrases: RegExp) => boolean} */
+const holds = ({ role, parts }, phrases) =>
+  [role, ...parts.flatMap(({ label, text }) => [label, text])].some((text) => text.search(phrases) >= 0);
+
 /**
- * Splits attributes into conversations, inputs before outputs, and all the rest.
+ * Splits attributes into conversations, inputs before outputs, and the indexes of those to be shown by themselves.
  * @param {Attribute[]} attributes
+ * @param {RegExp | null} phrases
  */
-export function conversations(attributes) {
+export function conversations(attributes, phrases) {
   /** @type {Conversation[]} */
   const found = [];
   /** @type {Map<string, Map<number, Message>>} */
   const numbered = new Map();
-  /** @type {Attribute[]} */
+  /** @type {number[]} */
   const others = [];
-  for (const [field, value] of attributes) {
+  /** @type {(value: unknown, shown: Message[]) => boolean} */
+  const hidesMatch = (value, shown) =>
+    phrases !== null &&
+    !shown.some((message) => holds(message, phrases)) &&
+    readingWith(typeof value === "string" ? value : JSON.stringify(value), phrases) !== undefined;
+  for (const [index, [field, value]] of attributes.entries()) {
     const [, list, number, name] = field.match(NUMBERED) ?? [];
     if (list && name) {
       const messages = numbered.get(list) ?? new Map();
       const message = messages.get(Number(number)) ?? { role: "", parts: [] };
       numbered.set(list, messages.set(Number(number), message));
       const label = name.replace(/^content$|^contents\..*\.text$|tool_call\.function\./, "");
-      if (name === "role") message.role = readable(value);
-      else message.parts.push({ label, text: readable(value) });
+      const isRole = name === "role" && !message.role;
+      const piece = isRole
+        ? { role: readable(value), parts: [] }
+        : { role: "", parts: [{ label, text: readable(value), field }] };
+      message.role += piece.role;
+      message.parts.push(...piece.parts);
+      if (hidesMatch(value, [piece])) others.push(index);
       continue;
     }
     const isSystem = field === "gen_ai.system_instructions";
     const messages = messagesIn(isSystem ? { role: "system", parts: parsed(value) } : value);
     if (messages) found.push({ field, messages });
     // A request or reply has more in it than its messages.
-    if (!messages || /^\s*\{/.test(typeof value === "string" ? value : "") || isObject(value))
-      others.push([field, value]);
+    const hasMore = /^\s*\{/.test(typeof value === "string" ? value : "") || isObject(value);
+    if (!messages || hasMore || hidesMatch(value, messages)) others.push(index);
   }
   for (const [field, messages] of numbered) {
     found.push({ field, messages: [...messages].sort((a, b) => a[0] - b[0]).map(([, message]) => message) });

@@ -14,10 +14,24 @@ export function currentRoute() {
 }
 
 /**
- * A link to the current route with some changes.
+ * A link to a route with some changes.
  * @param {Partial<Route>} changes
  */
-export function linkTo(changes) {
-  const parts = Object.entries({ ...currentRoute(), ...changes }).filter(([, value]) => value);
+export function linkTo(changes, route = currentRoute()) {
+  const parts = Object.entries({ ...route, ...changes }).filter(([, value]) => value);
   return `#${new URLSearchParams(parts)}`;
+}
+
+/**
+ * The members of a search that decide which spans match.
+ * @param {Route} route
+ */
+export function filtersOf(route) {
+  const since = route.since ? BigInt(Math.round(Date.now() - Number(route.since) * 60e3)) * 1000000n : 0n;
+  return {
+    q: route.q,
+    start: since > 0n && since > BigInt(route.start) ? String(since) : route.start || undefined,
+    end: route.end || undefined,
+    status: route.status || undefined,
+  };
 }

@@ -1,10 +1,11 @@
 /** The hits of a search. They are shown first; the counts, which must read everything, follow. */
 
+import { advice } from "./advice.js";
 import { search } from "./api.js";
-import { attempt, button, clip, count, div, duration, instant, make, span } from "./dom.js";
+import { attempt, button, clip, count, div, duration, instant, make, paged, span } from "./dom.js";
 import { highlighted, highlighter } from "./highlight.js";
 import { histogram, intervalFor } from "./histogram.js";
-import { currentRoute, linkTo } from "./route.js";
+import { filtersOf, linkTo } from "./route.js";
 
 /** @import { Counts, Hit } from "./api.js" */
 /** @import { Route } from "./route.js" */
@@ -13,16 +14,16 @@ const PAGE = 30;
 const FACET_ROWS = 8;
 /** How much of a snippet stands before its match, so that the match is among the lines shown. */
 const LEAD = 110;
+/** A longer value might not fit in a query. */
+const LONGEST_FACET = 4000;
 
 /**
- * @param {HTMLElement} view
  * @param {Route} route
  * @param {AbortSignal} signal
  */
-export function showSearch(view, route, signal) {
+export function searchResults(route, signal) {
   const [summary, chart, hits, facets] = [div("summary", "Searching…"), div("chart"), div("hits"), div("facets")];
-  view.replaceChildren(div("results", summary, chart, hits, facets));
-  attempt(summary, signal, async () => {
+  const fill = async () => {
     const request = requestOf(route);
     const lastMatch = findLast(request, signal);
     const first = await search({ ...request, limit: PAGE }, signal);
@@ -31,17 +32,15 @@ export function showSearch(view, route, signal) {
     const phrases = highlighter(first.query);
     /** @param {import("./api.js").Results} page */
     const append = (page) => {
-      hits.append(...page.hits.map((hit) => hitCard(hit, phrases)));
+      hits.append(...page.hits.map((hit) => hitCard(hit, phrases, route)));
       if (!page.next_cursor) return;
       const next = async () => {
         more.replaceChildren("Loading…");
         append(await search({ ...request, limit: PAGE, cursor: page.next_cursor }, signal));
         more.remove();
       };
-      const more = div(
-        "more",
-        button("Show more", () => attempt(more, signal, next)),
-      );
+      const again = button("Show more", () => attempt(more, signal, next, again));
+      const more = div("more", again);
       hits.append(more);
     };
     append(first);
@@ -50,23 +49,17 @@ export function showSearch(view, route, signal) {
     attempt(chart, signal, async () => {
       const counted = await countAll(request, top, lastMatch, signal).finally(() => total.replaceChildren("Spans"));
       total.textContent = count(counted.total ?? 0, route.group ? "trace" : "span");
-      if (counted.histogram?.length) chart.append(histogram(counted.histogram, counted.interval));
-      facets.append(...Object.entries(counted.counts ?? {}).map(([dimension, counts]) => facet(dimension, counts)));
+      if (counted.histogram?.length) chart.append(histogram(counted.histogram, counted.interval, route));
+      facets.append(...Object.entries(counted.counts ?? {}).map(([by, counts]) => facet(by, counts, route)));
     });
-  });
+  };
+  attempt(summary, signal, fill, ...advice(route));
+  return div("results", summary, chart, hits, facets);
 }
 
 /** @param {Route} route */
 function requestOf(route) {
-  const since = route.since && new Date(Date.now() - Number(route.since) * 60e3).toISOString();
-  return {
-    q: route.q,
-    start: route.start || since || undefined,
-    end: route.end || undefined,
-    status: route.status || undefined,
-    group_by: route.group || undefined,
-    order: route.order || "newest",
-  };
+  return { ...filtersOf(route), group_by: route.group || undefined, order: route.order || "newest" };
 }
 
 /**
@@ -106,20 +99,23 @@ function describe(route, results, total) {
   const parts = [total];
   if (results.query) parts.push(span("", "matching ", make("code", {}, clip(results.query))));
   if (/^\d+ \d+$/.test(`${route.start} ${route.end}`)) {
-    const clear = { className: "chip", href: linkTo({ start: "", end: "" }), title: "Remove this limit" };
+    const clear = { className: "chip", href: linkTo({ start: "", end: "" }, route), title: "Remove this limit" };
     parts.push(make("a", clear, `${instant(route.start)} to ${instant(route.end)} ×`));
   }
   const id = route.q.trim();
-  if (/^[0-9a-f]{32}$/i.test(id)) parts.push(make("a", { href: linkTo({ q: "", trace: id }) }, "Open as a trace id"));
+  if (/^[0-9a-f]{32}$/i.test(id))
+    parts.push(make("a", { href: linkTo({ q: "", trace: id }, route) }, "Open as a trace id"));
   parts.push(...results.unknown_fields.map((field) => span("error", `No span has the field ${clip(field)}.`)));
+  if (!results.hits.length && route.q.trim()) parts.push(...advice(route));
   return [...parts, span("faint", `${results.stats.took_ms} ms`)];
 }
 
 /**
  * @param {Hit} hit
  * @param {RegExp | null} phrases
+ * @param {Route} route
  */
-function hitCard(hit, phrases) {
+function hitCard(hit, phrases, route) {
   const snippets = (hit.snippets ?? []).map(({ field, text }) => {
     const skip = Math.max(0, (phrases ? text.search(phrases) : 0) - LEAD);
     return div(
@@ -130,7 +126,7 @@ function hitCard(hit, phrases) {
   });
   const head = div(
     "head",
-    make("a", { href: linkTo({ trace: hit.trace_id, span: hit.span_id }) }, clip(hit.name) || "(no name)"),
+    make("a", { href: linkTo({ trace: hit.trace_id, span: hit.span_id }, route) }, clip(hit.name) || "(no name)"),
     hit.status === "error" && span("badge", "error"),
     span("faint", clip(hit.service, 60)),
     span("faint", duration(Number(BigInt(hit.end_time_unix_nano) - BigInt(hit.start_time_unix_nano)))),
@@ -142,16 +138,28 @@ function hitCard(hit, phrases) {
 /**
  * @param {string} dimension
  * @param {Counts} counts
+ * @param {Route} route
  */
-function facet(dimension, counts) {
-  const { q } = currentRoute();
-  const rows = counts.values.slice(0, FACET_ROWS).map(({ value, count }) => {
-    const cells = [span("value", clip(value) || "(none)"), span("faint", count.toLocaleString("en"))];
-    if (dimension === "status") return make("a", { href: linkTo({ status: value }) }, ...cells);
-    if (!/[\p{L}\p{N}]/u.test(value)) return make("a", {}, ...cells);
-    const clause = `@${dimension === "name" ? "name" : "service.name"}:"${value.replace(/["\\]/g, " ")}"`;
-    const narrowed = q.includes(clause) ? q : `${/\bOR\b/.test(q) ? `(${q})` : q} ${clause}`.trim();
-    return make("a", { href: linkTo({ q: narrowed }), title: clip(value) }, ...cells);
-  });
-  return div("facet", make("h2", {}, `Spans by ${dimension}`), ...rows);
+function facet(dimension, { values, other }, route) {
+  /** @type {(label: string, n: number, changes?: Partial<Route>) => Node} */
+  const row = (label, n, changes) =>
+    make(
+      "a",
+      changes ? { href: linkTo(changes, route), title: label } : {},
+      span("value", label),
+      span("faint", n.toLocaleString("en")),
+    );
+  /** @param {string} value */
+  const narrowedTo = (value) => {
+    if (dimension === "status") return { status: value };
+    if (!value || value.length > LONGEST_FACET || values.length === 1) return undefined;
+    const clause = `@${dimension === "name" ? "name" : "service.name"}:="${value.replace(/["\\]/g, "\\$&")}"`;
+    return { q: `${/\bOR\b/.test(route.q) ? `(${route.q})` : route.q} ${clause}`.trim() };
+  };
+  return div(
+    "facet",
+    make("h2", {}, `Spans by ${dimension}`),
+    paged(values, FACET_ROWS, ({ value, count }) => row(clip(value) || "(none)", count, narrowedTo(value))),
+    other > 0 && row("(rarer values)", other),
+  );
 }

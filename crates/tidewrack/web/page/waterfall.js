@@ -1,9 +1,9 @@
 /** A trace as a waterfall, beside the chosen span. Only the rows in sight exist as elements. */
 
 import { call, search, tracePath } from "./api.js";
-import { attempt, button, clip, count, div, duration, instant, make, span } from "./dom.js";
+import { attempt, button, clip, count, div, duration, instant, make, span, throttled } from "./dom.js";
 import { highlighter } from "./highlight.js";
-import { linkTo } from "./route.js";
+import { filtersOf, linkTo } from "./route.js";
 import { showSpan } from "./span.js";
 import { treeOrder } from "./tree.js";
 
@@ -17,6 +17,8 @@ const MAX_INDENT = 12;
 const PAGE = 10000;
 /** Browsers limit an element's height, to 17 million pixels at the least. */
 const MAX_SPANS = 500000;
+/** Milliseconds between changes of the address. Browsers ignore them past about ten a second. */
+const OPEN_EVERY = 200;
 
 /**
  * @param {HTMLElement} view
@@ -25,18 +27,19 @@ const MAX_SPANS = 500000;
  */
 export function showTrace(view, route, signal) {
   const [about, matches, detail] = [div("faint about", "Loading…"), div(""), div("detail")];
-  /** @type {RegExp | null} */
-  let phrases = null;
+  /** @type {import("./span.js").Sought | null} */
+  let sought = null;
   let reading = new AbortController();
   signal.addEventListener("abort", () => reading.abort());
-  /** @param {string} id */
-  const open = (id) => {
+  const open = throttled(OPEN_EVERY, signal, () => {
     reading.abort();
     reading = new AbortController();
-    history.replaceState(null, "", linkTo({ span: id }));
-    showSpan(detail, route.trace, id, phrases, reading.signal);
-  };
+    history.replaceState(null, "", linkTo({ span: waterfall.chosen }, route));
+    showSpan(detail, route.trace, waterfall.chosen, sought, reading.signal);
+  });
+  /** @type {Waterfall} */
   const waterfall = new Waterfall(route.span.toLowerCase(), open);
+  document.addEventListener("keydown", (event) => waterfall.press(event), { signal });
   const back = make("a", { href: linkTo({ trace: "", span: "" }) }, "← Results");
   const nextError = button("Next error", () => waterfall.next((row) => row.hit.status === "error"));
   nextError.hidden = true;
@@ -45,17 +48,17 @@ export function showTrace(view, route, signal) {
 
   attempt(matches, signal, async () => {
     try {
-      if (!route.q.trim()) return;
-      const found = await search(
-        { q: route.q, trace_id: route.trace, limit: PAGE, order: "oldest", snippets: false },
-        signal,
-      );
-      phrases = highlighter(found.query);
+      const filters = filtersOf(route);
+      if (!filters.q.trim() && !filters.status && !filters.start && !filters.end) return;
+      const request = { ...filters, trace_id: route.trace, limit: PAGE, order: "oldest", snippets: false };
+      const found = await search(request, signal);
+      const phrases = highlighter(found.query);
+      sought = phrases && { q: route.q, phrases };
       waterfall.mark(new Set(found.hits.map((hit) => hit.span_id)));
       const next = button("Next match", () => waterfall.next((row) => waterfall.marked.has(row.hit.span_id)));
       matches.append(next, ` ${count(found.hits.length, "matching span")}${found.next_cursor ? " or more" : ""}`);
     } finally {
-      if (waterfall.chosen && !signal.aborted) open(waterfall.chosen);
+      if (waterfall.chosen) open();
     }
   });
   attempt(about, signal, async () => {
@@ -108,13 +111,12 @@ class Waterfall {
 
   /**
    * @param {string} chosen a span's id, or "" for the first span
-   * @param {(id: string) => void} onChoose
+   * @param {() => void} onChoose
    */
   constructor(chosen, onChoose) {
     this.chosen = chosen;
     this.#onChoose = onChoose;
     this.element.onscroll = () => this.#draw();
-    this.element.onkeydown = (event) => this.#press(event);
     new ResizeObserver(() => this.#draw()).observe(this.element);
   }
 
@@ -143,7 +145,9 @@ class Waterfall {
   }
 
   /** @param {KeyboardEvent} event */
-  #press(event) {
+  press(event) {
+    const isForControl = event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement;
+    if (isForControl || event.altKey || event.ctrlKey || event.metaKey || event.shiftKey) return;
     const at = this.#listed.findIndex((row) => row.hit.span_id === this.chosen);
     const row = this.#listed[at];
     if (event.key === "ArrowUp") this.#choose(this.#listed[at - 1]);
@@ -160,7 +164,7 @@ class Waterfall {
     if (!row) return;
     this.chosen = row.hit.span_id;
     this.#reveal(row);
-    this.#onChoose(this.chosen);
+    this.#onChoose();
   }
 
   /** @param {Row | undefined} row */

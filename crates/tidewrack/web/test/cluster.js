@@ -2,7 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { setTimeout } from "node:timers/promises";
@@ -54,6 +54,14 @@ export async function startDemo() {
         if (reply.status !== 503 || tries === 30) throw new Error(text);
         await setTimeout(1000 * Number(reply.headers.get("retry-after")));
       }
+    },
+    /**
+     * @param {number[]} nodes
+     * @param {NodeJS.Signals} signal
+     */
+    signal(nodes, signal) {
+      const described = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
+      for (const node of nodes) process.kill(described.nodes[node].pid, signal);
     },
     async stop() {
       demo.kill();

@@ -1,0 +1,145 @@
+/** The list of hits: narrowing it, coming back to it, and what it says when something is wrong. */
+
+import assert from "node:assert/strict";
+import { demo, hex, pageTest, span, texts } from "./browser.js";
+
+/** @type {(page: import("playwright-core").Page, total: string) => Promise<void>} */
+const counted = (page, total) => page.locator(".summary strong").getByText(total, { exact: true }).waitFor();
+
+/** @type {(n: number, trace: number, name: (i: number) => string) => object[]} */
+const spans = (n, trace, name) => Array.from({ length: n }, (_, i) => span(trace, i + 1, 0, name(i)));
+
+pageTest("a count opens exactly the spans that it counted", async (page, open) => {
+  const services = ["checkout", "checkout-agent", "Checkout", 'say "a\\b" (x)', "---"];
+  for (const [i, service] of services.entries())
+    await demo.send(
+      spans(i + 2, i + 1, (n) => `plover${" 2".repeat(n % 2)}`),
+      service,
+    );
+  await open('#q=plover OR @service.name:="checkout"');
+  for (const [value, total] of [...services.map((service, i) => [service, i + 2]), ["plover", 11]]) {
+    await counted(page, "20 spans");
+    await page.locator(".facet .value").getByText(String(value), { exact: true }).click();
+    await counted(page, `${total} spans`);
+    await page.goBack();
+  }
+});
+
+pageTest("counts say how many more there are", async (page, open) => {
+  await demo.send(spans(1003, 10, (i) => `dunlin ${i}`));
+  await open("#q=dunlin");
+  const names = page.locator(".facet", { hasText: "Spans by name" });
+  await names.getByRole("button", { name: "Show more (992 left)" }).click();
+  const rows = await names.locator("a").allTextContents();
+  assert.deepEqual([rows.length, rows.at(-1)], [17, "(rarer values)3"]);
+});
+
+pageTest("a bar keeps the time limit that it was counted within", async (page, open) => {
+  // The hour begins in the middle of a bar of one minute, between the first two spans.
+  const now = Date.UTC(2024, 0, 1, 12, 0, 30);
+  await page.clock.setFixedTime(now);
+  const ago = [3610, 3590, 5].map((seconds) => `${now - seconds * 1000}000000`);
+  await demo.send(spans(3, 11, () => "godwit").map((one, i) => ({ ...one, startTimeUnixNano: ago[i] })));
+  await open("#q=godwit&since=60");
+  await counted(page, "2 spans");
+  await page.locator(".slot").first().click();
+  await page.locator(".chip").waitFor();
+  await counted(page, "1 span");
+  await page.locator(".chip").click();
+  await counted(page, "2 spans");
+});
+
+pageTest("the way back from a trace leads to the same place", async (page, open) => {
+  await demo.send(spans(100, 12, (i) => `curlew ${i}`));
+  await open("#q=curlew");
+  await counted(page, "100 spans");
+  await page.locator(".more button").click();
+  const hit = page.locator(".hit a").nth(50);
+  await hit.scrollIntoViewIfNeeded();
+  const place = await hit.boundingBox();
+  for (const back of [() => page.goBack(), () => page.getByText("← Results").click()]) {
+    await hit.click();
+    await page.locator("h1", { hasText: "curlew 49" }).waitFor();
+    await back();
+    await counted(page, "100 spans");
+    assert.equal(await page.locator(".hit").count(), 60);
+    assert.deepEqual(await hit.boundingBox(), place);
+  }
+  await demo.send([span(13, 1, 0, "curlew")]);
+  await page.getByRole("button", { name: "Search" }).click();
+  await counted(page, "101 spans");
+});
+
+pageTest("more hits can be asked for again after a failure", async (page, open) => {
+  await open("");
+  await page.locator(".facet").first().waitFor();
+  await page.route("**/v1/search", (route) => route.fulfill({ status: 500, body: "" }), { times: 1 });
+  await page.locator(".more button").click();
+  assert.match((await texts(page, ".more .error")).join(), /HTTP 500/);
+  await page.locator(".more button").click();
+  await page.locator(".hit").nth(59).waitFor();
+});
+
+pageTest("advice leads to a search that works, and to the syntax", async (page, open) => {
+  const [failed, fine] = spans(2, 14, () => "avocet");
+  await demo.send([{ ...failed, status: { code: 2 } }, { ...fine }], "aider");
+  await open("");
+  for (const [q, total] of Object.entries({
+    "avocet status:error": "1 span",
+    "service:aider": "2 spans",
+    "@status:error AND @service:aider": "1 span",
+  })) {
+    await page.goto(`${demo.url}#${new URLSearchParams({ q })}`);
+    await page.getByRole("link", { name: /^Search/ }).click();
+    await counted(page, total);
+  }
+  await page.goto(`${demo.url}#q=(`);
+  await page.getByRole("button", { name: "Query syntax" }).click();
+  for (const q of await texts(page, "#syntax:popover-open dt")) {
+    const headers = { authorization: `Bearer ${demo.key}` };
+    const reply = await fetch(`${demo.url}v1/search`, { method: "POST", headers, body: JSON.stringify({ q }) });
+    assert.equal(reply.status, 200, q);
+  }
+});
+
+pageTest("forgetting the key signs out every tab", async (page, open) => {
+  await open(`#trace=${hex(14, 32)}`);
+  const [shown, away] = [await page.context().newPage(), await page.context().newPage()];
+  for (const tab of [shown, away]) {
+    await tab.goto(demo.url);
+    await tab.getByLabel("API key").fill(demo.key);
+    await tab.keyboard.press("Enter");
+    await tab.locator(".hit").first().waitFor();
+  }
+  await away.goto("about:blank");
+  await page.getByRole("button", { name: "Forget key" }).click();
+  await away.goto(demo.url);
+  for (const tab of [shown, away]) {
+    await tab.getByLabel("API key").waitFor();
+    assert.equal(await tab.locator(".hit").count(), 0);
+    assert.ok(!(await tab.evaluate(() => JSON.stringify([sessionStorage, localStorage]))).includes(demo.key));
+  }
+});
+
+pageTest("the page says when its node is out of reach, and goes on by itself", async (page, open) => {
+  await page.route("**/v1/search", (route) => route.abort("connectionrefused"));
+  await open("");
+  await page.getByRole("status").getByText("can't be reached").waitFor();
+  await page.unroute("**/v1/search");
+  await page.locator(".facet").first().waitFor();
+  assert.equal(await page.locator("#trouble").textContent(), "");
+});
+
+pageTest("the page says when the cluster has no majority, and goes on by itself", async (page, open) => {
+  await open("");
+  await page.locator(".facet").first().waitFor();
+  demo.signal([1, 2], "SIGSTOP");
+  try {
+    await page.getByRole("button", { name: "Search" }).click();
+    await page.getByRole("status").getByText("The cluster is unavailable").waitFor();
+  } finally {
+    demo.signal([1, 2], "SIGCONT");
+  }
+  await page.locator(".facet").first().waitFor();
+  assert.equal(await page.locator("#trouble").textContent(), "");
+});

@@ -1,0 +1,138 @@
+/** A trace and its spans: what is marked, what is shown, and where it opens. */
+
+import assert from "node:assert/strict";
+import { demo, hex, pageTest, span, texts } from "./browser.js";
+
+/**
+ * The text around each mark that is in sight.
+ * @param {import("playwright-core").Page} page
+ */
+async function marksInSight(page) {
+  await page.locator(".detail mark").first().waitFor();
+  return page.locator(".detail mark").evaluateAll((marks) =>
+    marks
+      .filter((mark) => {
+        const { x, y } = mark.getClientRects()[0] ?? new DOMRect();
+        return document.elementFromPoint(x + 2, y + 2) === mark;
+      })
+      .map((mark) => mark.parentElement?.textContent),
+  );
+}
+
+pageTest("marked spans obey the status and time filters", async (page, open) => {
+  const status = (/** @type {number} */ id) => ({ code: id % 2 ? 2 : 1 });
+  await demo.send([1, 2, 3, 4, 5].map((id) => ({ ...span(1, id, 0, `heron ${id}`), status: status(id) })));
+  await open("");
+  const [second, fifth] = ["1700000000002000000", "1700000000005000000"];
+  for (const [filters, marked] of Object.entries({
+    "q=heron&status=error": [1, 3, 5],
+    "status=ok": [2, 4],
+    [`q=heron&start=${second}&end=${fifth}`]: [2, 3, 4],
+    "q=heron&since=60": [],
+  })) {
+    await page.goto(`${demo.url}#trace=${hex(1, 32)}&${filters}`);
+    await page.getByText(`${marked.length} matching spans`).waitFor();
+    await page.locator(".row").first().waitFor();
+    assert.deepEqual(
+      await page.locator(".matched .name").allTextContents(),
+      marked.map((id) => `heron ${id}`),
+    );
+  }
+});
+
+pageTest("a conversation shows every member of its messages", async (page, open) => {
+  const messages = [
+    { role: "assistant", name: "planner", content: "sure", reasoning_content: "pondering", finish_reason: "length" },
+    { role: "assistant", content: "legacy", function_call: { name: "lookup", arguments: '{"city":"Oslo"}' } },
+    { role: "assistant", tool_calls: [{ id: "call_7", type: "function", function: { name: "ls", arguments: "dir" } }] },
+    { role: "tool", tool_call_id: "call_8", content: "listing" },
+    { role: "user", content: [{ type: "tool_result", tool_use_id: "toolu_9", is_error: true, content: "denied" }] },
+    { role: "assistant", parts: [{ type: "tool_call", id: "call_10", name: "rm", arguments: "all" }] },
+  ];
+  await demo.send([span(2, 1, 0, "chat", { "gen_ai.output.messages": JSON.stringify(messages) })]);
+  await open(`#trace=${hex(2, 32)}`);
+  assert.deepEqual(await texts(page, ".message .list"), [
+    "sure" + "nameplanner" + "reasoning_contentpondering" + "finish_reasonlength",
+    "legacy" + "calls lookupcity: Oslo",
+    "calls lsdir" + "idcall_7",
+    "listing" + "tool_call_idcall_8",
+    "tool resultdenied" + "tool_use_idtoolu_9" + "is_errortrue",
+    "calls rmall" + "idcall_10",
+  ]);
+});
+
+pageTest("a match is shown even where the readable view has no place for it", async (page, open) => {
+  const values = {
+    messages: '[{"role":"user","content":"overwritten","content":"hello"},{"role":"critic","content":"no"}]',
+    repr: "ToolMessage(content='failed\\nAssertionError')",
+    "guid:request-id": "İptal",
+  };
+  await demo.send([span(3, 1, 0, `${"long ".repeat(900)}tail`, values)]);
+  await open("");
+  for (const [q, mark] of Object.entries({
+    overwritten: "overwritten",
+    '"role user content"': "role: user content",
+    critic: "critic",
+    tail: "tail",
+    assertionerror: "AssertionError",
+    '@"guid:request-id":iptal NOT @name:="a\\" ( ["': "İptal",
+  })) {
+    await page.goto(`${demo.url}#${new URLSearchParams({ q, trace: hex(3, 32), span: hex(1, 16) })}`);
+    await page.locator(".detail mark", { hasText: mark }).waitFor();
+  }
+});
+
+pageTest("a span opens at its match in the field that was searched", async (page, open) => {
+  const chat = (/** @type {string} */ side, /** @type {number} */ at) =>
+    JSON.stringify(
+      Array.from({ length: 300 }, (_, i) => ({
+        role: "user",
+        content: `${side} ${i + 1} ${i + 1 === at ? "egret" : ""}`,
+      })),
+    );
+  const many = Object.fromEntries(Array.from({ length: 500 }, (_, i) => [`k${i}`, i === 444 ? "late egret" : "x"]));
+  const events = Array.from({ length: 120 }, (_, i) => ({ name: i === 99 ? "event egret" : "chunk" }));
+  const values = { "gen_ai.input.messages": chat("input", 2), "gen_ai.output.messages": chat("output", 251), ...many };
+  await demo.send([{ ...span(4, 1, 0, "chat", values), events }]);
+  await open("");
+  for (const [q, around] of Object.entries({
+    "@output:egret": "output 251 egret",
+    "@input:egret": "input 2 egret",
+    "@k444:egret": "late egret",
+    "@event.name:egret": "event egret",
+  })) {
+    await page.goto(`${demo.url}#q=${q}`);
+    await page.locator(".hit a").click();
+    assert.deepEqual(await marksInSight(page), [around]);
+  }
+  await page.getByRole("button", { name: "Show earlier (70 left)" }).click();
+  await page.getByRole("button", { name: "Show earlier (20 left)" }).click();
+  assert.equal(await page.locator(".event").count(), 120);
+});
+
+pageTest("arrow keys work at once, and the address follows a key that is held", async (page, open) => {
+  await demo.send(Array.from({ length: 400 }, (_, i) => span(5, i + 1, 0, `step ${i + 1}`)));
+  await open(`#trace=${hex(5, 32)}`);
+  await page.locator("h1", { hasText: "step 1" }).waitFor();
+  await page.keyboard.press("ArrowDown");
+  await page.locator("h1", { hasText: "step 2" }).waitFor();
+  await page.locator(".waterfall").evaluate((element) => {
+    for (let i = 0; i < 300; i++)
+      element.dispatchEvent(new KeyboardEvent("keydown", { key: "ArrowDown", bubbles: true }));
+  });
+  await page.locator("h1", { hasText: "step 302" }).waitFor();
+  assert.ok((await page.evaluate(() => location.hash)).endsWith(`span=${hex(302, 16)}`));
+});
+
+pageTest("the raw view stays on, and shows numbers as they were sent", async (page, open) => {
+  const values = [{ intValue: "9007199254740993" }, { stringValue: "7" }, { doubleValue: 2 }, { boolValue: false }];
+  const list = { kvlistValue: { values: [{ key: "n", value: { intValue: 1 } }] } };
+  const attributes = [{ key: "mixed", value: { arrayValue: { values: [...values, list] } } }];
+  await demo.send([span(6, 1, 0, "first"), { ...span(6, 2, 0, "second"), attributes }]);
+  await open(`#trace=${hex(6, 32)}`);
+  await page.getByRole("button", { name: "Raw view" }).click();
+  await page.locator(".row", { hasText: "second" }).click();
+  await page.locator("h1", { hasText: "second" }).waitFor();
+  await page.getByRole("button", { name: "Readable view" }).waitFor();
+  assert.equal((await texts(page, ".attribute .text"))[0], '[9007199254740993,"7",2.0,false,{"n":1}]');
+});
