@@ -53,6 +53,13 @@ fn import_saves_the_neighbours_of_an_unreadable_span_and_names_what_it_ignored()
     let complaints = fails(cluster.run(&["import", "odd.json"]));
     assert!(complaints.contains("1 rejected because kind") && complaints.contains("\"tags\""), "{complaints}");
     assert_eq!(total(&cluster, "good"), 1);
+
+    let mut newer = request(2, "good", "");
+    newer["future"] = 1.into();
+    cluster.write("newer.jsonl", format!("{newer}\n").repeat(3));
+    let warned = cluster.run(&["import", "newer.jsonl"]);
+    let warning = String::from_utf8(warned.stderr).unwrap();
+    assert!(warned.status.success() && warning.matches("\"future\"").count() == 1, "{warning}");
 }
 
 #[test]

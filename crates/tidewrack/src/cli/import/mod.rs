@@ -19,6 +19,7 @@ use file::{Document, Documents};
 use indicatif::{ProgressBar, ProgressStyle};
 use parse::Parsed;
 pub use sender::Sender;
+use tidewrack_spans::otlp::Losses;
 use tokio::{
     sync::mpsc,
     task::{JoinHandle, spawn_blocking},
@@ -60,9 +61,11 @@ pub async fn run(args: Args) -> Result<()> {
             let (groups, mut parsed) = mpsc::channel(GROUPS_AHEAD);
             let (source, counter, before) = (path.clone(), progress.clone(), (bytes, problems));
             let reader = spawn_blocking(move || read(&source, &counter, &groups));
+            let mut ignored = Losses::default();
             while let Some(group) = parsed.recv().await {
                 let group = group.await?;
                 bytes += group.bytes;
+                ignored.add(group.ignored);
                 for (place, problem) in group.problems {
                     problems += 1;
                     if problems <= PROBLEMS_SHOWN {
@@ -75,6 +78,9 @@ pub async fn run(args: Args) -> Result<()> {
                 progress.set_message(count(sender.saved(), "span"));
             }
             reader.await?.with_context(|| format!("can't read {}", path.display()))?;
+            if !ignored.is_empty() {
+                progress.suspend(|| note(&format!("{}: {ignored}", path.display())));
+            }
             if (bytes, problems) == before {
                 progress.suspend(|| note(&format!("{} is empty.", path.display())));
             }

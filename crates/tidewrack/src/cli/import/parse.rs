@@ -4,7 +4,7 @@ use std::io::Read;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use tidewrack_spans::otlp::{self, Invalid, Signal, Span};
+use tidewrack_spans::otlp::{self, Invalid, Losses, Signal, Span};
 
 use super::file::{self, Document, Place};
 
@@ -16,6 +16,8 @@ const MAX_RECORD_BYTES: u64 = 1 << 30;
 pub struct Parsed {
     pub spans: Vec<Span>,
     pub problems: Vec<(Place, String)>,
+    /// The unknown members of those whose spans were all read. OTLP allows them, so they are only a warning.
+    pub ignored: Losses,
     /// Their size without compression.
     pub bytes: u64,
 }
@@ -28,10 +30,12 @@ impl Parsed {
         };
         match outcome {
             Ok(otlp::Request { spans, losses }) => {
-                if spans.is_empty() && losses.rejected == 0 && !losses.is_empty() {
-                    self.problems.push((place, format!("this JSON is not OTLP traces or logs; {losses}")));
-                } else if !losses.is_empty() {
+                if losses.rejected > 0 {
                     self.problems.push((place, losses.to_string()));
+                } else if spans.is_empty() && !losses.is_empty() {
+                    self.problems.push((place, format!("this JSON is not OTLP traces or logs; {losses}")));
+                } else {
+                    self.ignored.add(losses);
                 }
                 self.spans.extend(spans);
             }
