@@ -1,5 +1,7 @@
 //! Keeps an operation inside its memory and its time slices.
 
+use std::cmp::Ordering;
+
 use crate::{Io, Result, pause};
 
 /// Memory claimed from an [`Io`], and given back on drop.
@@ -68,13 +70,20 @@ impl Pace {
 
 /// An unstable sort in steps: it partitions until the parts are small enough to sort within a slice.
 pub(crate) async fn sort<T: Ord + Send>(items: &mut [T]) {
+    sort_by(items, T::cmp).await;
+}
+
+pub(crate) async fn sort_by<T: Send>(items: &mut [T], compare: impl Fn(&T, &T) -> Ordering + Copy) {
     const STEP: usize = 1 << 16;
+    if items.len() <= STEP {
+        return items.sort_unstable_by(compare);
+    }
     let mut parts = vec![items];
     while let Some(part) = parts.pop() {
         if part.len() <= STEP {
-            part.sort_unstable();
-        } else if !part.is_sorted() {
-            let (low, _, high) = part.select_nth_unstable(part.len() / 2);
+            part.sort_unstable_by(compare);
+        } else if !part.is_sorted_by(|a, b| compare(a, b).is_le()) {
+            let (low, _, high) = part.select_nth_unstable_by(part.len() / 2, compare);
             parts.extend([high, low]);
         }
         if !parts.is_empty() {

@@ -10,6 +10,7 @@
 //! | 0-7 | the tokenizer's [`Mode`] |
 //! | 8 | a lifted string closes before the piece |
 //! | 9-10 | 0, or the [`Style`] of a lifted string that opens after the piece |
+//! | 11-12 | its [`Role`] |
 
 use tidewrack_spans::text::{Mode, Reading, Tokenizer};
 use wide::u8x16;
@@ -35,7 +36,34 @@ pub(crate) enum Style {
     Html = 3,
 }
 
+/// What a piece is for. One that could not be cut to a bounded length is stored and searched apart, as three kinds of
+/// others: its stand-ins, then its place, and at the end of the value its bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// Both searched and stored.
+    Text = 0,
+    /// Decoded text that is only searched.
+    StandIn = 1,
+    /// Says in decimal how many of the value's pieces of bytes go here.
+    Place = 2,
+    /// Only stored.
+    Bytes = 3,
+}
+
 impl Form {
+    pub fn of_role(role: Role) -> Form {
+        Form((role as u16) << 11)
+    }
+
+    pub fn role(self) -> Role {
+        [Role::Text, Role::StandIn, Role::Place, Role::Bytes][usize::from(self.0 >> 11 & 3)]
+    }
+
+    /// Whether it may have tokens.
+    pub fn is_searched(self) -> bool {
+        matches!(self.role(), Role::Text | Role::StandIn)
+    }
+
     pub fn new(mode: Mode, closes: bool, opens: Option<Style>) -> Form {
         Form(mode.0 | if closes { CLOSES } else { 0 } | opens.map_or(0, |style| (style as u16) << 9))
     }
@@ -46,6 +74,9 @@ impl Form {
 
     /// The same piece in the given reading of its value.
     pub fn read_as(self, reading: Reading) -> Form {
+        if self.role() != Role::Text {
+            return self;
+        }
         Form::new(self.mode().read_as(reading), self.closes(), self.opens())
     }
 
@@ -60,7 +91,9 @@ impl Form {
     /// Appends a piece as a person reads it.
     pub fn decode(self, text: &[u8], tokenizer: &mut Tokenizer, out: &mut String) -> Result<()> {
         out.extend(self.closes().then_some('"'));
-        tokenizer.decode(utf8(text)?, self.mode(), out);
+        if self.is_searched() {
+            tokenizer.decode(utf8(text)?, self.mode(), out);
+        }
         out.extend(self.opens().map(|_| '"'));
         Ok(())
     }

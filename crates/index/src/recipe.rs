@@ -216,6 +216,9 @@ impl Skeleton {
 
     /// Appends the skeleton, and starts afresh.
     pub fn finish(&mut self, message: &[u8], out: &mut Vec<u8>) {
+        let len = self.literals.iter().map(Range::len).sum::<usize>() + message.len() - self.end + self.gaps.len() + 10;
+        // Doubling is for small things.
+        out.reserve_exact(if len > out.len() / 4 { len } else { 0 });
         put_len(out, std::mem::take(&mut self.values));
         out.append(&mut self.gaps);
         self.literals.drain(..).for_each(|literal| out.extend_from_slice(&message[literal]));

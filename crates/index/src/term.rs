@@ -27,6 +27,8 @@ pub(crate) const MAX_POSITIONS: u32 = u32::MAX - (1 << 20);
 
 /// The longest term.
 pub(crate) const MAX_TERM: usize = 32;
+/// The most bytes that a stored term shares with the one before it.
+pub(crate) const MAX_SHARED: usize = 7;
 const KEPT_PREFIX: usize = MAX_TERM - 17;
 /// Never part of UTF-8, so a shortened term equals no whole token.
 const SHORTENED: u8 = 0xff;
@@ -61,7 +63,7 @@ impl Term {
     /// The first `shared` bytes of this term, followed by `suffix`.
     #[inline]
     pub fn with_suffix(&self, shared: usize, suffix: &[u8]) -> Term {
-        let shared = shared.min(7);
+        let shared = shared.min(MAX_SHARED);
         let len = (shared + suffix.len()).min(MAX_TERM);
         let mut term = Term { bytes: [0; MAX_TERM], len: len as u8 };
         term.bytes[..8].copy_from_slice(&(self.prefix() & !(u64::MAX >> (8 * shared))).to_be_bytes());

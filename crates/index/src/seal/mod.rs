@@ -1,14 +1,18 @@
 //! Turns a tail into segments.
 //!
 //! Pieces are laid out afresh, a trace at a time. That keeps a trace's text in few blocks, compresses it better, and
-//! makes its runs long. Nothing is tokenized again: the postings are a counting sort of the tail's term numbers.
+//! makes its runs long. The postings are a counting sort of the tail's term numbers, and only pieces with terms that
+//! have no number are tokenized again.
 
+mod spill;
 mod text;
 
 use std::ops::Range;
 
 use foldhash::HashMap;
+use tidewrack_spans::text::Tokenizer;
 
+use self::spill::Spill;
 use crate::budget::{self, Pace};
 use crate::directory::{Directory, Keys};
 use crate::keep::{Keeper, Renumbering};
@@ -33,7 +37,9 @@ pub fn seal_memory(tail: &Tail) -> usize {
     let positions = stream.terms.len() + (CONTEXT + 1) * stream.pieces.len();
     let tokens = keys_at_most(tail, tail.spans());
     // The lists of positions are gone before the filter's runs are collected, but not before its terms are.
-    keys_memory(tokens).max(4 * positions + 8 * stream.dictionary.len() + Keys::least_memory(0))
+    let spilled = stream.dictionary.spilled();
+    let lists = 4 * positions.saturating_sub(spilled.terms) + spill::memory(spilled, positions);
+    keys_memory(tokens).max(lists + 8 * stream.dictionary.len() + Keys::least_memory(0))
         + Tables::memory(2 * tail.text_bytes() as u64)
         + HolderWriter::MEMORY
         + 3 * tail.largest_text()
@@ -93,21 +99,24 @@ fn count(terms: &[u32], counts: &mut [u32], distinct: &mut Vec<u32>) {
     distinct.extend_from_slice(terms);
     let list = &mut distinct[..];
     for &term in terms {
-        list[len] = term;
-        len += usize::from(counts[term as usize] == 0);
-        counts[term as usize] += 1;
+        if let Some(count) = counts.get_mut(term as usize) {
+            list[len] = term;
+            len += usize::from(*count == 0);
+            *count += 1;
+        }
     }
     distinct.truncate(len);
 }
 
 /// Puts consecutive positions, from `first` on, at their terms' `next` places in `lists`. Returns the position after.
+/// Those of spilled terms go to the last place, which is spare.
 fn scatter(terms: &[u32], mut first: u32, next: &mut [u32], lists: &mut [u32]) -> u32 {
     // The places of many are found and fetched before any is written, since a store that misses holds up all others.
     let mut places = [0; 128];
     for terms in terms.chunks(places.len()) {
         for (place, &term) in places.iter_mut().zip(terms) {
-            *place = next[term as usize];
-            next[term as usize] += 1;
+            *place =
+                next.get_mut(term as usize).map_or(lists.len() as u32 - 1, |next| std::mem::replace(next, *next + 1));
             prefetch(lists, *place as usize);
         }
         for &place in &places[..terms.len()] {
@@ -270,23 +279,67 @@ impl<'a> Sealer<'a> {
         if self.digests.is_empty() {
             self.digests = digests(self.tail).await;
         }
-        let (mut digests, mut pace) = (Vec::new(), Pace::default());
+        let (mut digests, mut pace, mut tokenizer) = (Vec::new(), Pace::default(), Tokenizer::new());
         for &(number, has_lead) in &self.placed {
             let (led, own) = self.terms_of(number, has_lead);
             if has_lead {
                 keys.add_run(&digests);
                 digests.clear();
             }
-            for terms in std::iter::once(led).chain(own) {
-                digests.extend(terms.iter().map(|&term| self.digests[term as usize]));
+            let mut add = |digests: &mut Vec<u32>| {
                 if digests.len() >= STEP / 4 {
-                    keys.add_run(&digests);
+                    keys.add_run(digests);
                     digests.drain(..digests.len() - CONTEXT);
                 }
+            };
+            if self.has_spilled((number, has_lead)) {
+                let piece = &self.tail.stream.pieces[number as usize];
+                digests.extend(led.iter().map(|&term| Keys::digest(self.tail.stream.dictionary.term(term))));
+                self.tail.tokens_of(piece, &mut tokenizer, |_, token| {
+                    digests.push(Keys::digest(token));
+                    add(&mut digests);
+                });
+                pace.spent(100 + 50 * piece.len as usize).await;
+                continue;
+            }
+            for terms in std::iter::once(led).chain(own) {
+                digests.extend(terms.iter().map(|&term| self.digests[term as usize]));
+                add(&mut digests);
                 pace.spent(10 + 10 * terms.len()).await;
             }
         }
         keys.add_run(&digests);
+    }
+
+    fn has_spilled(&self, (number, has_lead): Placed) -> bool {
+        let (led, own) = self.terms_of(number, has_lead);
+        self.tail.stream.dictionary.spilled().terms > 0
+            && std::iter::once(led).chain(own).flatten().any(|&term| term as usize >= self.counts.len())
+    }
+
+    /// The segment's terms that have no number, with their positions.
+    async fn spill(&self) -> Spill {
+        let (stream, mut spill) = (&self.tail.stream, Spill::default());
+        let (mut tokenizer, mut pace) = (Tokenizer::new(), Pace::default());
+        let is_spilled = |term: u32| term as usize >= self.counts.len();
+        for &(number, has_lead) in self.placed.iter().take_while(|_| stream.dictionary.spilled().terms > 0) {
+            let (piece, start) = (&stream.pieces[number as usize], self.starts[number as usize]);
+            if self.has_spilled((number, has_lead)) {
+                let led = piece.lead_terms(has_lead);
+                for (&term, position) in
+                    led.iter().zip(start - led.len() as u32..).filter(|(term, _)| is_spilled(**term))
+                {
+                    spill.push(Term::stored(stream.dictionary.term(term).bytes), position);
+                }
+                self.tail.tokens_of(piece, &mut tokenizer, |position, token| {
+                    if stream.terms.get(position).is_some_and(is_spilled) {
+                        spill.push(Term::of_token(token.bytes), start + (position - piece.start));
+                    }
+                });
+            }
+            pace.spent(50 + 100 * piece.len as usize).await;
+        }
+        spill
     }
 
     async fn write_terms(&mut self, positions: u32, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
@@ -299,7 +352,7 @@ impl<'a> Sealer<'a> {
         for &(_, term) in &sorted {
             total += std::mem::replace(&mut self.counts[term as usize], total);
         }
-        let mut lists = vec![0; total as usize];
+        let mut lists = vec![0; total as usize + 1];
         for &(number, has_lead) in &self.placed {
             let (led, own) = self.terms_of(number, has_lead);
             let mut position = self.starts[number as usize] - led.len() as u32;
@@ -309,6 +362,8 @@ impl<'a> Sealer<'a> {
             }
         }
 
+        let mut spill = self.spill().await;
+        let mut spilled = spill.sorted()?;
         let (mut terms, mut start) = (TermWriter::new(positions), 0);
         for (at, &(_, term)) in sorted.iter().enumerate() {
             if let Some(ahead) = sorted.get(at + 8..=at + 16) {
@@ -317,11 +372,15 @@ impl<'a> Sealer<'a> {
             }
             let end = self.counts[term as usize] as usize;
             let term = Term::stored(stream.dictionary.term(term).bytes);
+            if !spilled.is_empty() {
+                spilled.write_until(Some(&term), &mut terms, writer).await?;
+            }
             for positions in lists[std::mem::replace(&mut start, end)..end].chunks(16 * STEP) {
                 terms.push(writer, &term, positions);
                 writer.spent(60 + positions.len()).await?;
             }
         }
+        spilled.write_until(None, &mut terms, writer).await?;
         terms.finish(&mut writer.tables);
         Ok(())
     }
@@ -336,7 +395,7 @@ impl<'a> Sealer<'a> {
         }
         budget::sort(&mut sorted).await;
         for alike in sorted.chunk_by_mut(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1) {
-            alike.sort_unstable_by_key(|&(_, term)| dictionary.term(term).bytes);
+            budget::sort_by(alike, |a, b| dictionary.term(a.1).bytes.cmp(dictionary.term(b.1).bytes)).await;
             pace.spent(100 * alike.len()).await;
         }
         sorted

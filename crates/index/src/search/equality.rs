@@ -5,13 +5,14 @@ use std::ops::Range;
 use foldhash::HashMap;
 use tidewrack_spans::otlp::STATUS_MESSAGE;
 use tidewrack_spans::query::Equality;
-use tidewrack_spans::text::{Mode, Tokenizer};
+use tidewrack_spans::text::{Mode, Tokenizer, strings};
 
 use super::selection::Selection;
 use super::{PieceText, Reader};
 use crate::Result;
 use crate::budget::Pace;
-use crate::form::Joiner;
+use crate::codec::utf8;
+use crate::form::{Joiner, Role};
 use crate::recipe::{Run, values_of};
 use crate::term::coalesce;
 
@@ -41,10 +42,12 @@ impl TextPlan {
     /// The values in a part of a recipe that may equal the text.
     pub fn values_among<'a>(&self, runs: &'a [Run]) -> impl Iterator<Item = &'a [Run]> {
         values_of(runs).filter(|value| {
+            let may_be_pack = value.len() == 2 && value[0].len == 0;
             // Each run adds a byte at least, unless it is all of an empty value.
             self.allows(&value[0])
-                && value.len() <= self.text.len().max(1)
-                && value.iter().map(|run| u64::from(run.len)).sum::<u64>() == self.tokens
+                && (may_be_pack
+                    || value.len() <= self.text.len().max(1)
+                        && value.iter().map(|run| u64::from(run.len)).sum::<u64>() == self.tokens)
         })
     }
 
@@ -55,7 +58,13 @@ impl TextPlan {
     fn is_made_of<'a>(&self, pieces: impl Iterator<Item = &'a PieceText<'a>>) -> Result<bool> {
         let (mut joiner, mut joined) = (Joiner::default(), Vec::new());
         for piece in pieces {
-            if piece.form.mode() == Mode::NUMBERS || joined.len() + piece.text.len() > self.text.len() {
+            if piece.form.mode() == Mode::STRINGS {
+                return Ok(strings(utf8(&piece.text)?).any(|(value, _)| value == self.text));
+            }
+            if piece.form.mode() == Mode::NUMBERS
+                || piece.form.role() != Role::Text
+                || joined.len() + piece.text.len() > self.text.len()
+            {
                 return Ok(false);
             }
             joiner.push(piece.form, &piece.text, &mut joined)?;
@@ -99,7 +108,7 @@ impl Suspects {
             for &(extents, &number) in group {
                 equal[number] =
                     plan.is_made_of(extents.iter().flat_map(|extent| pieces.overlapping(extent.clone())))?;
-                pace.spent(100 + plan.text.len()).await;
+                pace.spent(2000 + plan.text.len()).await;
             }
         }
         Ok(equal)

@@ -8,8 +8,8 @@ use tidewrack_spans::otlp::{Origin, Span};
 
 use super::{Pieces, Reader};
 use crate::budget::{Claim, Pace};
-use crate::codec::{MAX_RAW_BYTES, corrupt};
-use crate::form::Joiner;
+use crate::codec::{MAX_RAW_BYTES, corrupt, utf8};
+use crate::form::{Joiner, Role};
 use crate::recipe::{Owner, Run, SKELETON, SkeletonReader, values_of};
 use crate::term::coalesce;
 use crate::{Place, Result};
@@ -111,7 +111,7 @@ impl<R: Reader> Assembler<'_, R> {
         let mut len = skeleton.literal_len();
         for piece in stored.iter().flat_map(|run| pieces.overlapping(run.extent())) {
             // Escaping lifted strings again makes them longer, by how much we learn only then.
-            len += piece.text.len() + piece.text.len() / 8 + 2;
+            len += if piece.form.role() == Role::StandIn { 0 } else { piece.text.len() + piece.text.len() / 8 + 2 };
             if len > MAX_RAW_BYTES {
                 return Err(corrupt("a span is too long"));
             }
@@ -128,12 +128,21 @@ impl<R: Reader> Assembler<'_, R> {
             };
             self.copy_literal(&mut skeleton, gap, &mut message).await?;
             let mut joiner = Joiner::default();
-            for piece in value.iter().flat_map(|run| pieces.overlapping(run.extent())) {
-                self.make_room(&mut message, piece.text.len() + piece.text.len() / 8 + 2)?;
-                let capacity = message.capacity();
-                joiner.push(piece.form, &piece.text, &mut message)?;
-                self.claim.grow(message.capacity() - capacity)?;
-                self.pace.spent(50 + piece.text.len()).await;
+            let all = || value.iter().flat_map(|run| pieces.overlapping(run.extent()));
+            let mut bytes = all().filter(|piece| piece.form.role() == Role::Bytes);
+            for piece in all() {
+                let (own, count) = match piece.form.role() {
+                    Role::Text => (Some(piece), 0),
+                    Role::Place => (None, utf8(&piece.text)?.parse().map_err(|_| corrupt("a place has no count"))?),
+                    Role::StandIn | Role::Bytes => (None, 0),
+                };
+                for piece in own.into_iter().chain(bytes.by_ref().take(count)) {
+                    self.make_room(&mut message, piece.text.len() + piece.text.len() / 8 + 2)?;
+                    let capacity = message.capacity();
+                    joiner.push(piece.form, &piece.text, &mut message)?;
+                    self.claim.grow(message.capacity() - capacity)?;
+                    self.pace.spent(50 + piece.text.len()).await;
+                }
             }
         }
         let rest = skeleton.literal_len();

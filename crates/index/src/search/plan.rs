@@ -119,7 +119,7 @@ impl PhrasePlan {
 
     /// Whether its probes vouch for all its tokens.
     pub fn is_probed_whole(&self) -> bool {
-        self.terms.len() <= SHORT_PHRASE
+        self.terms.len() <= SHORT_PHRASE && self.probes.iter().all(|probe| probe.list.is_exact)
     }
 
     /// About how many positions are read to find it in the whole stream.

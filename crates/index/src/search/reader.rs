@@ -23,6 +23,8 @@ pub(crate) struct List {
     pub count: u32,
     /// Where to find them; only the source knows what the numbers mean.
     pub at: (u32, u32),
+    /// False if other terms may stand at some of them.
+    pub is_exact: bool,
 }
 
 /// The blocks of postings that a search has read.

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidewrack_spans::query::{Phrase, Query};
-use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, snippet};
+use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, snippet, strings};
 
 use super::Reader;
 use super::selection::Selections;
 use crate::budget::{Claim, Pace};
-use crate::codec::corrupt;
+use crate::codec::{corrupt, utf8};
 use crate::model::Witness;
 use crate::recipe::{Owner, Path, Run};
 use crate::term::{CONTEXT, coalesce};
@@ -78,7 +78,17 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
         let shown = excerpt.parts.iter().flat_map(|part| pieces.overlapping(part.clone()));
         scratch.cover(4 * shown.map(|piece| piece.text.len() + 8).sum::<usize>())?;
         let mut text = None;
-        for reading in Reading::BOTH {
+        let mut shown = excerpt.parts.iter().flat_map(|part| pieces.overlapping(part.clone()));
+        let pack = shown.find(|piece| piece.form.mode() == Mode::STRINGS);
+        if let Some(pack) = pack {
+            text = strings(utf8(&pack.text)?).find_map(|(value, mode)| {
+                decoded.clear();
+                tokenizer.decode(value, mode, &mut decoded);
+                snippet(&decoded, &phrase.tokens)
+            });
+            pace.spent(100 * pack.text.len()).await;
+        }
+        for reading in Reading::BOTH.into_iter().filter(|_| pack.is_none()) {
             let mut has_numbers = false;
             decoded.clear();
             for part in &excerpt.parts {

@@ -19,10 +19,8 @@ use super::grid::partition_point;
 use super::{SegmentWriter, Table, Tables, pairs};
 use crate::codec::{Cursor, put_varint};
 use crate::search::List;
-use crate::term::Term;
+use crate::term::{MAX_SHARED, Term};
 use crate::{Output, Result};
-
-const MAX_SHARED: usize = 7;
 
 pub(crate) struct TermWriter {
     /// A lookup scans one block, and the footer has a row for each, so large segments have larger blocks.
@@ -263,7 +261,7 @@ impl Footer {
             .map_or(0, |(last, first)| last.end.saturating_sub(first.start));
         // A position takes one or two bytes.
         let count = if is_listed { 2 * len / 3 } else { hidden };
-        Some(List { term, count: count.clamp(1, u32::MAX.into()) as u32, at: (first, last) })
+        Some(List { term, count: count.clamp(1, u32::MAX.into()) as u32, at: (first, last), is_exact: true })
     }
 
     /// The key and length of each block. A long list's blocks all have its term as their key.

@@ -3,7 +3,12 @@
 //! Nearly all tokens fit in twelve bytes and are their own key. Four keys share a cache line and are compared at once,
 //! so a lookup touches one line and takes no branch that depends on the token. Tokens are looked up a piece at a time,
 //! and their lines are fetched while the piece is tokenized.
+//!
+//! A number costs several times its term's bytes, so only so many are given out. Later terms are *spilled*: the stream
+//! has a hash in their place, and whoever must be sure of one tokenizes its piece again. Those that are the context of
+//! a piece also get a *late* number, which leads to their bytes and is not found by them.
 
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::slice::Iter;
 
@@ -14,10 +19,26 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::budget::heap;
 use crate::prefetch::prefetch;
-use crate::term::Term;
+use crate::term::{CONTEXT, Term};
 
 /// The number of an empty position.
 pub(crate) const GAP: u32 = 0;
+
+/// Tokens that are looked up together.
+pub(super) const QUEUE: usize = 1024;
+/// The numbers that are given out, which is what fits in 16 MiB of lines.
+const MAX_TERMS: usize = (3 << 18) - QUEUE;
+/// Marks the hash of a spilled term.
+const SPILLED: u32 = 1 << 31;
+/// Spilled terms are counted together if their hashes agree modulo this.
+const SPILL_COUNTS: usize = 1 << 18;
+
+/// How often terms were spilled, and their bytes.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Spilled {
+    pub terms: usize,
+    pub bytes: usize,
+}
 
 /// A term padded with zeros, or else [`HASHED`] and a hash of it.
 type Key = [u32; 3];
@@ -59,8 +80,15 @@ struct Entry {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Known {
     pub id: u32,
+    /// For a spilled term, at least its count.
     pub count: u32,
     pub first_position: u32,
+}
+
+/// Whether a number in the stream is only a hash, which other terms may share.
+#[inline]
+pub(super) fn is_spilled(id: u32) -> bool {
+    id >= SPILLED
 }
 
 #[derive(Debug)]
@@ -74,6 +102,11 @@ pub(crate) struct Dictionary {
     /// The keys of the tokens that wait to be looked up, each with its hash, and for those longer than a key, their terms.
     queue: Vec<[u32; 4]>,
     long: Vec<Term>,
+    spilled: Spilled,
+    spill_counts: Vec<u32>,
+    first_spill: u32,
+    /// The last few spilled terms.
+    last_spilled: VecDeque<Term>,
 }
 
 impl Default for Dictionary {
@@ -86,18 +119,27 @@ impl Default for Dictionary {
             hasher: RandomState::default(),
             queue: Vec::new(),
             long: Vec::new(),
+            spilled: Spilled::default(),
+            spill_counts: Vec::new(),
+            first_spill: 0,
+            last_spilled: VecDeque::new(),
         }
     }
 }
 
 impl Dictionary {
-    /// How many numbers are in use, that of [`GAP`] included.
+    /// How many numbers are in use, that of [`GAP`] included. Late numbers and hashes are not below it.
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.counts.len()
+    }
+
+    /// With those that a segment may repeat in leads.
+    pub fn spilled(&self) -> Spilled {
+        self.spilled
     }
 
     pub fn memory(&self) -> usize {
-        let queued = heap(&self.queue) + heap(&self.long);
+        let queued = heap(&self.queue) + heap(&self.long) + heap(&self.spill_counts);
         heap(&self.lines) + heap(&self.entries) + heap(&self.counts) + heap(&self.bytes) + queued
     }
 
@@ -115,9 +157,42 @@ impl Dictionary {
     }
 
     pub(super) fn find(&self, term: &Term) -> Option<Known> {
-        let key = short_key(Token::new(term.as_bytes())).unwrap_or_else(|| self.long_key(term));
-        let id = self.look_up(key, self.hash(key), Some(term))?;
+        let key = self.key(term);
+        let Some(id) = self.look_up(key, self.hash(key), Some(term)) else {
+            let id = SPILLED | self.hash(key);
+            let count = *self.spill_counts.get(id as usize % SPILL_COUNTS).filter(|&&count| count > 0)?;
+            return Some(Known { id, count, first_position: self.first_spill });
+        };
         Some(Known { id, count: self.counts[id as usize], first_position: self.entries[id as usize].first_position })
+    }
+
+    fn key(&self, term: &Term) -> Key {
+        short_key(Token::new(term.as_bytes())).unwrap_or_else(|| self.long_key(term))
+    }
+
+    /// Gives late numbers in place of the hashes among the stream's last terms, of which there are at most [`CONTEXT`].
+    pub(super) fn number_last(&mut self, ids: &mut [u32]) {
+        for id in ids.iter_mut().rev().filter(|id| is_spilled(**id)) {
+            let term = self.last_spilled.pop_back().unwrap_or_default();
+            self.bytes.extend_from_slice(term.as_bytes());
+            *id = self.entries.len() as u32;
+            self.entries.push(Entry { end: self.bytes.len() as u32, first_position: 0 });
+        }
+    }
+
+    /// What stands in the stream for a term of a piece's context. Call it once for each piece.
+    pub(super) fn in_lead(&mut self, id: u32) -> u32 {
+        if (id as usize) < self.len() {
+            return id;
+        }
+        let term = Term::stored(self.term(id).bytes);
+        self.note_spill(&term);
+        SPILLED | self.hash(self.key(&term))
+    }
+
+    fn note_spill(&mut self, term: &Term) {
+        self.spilled.terms += 1;
+        self.spilled.bytes += term.as_bytes().len();
     }
 
     /// Queues a token for [`Dictionary::flush`].
@@ -142,7 +217,7 @@ impl Dictionary {
 
     /// Appends the numbers of the queued tokens to a part of the stream that starts at `base`.
     pub(super) fn flush(&mut self, base: usize, stream: &mut Vec<u32>) {
-        while (self.entries.len() + self.queue.len()) * 4 > self.lines.len() * LANES * 3 {
+        while (self.len() + self.queue.len()) * 4 > self.lines.len() * LANES * 3 {
             self.grow();
         }
         let (mut queue, mut long) = (std::mem::take(&mut self.queue), std::mem::take(&mut self.long));
@@ -169,7 +244,12 @@ impl Dictionary {
 
     /// Notes that known terms stand in the stream once more.
     pub(super) fn count(&mut self, ids: &[u32]) {
-        ids.iter().for_each(|&id| self.counts[id as usize] += 1);
+        for &id in ids {
+            match self.counts.get_mut(id as usize) {
+                Some(count) => *count += 1,
+                None => self.spill_counts[id as usize % SPILL_COUNTS] += 1,
+            }
+        }
     }
 
     #[inline(never)]
@@ -177,20 +257,30 @@ impl Dictionary {
         let [key @ .., hash] = *queued;
         let long = if key[0] == HASHED { long.next() } else { None };
         self.look_up(key, hash, long).unwrap_or_else(|| {
-            let (id, start) = (self.entries.len() as u32, self.bytes.len());
-            match long {
-                Some(term) => self.bytes.extend_from_slice(term.as_bytes()),
-                None => {
-                    let head = joined(key);
-                    self.bytes.extend_from_slice(&head.to_le_bytes());
-                    self.bytes.truncate(start + (u128::BITS - head.leading_zeros()).div_ceil(8) as usize);
-                }
+            let head = joined(key);
+            let short = &head.to_le_bytes()[..(u128::BITS - head.leading_zeros()).div_ceil(8) as usize];
+            if self.len() == MAX_TERMS {
+                self.spill(long.copied().unwrap_or_else(|| Term::stored(short)), first_position);
+                return SPILLED | hash;
             }
+            let id = self.entries.len() as u32;
+            self.bytes.extend_from_slice(long.map_or(short, Term::as_bytes));
             self.entries.push(Entry { end: self.bytes.len() as u32, first_position });
             self.counts.push(0);
             self.put(key, hash, id);
             id
         })
+    }
+
+    fn spill(&mut self, term: Term, position: u32) {
+        if self.spill_counts.is_empty() {
+            (self.spill_counts, self.first_spill) = (vec![0; SPILL_COUNTS], position);
+        }
+        self.note_spill(&term);
+        if self.last_spilled.len() == CONTEXT {
+            self.last_spilled.pop_front();
+        }
+        self.last_spilled.push_back(term);
     }
 
     /// `term` tells apart long terms with one key.

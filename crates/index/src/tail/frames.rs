@@ -13,6 +13,9 @@ const STRETCH: Range<usize> = 16 << 10..56 << 10;
 /// A stretch ends with a whole text, which may be long.
 pub(super) const LONGEST_STRETCH: usize = 256 << 10;
 
+/// A longer chunk fills its tail, and has no memory to spare for frames.
+const LONGEST_CHUNK: usize = 32 << 20;
+
 /// A stretch of a batch's chunk as one zstd frame.
 #[derive(Debug)]
 pub(crate) struct Frame {
@@ -40,6 +43,9 @@ impl Frames {
 /// The parts of a chunk that get frames of their own.
 pub(super) fn stretches(texts: &[Text]) -> Vec<Range<usize>> {
     let mut stretches = Vec::new();
+    if texts.last().is_some_and(|last| last.place().end > LONGEST_CHUNK) {
+        return stretches;
+    }
     // A span's texts end with its skeleton.
     for texts in texts.chunk_by(|a, b| a.form.is_some() == b.form.is_some()).filter(|texts| texts[0].form.is_some()) {
         let (mut start, end) = (texts[0].place().start, texts[texts.len() - 1].place().end);

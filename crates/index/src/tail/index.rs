@@ -1,9 +1,9 @@
 //! Tokenizes a tail's new texts into its position stream, and turns its values into recipes.
 
 use foldhash::HashMap;
-use tidewrack_spans::text::{Mode, Tokenizer};
+use tidewrack_spans::text::{Mode, Token, Tokenizer};
 
-use super::dictionary::{Dictionary, GAP};
+use super::dictionary::{Dictionary, GAP, QUEUE};
 use super::sketch::Sketch;
 use super::terms::Terms;
 use super::{SpanEntry, Tail, Texts, Values};
@@ -18,8 +18,6 @@ pub(crate) type TermIds = [u32; CONTEXT];
 const NO_PIECE: u32 = u32::MAX;
 /// About how long a step of indexing takes, in nanoseconds.
 const STEP: usize = 1_500_000;
-/// Tokens that are looked up together.
-const QUEUE: usize = 1024;
 
 /// A text in one context.
 #[derive(Debug, Clone, Copy)]
@@ -143,9 +141,10 @@ impl Stream {
         let (base, dictionary, terms) = (self.terms.open_from(), &mut self.dictionary, &mut self.terms.open);
         let lead_at = terms.len();
         let follows = self.pieces.last().is_some_and(|last| last.len > 0 && last.after == before);
+        let lead = before.map(|id| dictionary.in_lead(id));
         if !follows {
             terms.push(GAP);
-            terms.extend(before.iter().filter(|&&id| id != GAP));
+            terms.extend(lead.iter().filter(|&&id| id != GAP));
         }
         let start = terms.len();
         if let Some((text, mode)) = words {
@@ -171,9 +170,16 @@ impl Stream {
             piece.start = (base + lead_at) as u32;
         } else {
             dictionary.count(terms[lead_at..start].get(1..).unwrap_or_default());
-            for &id in &terms[start.max(terms.len().saturating_sub(CONTEXT))..] {
-                piece.after.rotate_left(1);
-                piece.after[CONTEXT - 1] = id;
+            let own = CONTEXT.min(piece.len as usize);
+            piece.after.rotate_left(own);
+            let last = &mut piece.after[CONTEXT - own..];
+            match self.pieces.get(self.first_pieces[text as usize] as usize) {
+                // With the same late numbers, the pieces after it are the same again.
+                Some(first) => last.copy_from_slice(&first.after[CONTEXT - own..]),
+                None => {
+                    last.copy_from_slice(&terms[terms.len() - own..]);
+                    dictionary.number_last(last);
+                }
             }
         }
         self.terms.close_groups();
@@ -212,6 +218,17 @@ impl Unindexed {
 }
 
 impl Tail {
+    /// Calls `each` with the position and bytes of every token of a piece. It takes as long as indexing them did.
+    pub(crate) fn tokens_of(&self, piece: &Piece, tokenizer: &mut Tokenizer, mut each: impl FnMut(u32, Token)) {
+        let ((bytes, form), mut position) = (self.text(piece.text), piece.start);
+        if let Some((text, form)) = utf8(bytes).ok().zip(form) {
+            tokenizer.tokens_with_heads(text, form.mode(), |token| {
+                each(position, token);
+                position += 1;
+            });
+        }
+    }
+
     /// Indexes for a millisecond or two, and returns whether all that was added is now indexed. A batch becomes
     /// searchable as a whole, and those before it stay so all the while.
     pub fn index_some(&mut self) -> bool {
@@ -246,8 +263,9 @@ impl Tail {
             let piece = stream.known_piece(id, &batch.context).unwrap_or_else(|| {
                 let text = &texts[id as usize];
                 let (bytes, form) = text.of(&chunks[text.chunk as usize]);
-                nanos += 100 + 5 * bytes.len();
-                let words = form.and_then(|form| Some((utf8(bytes).ok()?, form.mode())));
+                nanos += 100 + if stream.dictionary.spilled().terms > 0 { 20 } else { 5 } * bytes.len();
+                let words =
+                    form.filter(|form| form.is_searched()).and_then(|form| Some((utf8(bytes).ok()?, form.mode())));
                 stream.add_piece(id, words, batch.context, &mut tokenizer)
             });
             if piece.len > 0 {

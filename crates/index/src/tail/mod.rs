@@ -13,6 +13,7 @@
 mod dictionary;
 mod frames;
 mod index;
+mod packs;
 mod parts;
 mod prepare;
 mod reader;
@@ -30,7 +31,7 @@ use parking_lot::Mutex;
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::{SpanId, SpanKey, Status};
 
-pub(crate) use self::dictionary::GAP;
+pub(crate) use self::dictionary::{GAP, Spilled};
 pub(crate) use self::frames::Frame;
 use self::frames::Frames;
 use self::index::Unindexed;
@@ -168,7 +169,20 @@ impl Batch {
     }
 }
 
+/// Appends to the longer of the two, so that a giant batch is not held twice.
+fn append<T: Copy>(items: &mut Vec<T>, mut more: Vec<T>) {
+    if more.len() > items.len() && more.capacity() - more.len() >= items.len() {
+        more.splice(..0, items.iter().copied());
+        *items = more;
+    } else {
+        items.append(&mut more);
+    }
+}
+
 impl Tail {
+    /// Adding a batch and indexing it take at most about this many times the length of its spans.
+    pub const GROWTH: usize = 12;
+
     /// A tail without batches.
     pub fn new() -> Tail {
         Tail::default()
@@ -183,18 +197,14 @@ impl Tail {
         let Prepared { mut batch, chunk, known } = prepared;
         assert_eq!(batch.number, self.batches(), "batches are added in the order they were prepared in");
         *self.known.get_mut() = known;
-        batch.fields.iter().for_each(|field| self.fields.push(field));
-        batch.labels.iter().for_each(|label| self.labels.push(label));
+        self.fields.append(batch.fields);
+        self.labels.append(batch.labels);
         self.chunk_bytes += chunk.len();
         self.chunks.push(chunk);
         self.frames.push(batch.frames);
-        self.texts.append(&mut batch.texts);
+        append(&mut self.texts, batch.texts);
         self.services.append(&mut batch.services);
-        if self.spans.is_empty() {
-            self.spans = batch.spans;
-        } else {
-            self.spans.append(&mut batch.spans);
-        }
+        append(&mut self.spans, batch.spans);
         self.unindexed.push_back(Unindexed::new(batch.origin_values, batch.span_values, batch.order));
     }
 

@@ -1,7 +1,7 @@
 //! Cuts incoming spans into texts, and keeps those that the tail lacks.
 //!
-//! Two kinds of value are only searched, and have no place in the message. Numbers are values of their own kind, with
-//! neighbours packed together. A second reading is a further value of the same field: the same texts again, but for those
+//! Two kinds of value are only searched, and have no place in the message. Numbers are packed together by field, and
+//! so are the short strings of a span that has very many. A second reading is a further value of the same field: the same texts again, but for those
 //! that read differently, each of which has a *twin* with the same bytes and another form.
 
 use std::hash::{BuildHasher, Hasher};
@@ -10,22 +10,32 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hashbrown::HashTable;
-use tidewrack_spans::otlp::{Origin, Span, Value};
-use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, cut};
+use tidewrack_spans::otlp::{self, Origin, Span, Value};
+use tidewrack_spans::text::{Abridged, Mode, Number, Reading, Tokenizer, cut, push_string, strings};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::packs::{Kind, Pack, Packs};
 use super::parts::{LONG, cut_json, long_strings, split_head};
 use super::{Batch, Draft, Prepared, SpanEntry, Tail, Text, Texts, Values};
 use crate::budget::{Pace, heap};
 use crate::codec::{put_len, utf8};
-use crate::form::{Form, Style};
+use crate::form::{Form, Role, Style};
 use crate::lift::lift;
-use crate::names::{NameList, Names};
+use crate::names::Names;
+use crate::pause;
 use crate::recipe::{SKELETON, Skeleton};
 
 /// A skeleton is stored in parts of this size, so that a large bytes attribute makes no large block.
 const SKELETON_PART: usize = 64 << 10;
 const UNREAD: u32 = u32::MAX;
+/// Short strings are packed once their span or resource has had this many values.
+const CROWD: usize = 4096;
+/// A longer piece is stored and searched apart. See [`Role`].
+const LONGEST_PIECE: usize = 256 << 10;
+/// No more texts are remembered at once, which bounds the time that their table takes to grow.
+const KNOWN_TEXTS: usize = 900_000;
+/// With more names the tail is full, and what leads to their numbers is not worth keeping.
+const KNOWN_NAMES: u32 = 500_000;
 
 /// The numbers that a tail has given out, by what they stand for. Only its writer needs them.
 #[derive(Debug, Default)]
@@ -68,11 +78,15 @@ struct Preparer<'a> {
     tail: &'a Tail,
     known: Known,
     batch: Batch,
-    /// The values of the message in hand, each after its field.
-    values: Vec<(u32, Value<'a>)>,
+    packs: Packs,
     skeleton: Skeleton,
     /// The texts of the value in hand.
     texts: Vec<u32>,
+    /// The bytes of those of its pieces that were too long, and whether any of them has a second reading.
+    apart: Vec<u32>,
+    is_ambiguous: bool,
+    /// The reading that their stand-ins are made for.
+    reading: Reading,
     pieces: Vec<(Range<usize>, Mode)>,
     scratch: String,
     tokenizer: Tokenizer,
@@ -93,7 +107,10 @@ impl Tail {
             tail: self,
             known,
             batch: Batch { number: self.batches(), chunk, spans: Vec::with_capacity(spans.len()), ..Batch::default() },
-            values: Vec::new(),
+            packs: Packs::default(),
+            apart: Vec::new(),
+            is_ambiguous: false,
+            reading: Reading::First,
             skeleton: Skeleton::default(),
             texts: Vec::new(),
             pieces: Vec::new(),
@@ -109,8 +126,9 @@ impl Tail {
         }
         let Preparer { known, mut batch, .. } = preparer;
         batch.chunk.shrink_to_fit();
-        batch.fields = names_from(&known.fields.list, self.fields.len());
-        batch.labels = names_from(&known.labels.list, self.labels.len());
+        batch.fields = known.fields.list.from(self.fields.len());
+        batch.labels = known.labels.list.from(self.labels.len());
+        let known = if known.fields.list.len() > KNOWN_NAMES { Known::default() } else { known };
         batch.sort().await;
         let mut prepared = Prepared::new(batch, known);
         let draft = prepared.batch.draft(prepared.chunk.clone()).await;
@@ -129,25 +147,10 @@ impl Batch {
     }
 }
 
-fn number(value: Value) -> Option<Number> {
-    match value {
-        Value::Int(int) => Some(Number::Int(int)),
-        Value::Double(double) => Some(Number::Double(double)),
-        Value::Text { .. } | Value::Bool(_) | Value::Omitted => None,
-    }
-}
-
-fn names_from(names: &NameList, first: u32) -> NameList {
-    let mut later = NameList::default();
-    (first..names.len()).for_each(|id| later.push(names.get(id)));
-    later
-}
-
 impl<'a> Preparer<'a> {
     async fn add_span(&mut self, span: &'a Span, origin: u32) {
-        span.values(|field, value| self.values.push((self.known.fields.id(field), value)));
         let mut values = std::mem::take(&mut self.batch.span_values);
-        self.add_values(&mut values).await;
+        self.add_values(span.value_reader(), &mut values).await;
         let start = self.batch.chunk.len();
         self.skeleton.finish(&span.body, &mut self.batch.chunk);
         self.add_skeleton(start, &mut values);
@@ -164,9 +167,8 @@ impl<'a> Preparer<'a> {
         let next = (self.tail.origins() + self.batch.services.len()) as u32;
         let number = *self.known.origins.entry(origin.digest()).or_insert(next);
         if number == next {
-            origin.values(|field, value| self.values.push((self.known.fields.id(field), value)));
             let mut values = std::mem::take(&mut self.batch.origin_values);
-            self.add_values(&mut values).await;
+            self.add_values(origin.value_reader(), &mut values).await;
             let (start, chunk) = (self.batch.chunk.len(), &mut self.batch.chunk);
             put_len(chunk, origin.resource.len());
             self.skeleton.finish(&origin.resource, chunk);
@@ -178,43 +180,85 @@ impl<'a> Preparer<'a> {
         number
     }
 
-    async fn add_values(&mut self, out: &mut Values) {
-        let (mut values, mut numbers) = (std::mem::take(&mut self.values), String::new());
-        let mut rest = values.drain(..).peekable();
-        while let Some((field, value)) = rest.next() {
-            self.texts.clear();
-            if let Some(first) = number(value) {
-                numbers.clear();
-                first.push_to(&mut numbers);
-                while numbers.len() < LONG
-                    && let Some(next) = rest.peek().filter(|next| next.0 == field).and_then(|next| number(next.1))
-                {
-                    next.push_to(&mut numbers);
-                    rest.next();
-                }
-                self.add_text(&numbers, Form::new(Mode::NUMBERS, false, None));
-                self.end_value(field, None, out);
-                self.pace.spent(80 + 10 * numbers.len()).await;
-                continue;
+    async fn add_values(&mut self, mut values: otlp::Values<'a>, out: &mut Values) {
+        let (mut count, mut field) = (0, 0);
+        while let Some(value) = values.next_value() {
+            if let Some(name) = values.new_field() {
+                field = self.known.fields.id(name);
+                self.pace.spent(name.len() / 4).await;
             }
-            let (text, place) = match value {
-                Value::Text { text, at } => (text, Some(at..at + text.len())),
-                Value::Bool(value) => (if value { "true" } else { "false" }, None),
-                _ => ("", None),
+            count += 1;
+            let text = match value {
+                Value::Text { text, .. } => text,
+                Value::Bool(value) => ["false", "true"][usize::from(value)],
+                _ => "",
             };
-            if text.len() <= LONG {
-                self.add_text(text, Form::new(Mode::of_whole(text), false, None));
-            } else {
-                self.add_long(text).await;
-            }
-            self.end_value(field, place, out);
-            if self.read_again().await {
-                self.end_value(field, None, out);
-            }
-            self.pace.spent(80).await;
+            let full = match value {
+                Value::Int(int) => self.packs.add(field, Kind::Numbers, |pack| Number::Int(int).push_to(pack)),
+                Value::Double(double) => {
+                    self.packs.add(field, Kind::Numbers, |pack| Number::Double(double).push_to(pack))
+                }
+                _ if count > CROWD && text.len() <= LONG => self.packs.add(field, Kind::Strings, |pack| {
+                    push_string(pack, text, Reading::First);
+                    if text.contains('\\') && self.tokenizer.is_ambiguous(text, Mode::of_whole(text)) {
+                        push_string(pack, text, Reading::Second);
+                    }
+                }),
+                Value::Text { at, .. } => {
+                    self.add_string(field, text, Some(at..at + text.len()), out).await;
+                    None
+                }
+                _ => {
+                    self.add_string(field, text, None, out).await;
+                    None
+                }
+            };
+            full.into_iter().for_each(|pack| self.add_pack(pack, out));
+            self.pace.spent(200).await;
         }
-        drop(rest);
-        self.values = values;
+        while let Some(pack) = self.packs.close_one() {
+            self.add_pack(pack, out);
+            self.pace.spent(300).await;
+        }
+    }
+
+    fn add_pack(&mut self, ((field, kind), pack): Pack, out: &mut Values) {
+        self.texts.clear();
+        let form = |mode| Form::new(mode, false, None);
+        match (kind, strings(&pack).next(), strings(&pack).nth(1)) {
+            (Kind::Numbers, ..) => self.add_text(&pack, form(Mode::NUMBERS)),
+            (Kind::Strings, Some((only, mode)), None) => self.add_text(only, form(mode)),
+            (Kind::Strings, ..) => {
+                // The blank piece lets a recipe show which values may be packs.
+                self.add_text("", form(Mode::PLAIN));
+                self.add_text(&pack, form(Mode::STRINGS));
+            }
+        }
+        self.end_value(field, None, out);
+    }
+
+    /// Adds a value, and its second reading if it has one.
+    async fn add_string(&mut self, field: u32, text: &str, place: Option<Range<usize>>, out: &mut Values) {
+        self.texts.clear();
+        if text.len() <= LONG {
+            self.add_text(text, Form::new(Mode::of_whole(text), false, None));
+        } else {
+            self.add_long(text).await;
+        }
+        let searched = self.texts.len();
+        self.texts.append(&mut self.apart);
+        self.end_value(field, place, out);
+        self.texts.truncate(searched);
+        if self.is_ambiguous {
+            self.texts.clear();
+            self.reading = Reading::Second;
+            self.add_long(text).await;
+            self.reading = Reading::First;
+            self.apart.clear();
+        }
+        if self.read_again().await | std::mem::take(&mut self.is_ambiguous) {
+            self.end_value(field, None, out);
+        }
     }
 
     /// Makes a value of the texts in hand. `place` is where it stands in the message, if it does.
@@ -246,7 +290,7 @@ impl<'a> Preparer<'a> {
         let (text, form) = self.batch.text(self.tail, id);
         memchr::memchr(b'\\', text)?;
         let (text, form) = (utf8(text).ok()?, form?);
-        if !self.tokenizer.is_ambiguous(text, form.mode()) {
+        if form.role() != Role::Text || !self.tokenizer.is_ambiguous(text, form.mode()) {
             return None;
         }
         let (twin, at) = (text.to_owned(), self.batch.chunk.len());
@@ -316,6 +360,9 @@ impl<'a> Preparer<'a> {
 
     /// Notes that a string became the texts from `first` on.
     fn remember(&mut self, hash: u128, style: Option<Style>, first: usize) {
+        if !self.apart.is_empty() {
+            return;
+        }
         let (known, texts) = (&mut self.known, &self.texts[first..]);
         known.strings.insert(hash, KnownString { at: known.string_texts.len() as u32, len: texts.len() as u32, style });
         known.string_texts.extend_from_slice(texts);
@@ -327,9 +374,39 @@ impl<'a> Preparer<'a> {
         for index in 0..count {
             let (piece, mode) = self.pieces[index].clone();
             self.pace.spent(40 + piece.len() / 2).await;
-            self.add_text(&text[piece], Form::new(mode, closes && index == 0, opens.filter(|_| index + 1 == count)));
+            let (closes, opens) = (closes && index == 0, opens.filter(|_| index + 1 == count));
+            if piece.len() <= LONGEST_PIECE {
+                self.add_text(&text[piece], Form::new(mode, closes, opens));
+            } else {
+                self.add_text("", Form::new(Mode::PLAIN, closes, None));
+                self.add_apart(&text[piece], mode).await;
+                self.add_text("", Form::new(Mode::PLAIN, false, opens));
+            }
         }
         self.pieces.clear();
+    }
+
+    async fn add_apart(&mut self, piece: &str, mode: Mode) {
+        // These buffers are as long as the piece, so they are not kept.
+        self.is_ambiguous |= Tokenizer::new().is_ambiguous(piece, mode);
+        pause().await;
+        let mut decoded = String::with_capacity(piece.len());
+        Tokenizer::new().decode(piece, mode.read_as(self.reading), &mut decoded);
+        pause().await;
+        for stand_in in Abridged::new(decoded).pieces() {
+            self.add_text(&stand_in, Form::of_role(Role::StandIn));
+            self.pace.spent(stand_in.len()).await;
+        }
+        let (first, mut rest) = (self.texts.len(), piece);
+        while !rest.is_empty() {
+            let bytes;
+            (bytes, rest) = rest.split_at(rest.floor_char_boundary(SKELETON_PART));
+            self.add_text(bytes, Form::of_role(Role::Bytes));
+            self.pace.spent(bytes.len()).await;
+        }
+        let count = self.texts.len() - first;
+        self.apart.extend(self.texts.drain(first..));
+        self.add_text(&count.to_string(), Form::of_role(Role::Place));
     }
 
     /// Finds or adds a text, and appends its number.
@@ -348,6 +425,9 @@ impl<'a> Preparer<'a> {
         let at = self.batch.chunk.len();
         self.batch.chunk.extend_from_slice(text.as_bytes());
         let id = self.push_text(at..at + text.len(), Some(form));
+        if self.known.texts.len() == KNOWN_TEXTS {
+            self.known.texts.clear();
+        }
         self.known.texts.insert_unique(spread(short), (short, id), |&(hash, _)| spread(hash));
         self.texts.push(id);
     }

@@ -2,13 +2,16 @@
 
 use std::ops::Range;
 
+use tidewrack_spans::text::Tokenizer;
+
+use super::dictionary::is_spilled;
 use super::{GAP, Tail, scan};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::{Owner, Run, parts_of};
 use crate::row::Row;
 use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceText, Pieces, Reader};
-use crate::term::Term;
+use crate::term::{CONTEXT, Term};
 use crate::{Error, Io, Result};
 
 /// A run of positions shares one bit in the filter that spares most runs a binary search.
@@ -46,6 +49,32 @@ impl<'a, I: Io> TailReader<'a, I> {
     fn pieces_in(&self, range: &Range<u32>) -> impl Iterator<Item = &'a super::Piece> + use<'a, I> {
         let (stream, end) = (&self.tail.stream, range.end);
         stream.pieces[stream.piece_at(range.start)..].iter().take_while(move |piece| piece.start < end)
+    }
+
+    /// Whether the text has the terms of a check whose numbers and hashes agree, and about how many nanoseconds that took.
+    fn text_spells(
+        &self,
+        phrase: &[Term],
+        Check { positions, offset }: &Check,
+        tokenizer: &mut Tokenizer,
+    ) -> (bool, usize) {
+        let (mut agrees, mut nanos) = (true, 0);
+        let mut compare = |position: u32, term: &dyn Fn() -> Term| {
+            agrees &=
+                !positions.contains(&position) || phrase[(offset + position - positions.start) as usize] == term();
+        };
+        // The lead of a piece after them may be among the positions.
+        for piece in self.pieces_in(&(positions.start..positions.end + CONTEXT as u32)).filter(|piece| piece.len > 0) {
+            for (&id, position) in piece.lead_terms(true).iter().rev().zip((0..piece.start).rev()) {
+                compare(position, &|| Term::stored(self.tail.stream.dictionary.term(id).bytes));
+            }
+            if piece.start < positions.end {
+                self.tail
+                    .tokens_of(piece, tokenizer, |position, token| compare(position, &|| Term::of_token(token.bytes)));
+                nanos += 100 + 4 * self.tail.text(piece.text).0.len();
+            }
+        }
+        (agrees, nanos)
     }
 }
 
@@ -134,7 +163,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
 
     fn list(&self, term: Term) -> Option<List> {
         let known = self.tail.stream.dictionary.find(&term)?;
-        Some(List { term, count: known.count, at: (known.id, known.first_position) })
+        Some(List { term, count: known.count, at: (known.id, known.first_position), is_exact: !is_spilled(known.id) })
     }
 
     fn narrow<'l>(&self, window: impl Iterator<Item = (i32, &'l List)>, anchors: &[Range<u32>]) -> Vec<Range<u32>> {
@@ -239,7 +268,18 @@ impl<I: Io> Reader for TailReader<'_, I> {
             let mut parts = stream.terms.parts(positions.clone());
             positions.end <= self.positions() && parts.all(|(_, terms)| wanted.split_off(..terms.len()) == Some(terms))
         };
-        Ok(checks.iter().map(spells).collect())
+        let has_spilled = ids.iter().any(|&id| is_spilled(id));
+        let (mut spelled, mut tokenizer, mut pace) =
+            (Vec::with_capacity(checks.len()), Tokenizer::new(), Pace::default());
+        for check in checks {
+            let (agrees, nanos) = match spells(check) {
+                true if has_spilled => self.text_spells(phrase, check, &mut tokenizer),
+                agrees => (agrees, 0),
+            };
+            spelled.push(agrees);
+            pace.spent(50 + nanos).await;
+        }
+        Ok(spelled)
     }
 
     async fn pieces(&self, ranges: &[Range<u32>]) -> Result<Pieces<'_, I>> {

@@ -216,8 +216,12 @@ async fn pack_texts(texts: &[u8], stretches: &[Range<usize>], out: &mut Vec<u8>,
 
 async fn unpack_texts(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<(Vec<u8>, Vec<Frame>)> {
     let loose = unpack(record, pace).await?;
+    let stretches = record.count()?;
+    if stretches == 0 {
+        return Ok((loose, Vec::new()));
+    }
     let (mut loose, mut texts, mut frames) = (Cursor(&loose), Vec::new(), Vec::new());
-    for _ in 0..record.count()? {
+    for _ in 0..stretches {
         texts.extend_from_slice(loose.take(record.u32()? as usize)?);
         let (start, len, zstd) = (texts.len(), record.u32()? as usize, record.bytes()?);
         if len > LONGEST_STRETCH || start > MAX_RAW_BYTES {
@@ -248,10 +252,13 @@ async fn unpack(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<Vec<u8>> {
     if len > MAX_RAW_BYTES {
         return Err(corrupt("a log record is too long"));
     }
-    // It grows with the frames that do decompress, so a false length allocates nothing.
+    // It grows with the frames that do decompress, so a false length allocates little.
     let mut raw = Vec::new();
     while raw.len() < len {
         let part = FRAME.min(len - raw.len());
+        if raw.capacity() - raw.len() < part {
+            raw.reserve_exact((len - raw.len()).min(8 * (raw.len() + part)));
+        }
         codec::decompress(record.bytes()?, part, &mut raw)?;
         pace.spent(part).await;
     }

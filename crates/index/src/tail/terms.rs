@@ -51,7 +51,7 @@ impl Terms {
     }
 
     #[inline]
-    pub(super) fn get(&self, position: u32) -> Option<u32> {
+    pub fn get(&self, position: u32) -> Option<u32> {
         let position = position as usize;
         (position < self.len()).then(|| self.group(position / GROUP)[position % GROUP])
     }

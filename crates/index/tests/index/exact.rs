@@ -33,6 +33,8 @@ struct Case {
     last_saved: u64,
     /// How many searches had a match.
     matched: usize,
+    /// A batch that each tail takes first, and that is never committed.
+    filler: Vec<Span>,
 }
 
 impl Case {
@@ -224,12 +226,16 @@ impl Case {
         let mut batches: Vec<Vec<Span>> =
             (0..self.rng().usize(1..5)).map(|_| self.author.batch(times.clone(), most)).collect();
         batches.insert(0, spans(vec![draft(0, times.start, vec![text("note", self.author.value())])]));
-        let saved: Vec<u64> = batches.iter().map(|batch| self.commit(batch)).collect();
+        let mut saved: Vec<u64> = batches.iter().map(|batch| self.commit(batch)).collect();
         let copies: Vec<Copy> = batches
             .iter()
             .zip(&saved)
             .flat_map(|(batch, &saved)| batch.iter().map(move |span| Copy::new(span, saved)))
             .collect();
+        if !self.filler.is_empty() {
+            batches.insert(0, self.filler.clone());
+            saved.insert(0, 0);
+        }
         let (tail, records) = tail_of(&self.shelf, &batches);
         let mut replica = Tail::new();
         records.iter().for_each(|record| self.shelf.run(replica.replay(record)).unwrap());
@@ -262,11 +268,18 @@ impl Case {
 }
 
 /// Returns how many searches had a match.
-fn run_case(seed: u64, batch_size: usize) -> usize {
+fn run_case(seed: u64, batch_size: usize, filler: &[Span]) -> usize {
     println!("seed {seed}");
     let author = Author::new(seed);
-    let mut case =
-        Case { shelf: Shelf::default(), author, all: Vec::new(), marks: Vec::new(), last_saved: 0, matched: 0 };
+    let mut case = Case {
+        shelf: Shelf::default(),
+        author,
+        all: Vec::new(),
+        marks: Vec::new(),
+        last_saved: 0,
+        matched: 0,
+        filler: filler.to_vec(),
+    };
     let width = 2 * batch_size as u64;
     let mut held: Vec<Held> =
         (0..3).flat_map(|extent| case.extent(width * extent / 2..width * (extent + 2) / 2, batch_size)).collect();
@@ -290,12 +303,80 @@ pub fn seeds(first: u64, count: u64) -> std::ops::Range<u64> {
 
 #[test]
 fn small_cases_match_the_oracle() {
-    assert!(seeds(0, 60).map(|seed| run_case(seed, 8)).sum::<usize>() > 2000);
+    assert!(seeds(0, 60).map(|seed| run_case(seed, 8, &[])).sum::<usize>() > 2000);
 }
 
 #[test]
 fn cases_of_many_blocks_match_the_oracle() {
-    assert!(seeds(1 << 32, 3).map(|seed| run_case(seed, 150)).sum::<usize>() > 500);
+    assert!(seeds(1 << 32, 3).map(|seed| run_case(seed, 150, &[])).sum::<usize>() > 500);
+}
+
+/// A span of so many distinct words, which no author uses.
+fn distinct_words(count: u32) -> Vec<Span> {
+    spans(vec![draft(1, 1, vec![text("note", (0..count).map(|word| format!("z{word:x} ")).collect::<String>())])])
+}
+
+#[test]
+fn cases_match_the_oracle_when_the_dictionary_has_no_room_for_their_words() {
+    let filler = distinct_words(800_000);
+    assert!(seeds(1 << 33, 2).map(|seed| run_case(seed, 20, &filler)).sum::<usize>() > 100);
+}
+
+#[test]
+fn a_word_without_a_number_is_not_taken_for_another_with_its_hash() {
+    let shelf = Shelf::default();
+    let (tail, _) = tail_of(&shelf, &[distinct_words(1_800_000)]);
+    let count = |words: Vec<Query>| {
+        let search = Search { count: true, ..Search::new(Query::Or(words), 0) };
+        shelf.run(Source::Tail { tail: &tail, saved: &[1] }.search(&shelf, &search, &everything())).unwrap().total
+    };
+    // A million hashes of 31 bits: about one absent word in 2,000 shares one.
+    for first in (0..20_000).step_by(1000) {
+        assert_eq!(count((first..first + 1000).map(|word| phrase([format!("y{word}")])).collect()), 0);
+    }
+    assert_eq!(count(vec![phrase([format!("z{:x}", 1_799_999)])]), 1);
+}
+
+#[test]
+fn the_packed_values_of_a_crowded_span_match_as_they_would_alone() {
+    let values = ["red fox", "", "Red", r"one\ntwo", r#"["a\nb"]"#, "fox", "é,", "\u{1b}[31mend"];
+    let filler = (0..5000).map(|_| text("filler", "x"));
+    let attributes = filler.chain(values.map(|value| text("list", value))).chain([text("alone", "lone fox")]);
+    let batches = [spans(vec![draft(1, 1, attributes.collect())])];
+    let queries = [
+        (r#""red fox" @list:two @list:ntwo "a b" é end @alone:"lone fox" @alone:="lone fox""#, 1),
+        (r#"@list:="red fox" @list:="" @list:=Red @list:="é," @filler:=x"#, 1),
+        (r#""fox red" OR "red one" OR "x x" OR "two one" OR nb OR @list:lone OR @list:=red OR @filler:=fox"#, 0),
+    ];
+    let matches = check_everywhere(&batches, queries.map(|(query, _)| Query::parse(query).unwrap()));
+    assert_eq!(matches, queries.map(|(_, count)| count));
+}
+
+#[test]
+fn text_that_cannot_be_cut_matches_and_comes_back() {
+    let words = |each: fn(u32) -> String| (0..50_000).map(each).collect::<String>();
+    let token = "É1".repeat(200_000);
+    let values = [
+        format!("start {} end", words(|at| format!(r"\nw{at}q"))),
+        format!(r#"["start", "[{}]", "end"]"#, words(|at| format!(r"\u0022w{at}q\u0022,"))),
+        json_array(&[
+            format!("start {token} w7q {token}x end"),
+            format!("{token}\n{}", words(|at| format!("w{at}q="))),
+        ]),
+    ];
+    let batches =
+        Vec::from_iter((1..).zip(values).map(|(at, value)| spans(vec![draft(at, at, vec![text("note", value)])])));
+    let queries = [
+        "w7q",
+        "start w0q w1q",
+        "start nw0q",
+        "w49998q w49999q end",
+        "nw9q nw10q",
+        "start w7q",
+        "w7q end",
+        "w9q nw10q",
+    ];
+    assert_eq!(check_everywhere(&batches, queries.map(|words| phrase(words.split(' ')))), [3, 2, 1, 2, 1, 0, 0, 0]);
 }
 
 /// Checks queries against a tail of all batches, and against the merge of a segment for each.

@@ -16,8 +16,9 @@ fn merged(shelf: &Shelf, inputs: &[Segment], keep: &Keep) -> Segment {
 #[test]
 fn a_span_of_sixty_megabytes_comes_back_and_its_snippet_reads_little() {
     let (token, long) = ("a1".repeat(5 << 20), prose(1, 10 << 20));
+    let word = &token[..16_000];
     let attributes = vec![
-        text("plain", format!("{long} the needle {token} after")),
+        text("plain", format!("{long} the needle {token} after {word} last")),
         text("json", json_array(&[long, "second needle".into()])),
         attribute("blob", Value::BytesValue(vec![7; 28 << 20])),
     ];
@@ -25,9 +26,10 @@ fn a_span_of_sixty_megabytes_comes_back_and_its_snippet_reads_little() {
     let (shelf, copies) = (Shelf::default(), [Copy::new(&batch[0], 1)]);
     let segment = merged(&shelf, &[sealed(&shelf, batch, 1)], &Keep::default());
     let source = Source::Segment(&segment);
-    assert_eq!(check(&shelf, source, &copies, &Search::new(phrase(["needle", &token, "after"]), 1), &everything()), 1);
-    let other = shelf.run(source.search(&shelf, &Search::new(phrase([token + "1"]), 1), &everything()));
-    assert_eq!(other.unwrap().hits, []);
+    assert_eq!(check(&shelf, source, &copies, &Search::new(phrase(["after", word, "last"]), 1), &everything()), 1);
+    for other in [vec!["needle", "after"], vec!["needle", word], vec![&token[..16_001]]] {
+        assert_eq!(check(&shelf, source, &copies, &Search::new(phrase(other), 1), &everything()), 0);
+    }
 
     let search = Search::new(phrase(["second", "needle"]), 1);
     let hit = shelf.run(source.search(&shelf, &search, &everything())).unwrap().hits.remove(0);

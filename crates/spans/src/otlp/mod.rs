@@ -24,7 +24,7 @@ pub use json::{JsonReader, JsonWriter, json_to_protobuf, read_json, write_json};
 pub use losses::Losses;
 pub use request::{Parser, Request, count_spans, encode, parse, parse_as};
 pub use span::{Origin, Span};
-pub use values::{STATUS_MESSAGE, Value};
+pub use values::{STATUS_MESSAGE, Value, Values};
 
 /// The largest request, after decompression.
 pub const MAX_REQUEST_BYTES: usize = 256 << 20;

@@ -13,7 +13,7 @@ use super::{
     check::check,
     repair::repair,
     schema::Message,
-    values::{self, Value, key_value},
+    values::{Value, Values, key_value},
     wire::{Fields, child, children, offset, text},
 };
 use crate::{SpanId, SpanKey, Status, TraceId};
@@ -50,7 +50,12 @@ impl Origin {
 
     /// Calls `each` with the field and value of every resource attribute, in order of offset.
     pub fn values<'a>(&'a self, each: impl FnMut(&str, Value<'a>)) {
-        values::of_resource(&self.resource, each);
+        self.value_reader().for_each(each);
+    }
+
+    /// The same values, one at a time.
+    pub fn value_reader(&self) -> Values<'_> {
+        Values::of_resource(&self.resource)
     }
 
     /// A stable hash of both messages, computed once.
@@ -138,7 +143,12 @@ impl Span {
     /// Calls `each` with every field and value of the span itself, in order of offset. The resource's are in
     /// [`Origin::values`].
     pub fn values<'a>(&'a self, each: impl FnMut(&str, Value<'a>)) {
-        values::of_span(&self.body, each);
+        self.value_reader().for_each(each);
+    }
+
+    /// The same values, one at a time.
+    pub fn value_reader(&self) -> Values<'_> {
+        Values::of_span(&self.body)
     }
 
     /// Calls `each` with the values that a person is shown: those that were sent, with the resource's last.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use super::{
     MAX_NESTING,
-    wire::{BYTES, Fields, child, children, offset, text},
+    wire::{BYTES, Fields, child, offset, text},
 };
 
 /// A value that searches can match. Bytes are only stored, so they never appear.
@@ -44,43 +44,6 @@ impl<'a> Value<'a> {
 /// attribute has the same key. Instead, a span without any value of this field counts as having an empty one.
 pub const STATUS_MESSAGE: &str = "status.message";
 
-pub(super) fn of_span<'a>(body: &'a [u8], mut each: impl FnMut(&str, Value<'a>)) {
-    let mut in_message_field = 0;
-    let counting = |field: &str, value| {
-        in_message_field += usize::from(field == STATUS_MESSAGE);
-        each(field, value);
-    };
-    let mut walk = Walk { whole: body, path: String::new(), each: counting };
-    let (mut has_name, mut has_message) = (false, false);
-    for field in Fields(body) {
-        match field.number {
-            5 => {
-                has_name = true;
-                walk.text("name", field.bytes);
-            }
-            9 => walk.attribute(field.bytes),
-            11 => walk.event(field.bytes),
-            13 => children(field.bytes, 4).for_each(|attribute| walk.attribute(attribute)),
-            15 => children(field.bytes, 2).for_each(|message| {
-                has_message = true;
-                walk.text(STATUS_MESSAGE, message);
-            }),
-            _ => {}
-        }
-    }
-    if !has_name {
-        each("name", Value::Omitted);
-    }
-    if !has_message && in_message_field > 0 {
-        each(STATUS_MESSAGE, Value::Omitted);
-    }
-}
-
-pub(super) fn of_resource<'a>(resource_spans: &'a [u8], each: impl FnMut(&str, Value<'a>)) {
-    let mut walk = Walk { whole: resource_spans, path: String::new(), each };
-    children(child(resource_spans, 1), 1).for_each(|attribute| walk.attribute(attribute));
-}
-
 /// The key and the AnyValue of a KeyValue.
 #[inline]
 pub(super) fn key_value(entry: &[u8]) -> (&str, &[u8]) {
@@ -95,72 +58,164 @@ pub(super) fn key_value(entry: &[u8]) -> (&str, &[u8]) {
     (text(key), value)
 }
 
-struct Walk<'a, F> {
-    whole: &'a [u8],
-    /// The field name inside a key-value list. Other values borrow theirs.
-    path: String,
-    each: F,
+/// What a message that is being read is.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Span,
+    Resource,
+    Event,
+    Link,
+    Status,
+    Any,
+    Array,
+    List,
 }
 
-impl<'a, F: FnMut(&str, Value<'a>)> Walk<'a, F> {
-    fn text(&mut self, field: &str, bytes: &'a [u8]) {
-        (self.each)(field, Value::Text { text: text(bytes), at: offset(self.whole, bytes) });
+/// The field of the values inside a message.
+#[derive(Clone, Copy)]
+enum Name<'a> {
+    Key(&'a str),
+    /// So much of the path.
+    Path(usize),
+}
+
+struct Open<'a> {
+    kind: Kind,
+    rest: Fields<'a>,
+    name: Name<'a>,
+    /// How many arrays and lists it is in.
+    depth: u32,
+    /// Whether a span or an event has had its name.
+    is_named: bool,
+}
+
+/// The values of a span or a resource, in order of offset. A span can have millions, so the reader may stop between any two.
+pub struct Values<'a> {
+    whole: &'a [u8],
+    /// Outermost first.
+    open: Vec<Open<'a>>,
+    /// The field name inside a key-value list. Other values borrow theirs.
+    path: String,
+    path_changed: bool,
+    /// The field of the last value, and whether it may differ from that of the one before.
+    name: Name<'a>,
+    is_new: bool,
+    has_message: bool,
+    /// Whether any value had the field of the status message.
+    in_message_field: bool,
+}
+
+impl<'a> Values<'a> {
+    pub(super) fn of_span(body: &'a [u8]) -> Self {
+        Values::new(body, Kind::Span, body)
     }
 
-    fn event(&mut self, event: &'a [u8]) {
-        let mut has_name = false;
-        for part in Fields(event) {
-            has_name |= part.number == 2;
-            match part.number {
-                2 => self.text("event.name", part.bytes),
-                3 => self.attribute(part.bytes),
-                _ => {}
-            }
+    pub(super) fn of_resource(resource_spans: &'a [u8]) -> Self {
+        Values::new(resource_spans, Kind::Resource, child(resource_spans, 1))
+    }
+
+    fn new(whole: &'a [u8], kind: Kind, message: &'a [u8]) -> Self {
+        let mut open = Vec::with_capacity(4);
+        open.push(Open { kind, rest: Fields(message), name: Name::Key(""), depth: 0, is_named: false });
+        Values {
+            whole,
+            open,
+            path: String::new(),
+            path_changed: true,
+            name: Name::Key(""),
+            is_new: true,
+            has_message: kind != Kind::Span,
+            in_message_field: false,
         }
-        if !has_name {
-            (self.each)("event.name", Value::Omitted);
+    }
+
+    /// The next value.
+    #[inline]
+    pub fn next_value(&mut self) -> Option<Value<'a>> {
+        let (name, value) = self.advance().or_else(|| {
+            let is_omitted = self.in_message_field && !std::mem::replace(&mut self.has_message, true);
+            is_omitted.then_some((Name::Key(STATUS_MESSAGE), Value::Omitted))
+        })?;
+        self.is_new = std::mem::take(&mut self.path_changed)
+            || match (std::mem::replace(&mut self.name, name), name) {
+                (Name::Key(last), Name::Key(key)) => !std::ptr::eq(last, key),
+                (Name::Path(last), Name::Path(len)) => last != len,
+                _ => true,
+            };
+        self.name = name;
+        self.in_message_field |= self.field() == STATUS_MESSAGE;
+        Some(value)
+    }
+
+    fn field(&self) -> &str {
+        match self.name {
+            Name::Key(key) => key,
+            Name::Path(len) => &self.path[..len],
         }
     }
 
-    fn attribute(&mut self, entry: &'a [u8]) {
-        let (key, value) = key_value(entry);
-        self.any(Some(key), value, 0);
+    /// The field of the last value, unless it is known to be that of the one before. A key can be long, and an array too.
+    #[inline]
+    pub fn new_field(&self) -> Option<&str> {
+        self.is_new.then(|| self.field())
     }
 
-    /// The field is `key`, or `self.path` without one.
-    fn any(&mut self, key: Option<&str>, any: &'a [u8], depth: u32) {
-        for field in Fields(any) {
-            let value = match field.number {
-                1 if field.wire == BYTES => {
-                    Value::Text { text: text(field.bytes), at: offset(self.whole, field.bytes) }
+    pub(super) fn for_each(mut self, mut each: impl FnMut(&str, Value<'a>)) {
+        while let Some(value) = self.next_value() {
+            each(self.field(), value);
+        }
+    }
+
+    #[inline]
+    fn advance(&mut self) -> Option<(Name<'a>, Value<'a>)> {
+        loop {
+            let top = self.open.last_mut()?;
+            let (kind, name, depth) = (top.kind, top.name, top.depth);
+            let own_name = Name::Key(if kind == Kind::Span { "name" } else { "event.name" });
+            let Some(field) = top.rest.next() else {
+                if !self.open.pop()?.is_named && matches!(kind, Kind::Span | Kind::Event) {
+                    return Some((own_name, Value::Omitted));
                 }
-                2 => Value::Bool(field.int != 0),
-                3 => Value::Int(field.int as i64),
-                4 => Value::Double(f64::from_bits(field.int)),
-                5 if depth < MAX_NESTING => {
-                    children(field.bytes, 1).for_each(|element| self.any(key, element, depth + 1));
-                    continue;
+                continue;
+            };
+            let as_text = || Value::Text { text: text(field.bytes), at: offset(self.whole, field.bytes) };
+            let (kind, message, name, depth) = match (kind, field.number) {
+                (Kind::Span, 5) | (Kind::Event, 2) => {
+                    top.is_named = true;
+                    return Some((own_name, as_text()));
                 }
-                6 if depth < MAX_NESTING => {
-                    self.list(key, field.bytes, depth + 1);
-                    continue;
+                (Kind::Status, 2) => {
+                    self.has_message = true;
+                    return Some((Name::Key(STATUS_MESSAGE), as_text()));
+                }
+                (Kind::Any, 1) if field.wire == BYTES => return Some((name, as_text())),
+                (Kind::Any, 2) => return Some((name, Value::Bool(field.int != 0))),
+                (Kind::Any, 3) => return Some((name, Value::Int(field.int as i64))),
+                (Kind::Any, 4) => return Some((name, Value::Double(f64::from_bits(field.int)))),
+                (Kind::Any, 5) if depth < MAX_NESTING => (Kind::Array, field.bytes, name, depth + 1),
+                (Kind::Any, 6) if depth < MAX_NESTING => (Kind::List, field.bytes, name, depth + 1),
+                (Kind::Array, 1) => (Kind::Any, field.bytes, name, depth),
+                (Kind::Span, 11) => (Kind::Event, field.bytes, name, 0),
+                (Kind::Span, 13) => (Kind::Link, field.bytes, name, 0),
+                (Kind::Span, 15) => (Kind::Status, field.bytes, name, 0),
+                (Kind::Span, 9) | (Kind::Event, 3) | (Kind::Link, 4) | (Kind::Resource, 1) => {
+                    let (key, value) = key_value(field.bytes);
+                    (Kind::Any, value, Name::Key(key), 0)
+                }
+                (Kind::List, 1) => {
+                    match name {
+                        Name::Key(key) => key.clone_into(&mut self.path),
+                        Name::Path(len) => self.path.truncate(len),
+                    }
+                    top.name = Name::Path(self.path.len());
+                    let (inner, value) = key_value(field.bytes);
+                    self.path.extend([".", inner]);
+                    self.path_changed = true;
+                    (Kind::Any, value, Name::Path(self.path.len()), depth)
                 }
                 _ => continue,
             };
-            (self.each)(key.unwrap_or(&self.path), value);
-        }
-    }
-
-    fn list(&mut self, key: Option<&str>, list: &'a [u8], depth: u32) {
-        for (index, entry) in children(list, 1).enumerate() {
-            if let (0, Some(key)) = (index, key) {
-                key.clone_into(&mut self.path);
-            }
-            let (outer, (inner, value)) = (self.path.len(), key_value(entry));
-            self.path.push('.');
-            self.path.push_str(inner);
-            self.any(None, value, depth);
-            self.path.truncate(outer);
+            self.open.push(Open { kind, rest: Fields(message), name, depth, is_named: false });
         }
     }
 }

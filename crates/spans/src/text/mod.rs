@@ -11,6 +11,7 @@
 //! The matching rules themselves are in `docs/query-language.md`. Tokens, [`Mode`] and [`token_hash`] are part of the
 //! stored format. Where the cuts fall is not: changing that costs only some sharing between old and new segments.
 
+mod abridge;
 mod block;
 mod cut;
 mod decode;
@@ -20,17 +21,20 @@ mod number;
 mod seam;
 mod snippet;
 mod split;
+mod strings;
 mod token;
 mod unicode;
 
 use std::ops::ControlFlow;
 
+pub use abridge::Abridged;
 pub use cut::cut;
 pub(crate) use escape::unescape;
 pub use mode::{Mode, Reading};
 pub(crate) use number::Key;
 pub use number::Number;
 pub use snippet::{first_match, snippet};
+pub use strings::{push_string, strings};
 pub use token::Token;
 
 /// Turns pieces into tokens or display text. It holds only buffers, so keep one and use it again.
@@ -55,9 +59,15 @@ impl Tokenizer {
     /// Like [`Tokenizer::tokens`], for callers that hash or compare every token.
     #[inline]
     pub fn tokens_with_heads(&mut self, piece: &str, mode: Mode, mut each: impl FnMut(Token)) {
-        if mode == Mode::NUMBERS {
-            return number::tokens(piece, &mut each);
+        match mode {
+            Mode::NUMBERS => number::tokens(piece, &mut each),
+            Mode::STRINGS => strings::tokens(self, piece, &mut each),
+            _ => self.text_tokens(piece, mode, each),
         }
+    }
+
+    #[inline]
+    fn text_tokens(&mut self, piece: &str, mode: Mode, mut each: impl FnMut(Token)) {
         let text = if decode::is_verbatim(piece, mode) {
             piece
         } else {

@@ -9,7 +9,7 @@
 //! | 4-6 | JSON levels open at the piece's end, if it ends inside a string that goes on; otherwise 0 |
 //! | 7 | the piece stands in its value's second reading |
 //!
-//! [`Mode::NUMBERS`] has more levels than any text.
+//! [`Mode::NUMBERS`] and [`Mode::STRINGS`] have more levels than any text.
 
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,9 @@ impl Mode {
 
     /// A piece that [`Number::push_to`](super::Number::push_to) wrote.
     pub const NUMBERS: Mode = Mode(7);
+
+    /// A piece that [`push_string`](super::push_string) wrote.
+    pub const STRINGS: Mode = Mode(6);
 
     /// The same piece in the given reading of its value.
     pub fn read_as(self, reading: Reading) -> Mode {
