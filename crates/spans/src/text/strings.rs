@@ -4,7 +4,7 @@
 //! piece = (head text)*     the head is one character: twice the text's length, plus 1 in its second reading
 //! ```
 //!
-//! Each value's tokens are followed by one that is no word, so no phrase runs from one value into the next.
+//! Each value's tokens come after one that is no word, so no phrase runs from one value into the next.
 
 use super::{Mode, Reading, Token, Tokenizer};
 
@@ -19,8 +19,9 @@ pub fn push_string(piece: &mut String, value: &str, reading: Reading) {
 /// The values of such a piece, each with its mode.
 pub fn strings(mut piece: &str) -> impl Iterator<Item = (&str, Mode)> {
     std::iter::from_fn(move || {
-        let (head, value) = (piece.chars().next()?, piece);
-        let (value, rest) = value[head.len_utf8()..].split_at_checked(head as usize / 2)?;
+        let head = piece.chars().next()?;
+        let (rest, len) = (&piece[head.len_utf8()..], head as usize / 2);
+        let (value, rest) = rest.split_at_checked(len).unwrap_or((rest, ""));
         piece = rest;
         Some((value, Mode::of_whole(value).read_as(Reading::BOTH[head as usize % 2])))
     })
@@ -28,7 +29,7 @@ pub fn strings(mut piece: &str) -> impl Iterator<Item = (&str, Mode)> {
 
 pub(super) fn tokens(tokenizer: &mut Tokenizer, piece: &str, each: &mut dyn FnMut(Token)) {
     for (value, mode) in strings(piece) {
-        tokenizer.text_tokens(value, mode, &mut *each);
         each(Token::new(SEPARATOR));
+        tokenizer.text_tokens(value, mode, &mut *each);
     }
 }
