@@ -24,8 +24,8 @@ use tidewrack_spans::{otlp, query::Query};
 
 const TAIL_TEXT: usize = 40 << 20;
 
-fn build(file: &str, pair_bytes: Option<usize>) {
-    let keep = Keep { pair_bytes, ..Keep::default() };
+fn build(file: &str, gram_bytes: Option<usize>) {
+    let keep = Keep { gram_bytes, ..Keep::default() };
     let (shelf, mut input) = (Shelf::default(), BufReader::new(std::io::stdin().lock()));
     let (mut tail, mut sealed, mut len) = (Tail::new(), Vec::new(), [0; 4]);
     let mut more = true;
@@ -52,6 +52,10 @@ fn build(file: &str, pair_bytes: Option<usize>) {
         share(segment.object.len),
         share(segment.object.len + filter.object.len)
     );
+    for (table, len) in shelf.run(segment.table_sizes(&shelf)).unwrap() {
+        print!("{table} {:.3}%, ", share(len));
+    }
+    println!("filter {:.3}%", share(filter.object.len));
     std::fs::write(file, shelf.bytes(segment.object)).unwrap();
     std::fs::write(format!("{file}.json"), serde_json::to_vec(&segment).unwrap()).unwrap();
 }

@@ -199,9 +199,9 @@ pub struct Keep {
     pub max_spans: u32,
     /// The memory that a merge may use if it helps. See [`merge_memory_within`](crate::merge_memory_within).
     pub memory: usize,
-    /// The most bytes that a merge spends on lists of pairs of words. `None` follows the size of the segment, and is
+    /// The most bytes that a merge spends on lists of grams, and then on sets of rows. `None` follows the size of the segment, and is
     /// what [`merge_memory`](crate::merge_memory) allows for.
-    pub pair_bytes: Option<usize>,
+    pub gram_bytes: Option<usize>,
 }
 
 impl Default for Keep {
@@ -215,7 +215,7 @@ impl Default for Keep {
             former_cutoffs: Vec::new(),
             max_spans: u32::MAX,
             memory: usize::MAX,
-            pair_bytes: None,
+            gram_bytes: None,
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::codec::{Cursor, corrupt, put_bytes};
 use crate::directory::Keys;
 
 /// How many tokens before a piece belong to its identity. Phrases one longer than this are exact from postings.
-pub(crate) const CONTEXT: usize = 3;
+pub(crate) const CONTEXT: usize = 5;
 const _: () = assert!(CONTEXT >= Keys::CONTEXT, "filters need the runs of tokens that cross a seam");
 
 /// Positions are 32 bits; the margin lets a phrase's length be added to any of them.

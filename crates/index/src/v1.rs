@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Object;
 
+/// How many tokens before a piece belong to its identity.
+pub(crate) const CONTEXT: u32 = 3;
+
 /// The record of a segment.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Segment {

@@ -190,7 +190,7 @@ impl Taken {
             former_cutoffs: view.settings.former_cutoffs.clone(),
             max_spans: self.core.upkeep.caps.spans,
             memory: self.core.upkeep.caps.memory,
-            pair_bytes: None,
+            gram_bytes: None,
         };
         (keep, unsealed.first().map_or(view.sequence, |first| first - 1))
     }

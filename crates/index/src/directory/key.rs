@@ -5,7 +5,7 @@ use tidewrack_spans::{
     text::{Token, token_hash},
 };
 
-use super::ROW_BITS;
+use super::{COMMON_WORDS, LONG_RUNS, ROW_BITS};
 use crate::term::{MAX_TERM, Term};
 
 /// An ASCII token of this length is like an id, whatever it holds.
@@ -31,6 +31,16 @@ impl Key {
     pub fn run(digests: &[u32]) -> Key {
         let hash = digests.iter().map(|&digest| digest.into()).reduce(chain).unwrap_or(0);
         Key { section: digests.len().saturating_sub(1), hash }
+    }
+
+    /// A long run of common words. It is hashed from its end, so that those that end at one token share the work.
+    pub fn long_run(digests: &[u32]) -> Key {
+        Key { section: LONG_RUNS, hash: digests.iter().rev().map(|&digest| digest.into()).reduce(chain).unwrap_or(0) }
+    }
+
+    /// That the words of a [`class`] are common. The whole of it is in its row, so it is never found by mistake.
+    pub fn common(class: u16) -> Key {
+        Key { section: COMMON_WORDS, hash: u64::from(class) << (64 - u16::BITS) }
     }
 
     pub fn trace(trace: TraceId) -> Key {
@@ -79,6 +89,12 @@ pub fn digest(token: Token) -> u32 {
 #[inline]
 pub fn is_id(digest: u32) -> bool {
     digest & 1 == 1
+}
+
+/// The words of one class are common together. No word shares its class with an id-like token.
+#[inline]
+pub fn class(digest: u32) -> u16 {
+    digest as u16
 }
 
 #[cfg(test)]

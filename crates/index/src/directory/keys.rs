@@ -5,20 +5,21 @@ use std::ops::RangeInclusive;
 use tidewrack_spans::{TraceId, text::Token};
 
 use super::{
-    Directory, HEADER, SECTIONS, VERSION,
+    Directory, HEADER, LONG, LONG_RUNS, SHORT_RUNS, VERSION,
+    common::Common,
     key::{self, Key},
     key_set::KeySet,
     section::{self, LEFT_OUT, WRITE_BYTES, Writer},
 };
 use crate::{Output, Result};
 
-/// For each section: a segment seems to hold about one absent key in two to this power. A run of four only has to
+/// For each section of runs: a segment seems to hold about one absent key in two to this power. A run of four only has to
 /// sift the segments that hold its triples, so a few bits are enough.
-const RARITY: [u32; SECTIONS] = [12, 8, 8, 4];
+const RARITY: [u32; LONG_RUNS + 1] = [12, 8, 8, 4, 10];
 /// The same for the triples of a filter that has no other runs.
 const COARSE_RARITY: u32 = 4;
 /// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
-const BUDGET: [usize; SECTIONS] = [384 << 10, 640 << 10, 1024 << 10, 1024 << 10];
+const BUDGET: [usize; LONG_RUNS + 1] = [384 << 10, 640 << 10, 1024 << 10, 1024 << 10, 1280 << 10];
 /// The least scale leaves room for a section in which every bit is set.
 const SCALES: RangeInclusive<usize> = 4..=72;
 
@@ -39,16 +40,19 @@ pub enum Detail {
 /// The keys of a segment that is being written.
 pub struct Keys {
     words: KeySet,
-    /// For each section after the first, unless it is left out.
-    runs: [Option<KeySet>; SECTIONS - 1],
+    /// For each length of short run above one, unless it is left out.
+    runs: [Option<KeySet>; SHORT_RUNS - 1],
     /// The hashes of runs on their way to each of those, and how many there are.
-    batches: Box<[[u64; 2 * BATCH]; SECTIONS - 1]>,
-    lens: [usize; SECTIONS - 1],
+    batches: Box<[[u64; 2 * BATCH]; SHORT_RUNS - 1]>,
+    lens: [usize; SHORT_RUNS - 1],
+    /// The long runs, unless they are left out, with those on their way there.
+    long_runs: Option<(KeySet, Vec<u64>)>,
+    common: Common,
 }
 
 impl Keys {
     /// How many tokens before a piece its keys depend on.
-    pub const CONTEXT: usize = SECTIONS - 1;
+    pub const CONTEXT: usize = *LONG.end() - 1;
 
     /// An empty set, for a segment of at most this many tokens, trace ids and field names.
     pub fn new(tokens_at_most: u64) -> Keys {
@@ -60,13 +64,25 @@ impl Keys {
     pub fn within(tokens_at_most: u64, memory: usize) -> Keys {
         let fits = |&scale: &usize| memory_at(scale, tokens_at_most) <= memory;
         let scale = SCALES.rev().find(fits).unwrap_or(*SCALES.start());
-        let set = |section: usize| KeySet::new(tokens_at_most, RARITY[section], scale * BUDGET[section]);
+        let set = |section: usize| KeySet::new(tokens_at_most, RARITY[section], budget(section, scale, tokens_at_most));
         Keys {
             words: set(0),
             runs: std::array::from_fn(|at| Some(set(at + 1))),
             batches: Box::new([[0; _]; _]),
             lens: [0; _],
+            long_runs: Some((set(LONG_RUNS), Vec::new())),
+            common: Common::new(std::iter::empty()),
         }
+    }
+
+    /// How many of the commonest words of a segment with so many tokens are worth giving to [`Keys::set_common`].
+    pub fn common_words(tokens: u64) -> usize {
+        Common::words(tokens)
+    }
+
+    /// Says which words' runs get longer keys. It must come before any run is added. Any choice gives a sound filter.
+    pub fn set_common<'a>(&mut self, words: impl Iterator<Item = &'a [u8]>) {
+        self.common = Common::new(words.map(|word| key::digest(Token::new(word))));
     }
 
     /// The most memory that collecting and writing the keys of such a segment takes.
@@ -99,8 +115,15 @@ impl Keys {
         if !self.has_runs() {
             return;
         }
+        if let Some((set, hashes)) = &mut self.long_runs {
+            self.common.long_runs(digests, hashes);
+            if hashes.len() >= BATCH {
+                set.insert(hashes);
+                hashes.clear();
+            }
+        }
         // The hashes of the runs that end at the current token, and how many of them have no id-like token.
-        let (mut hashes, mut plain) = ([0; SECTIONS], 0);
+        let (mut hashes, mut plain) = ([0; SHORT_RUNS], 0);
         for block in digests.chunks(BATCH) {
             let mut lens = self.lens;
             for &digest in block {
@@ -144,6 +167,7 @@ impl Keys {
     /// Leaves out what the filter need not know. It saves most before any run is added.
     pub fn limit(&mut self, detail: Detail) {
         if detail != Detail::Full {
+            self.long_runs = None;
             let [_, triples, _] = std::mem::take(&mut self.runs);
             self.runs[1] = triples.filter(|_| detail == Detail::Triples).map(|set| set.coarsened(COARSE_RARITY));
         }
@@ -153,18 +177,30 @@ impl Keys {
     pub async fn write(mut self, out: &mut impl Output) -> Result<Directory> {
         self.flush();
         out.write(HEADER).await?;
+        let long_runs = self.long_runs.map(|(mut set, mut hashes)| {
+            set.insert(&mut hashes);
+            set
+        });
         let mut sections = Vec::new();
-        for set in std::iter::once(Some(self.words)).chain(self.runs) {
+        for set in std::iter::once(Some(self.words)).chain(self.runs).chain([long_runs]) {
             let offset = section::end(&sections);
             sections.push(match set {
                 Some(set) => set.write(offset, out).await?,
                 None => Writer::new(offset, 0).finish(vec![LEFT_OUT], out).await?,
             });
         }
+        sections.push(self.common.write(section::end(&sections), out).await?);
         Ok(Directory { object: out.finish().await?, version: VERSION, sections })
     }
 }
 
 fn memory_at(scale: usize, tokens: u64) -> usize {
-    BUDGET.iter().map(|&budget| KeySet::memory(scale * budget, tokens)).sum::<usize>() + 3 * WRITE_BYTES
+    (0..BUDGET.len()).map(|section| KeySet::memory(budget(section, scale, tokens), tokens)).sum::<usize>()
+        + 3 * WRITE_BYTES
+}
+
+fn budget(section: usize, scale: usize, tokens: u64) -> usize {
+    // Typical text has a long run for every fourth token. Text of very few words has three at each, and gets coarse ones.
+    let enough = if section == LONG_RUNS { tokens as usize + (256 << 10) } else { usize::MAX };
+    (scale * BUDGET[section]).min(enough)
 }

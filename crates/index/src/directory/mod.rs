@@ -3,14 +3,17 @@
 //! A directory has one column for each of its segments, and a new segment's filter is a directory of one column. It
 //! never rules out a segment that matches; it sometimes keeps one that doesn't.
 //!
-//! # Format, version 1
+//! # Format, version 2
 //!
 //! ```text
-//! object  = "TWDIR" 0 0 version, then four sections: the runs of 1, 2, 3 and 4 neighbouring tokens
+//! object  = "TWDIR" 0 0 version, then six sections: the runs of 1, 2, 3 and 4 neighbouring tokens, the long runs,
+//!           and the common words
 //! section = frames of 1,024 bytes (the last may be shorter), which list the set bits of one very sparse bitmap
 //! ```
 //!
-//! Trace ids and field names count as runs of one token.
+//! Trace ids and field names count as runs of one token. A large segment holds nearly every short run of common words, so
+//! those get longer keys: a *long run* is four to six words that are all common in its segment. Which words those are is
+//! stored exactly, by their class, so a column says both whether it would list a long run and whether it does.
 //!
 //! A section's bitmap has 2^[`ROW_BITS`] rows. Each column owns a run of slots in every row, a power of two that grows
 //! with its number of keys, so segments of any sizes can share a directory and keep their own error rates. A key's
@@ -22,6 +25,7 @@
 //! [`spline`] that predicts a position's frame to within a stated reach. [`frame`] gives the coding of positions, and
 //! [`key`] what is hashed.
 
+mod common;
 mod frame;
 mod key;
 mod key_set;
@@ -32,6 +36,8 @@ mod section;
 mod spline;
 #[cfg(test)]
 mod tests;
+
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -45,14 +51,20 @@ use self::{
 };
 use crate::{Error, Io, Object, Result, Reuse, codec::check_version, pause};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = crate::FORMAT;
 const HEADER: Bytes = Bytes::from_static(&[b'T', b'W', b'D', b'I', b'R', 0, 0, VERSION]);
 
 /// Every section has two to this power of rows.
 const ROW_BITS: u32 = 23;
 
-/// Section `n` holds the runs of `n + 1` tokens.
-const SECTIONS: usize = 4;
+/// Up to this many, section `n` holds the runs of `n + 1` tokens.
+const SHORT_RUNS: usize = 4;
+/// The section of long runs, and their lengths.
+const LONG_RUNS: usize = SHORT_RUNS;
+const LONG: RangeInclusive<usize> = SHORT_RUNS..=6;
+/// The section of the common words' classes.
+const COMMON_WORDS: usize = LONG_RUNS + 1;
+const SECTIONS: usize = COMMON_WORDS + 1;
 
 /// How many keys are looked up in one round of reads. No query has more.
 const KEYS_PER_ROUND: usize = 256;
@@ -63,7 +75,6 @@ pub struct Directory {
     /// Where it is stored.
     pub object: Object,
     version: u8,
-    /// One for each length of run.
     sections: Vec<Section>,
 }
 

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, ops::Range};
 use tidewrack_spans::{TraceId, query::Query, text::Token};
 
 use super::{
-    KEYS_PER_ROUND, SECTIONS,
+    KEYS_PER_ROUND, LONG, SHORT_RUNS,
     key::{self, Key},
 };
 
@@ -16,10 +16,15 @@ const KEYS_PER_QUERY: usize = 16;
 /// How many of a phrase's words are looked up as well, for columns that lack runs.
 const WORDS_PER_PHRASE: usize = 2;
 
+/// A longer phrase is a pasted passage, which has rare words and needs no long runs.
+const SHORT_PHRASE: usize = 16;
+
 /// A condition on a segment's keys.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Plan {
     Has(Key),
+    /// Only for keys that are never found by mistake.
+    Lacks(Key),
     All(Vec<Plan>),
     Any(Vec<Plan>),
 }
@@ -39,11 +44,16 @@ impl Plan {
             // That a segment holds a phrase says nothing of its spans without it.
             (Query::Phrase(_) | Query::Equals(_) | Query::HasField(_), true) => Plan::ANYTHING,
             (Query::Phrase(phrase), false) => {
-                let mut keys = telling_keys(&phrase.tokens, budget.min(KEYS_PER_PHRASE));
+                let digests: Vec<u32> =
+                    phrase.tokens.iter().map(|token| key::digest(Token::new(token.as_bytes()))).collect();
+                let most = budget.min(KEYS_PER_PHRASE);
+                let long = long_runs(&digests, most / 2);
+                let mut keys =
+                    telling_keys(&phrase.tokens, &digests, if long.is_empty() { most } else { most - most / 2 });
                 if with_words && budget > WORDS_PER_PHRASE {
                     keys.extend(rarest_words(&phrase.tokens));
                 }
-                Plan::all(keys.into_iter().map(Plan::Has))
+                Plan::all(keys.into_iter().map(Plan::Has).chain(long.into_iter().map(Plan::long_run)))
             }
             (Query::Equals(equality), false) => Plan::of(&equality.implied(), false, budget, with_words),
             (Query::HasField(name), false) => Plan::Has(Key::field(name)),
@@ -61,6 +71,12 @@ impl Plan {
         }
     }
 
+    /// A segment that holds the run either lists it, or doesn't count all its words as common.
+    fn long_run(digests: &[u32]) -> Plan {
+        let uncommon = digests.iter().map(|&digest| Plan::Lacks(Key::common(key::class(digest))));
+        Plan::Any(uncommon.chain([Plan::Has(Key::long_run(digests))]).collect())
+    }
+
     fn all(plans: impl Iterator<Item = Plan>) -> Plan {
         Plan::All(plans.filter(|plan| *plan != Plan::ANYTHING).collect())
     }
@@ -68,7 +84,7 @@ impl Plan {
     /// Its distinct keys, sorted.
     pub fn keys(&self) -> Vec<Key> {
         let mut keys = match self {
-            Plan::Has(key) => vec![*key],
+            Plan::Has(key) | Plan::Lacks(key) => vec![*key],
             Plan::All(plans) | Plan::Any(plans) => plans.iter().flat_map(Plan::keys).collect(),
         };
         keys.sort_unstable();
@@ -78,8 +94,10 @@ impl Plan {
 
     /// Which columns satisfy it, given which ones hold each of its `keys`.
     pub fn evaluate(&self, keys: &[Key], holders: &[Vec<bool>], columns: usize) -> Vec<bool> {
+        let holders_of = |key| &holders[keys.partition_point(|other| other < key)];
         let (plans, all) = match self {
-            Plan::Has(key) => return holders[keys.partition_point(|other| other < key)].clone(),
+            Plan::Has(key) => return holders_of(key).clone(),
+            Plan::Lacks(key) => return holders_of(key).iter().map(|has| !has).collect(),
             Plan::All(plans) => (plans, true),
             Plan::Any(plans) => (plans, false),
         };
@@ -94,16 +112,15 @@ impl Plan {
 }
 
 /// Up to `most` keys that a segment with this phrase must hold, chosen to rule out as many other segments as can be.
-fn telling_keys(tokens: &[String], most: usize) -> Vec<Key> {
-    let digests: Vec<u32> = tokens.iter().map(|token| key::digest(Token::new(token.as_bytes()))).collect();
+fn telling_keys(tokens: &[String], digests: &[u32], most: usize) -> Vec<Key> {
     let (mut chosen, mut covered) = (Vec::new(), vec![0u32; tokens.len()]);
-    let mut runs = useful_runs(&digests);
+    let mut runs = useful_runs(digests);
     while chosen.len() < most {
         // Runs from different places say more than runs that overlap, so each use of a token halves its worth.
         let worth = |run: &Range<usize>| {
             let tokens: usize = run.clone().map(|at| (surprise(&tokens[at], digests[at]) << 8) >> covered[at]).sum();
             // The longest runs are stored coarsely, and rule out much only together with a triple.
-            if run.len() == SECTIONS { tokens * 2 / 3 } else { tokens }
+            if run.len() == SHORT_RUNS { tokens * 2 / 3 } else { tokens }
         };
         let Some(best) = runs.iter().min_by_key(|run| Reverse(worth(run))).cloned() else { break };
         runs.retain(|run| digests[run.clone()] != digests[best.clone()]);
@@ -114,6 +131,16 @@ fn telling_keys(tokens: &[String], most: usize) -> Vec<Key> {
         });
     }
     chosen
+}
+
+/// Up to `most` of the longest runs that a segment could list of a phrase, spread evenly over it.
+fn long_runs(digests: &[u32], most: usize) -> Vec<&[u32]> {
+    if !(*LONG.start()..=SHORT_PHRASE).contains(&digests.len()) || digests.iter().any(|&digest| key::is_id(digest)) {
+        return Vec::new();
+    }
+    let runs: Vec<_> = digests.windows(digests.len().min(*LONG.end())).collect();
+    let count = most.min(runs.len());
+    (0..count).map(|at| runs[at * (runs.len() - 1) / (count - 1).max(1)]).collect()
 }
 
 fn rarest_words(tokens: &[String]) -> impl Iterator<Item = Key> {
@@ -129,8 +156,8 @@ fn useful_runs(digests: &[u32]) -> Vec<Range<usize>> {
     for stretch in digests.chunk_by(|&left, &right| !key::is_id(left) && !key::is_id(right)) {
         let lengths = match stretch.len() {
             // A lone pair or triple would leave one segment in 256, so its parts are looked up too.
-            len @ 2..SECTIONS if len == digests.len() => len - 1..=len,
-            len => len.min(SECTIONS - 1)..=len.min(SECTIONS),
+            len @ 2..SHORT_RUNS if len == digests.len() => len - 1..=len,
+            len => len.min(SHORT_RUNS - 1)..=len.min(SHORT_RUNS),
         };
         runs.extend(lengths.flat_map(|len| (start..=start + stretch.len() - len).map(move |at| at..at + len)));
         start += stretch.len();

@@ -78,6 +78,8 @@ impl Shelf {
         let tokens = segment.values.iter().map(|value| value.len() as u64).sum();
         let mut keys = Keys::within(tokens, Keys::least_memory(tokens));
         keys.limit(segment.detail);
+        let common = ["a", "b", "c", "d"].into_iter().take(usize::from(segment.number) + 2).map(String::from);
+        keys.set_common(common.chain((0..16).map(word)).collect::<Vec<_>>().iter().map(String::as_bytes));
         for value in &segment.values {
             let digests: Vec<_> = value.iter().map(|token| Keys::digest(Token::new(token.as_bytes()))).collect();
             value.iter().for_each(|token| keys.add_term(token.as_bytes()));
@@ -159,7 +161,7 @@ fn token() -> impl Strategy<Value = String> {
 
 fn query() -> impl Strategy<Value = Query> {
     let leaf = prop_oneof![
-        5 => vec(token(), 1..6).prop_map(|tokens| phrase(&tokens)),
+        5 => vec(token(), 1..9).prop_map(|tokens| phrase(&tokens)),
         1 => (0..4u8).prop_map(|number| Query::HasField(field(number))),
     ];
     leaf.prop_recursive(4, 24, 5, |inner| {
@@ -226,7 +228,8 @@ proptest! {
         }
         let directory = shelf.merge(&inputs).unwrap();
         prop_assert_eq!(directory.columns(), kept.len());
-        for query in &queries {
+        let held = kept.iter().flat_map(|segment| &segment.values).flat_map(|value| (4..9).flat_map(|len| value.windows(len).step_by(3)));
+        for query in &held.map(phrase).take(100).chain(queries).collect::<Vec<_>>() {
             let candidates = shelf.candidates(&directory, query);
             prop_assert!(kept.iter().zip(&candidates).all(|(segment, &found)| found || !segment.matches(query)));
             prop_assert!(can_prune(query, None) || candidates.iter().all(|&found| found));
@@ -281,6 +284,27 @@ fn absent_keys_cost_one_short_read_and_leave_few_candidates() {
     assert!(for_words <= 40 * 30_000 / 2048, "{for_words}");
     assert_eq!(shelf.reads.load(Relaxed), 30_000);
     assert!(shelf.bytes_read.load(Relaxed) <= 30_000 * 8 * FRAME);
+}
+
+#[test]
+fn a_rare_phrase_of_common_words_is_pruned_though_its_short_runs_are_everywhere() {
+    let mut shelf = Shelf::default();
+    let dense = |number: u8| {
+        let words = (0..20_000).map(|index| word(random(number.into(), index) % 8));
+        Content { number, detail: Detail::Full, values: vec![words.collect()] }
+    };
+    let segments: Vec<_> = (0..20).map(dense).collect();
+    let directory = shelf.directory(&segments);
+    for len in [6, 9] {
+        let (mut passed, mut matched) = (0, 0);
+        for query in segments[0].values[0].chunks(len).take(50).map(phrase) {
+            let candidates = shelf.candidates(&directory, &query);
+            assert!(candidates[0]);
+            passed += candidates.into_iter().filter(|&passes| passes).count();
+            matched += segments.iter().filter(|segment| segment.matches(&query)).count();
+        }
+        assert!(passed <= matched + 10 && matched < 200, "{passed} passed, {matched} match");
+    }
 }
 
 #[test]
@@ -369,23 +393,12 @@ fn damaged_bytes_and_layouts_never_panic() {
     assert!(causes.len() >= 4, "{causes:?}");
 }
 
-/// `tests/samples/directory-v1` is the layout, as postcard, and then the object, of `prose(0, 400)` and `prose(1, 40)`.
 #[test]
-fn a_directory_of_version_1_still_opens_and_a_later_one_is_refused() {
-    let sample = include_bytes!("../../tests/samples/directory-v1");
-    let (mut directory, object) = postcard::take_from_bytes::<Directory>(sample).unwrap();
-    directory.object.id = 0;
-    let mut shelf = Shelf { objects: vec![Bytes::from_static(object)], ..Shelf::default() };
-    let segments = [prose(0, 400), prose(1, 40)];
-    let phrases = segments.iter().flat_map(|segment| (1..=4).flat_map(|len| segment.values[0].windows(len)));
-    for query in phrases.map(phrase).chain([Query::HasField(field(1))]) {
-        let expected: Vec<_> = segments.iter().map(|segment| segment.matches(&query)).collect();
-        assert_eq!(shelf.candidates(&directory, &query), expected, "{query}");
-    }
-    assert_eq!(block_on(directory.with_traces(&shelf, &[trace(0)])).unwrap(), [true, false]);
-
+fn a_directory_of_a_later_version_is_refused() {
+    let mut shelf = Shelf::default();
+    let mut directory = shelf.directory(&[prose(0, 400), prose(1, 40)]);
     // A corrupt one would be dropped and deleted.
-    directory.version = 2;
+    directory.version += 1;
     let errors =
         [block_on(directory.with_traces(&shelf, &[trace(0)])).err(), shelf.merge(&[(directory, vec![true; 2])]).err()];
     assert!(errors.iter().all(|error| matches!(error, Some(Error::UnknownFormat(_)))), "{errors:?}");

@@ -5,15 +5,18 @@
 //! 1. [`census`]: the rows decide which copies stay, and their recipes which text is still used.
 //! 2. [`text`]: pieces are copied, newest input first, without the unused and without those already written. So the
 //!    newest rows use only the start of the stream, and a search for them can stop there. A large merge
-//!    collects [`pairs`] on the way.
+//!    collects [`grams`] on the way.
 //! 3. [`terms`]: lists are merged, their positions moved by the [`remap`] that the text pass made.
 //! 4. [`tables`]: rows are merged, recipes moved, and the holders built from them.
+//!
+//! A large merge makes its tables before its terms, because the [`sets`] need both the holders and the lists.
 
 mod census;
 mod feed;
 mod fields;
-mod pairs;
+mod grams;
 mod remap;
+mod sets;
 mod tables;
 mod terms;
 mod text;
@@ -24,7 +27,8 @@ use futures::future::try_join_all;
 
 use self::census::Census;
 use self::feed::Inputs;
-use self::pairs::Collector;
+use self::grams::Collector;
+use self::sets::SetBuilder;
 use crate::budget::Claim;
 use crate::directory::{Detail, Keys};
 use crate::keep::Keeper;
@@ -81,16 +85,22 @@ impl Shares {
         let sum = |of: fn(&Segment) -> u64| inputs.iter().map(of).sum::<u64>() as usize;
         let largest_block = inputs.iter().map(|input| input.layout.largest_block as usize).max().unwrap_or(0);
         let pieces = sum(|input| input.layout.pieces.into());
-        // The table of written pieces and the pairs are gone before the holders are built.
-        let footers = sum(|input| input.layout.footer_len.into());
-        let text_pass = text::memory(pieces) + pairs::memory(positions_at_most(inputs), footers, largest_block);
-        let tables_pass = HolderWriter::MEMORY + 3 * sum(|input| input.layout.resident_len) / 2;
+        let (positions, rows) = (positions_at_most(inputs), sum(|input| input.spans.into()));
+        // The table of written pieces is gone before the holders are built.
+        let text_pass = text::memory(pieces) + 8 * sum(|input| input.layout.footer_len.into());
+        let mut tables_pass = HolderWriter::MEMORY + 3 * holders_len(inputs) / 2;
+        let mut grams = grams::budget(positions);
+        if grams > 0 {
+            grams += grams::memory(largest_block);
+            tables_pass += held_len(inputs) + sets::memory(positions, rows, holders_len(inputs));
+        }
         let fixed = Tables::memory(sum(|input| input.object.len) as u64)
             + 4 * largest_block
             + fields::memory(inputs)
             + text_pass.max(tables_pass)
+            + grams
             + remap::PIECE_MEMORY * pieces
-            + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * sum(|input| input.spans.into());
+            + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * rows;
         let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()));
 
         let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
@@ -122,6 +132,18 @@ fn keys_at_most(inputs: &[Segment]) -> u64 {
     positions_at_most(inputs) + inputs.iter().map(more).sum::<u64>()
 }
 
+fn holders_len(inputs: &[Segment]) -> usize {
+    inputs.iter().map(|input| input.layout.resident_len).sum::<u64>() as usize
+}
+
+/// About how long the hot tables before the holders will be. Rows of different inputs share less in one block.
+fn held_len(inputs: &[Segment]) -> usize {
+    let len = |Segment { layout, .. }: &Segment| {
+        layout.hot_len.saturating_sub(layout.resident_len + u64::from(layout.footer_len))
+    };
+    inputs.iter().map(|input| len(input) + 24 * u64::from(input.spans)).sum::<u64>() as usize
+}
+
 fn read_at_once(input: &Segment) -> u64 {
     if input.object.len <= SMALL_INPUT { input.object.len } else { 0 }
 }
@@ -151,13 +173,28 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
     writer.keys.limit(filter_detail(inputs, keep));
-    let pair_bytes = keep.pair_bytes.unwrap_or_else(|| pairs::budget(positions_at_most(inputs)));
-    let mut pairs = Collector::new(&readers.readers, pair_bytes).await;
-    let (remaps, positions) = text::copy(&readers, &census.inputs, pairs.as_mut(), &mut writer).await?;
-    terms::merge(&readers, &remaps, positions, pairs, &mut writer).await?;
+    let budget = keep.gram_bytes.unwrap_or_else(|| grams::budget(positions_at_most(inputs)));
+    let commonest = terms::commonest(&readers, Keys::common_words(u64::MAX)).await;
+    writer.keys.set_common(commonest.iter().copied().take(Keys::common_words(positions_at_most(inputs))));
+    let mut grams = Collector::new(&commonest, budget);
+    let (remaps, positions) = text::copy(&readers, &census.inputs, grams.as_mut(), &mut writer).await?;
+    if grams.is_none() {
+        terms::merge(&readers, (&remaps, positions), None, None, &mut writer).await?;
+    }
     let rows = census.fingerprints.len() as u32;
     Fingerprint::write_all(census.fingerprints, &mut writer).await?;
-    let (fields, origins) = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
-    written.segments.push(writer.finish(fields, origins).await?.write_filter().await?);
+    if grams.is_some() {
+        writer.hold(held_len(inputs)).await?;
+    }
+    let rest = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
+    if let Some(grams) = grams {
+        let held = writer.take_held();
+        let sets = SetBuilder::new(&rest, positions, holders_len(inputs), grams.room()).await?;
+        terms::merge(&readers, (&remaps, positions), Some(grams), sets, &mut writer).await?;
+        writer.release(held).await?;
+    }
+    rest.holders.finish(&mut writer, &rest.origin_rows).await?;
+    let fields = rest.fields.write(&readers, &mut writer).await?;
+    written.segments.push(writer.finish(fields, rest.origin_rows.len() as u32).await?.write_filter().await?);
     Ok(written)
 }

@@ -15,7 +15,7 @@ use crate::codec::corrupt;
 use crate::keep::Keeper;
 use crate::recipe::{Run, SKELETON, write_recipe};
 use crate::row::Row;
-use crate::segment::{FieldWriter, HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentWriter, Table};
+use crate::segment::{HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentWriter, Table};
 use crate::{Io, Output, Result};
 
 const NONE: u32 = u32::MAX;
@@ -42,7 +42,16 @@ impl Input<'_> {
     }
 }
 
-/// Writes the tables for so many kept `rows`. Returns the fields and the number of origins.
+/// What is left to write after the recipes.
+pub(super) struct Rest {
+    pub holders: HolderWriter,
+    /// The origin of each row, and the first and last row of each origin.
+    pub origins: Vec<u32>,
+    pub origin_rows: Vec<(u32, u32)>,
+    pub fields: FieldMap,
+}
+
+/// Writes the origins, rows and recipes of so many kept `rows`.
 pub(super) async fn write<I: Io>(
     opened: &Inputs<'_, I>,
     kept: Vec<Kept>,
@@ -50,7 +59,7 @@ pub(super) async fn write<I: Io>(
     rows: u32,
     keeper: &Keeper,
     writer: &mut SegmentWriter<'_, impl Output>,
-) -> Result<(FieldWriter, u32)> {
+) -> Result<Rest> {
     let origin_feeds = opened.feeds(Table::Origins).await?;
     let row_feeds = opened.feeds(Table::Rows).await?;
     let fields = FieldMap::new(opened, &kept).await?;
@@ -94,6 +103,7 @@ pub(super) async fn write<I: Io>(
     let mut row_writer = RowWriter::default();
     let row_of_recipe = merge_rows(row_feeds, &inputs, rows, keeper, &mut row_writer, writer).await?;
     let recipe_feeds = opened.feeds(Table::Recipes).await?;
+    let of_rows = row_writer.origins().to_vec();
     let origin_rows = row_writer.finish(writer, origins).await?;
 
     let mut recipes = RecipeWriter::new(Table::Recipes);
@@ -115,8 +125,8 @@ pub(super) async fn write<I: Io>(
         }
     }
     recipes.flush(&mut writer.tables);
-    holders.finish(writer, &origin_rows).await?;
-    Ok((fields.write(opened, writer).await?, origins))
+    holders.sort().await;
+    Ok(Rest { holders, origins: of_rows, origin_rows, fields })
 }
 
 /// One input's rows.

@@ -5,12 +5,15 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 
 use super::feed::{Feed, Inputs};
-use super::pairs::Collector;
+use super::grams::Collector;
 use super::remap::Remap;
+use super::sets::SetBuilder;
+use crate::budget::{self, Pace};
 use crate::codec::{Cursor, corrupt};
-use crate::segment::pairs::is_pair;
+use crate::segment::grams::is_gram;
 use crate::segment::{Entries, SegmentWriter, Table, TermWriter, decode_positions};
 use crate::term::Term;
 use crate::{Io, Output, Result};
@@ -42,8 +45,8 @@ impl<I: Io> Source<'_, I> {
         while self.positions.is_empty() && !entries.0.is_empty() {
             let (shared, rest, chunk) = entries.next_entry()?;
             self.term = self.term.with_suffix(shared, rest);
-            // The output has pairs of its own words.
-            if !is_pair(self.term.as_bytes()) {
+            // The output has grams of its own words.
+            if !is_gram(self.term.as_bytes()) {
                 decode_positions(chunk, &mut self.positions)?;
                 self.remap.move_positions(&mut self.positions);
             }
@@ -53,17 +56,70 @@ impl<I: Io> Source<'_, I> {
     }
 }
 
+/// Where the output's lists go.
+pub(super) struct Lists<'a> {
+    terms: TermWriter,
+    sets: Option<SetBuilder<'a>>,
+}
+
+impl Lists<'_> {
+    /// Adds positions of a term. Terms come in order, and so do one term's positions.
+    #[inline]
+    pub async fn push(
+        &mut self,
+        writer: &mut SegmentWriter<'_, impl Output>,
+        term: &Term,
+        positions: &[u32],
+    ) -> Result<()> {
+        self.terms.push(writer, term, positions);
+        self.push_to_set(writer, term, positions).await
+    }
+
+    /// The same for a term that may have a set, but no list.
+    #[inline]
+    pub async fn push_to_set(
+        &mut self,
+        writer: &mut SegmentWriter<'_, impl Output>,
+        term: &Term,
+        positions: &[u32],
+    ) -> Result<()> {
+        if let Some(sets) = &mut self.sets {
+            sets.push(term, positions).await?;
+        }
+        writer.spent(60 + 8 * positions.len()).await
+    }
+
+    /// Lets the sets take memory that has come free.
+    pub fn allow(&mut self, bytes: usize) {
+        self.sets.iter_mut().for_each(|sets| sets.allow(bytes));
+    }
+}
+
+/// The words with the longest lists in the inputs, commonest first. Numbers are left out: dates and counters would take
+/// many of the ranks, and a phrase with a number mostly has a rare word too.
+pub(super) async fn commonest<'a, I: Io>(opened: &'a Inputs<'_, I>, count: usize) -> Vec<&'a [u8]> {
+    let (mut lengths, mut pace) = (HashMap::<&[u8], u64>::default(), Pace::default());
+    for (key, len) in opened.readers.iter().flat_map(|reader| reader.footer.listed_terms()) {
+        *lengths.entry(key).or_default() += len;
+        pace.spent(50).await;
+    }
+    let mut words: Vec<_> =
+        lengths.into_iter().filter(|(key, _)| !key[0].is_ascii_digit()).map(|(key, len)| (Reverse(len), key)).collect();
+    budget::sort(&mut words).await;
+    words.into_iter().map(|(_, key)| key).take(count).collect()
+}
+
 /// Merges the inputs' lists. The inputs follow each other in the output, so one term's lists are simply joined.
 pub(super) async fn merge<I: Io>(
     opened: &Inputs<'_, I>,
-    remaps: &[Remap],
-    positions: u32,
-    pairs: Option<Collector>,
+    (remaps, positions): (&[Remap], u32),
+    grams: Option<Collector>,
+    sets: Option<SetBuilder<'_>>,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<()> {
-    let mut terms = TermWriter::new(positions);
-    if let Some(pairs) = pairs {
-        pairs.write(&mut terms, writer).await?;
+    let mut lists = Lists { terms: TermWriter::new(positions), sets };
+    if let Some(grams) = grams {
+        grams.write(&mut lists, writer).await?;
     }
     let (mut sources, mut heap) = (Vec::new(), BinaryHeap::new());
     for (feed, remap) in opened.feeds(Table::Terms).await?.into_iter().zip(remaps) {
@@ -79,16 +135,17 @@ pub(super) async fn merge<I: Io>(
         if !source.positions.is_sorted_by(|a, b| a < b) {
             return Err(corrupt("positions are out of order"));
         }
-        terms.push(writer, &source.term, &source.positions);
-        let nanos = 60 + 4 * source.positions.len();
+        lists.push(writer, &source.term, &source.positions).await?;
         if source.advance_in_block()? || source.advance().await? {
             least.0.0 = source.term.sort_key();
             drop(least);
         } else {
             PeekMut::pop(least);
         }
-        writer.spent(nanos).await?;
     }
-    terms.finish(&mut writer.tables);
-    Ok(())
+    lists.terms.finish(&mut writer.tables);
+    match lists.sets {
+        Some(sets) => sets.finish(writer).await,
+        None => Ok(()),
+    }
 }

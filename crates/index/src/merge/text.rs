@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::census::Kept;
 use super::feed::Inputs;
-use super::pairs::Collector;
+use super::grams::Collector;
 use super::remap::{Fate, Remap};
 use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
@@ -129,16 +129,16 @@ struct Copier<'a> {
     seen: Seen,
     tokenizer: Tokenizer,
     digests: Vec<u32>,
-    pairs: Option<&'a mut Collector>,
-    /// If there are pairs, the rank of each token of the block.
-    ranks: Vec<u16>,
+    grams: Option<&'a mut Collector>,
+    /// If there are grams, the rank of each token of the block.
+    ranks: Vec<u8>,
 }
 
 /// Writes the output's text. Returns where each input's positions went, and how many positions there are.
 pub(super) async fn copy<I: Io>(
     opened: &Inputs<'_, I>,
     kept: &[Kept],
-    pairs: Option<&mut Collector>,
+    grams: Option<&mut Collector>,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<(Vec<Remap>, u32)> {
     let pieces: usize = opened.readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
@@ -150,7 +150,7 @@ pub(super) async fn copy<I: Io>(
         seen,
         tokenizer: Tokenizer::new(),
         digests: Vec::new(),
-        pairs,
+        grams,
         ranks: Vec::new(),
     };
     let (mut remaps, mut block) = (Vec::new(), TextBlock::default());
@@ -215,7 +215,7 @@ impl Copier<'_> {
                 is_intact &= lead.gap == stored.gap && lead.positions() == stored.positions();
                 position = start + piece.tokens.max(1);
                 input.kept_end = Some(piece.extent().end);
-                self.pairs.iter_mut().for_each(|pairs| pairs.add_piece(&lead, start, &self.ranks[ranks.clone()]));
+                self.grams.iter_mut().for_each(|grams| grams.add_piece(&lead, start, &self.ranks[ranks.clone()]));
                 kept.push((piece, lead));
             }
             input.position = piece.extent().end;
@@ -256,7 +256,7 @@ impl Copier<'_> {
         if piece.tokens == 0 {
             return Ok(());
         }
-        let (digests, ranks, pairs) = (&mut self.digests, &mut self.ranks, self.pairs.as_deref());
+        let (digests, ranks, grams) = (&mut self.digests, &mut self.ranks, self.grams.as_deref());
         digests.clear();
         digests.extend(context.as_slice().iter().map(Term::digest));
         let mut left = piece.tokens as usize;
@@ -268,8 +268,8 @@ impl Copier<'_> {
                 left = left.wrapping_sub(1);
                 let digest = Keys::digest(token);
                 digests.push(digest);
-                if let Some(pairs) = pairs {
-                    ranks.push(pairs.rank(token, digest));
+                if let Some(grams) = grams {
+                    ranks.push(grams.rank(token, digest));
                 }
                 if left < CONTEXT {
                     context.push(Term::of_token(token.bytes));

@@ -7,6 +7,8 @@
 mod spill;
 mod text;
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -347,6 +349,7 @@ impl<'a> Sealer<'a> {
         // In order of number, the dictionary is read from front to back.
         radsort::sort(&mut self.terms);
         let sorted = self.sorted_terms().await;
+        writer.keys.set_common(self.commonest(Keys::common_words(positions.into())).await.into_iter());
         // Each term's count becomes the place of its next position.
         let mut total = 0;
         for &(_, term) in &sorted {
@@ -383,6 +386,22 @@ impl<'a> Sealer<'a> {
         spilled.write_until(None, &mut terms, writer).await?;
         terms.finish(&mut writer.tables);
         Ok(())
+    }
+
+    /// The segment's commonest terms.
+    async fn commonest(&self, count: usize) -> Vec<&'a [u8]> {
+        let (mut best, mut pace) = (BinaryHeap::with_capacity(count + 1), Pace::default());
+        for terms in self.terms.chunks(STEP) {
+            for counted in terms.iter().map(|&term| Reverse((self.counts[term as usize], Reverse(term)))) {
+                if best.len() < count {
+                    best.push(counted);
+                } else if let Some(mut least) = best.peek_mut().filter(|least| counted < **least) {
+                    *least = counted;
+                }
+            }
+            pace.spent(3 * terms.len()).await;
+        }
+        best.into_iter().map(|Reverse((_, Reverse(term)))| self.tail.stream.dictionary.term(term).bytes).collect()
     }
 
     /// The segment's terms in order, each after its prefix.

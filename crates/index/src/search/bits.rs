@@ -6,7 +6,7 @@ use crate::Order;
 
 /// Numbers past its size are never in it, so an empty set costs nothing.
 #[derive(Debug, Clone, Default)]
-pub(super) struct Bits(pub Vec<u64>);
+pub(crate) struct Bits(pub Vec<u64>);
 
 impl Bits {
     pub fn with_size(size: u32) -> Bits {
@@ -26,6 +26,15 @@ impl Bits {
             }
         }
         bits
+    }
+
+    /// Adds the numbers of another set that lie in `within`, counted from its start.
+    pub fn add(&mut self, other: &Bits, within: &Range<u32>) {
+        let (first, shift) = (within.start as usize / 64, within.start % 64);
+        for (index, word) in self.0.iter_mut().enumerate().take(within.len().div_ceil(64)) {
+            let bits = other.word(first + index) >> shift | other.word(first + index + 1).unbounded_shl(64 - shift);
+            *word |= bits & !u64::MAX.unbounded_shl((within.len() - 64 * index).min(64) as u32);
+        }
     }
 
     #[inline]

@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 
-use super::plan::{PhrasePlan, Probe};
+use super::plan::PhrasePlan;
+use super::probes::Probe;
 use super::schedule::{FEW_CANDIDATES, Schedule, candidate_bytes};
 use super::{Blocks, Evidence, Reader};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::Run;
-use crate::term::{CONTEXT, coalesce, groups};
+use crate::term::{coalesce, groups};
 use crate::{Result, pause};
 
 /// Once candidates take this much memory, their holders are looked up before more are found.
@@ -113,7 +114,7 @@ impl<'a> Judge<'a> {
             if let Some(&anchor) = first.filter(|&&anchor| anchor < inside.end) {
                 return Some(Evidence::Sure { last: anchor + self.phrase.after });
             }
-            if self.phrase.terms.len() <= CONTEXT + 1 {
+            if self.phrase.is_one_window() {
                 return None;
             }
         }
@@ -131,7 +132,7 @@ impl<'a> Judge<'a> {
         let near_edges =
             [near_start, near_end].into_iter().flat_map(move |edge| slice_within(all, &edge, |p| p.anchor));
         let agreeing = near_edges.filter(move |partial| {
-            u32::from(partial.before) >= phrase.before.min(partial.anchor - run.start + CONTEXT as u32)
+            u32::from(partial.before) >= phrase.before.min(partial.anchor - run.start + phrase.context)
                 && u32::from(partial.after) >= phrase.after.min(run.end() - 1 - partial.anchor)
         });
         slice_within(self.whole, &own, |&anchor| anchor).iter().copied().chain(agreeing.map(|partial| partial.anchor))
@@ -164,7 +165,7 @@ impl PhrasePlan {
     /// The anchors at which the whole phrase lies in a run and its context.
     #[inline]
     fn inside(&self, run: &Run) -> Range<u32> {
-        run.start + self.before.saturating_sub(CONTEXT as u32)..run.end().saturating_sub(self.after)
+        run.start + self.before.saturating_sub(self.context)..run.end().saturating_sub(self.after)
     }
 }
 
@@ -272,7 +273,7 @@ impl<'a> Sieve<'a> {
         // Each step decodes about `STEP` positions.
         let stride =
             (STEP as u64 * u64::from(reader.positions()) / u64::from(lead.list.count)).clamp(STEP as u64, 1 << 31);
-        let window = phrase.probes.iter().filter(|probe| probe.in_window()).map(|probe| (probe.shift, &probe.list));
+        let window = phrase.probes.iter().filter(|probe| probe.in_window).map(|probe| (probe.shift, &probe.list));
         for ranges in groups(shifted(&reader.narrow(window, ranges), lead.shift), stride as u32) {
             let known = anchors.len();
             reader.decode(blocks, &lead.list, &ranges, anchors)?;
@@ -305,7 +306,7 @@ impl<'a> Sieve<'a> {
             }
         }
 
-        if probe.in_window() {
+        if probe.in_window {
             keep_found(&mut self.anchors, &found);
             keep_found(&mut self.agreeing, &found);
         } else {

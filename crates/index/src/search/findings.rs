@@ -164,37 +164,53 @@ impl<'a, I: Io> Findings<'a, I> {
             findings.leaves.push(Owners::default());
             match leaf {
                 Leaf::Phrase(phrase) => findings.leaves[index].shown = phrase.shown,
+                Leaf::Set(_) => findings.make_room(index)?,
                 Leaf::Text(_) | Leaf::Field(_) => {
                     findings.make_room(index)?;
                     findings.leaves[index].maybe = Bits::of_ranges(std::slice::from_ref(&(0..slots)), &(0..slots));
                 }
             }
         }
-        let (leaves, phrases): (Vec<usize>, Vec<&PhrasePlan>) = plan.phrases().unzip();
-        if !phrases.is_empty() {
-            let ranges = reach(reader, gate, scope, plan.positions()).await?;
-            let schedule = Schedule::new(&phrases, &ranges, reader.positions(), effort);
-            for window in schedule.windows(ranges) {
-                findings.postings = Blocks::new(reader.io());
-                let postings = candidates::load_early(reader, &phrases, &schedule, &window).await?;
-                let mut parts = schedule.parts(window).into_iter();
-                while parts.len() > 0 {
-                    let mut claim = Claim::empty(reader.io());
-                    let found =
-                        candidates::find(reader, &phrases, &schedule, (&mut parts, &postings), &mut claim).await?;
-                    let found = leaves.iter().copied().zip(phrases.iter().copied()).zip(found);
-                    findings.add(reader, found.collect()).await?;
-                }
-                if findings.leaves.iter().any(|owners| owners.candidates.proof == Proof::Postings) {
-                    findings.postings = postings;
-                }
-            }
-        }
+        let ((leaves, sets), mut claim): ((Vec<usize>, Vec<u32>), _) = (plan.sets().unzip(), Claim::empty(reader.io()));
+        let (sets, ()) =
+            futures::try_join!(reader.sets(&sets, &mut claim), findings.look_up(reader, plan, gate, effort))?;
+        leaves.into_iter().zip(sets).for_each(|(leaf, set)| findings.leaves[leaf].sure.add(&set, &findings.rows));
         for (leaf, phrase) in plan.phrases() {
             findings.confirm(reader, leaf, phrase, effort == Effort::Exhaustive).await?;
         }
         findings.hand_down(reader, plan).await?;
         Ok(findings)
+    }
+
+    /// Finds the phrases' candidates, and notes their owners.
+    async fn look_up<R: Reader<Io = I>>(
+        &mut self,
+        reader: &'a R,
+        plan: &Plan,
+        gate: &Gate<'_>,
+        effort: Effort,
+    ) -> Result<()> {
+        let (leaves, phrases): (Vec<usize>, Vec<&PhrasePlan>) = plan.phrases().unzip();
+        if phrases.is_empty() {
+            return Ok(());
+        }
+        let ranges = reach(reader, gate, &self.scope, plan.positions()).await?;
+        let schedule = Schedule::new(&phrases, &ranges, reader.positions(), effort);
+        for window in schedule.windows(ranges) {
+            self.postings = Blocks::new(reader.io());
+            let postings = candidates::load_early(reader, &phrases, &schedule, &window).await?;
+            let mut parts = schedule.parts(window).into_iter();
+            while parts.len() > 0 {
+                let mut claim = Claim::empty(reader.io());
+                let found = candidates::find(reader, &phrases, &schedule, (&mut parts, &postings), &mut claim).await?;
+                let found = leaves.iter().copied().zip(phrases.iter().copied()).zip(found);
+                self.add(reader, found.collect()).await?;
+            }
+            if self.leaves.iter().any(|owners| owners.candidates.proof == Proof::Postings) {
+                self.postings = postings;
+            }
+        }
+        Ok(())
     }
 
     fn make_room(&mut self, leaf: usize) -> Result<()> {

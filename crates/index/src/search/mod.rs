@@ -17,6 +17,7 @@ mod fields;
 mod findings;
 mod gate;
 mod plan;
+mod probes;
 mod reach;
 mod reader;
 mod schedule;
@@ -27,6 +28,7 @@ mod walk;
 
 use std::ops::Range;
 
+pub(crate) use self::bits::Bits;
 pub(crate) use self::candidates::Judge;
 pub(crate) use self::fetch::spans;
 pub(crate) use self::fields::fields;
@@ -79,7 +81,11 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         // Short lists are brought into the cache at once. Waves then only spare looking up holders, and cost no round.
         let (phrases, zones): (Vec<_>, _) = (plan.phrases().map(|(_, phrase)| phrase).collect(), reader.zones(&scope));
         let schedule = Schedule::new(&phrases, &zones, reader.positions(), Effort::Lazy);
-        candidates::load_early(reader, &phrases, &schedule, &zones).await?;
+        let (sets, mut claim) = (Vec::from_iter(plan.sets().map(|(_, set)| set)), Claim::empty(reader.io()));
+        futures::try_join!(
+            candidates::load_early(reader, &phrases, &schedule, &zones),
+            reader.sets(&sets, &mut claim)
+        )?;
     }
 
     let mut is_first = true;

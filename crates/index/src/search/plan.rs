@@ -1,18 +1,14 @@
 //! A query, bound to one source's terms and fields.
 
-use std::ops::{Range, RangeInclusive};
-
 use tidewrack_spans::query::{Equality, Phrase, Query};
 
 use super::equality::TextPlan;
+use super::probes::{self, Lists, PASSAGE_WINDOW, Probe, SHORT_PHRASE, rarest_window};
 use super::selection::{Selection, Selections};
-use super::{List, Reader, schedule};
+use super::{Effort, List, Reader, schedule};
 use crate::Search;
-use crate::term::{CONTEXT, Term};
+use crate::term::Term;
 
-/// Phrases up to this long are looked up whole. Longer ones are mostly pasted passages, whose text is cheaper to
-/// read than their lists.
-const SHORT_PHRASE: usize = 12;
 /// The most positions that a word of a cheap guard has.
 const CHEAP_GUARD: u32 = 32 << 10;
 
@@ -47,6 +43,8 @@ pub(super) enum Leaf {
     Phrase(PhrasePlan),
     Text(TextPlan),
     Field(u32),
+    /// A phrase whose rows the source has as a set, with this number.
+    Set(u32),
 }
 
 /// A phrase is found by its *window*: the rarest stretch of it that is short enough to be whole in the stream
@@ -58,6 +56,8 @@ pub(super) struct PhrasePlan {
     pub before: u32,
     /// How many stand after it.
     pub after: u32,
+    /// How many tokens before a run the stream shows as they are in its value.
+    pub context: u32,
     /// The lists within the window, shortest first, and then those of other tokens, shortest first.
     pub probes: Vec<Probe>,
     /// The fields that it may match in.
@@ -66,55 +66,19 @@ pub(super) struct PhrasePlan {
     pub shown: Option<u32>,
 }
 
-/// The list of a token, or of it and the one before it.
-#[derive(Debug, Clone)]
-pub(super) struct Probe {
-    pub list: List,
-    /// Where the token stands from the anchor.
-    pub shift: i32,
-    /// The same, but of the token before it if that is in the list and before the window. If the list lacks a position,
-    /// some token this far from the anchor or nearer disagrees.
-    pub furthest: i32,
-}
-
-/// The lists that a source has of one token of a phrase.
-#[derive(Debug, Clone)]
-pub(super) struct Lists {
-    pub word: List,
-    /// Of the token before it and itself.
-    pub pair: Option<List>,
-}
-
-/// The shortest list that vouches for a token, and the first and last token that it stands for.
-fn shortest(lists: &[Lists], at: usize) -> (&List, RangeInclusive<usize>) {
-    let ending_at = |end: usize| Some((lists.get(end)?.pair.as_ref()?, end.checked_sub(1)?..=end));
-    let pairs = [at, at + 1].into_iter().filter_map(ending_at);
-    pairs.min_by_key(|(list, _)| list.count).unwrap_or((&lists[at].word, at..=at))
-}
-
 impl PhrasePlan {
     /// The plan of the phrase whose tokens have these lists, in any field. `None` if there are none.
-    pub fn new(lists: &[Lists]) -> Option<PhrasePlan> {
-        let window = rarest_window(lists, CONTEXT + 1)?;
-        let anchor = window.end - 1;
-        let probe = |at| {
-            let (list, tokens) = shortest(lists, at);
-            let [first, shift] = [tokens.start(), tokens.end()].map(|&at| at as i32 - anchor as i32);
-            Probe { list: list.clone(), shift, furthest: if *tokens.start() < window.start { first } else { shift } }
-        };
-        let mut probes: Vec<Probe> = (0..lists.len()).map(probe).collect();
-        if lists.len() > SHORT_PHRASE {
-            // A token that is far from the anchor is often in another run, where it says nothing.
-            let cost = |probe: &Probe| probe.list.count.ilog2() + probe.shift.unsigned_abs().max(4).ilog2();
-            let mut others = probes.split_off(window.end);
-            others.extend(probes.drain(..window.start));
-            probes.extend(others.into_iter().min_by_key(cost));
-        }
-        probes.sort_by_key(|probe| (!probe.in_window(), probe.list.count, probe.shift));
-        probes.dedup_by_key(|probe| (probe.list.term, probe.shift));
+    pub fn new(lists: &[Lists], context: u32) -> Option<PhrasePlan> {
+        let (anchor, probes) = probes::choose(lists, context as usize + 1)?;
         let (before, after) = (anchor as u32, (lists.len() - 1 - anchor) as u32);
         let terms = lists.iter().map(|lists| lists.word.term).collect();
-        Some(PhrasePlan { terms, before, after, probes, fields: None, shown: None })
+        Some(PhrasePlan { terms, before, after, context, probes, fields: None, shown: None })
+    }
+
+    /// Whether all of it is in the stream wherever it occurs.
+    #[inline]
+    pub fn is_one_window(&self) -> bool {
+        self.terms.len() <= self.context as usize + 1
     }
 
     /// Whether its probes vouch for all its tokens.
@@ -124,14 +88,9 @@ impl PhrasePlan {
 
     /// About how many positions are read to find it in the whole stream.
     fn positions(&self) -> u64 {
-        let read = self.probes.iter().zip(schedule::early(self, u64::from)).filter(|(_, is_early)| *is_early);
+        let read =
+            self.probes.iter().zip(schedule::early(self, Effort::Lazy, u64::from)).filter(|(_, is_early)| *is_early);
         read.map(|(probe, _)| u64::from(probe.list.count)).sum()
-    }
-}
-
-impl Probe {
-    pub fn in_window(&self) -> bool {
-        (-(CONTEXT as i32)..=0).contains(&self.furthest)
     }
 }
 
@@ -163,7 +122,14 @@ impl Plan {
     pub fn phrases(&self) -> impl Iterator<Item = (usize, &PhrasePlan)> {
         self.leaves.iter().enumerate().filter_map(|(index, leaf)| match leaf {
             Leaf::Phrase(phrase) => Some((index, phrase)),
-            Leaf::Text(_) | Leaf::Field(_) => None,
+            _ => None,
+        })
+    }
+
+    pub fn sets(&self) -> impl Iterator<Item = (usize, u32)> {
+        self.leaves.iter().enumerate().filter_map(|(index, leaf)| match leaf {
+            Leaf::Set(set) => Some((index, *set)),
+            _ => None,
         })
     }
 
@@ -220,7 +186,7 @@ impl Plan {
                     let times = [32, 2].get(phrase.probes.len() - 1).filter(|_| phrase.fields.is_none());
                     u64::from(phrase.probes[0].list.count) * times.unwrap_or(&1)
                 }
-                Leaf::Text(_) | Leaf::Field(_) => ANY,
+                Leaf::Text(_) | Leaf::Field(_) | Leaf::Set(_) => ANY,
             },
             Node::And(parts) => parts.iter().map(|part| self.plenty_of(part)).min().unwrap_or(ANY),
             Node::Or(parts) => parts.iter().map(|part| self.plenty_of(part)).sum(),
@@ -292,10 +258,12 @@ impl<R: Reader> Planner<'_, R> {
         }
         let list = |token: &String| self.reader.list(Term::of_token(token.as_bytes()));
         let words: Vec<List> = phrase.tokens.iter().map(list).collect::<Option<_>>()?;
-        let pair = |at: usize| self.reader.pair(&words[at.checked_sub(1)?], &words[at]);
-        let lists: Vec<_> = (0..words.len()).map(|at| Lists { word: words[at].clone(), pair: pair(at) }).collect();
         let shown = self.shown.iter().position(|&shown| std::ptr::eq(shown, phrase)).map(|index| index as u32);
-        let plan = PhrasePlan { fields, shown, ..PhrasePlan::new(&lists)? };
+        if let Some(set) = self.reader.set(&words).filter(|_| shown.is_none() && fields.is_none()) {
+            return Some(self.leaf(Leaf::Set(set)));
+        }
+        let (lists, context) = (Lists::of(&words, |words| self.reader.gram(words)), self.reader.context());
+        let plan = PhrasePlan { fields, shown, ..PhrasePlan::new(&lists, context)? };
         let anchor = plan.before as usize;
         let whole = self.leaf(Leaf::Phrase(plan));
         if lists.len() <= SHORT_PHRASE {
@@ -306,8 +274,8 @@ impl<R: Reader> Planner<'_, R> {
         // few words from near each end changes no answer, and spares checking those spans one by one.
         let (mut parts, third) = (vec![whole], lists.len() / 3);
         for end in [0..third, lists.len() - third..lists.len()].into_iter().filter(|end| !end.contains(&anchor)) {
-            let width = if self.guards == Guards::Strong { CONTEXT + 1 } else { 2 };
-            let guard = PhrasePlan::new(&lists[end.clone()][rarest_window(&lists[end], width)?])?;
+            let width = if self.guards == Guards::Strong { PASSAGE_WINDOW } else { 2 };
+            let guard = PhrasePlan::new(&lists[end.clone()][rarest_window(&lists[end], width)?], context)?;
             self.is_weakly_guarded = self.guards == Guards::Cheap;
             if self.guards == Guards::Strong || guard.probes.iter().all(|probe| probe.list.count <= CHEAP_GUARD) {
                 parts.push(self.leaf(Leaf::Phrase(guard)));
@@ -315,23 +283,10 @@ impl<R: Reader> Planner<'_, R> {
         }
         if self.guards == Guards::Strong {
             // The boilerplate may end just before the passage does.
-            for end in [&lists[..=CONTEXT], &lists[lists.len() - 1 - CONTEXT..]] {
-                parts.push(self.leaf(Leaf::Phrase(PhrasePlan::new(end)?)));
+            for end in [&lists[..PASSAGE_WINDOW], &lists[lists.len() - PASSAGE_WINDOW..]] {
+                parts.push(self.leaf(Leaf::Phrase(PhrasePlan::new(end, context)?)));
             }
         }
         Some(Node::And(parts))
     }
-}
-
-fn rarest_window(lists: &[Lists], width: usize) -> Option<Range<usize>> {
-    let width = width.min(lists.len()).max(1);
-    // The rarest token bounds the work, so it counts most.
-    let commonness = |window: &[Lists]| {
-        // Boilerplate has short lists of pairs too. A passage is told from it by its rare words.
-        let list = |at: usize| if lists.len() > SHORT_PHRASE { &window[at].word } else { shortest(window, at).0 };
-        let logs = (0..window.len()).map(|at| list(at).count.ilog2());
-        logs.clone().sum::<u32>() + 4 * logs.min().unwrap_or(0)
-    };
-    let (first, _) = lists.windows(width).enumerate().min_by_key(|(_, window)| commonness(window))?;
-    Some(first..first + width)
 }

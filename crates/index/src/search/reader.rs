@@ -6,13 +6,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use foldhash::HashMap;
 
-use super::{Findings, Gate, Judge};
+use super::{Bits, Findings, Gate, Judge};
 use crate::budget::Claim;
 use crate::codec::corrupt;
 use crate::form::Form;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
-use crate::term::Term;
+use crate::term::{CONTEXT, Term};
 use crate::{Io, Result};
 
 /// The positions of one term, not yet read.
@@ -103,6 +103,10 @@ pub(crate) trait Reader: Sync {
         numbers: &[Range<u32>],
         each: impl FnMut(u32, &str) -> Result<usize> + Send,
     ) -> impl Future<Output = Result<()>> + Send;
+    /// How many tokens before a run the stream shows as they are in its value.
+    fn context(&self) -> u32 {
+        CONTEXT as u32
+    }
 
     /// Rows among which are all that the search needs.
     fn scope(&self, gate: &Gate) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
@@ -116,9 +120,19 @@ pub(crate) trait Reader: Sync {
     /// `None` if the term is known to be absent.
     fn list(&self, term: Term) -> Option<List>;
 
-    /// The positions at which the term of one list follows that of another, if the source has a list of them.
-    fn pair(&self, _first: &List, _second: &List) -> Option<List> {
+    /// The positions at which the terms of some lists have just followed each other, if the source has a list of them.
+    fn gram(&self, _words: &[List]) -> Option<List> {
         None
+    }
+
+    /// The number of the set of rows in which they do, if the source has one.
+    fn set(&self, _words: &[List]) -> Option<u32> {
+        None
+    }
+
+    /// Reads such sets in one round, and adds them to `claim`.
+    fn sets(&self, _sets: &[u32], _claim: &mut Claim<'_, Self::Io>) -> impl Future<Output = Result<Vec<Bits>>> + Send {
+        async { Ok(Vec::new()) }
     }
 
     /// The part of `anchors` in which a phrase's window may end, as far as that is known without a read. `window` has

@@ -8,16 +8,20 @@ use std::ops::Range;
 
 use super::Effort;
 use super::plan::PhrasePlan;
-use crate::term::{CONTEXT, groups};
+use crate::term::groups;
 
 /// With no more candidates than this, their text is read in place of the lists that were put off. Snippets need it anyway.
 pub(super) const FEW_CANDIDATES: u64 = 24;
 /// A list with no more positions than this is read at once: a round costs more than reading it.
 const SHORT_LIST: u64 = 384 << 10;
+/// The same for a count, which reads so many sources that bytes matter more, and for a passage, whose text is read anyway.
+const TINY_LIST: u64 = 32 << 10;
 /// With a candidate for every so many of a list's positions, reading it near them is reading nearly all of it.
 const SPARSE: u64 = 32 << 10;
 /// A word is taken to leave one candidate in so many. Words that are searched for together are far from independent.
 const SIFTING: u64 = 4;
+/// The same for a passage, whose window is chosen for its rare words.
+const PASSAGE_SIFTING: u64 = 64;
 /// About how much memory the lists take that are read in one round, and the candidates that are sifted together.
 const LIST_BYTES: u64 = 24 << 20;
 const CANDIDATE_BYTES: u64 = 2 << 20;
@@ -40,7 +44,8 @@ impl Schedule {
         let mut counts = BTreeMap::new();
         for phrase in phrases {
             let share = |count: u32| u64::from(count) * covered / u64::from(length.max(1));
-            let early: Vec<_> = early(phrase, share).map(|is_early| is_early || effort == Effort::Quick).collect();
+            let early: Vec<_> =
+                early(phrase, effort, share).map(|is_early| is_early || effort == Effort::Quick).collect();
             let lists = phrase.probes.iter().zip(&early).filter(|(_, is_early)| **is_early);
             counts.extend(lists.map(|(probe, _)| (probe.list.at, u64::from(probe.list.count))));
             schedule.candidate_bytes += candidate_bytes(phrase) as u64 * u64::from(phrase.probes[0].list.count);
@@ -66,13 +71,19 @@ impl Schedule {
 }
 
 /// Whether each of a phrase's lists is best read at once, given how many of a list's positions are in reach.
-pub(super) fn early(phrase: &PhrasePlan, share: impl Fn(u32) -> u64) -> impl Iterator<Item = bool> {
-    let mut candidates = None;
+pub(super) fn early(phrase: &PhrasePlan, effort: Effort, share: impl Fn(u32) -> u64) -> impl Iterator<Item = bool> {
+    let short = if phrase.is_probed_whole() && effort != Effort::Exhaustive { SHORT_LIST } else { TINY_LIST };
+    let (sifting, mut candidates) = (if phrase.is_probed_whole() { SIFTING } else { PASSAGE_SIFTING }, None);
+    // A word that comes again costs no further read.
+    let mut read = Vec::new();
     phrase.probes.iter().map(move |probe| {
         let own = share(probe.list.count);
-        let is_early = own <= SHORT_LIST || candidates.is_none_or(|left| left > FEW_CANDIDATES.max(own / SPARSE));
+        let is_early = own <= short
+            || read.contains(&probe.list.at)
+            || candidates.is_none_or(|left| left > FEW_CANDIDATES.max(own / SPARSE));
         if is_early {
-            candidates = Some(candidates.map_or(own, |left| left / SIFTING));
+            read.push(probe.list.at);
+            candidates = Some(candidates.map_or(own, |left| left / sifting));
         }
         is_early
     })
@@ -80,14 +91,14 @@ pub(super) fn early(phrase: &PhrasePlan, share: impl Fn(u32) -> u64) -> impl Ite
 
 /// The memory of one of a phrase's candidates while they are sifted.
 pub(super) fn candidate_bytes(phrase: &PhrasePlan) -> usize {
-    if phrase.terms.len() > CONTEXT + 1 { 16 } else { 6 }
+    if phrase.is_one_window() { 6 } else { 16 }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::search::List;
-    use crate::search::plan::Lists;
+    use crate::search::probes::Lists;
     use crate::term::Term;
 
     const LENGTH: u32 = 1 << 29;
@@ -96,9 +107,9 @@ mod tests {
     fn phrase(counts: &[u32]) -> PhrasePlan {
         let list = |&count: &u32| Lists {
             word: List { term: Term::of_token(b"word"), count, at: (count, count), is_exact: true },
-            pair: None,
+            grams: Default::default(),
         };
-        PhrasePlan::new(&counts.iter().map(list).collect::<Vec<_>>()).unwrap()
+        PhrasePlan::new(&counts.iter().map(list).collect::<Vec<_>>(), 3).unwrap()
     }
 
     fn schedule(counts: &[u32]) -> Schedule {

@@ -12,7 +12,7 @@ use crate::budget::{Claim, Pace};
 use crate::codec::{corrupt, utf8};
 use crate::model::Witness;
 use crate::recipe::{Owner, Path, Run};
-use crate::term::{CONTEXT, coalesce};
+use crate::term::coalesce;
 use crate::{Place, Result, Snippet};
 
 /// The tokens that a snippet is given on each side of its match. They fill its 400 characters.
@@ -171,7 +171,7 @@ fn excerpt(
         Some(run) => (run as usize).checked_sub(first).filter(|&run| runs.get(run).is_some_and(holds))?,
         None => runs
             .iter()
-            .position(|run| holds(run) && last - run.start + CONTEXT as u32 >= before && allows(run.field))?,
+            .position(|run| holds(run) && last - run.start + reader.context() >= before && allows(run.field))?,
     };
 
     let first = run + 1 - Path::around(runs, run, last, before, 0).parts.len();

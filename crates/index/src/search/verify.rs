@@ -129,6 +129,7 @@ pub(super) async fn settle<R: Reader>(
                 match &plan.leaves[index] {
                     Leaf::Field(field) => round.try_field(owner, runs, *field),
                     Leaf::Text(text) => round.try_text(owner, owners[owner], runs, text),
+                    Leaf::Set(_) => {}
                     Leaf::Phrase(phrase) => {
                         let candidates = &leaves[index].candidates;
                         let is_cheap = candidates.are_cheap_to_settle();

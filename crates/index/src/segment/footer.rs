@@ -1,7 +1,7 @@
 //! The footer: an index of every table's blocks, searched in place.
 //!
 //! ```text
-//! footer = version:u8  origins:varint  (offset:varint  grid)*tables  term keys:bytes  [pairs]
+//! footer = version:u8  origins:varint  (offset:varint  grid)*tables  term keys:bytes  [grams]
 //! ```
 //!
 //! A table's grid has a row for each block: its key, where it ends, and two more numbers.
@@ -16,13 +16,16 @@
 //! | traces | first trace hash | | |
 //! | holders | first position | first row that holds a run | last such row |
 //! | fields | first number | uncompressed length | |
+//! | sets | length of its term | end of its term among the keys | |
+//!
+//! Format 1 has no table of sets.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::grams::Grams;
 use super::grid::{Grid, partition_point, write_grid};
-use super::pairs::Pairs;
 use crate::Result;
 use crate::codec::{Cursor, MAX_RAW_BYTES, check_version, corrupt, put_bytes, put_varint};
 
@@ -40,9 +43,10 @@ pub(crate) enum Table {
     Recipes,
     Holders,
     Fields,
+    Sets,
 }
 
-pub(super) const TABLES: usize = Table::Fields as usize + 1;
+pub(super) const TABLES: usize = Table::Sets as usize + 1;
 
 impl Table {
     pub const ALL: [Table; TABLES] = [
@@ -56,10 +60,11 @@ impl Table {
         Table::Recipes,
         Table::Holders,
         Table::Fields,
+        Table::Sets,
     ];
 
     pub fn is_hot(self) -> bool {
-        !matches!(self, Table::Text | Table::Terms | Table::Fingerprints)
+        !matches!(self, Table::Text | Table::Terms | Table::Fingerprints | Table::Sets)
     }
 }
 
@@ -83,29 +88,32 @@ pub(super) fn write_footer(origins: u32, tables: &[IndexRows; TABLES], term_keys
 #[derive(Debug)]
 pub(crate) struct Footer {
     bytes: Bytes,
+    pub(super) version: u8,
     pub origins: u32,
     tables: Vec<(u64, Grid<4>)>,
     term_keys: Range<usize>,
-    pub(super) pairs: Option<Pairs>,
+    pub(super) grams: Option<Grams>,
     object_len: u64,
 }
 
 impl Footer {
     pub(super) fn read(bytes: Bytes, object_len: u64) -> Result<Footer> {
         let mut rest = Cursor(&bytes);
-        check_version("a segment", rest.byte()?, VERSION)?;
+        let version = rest.byte()?;
+        check_version("a segment", version, VERSION)?;
         let origins = rest.u32()?;
         let mut tables = Vec::with_capacity(TABLES);
-        for _ in 0..TABLES {
+        for _ in 0..TABLES - usize::from(version == 1) {
             tables.push((rest.u64()?, Grid::read(&bytes, &mut rest)?));
         }
+        tables.resize(TABLES, (0, Grid::EMPTY));
         let keys_len = rest.bytes()?.len();
         let keys_end = bytes.len() - rest.0.len();
-        let pairs = (!rest.is_empty()).then(|| Pairs::read(&bytes, &mut rest)).transpose()?;
+        let grams = (!rest.is_empty()).then(|| Grams::read(&bytes, &mut rest)).transpose()?;
         if !rest.is_empty() {
             return Err(corrupt("a footer is too long"));
         }
-        Ok(Footer { bytes, origins, tables, term_keys: keys_end - keys_len..keys_end, pairs, object_len })
+        Ok(Footer { bytes, version, origins, tables, term_keys: keys_end - keys_len..keys_end, grams, object_len })
     }
 
     #[inline]
@@ -119,7 +127,12 @@ impl Footer {
     pub(super) fn term_key(&self, block: u32) -> &[u8] {
         let index = self.index(Table::Terms);
         let start = block.checked_sub(1).map_or(0, |before| index.first_extra(before));
-        self.bytes[self.term_keys.clone()].get(start as usize..index.first_extra(block) as usize).unwrap_or_default()
+        self.keys(start..index.first_extra(block))
+    }
+
+    #[inline]
+    pub(super) fn keys(&self, range: Range<u64>) -> &[u8] {
+        self.bytes[self.term_keys.clone()].get(range.start as usize..range.end as usize).unwrap_or_default()
     }
 }
 

@@ -44,6 +44,8 @@ pub(super) struct Grid<const N: usize> {
 }
 
 impl<const N: usize> Grid<N> {
+    pub const EMPTY: Self = Grid { rows: 0, columns: [Column { base: 0, mask: 0, at: 0, width: 0 }; N] };
+
     /// Reads the grid at `rest`, which is the end of `all`.
     pub fn read(all: &[u8], rest: &mut Cursor) -> Result<Self> {
         let rows = rest.count()?;

@@ -26,7 +26,7 @@ const BLOCK_POSITIONS: u32 = 32 << 10;
 const UNSORTED: usize = 1 << 18;
 
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Entry<'a> {
+pub(crate) struct Entry<'a> {
     pub start: u32,
     len: u32,
     field: u32,
@@ -105,7 +105,18 @@ impl HolderWriter {
         }
     }
 
-    async fn sort(&mut self) {
+    /// All that was added before the last [`HolderWriter::sort`], in stretches that are in order of start and length.
+    pub fn entries(&self) -> impl Iterator<Item = Result<Entry<'_>>> {
+        self.sorted.iter().flat_map(|entries| {
+            let (mut entries, mut previous) = (Cursor(entries), 0);
+            std::iter::from_fn(move || {
+                (!entries.is_empty())
+                    .then(|| Entry::read(&mut entries, previous).inspect(|entry| previous = entry.start))
+            })
+        })
+    }
+
+    pub async fn sort(&mut self) {
         budget::sort(&mut self.uses).await;
         self.uses.dedup();
         let (mut entries, mut owners, mut previous) = (Vec::new(), Vec::new(), 0);

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! cold   text          each distinct piece once, in zstd blocks          (text.rs)
-//!        terms         (term, positions), sorted               (terms.rs, pairs.rs)
+//!        terms         (term, positions), sorted               (terms.rs, grams.rs)
+//!        sets          the rows of frequent terms, in a large segment    (sets.rs)
 //!        fingerprints  of the spans' keys                                (identity.rs)
 //! hot    origins       their recipes                                     (recipes.rs)
 //!        rows          one for each copy of a span, in order of key      (rows.rs)
@@ -20,14 +21,15 @@
 mod fields;
 mod footer;
 mod frame;
+pub(crate) mod grams;
 mod grid;
 mod holders;
 mod identity;
 mod open;
-pub(crate) mod pairs;
 mod reader;
 mod recipes;
 mod rows;
+mod sets;
 mod terms;
 mod text;
 mod writer;
@@ -104,7 +106,7 @@ impl Segment {
         self.object.len.saturating_sub(self.layout.hot_len)..self.object.len
     }
 
-    /// The stored length of each table, and last of the footer.
+    /// The stored length of each table that it has, and last of the footer.
     pub async fn table_sizes(&self, io: &impl Io) -> Result<Vec<(String, u64)>> {
         let reader = SegmentReader::open(io, self).await?;
         let mut sizes = Vec::new();
@@ -113,7 +115,7 @@ impl Segment {
             let len = index
                 .place(index.blocks().saturating_sub(1))
                 .and_then(|last| Ok(last.end.saturating_sub(index.place(0)?.start)));
-            sizes.push((format!("{table:?}").to_lowercase(), len.unwrap_or(0)));
+            sizes.extend(len.ok().map(|len| (format!("{table:?}").to_lowercase(), len)));
         }
         sizes.push(("footer".to_owned(), self.layout.footer_len.into()));
         Ok(sizes)

@@ -14,8 +14,8 @@ use crate::budget::Claim;
 use crate::codec::{Cursor, corrupt, decompress, utf8};
 use crate::recipe::{Owner, Run, read_recipe};
 use crate::row::Row;
-use crate::search::{Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader};
-use crate::term::{Term, coalesce};
+use crate::search::{Bits, Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader};
+use crate::term::{CONTEXT, Term, coalesce};
 use crate::{Io, Result};
 
 const BULKY_BLOCK: u64 = 256 << 10;
@@ -198,6 +198,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.segment.layout.positions
     }
 
+    fn context(&self) -> u32 {
+        if self.footer.version == 1 { crate::v1::CONTEXT } else { CONTEXT as u32 }
+    }
+
     async fn visit_fields(
         &self,
         numbers: &[Range<u32>],
@@ -246,8 +250,16 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.footer.list(term)
     }
 
-    fn pair(&self, first: &List, second: &List) -> Option<List> {
-        self.footer.pair(first, second, self.positions())
+    fn gram(&self, words: &[List]) -> Option<List> {
+        self.footer.gram_list(words, self.positions())
+    }
+
+    fn set(&self, words: &[List]) -> Option<u32> {
+        self.find_set(words)
+    }
+
+    async fn sets(&self, sets: &[u32], claim: &mut Claim<'_, I>) -> Result<Vec<Bits>> {
+        self.read_sets(sets, claim).await
     }
 
     async fn load(&self, wanted: &[(&List, Vec<Range<u32>>)], blocks: &mut Blocks<'_, I>) -> Result<()> {
@@ -399,7 +411,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         let compare = |pieces: &[StoredPiece]| {
             for piece in pieces {
                 // Generous at the start, since a piece's lead belongs to it.
-                let position = piece.start.saturating_sub(crate::term::CONTEXT as u32 + 1);
+                let position = piece.start.saturating_sub(CONTEXT as u32 + 1);
                 let end = piece.extent().end;
                 let first = order
                     .partition_point(|&at| checks[at].positions.start.saturating_add(phrase.len() as u32) <= position);

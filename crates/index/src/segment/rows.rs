@@ -105,6 +105,11 @@ impl RowWriter {
         }
     }
 
+    /// The origin of each row so far.
+    pub fn origins(&self) -> &[u32] {
+        &self.origins
+    }
+
     fn end_block(&mut self, tables: &mut Tables) {
         let Some(first) = self.grid.first() else { return };
         let extras = [first[START], self.grid.iter().any(|row| row[STOOD] != 0).into()];

@@ -16,7 +16,7 @@ use std::ops::Range;
 use super::footer::Footer;
 use super::frame::{self, FRAME, Frame};
 use super::grid::partition_point;
-use super::{SegmentWriter, Table, Tables, pairs};
+use super::{SegmentWriter, Table, Tables, grams};
 use crate::codec::{Cursor, put_varint};
 use crate::search::List;
 use crate::term::{MAX_SHARED, Term};
@@ -71,7 +71,7 @@ impl TermWriter {
         if *term != self.term {
             self.end_chunk(tables);
             (self.term, self.goes_on) = (*term, false);
-            if !pairs::is_pair(term.as_bytes()) {
+            if !grams::is_gram(term.as_bytes()) {
                 writer.keys.add_term(term.as_bytes());
             }
         }
@@ -264,11 +264,12 @@ impl Footer {
         Some(List { term, count: count.clamp(1, u32::MAX.into()) as u32, at: (first, last), is_exact: true })
     }
 
-    /// The key and length of each block. A long list's blocks all have its term as their key.
-    pub fn term_blocks(&self) -> impl Iterator<Item = (&[u8], u64)> {
+    /// The key and length of each block but the grams'. A long list's blocks all have its term as their key.
+    pub fn listed_terms(&self) -> impl Iterator<Item = (&[u8], u64)> {
         let index = self.index(Table::Terms);
         let len = move |block| index.place(block).map_or(0, |place| place.end - place.start);
-        (0..index.blocks()).map(move |block| (self.term_key(block), len(block)))
+        let blocks = (0..index.blocks()).map(move |block| (self.term_key(block), len(block)));
+        blocks.filter(|(key, _)| !key.is_empty() && !grams::is_gram(key))
     }
 
     /// The blocks of a list that hold its positions in a range.

@@ -1,7 +1,9 @@
 //! Collects a segment's blocks, one table after another, and streams them out.
 
+use bytes::Bytes;
+
 use super::footer::{IndexRows, TABLES, Table, write_footer};
-use super::pairs::Pairs;
+use super::grams::Grams;
 use super::{FieldWriter, Layout, Segment};
 use crate::budget::Pace;
 use crate::codec::compress;
@@ -21,10 +23,12 @@ pub(crate) struct Tables {
     sent: u64,
     indexes: [IndexRows; TABLES],
     pub(super) term_keys: Vec<u8>,
-    pub pairs: Option<Pairs>,
+    pub grams: Option<Grams>,
     /// The record so far.
     pub(super) segment: Segment,
     hot_at: Option<u64>,
+    /// Whether nothing may be sent, since what is being added will be moved.
+    is_holding: bool,
     /// The work since the last pause.
     pub(super) nanos: usize,
 }
@@ -77,6 +81,12 @@ impl Tables {
     }
 }
 
+/// Hot tables that wait for their place, and the offset that the index has for them meanwhile.
+pub(crate) struct Held {
+    made_at: u64,
+    bytes: Bytes,
+}
+
 pub(crate) struct SegmentWriter<'a, O> {
     pub tables: Tables,
     pub keys: Keys,
@@ -91,9 +101,10 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             sent: 0,
             indexes: Default::default(),
             term_keys: Vec::new(),
-            pairs: None,
+            grams: None,
             segment: Segment::placeholder(Object { id: 0, len: 0 }),
             hot_at: None,
+            is_holding: false,
             nanos: 0,
         };
         SegmentWriter { tables, keys, out, pace: Pace::default() }
@@ -102,11 +113,41 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
     /// Notes about this much work. If the time has come, sends the finished blocks on and pauses.
     #[inline]
     pub async fn spent(&mut self, nanos: usize) -> Result<()> {
-        if self.tables.pending.len() >= PART {
+        if self.tables.pending.len() >= PART && !self.tables.is_holding {
             self.send().await?;
             self.tables.pending.reserve(PART + PART / 8);
         }
         self.pace.spent(nanos + std::mem::take(&mut self.tables.nanos)).await;
+        Ok(())
+    }
+
+    /// Keeps back the hot tables that are added until [`SegmentWriter::take_held`], so that they can be made before the
+    /// last cold ones and still be stored after them. They will take about `len` bytes.
+    pub async fn hold(&mut self, len: usize) -> Result<()> {
+        self.send().await?;
+        self.tables.pending.reserve(len);
+        self.tables.is_holding = true;
+        Ok(())
+    }
+
+    pub fn take_held(&mut self) -> Held {
+        self.tables.is_holding = false;
+        Held { made_at: self.tables.sent, bytes: std::mem::take(&mut self.tables.pending).into() }
+    }
+
+    /// Stores the tables that were held.
+    pub async fn release(&mut self, mut held: Held) -> Result<()> {
+        self.send().await?;
+        let tables = &mut self.tables;
+        tables.hot_at = Some(tables.sent);
+        for table in Table::ALL.into_iter().filter(|table| table.is_hot()) {
+            tables.indexes[table as usize].offset += tables.sent - held.made_at;
+        }
+        tables.sent += held.bytes.len() as u64;
+        while !held.bytes.is_empty() {
+            self.out.write(held.bytes.split_to(held.bytes.len().min(PART))).await?;
+            self.pace.spent(PART / 2).await;
+        }
         Ok(())
     }
 
@@ -122,7 +163,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         let tables = &mut self.tables;
         let footer_at = tables.len();
         write_footer(origins, &tables.indexes, &tables.term_keys, &mut tables.pending);
-        tables.pairs.iter().for_each(|pairs| pairs.write(&mut tables.pending));
+        tables.grams.iter().for_each(|grams| grams.write(&mut tables.pending));
         tables.segment.layout = Layout {
             hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),
             footer_len: (tables.len() - footer_at) as u32,

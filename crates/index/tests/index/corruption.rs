@@ -9,8 +9,8 @@ use tidewrack_spans::query::Query;
 
 use crate::corpus::{Author, draft, prose, sealed, spans, tail_of, text};
 use crate::exact::seeds;
+use crate::grams::with_grams;
 use crate::oracle::{everything, phrase};
-use crate::pairs::with_pairs;
 use crate::shelf::Shelf;
 
 fn damage(bytes: &[u8], within: std::ops::Range<usize>, rng: &mut Rng) -> Vec<u8> {
@@ -103,12 +103,12 @@ fn damaged_segments_never_panic() {
 #[test]
 fn damaged_pairs_never_panic() {
     let (shelf, batch, mut rng) = (Shelf::default(), batch(1), Rng::with_seed(3));
-    let segment = with_pairs(&shelf, &[sealed(&shelf, batch.clone(), 1)], 1 << 20);
+    let segment = with_grams(&shelf, &[sealed(&shelf, batch.clone(), 1)], 1 << 20);
     let (whole, sizes) = (shelf.bytes(segment.object), shelf.run(segment.table_sizes(&shelf)).unwrap());
     let (terms, footer) = (sizes[0].1 as usize, whole.len() - sizes[sizes.len() - 1].1 as usize);
     // The lists are the first terms, and their words take the last 4 KB of the footer.
     let places = [terms..terms + 1000, footer..whole.len(), whole.len() - 4100..whole.len() - 4000];
-    let keep = Keep { pair_bytes: Some(1000), ..Keep::default() };
+    let keep = Keep { gram_bytes: Some(1000), ..Keep::default() };
     let mut failures = 0;
     for place in places.into_iter().cycle().take(300) {
         shelf.put(segment.object.id, damage(&whole, place, &mut rng).into());

@@ -140,7 +140,7 @@ impl Case {
             former_cutoffs: Vec::new(),
             max_spans: self.sometimes(|case| case.rng().u32(3..20)).unwrap_or(u32::MAX),
             memory: [0, usize::MAX][self.rng().usize(..2)],
-            pair_bytes: [None, Some(300), Some(5_000), Some(1 << 20)][self.rng().usize(..4)],
+            gram_bytes: [None, Some(300), Some(5_000), Some(1 << 20)][self.rng().usize(..4)],
         }
     }
 

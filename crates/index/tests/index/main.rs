@@ -5,8 +5,8 @@
 mod corpus;
 mod corruption;
 mod exact;
+mod grams;
 mod oracle;
-mod pairs;
 mod rewrite;
 mod rounds;
 mod samples;

@@ -118,7 +118,7 @@ fn paired_batch() -> Vec<Span> {
 }
 
 #[test]
-fn a_version_1_segment_with_pairs_opens() {
+fn a_version_1_segment_with_grams_opens() {
     let (shelf, segment) = (Shelf::default(), record(PAIRS_RECORD));
     shelf.put(segment.object.id, Bytes::from_static(PAIRS));
     let copies: Vec<Copy> = paired_batch().iter().map(|span| Copy::new(span, 1)).collect();

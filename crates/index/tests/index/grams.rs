@@ -1,12 +1,13 @@
-//! Segments with lists of pairs: they answer as the oracle does, and read less.
+//! Segments with lists of grams and sets of rows: they answer as the oracle does, and read less.
 
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
 use tidewrack_index::{Keep, Search, Segment, Source, merge};
 use tidewrack_spans::otlp::Span;
+use tidewrack_spans::query::Query;
 
-use crate::corpus::{draft, json_array, sealed, spans, text};
+use crate::corpus::{draft, json_array, sealed, spans, text, with_resource};
 use crate::exact::seeds;
 use crate::oracle::{Copy, check, everything, phrase};
 use crate::shelf::Shelf;
@@ -34,8 +35,8 @@ fn merged(shelf: &Shelf, inputs: &[Segment], keep: &Keep) -> Segment {
     shelf.run(merge(shelf, inputs, keep, &mut shelf.output())).unwrap().segments.remove(0).0
 }
 
-pub fn with_pairs(shelf: &Shelf, inputs: &[Segment], bytes: usize) -> Segment {
-    merged(shelf, inputs, &Keep { pair_bytes: Some(bytes), ..Keep::default() })
+pub fn with_grams(shelf: &Shelf, inputs: &[Segment], bytes: usize) -> Segment {
+    merged(shelf, inputs, &Keep { gram_bytes: Some(bytes), ..Keep::default() })
 }
 
 #[test]
@@ -46,8 +47,8 @@ fn phrases_match_the_oracle_under_any_budget_and_after_another_merge() {
         let batches = [0, 20, 40].map(|first| batch(&mut rng, &shared, 1 + 3 * first));
         let inputs = batches.clone().map(|batch| sealed(&shelf, batch, 1));
         let budget = [1 << 20, 200_000, 100_000, 40_000][seed as usize % 4];
-        let keep = Keep { deleted: vec![batches[0][0].key.trace], pair_bytes: Some(budget), ..Keep::default() };
-        let segment = merged(&shelf, &[with_pairs(&shelf, &inputs[..2], 1 << 20), inputs[2].clone()], &keep);
+        let keep = Keep { deleted: vec![batches[0][0].key.trace], gram_bytes: Some(budget), ..Keep::default() };
+        let segment = merged(&shelf, &[with_grams(&shelf, &inputs[..2], 1 << 20), inputs[2].clone()], &keep);
 
         let all: Vec<Copy> = batches.iter().flatten().map(|span| Copy::new(span, 1)).collect();
         let kept: Vec<Copy> = all.iter().filter_map(|copy| copy.kept(&keep)).collect();
@@ -83,7 +84,7 @@ fn pairs_match_across_seams_only_where_pieces_are_neighbours() {
         let mut batches = [1, 51].map(|first| spans((first..first + 50).map(&mut span).collect())).to_vec();
         batches.push(spans(vec![draft(0, 0, vec![text("filler", filler)])]));
         let inputs: Vec<Segment> = batches.iter().map(|batch| sealed(&shelf, batch.clone(), 1)).collect();
-        let segment = with_pairs(&shelf, &inputs, 1 << 20);
+        let segment = with_grams(&shelf, &inputs, 1 << 20);
 
         let copies: Vec<Copy> = batches[..2].iter().flatten().map(|span| Copy::new(span, 1)).collect();
         let values = copies.iter().flat_map(|copy| &copy.values).filter(|value| value.field == "note");
@@ -103,7 +104,7 @@ fn a_phrase_of_common_words_reads_less_and_pairs_keep_to_their_budget() {
     let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(1));
     let batch = spans((1..=10).map(|start| draft(1, start, vec![text("note", words(&mut rng, 100_000))])).collect());
     let inputs = [sealed(&shelf, batch, 1)];
-    let [plain, few, all] = [0, 400_000, 1 << 30].map(|bytes| with_pairs(&shelf, &inputs, bytes));
+    let [plain, few, all] = [0, 400_000, 1 << 30].map(|bytes| with_grams(&shelf, &inputs, bytes));
     assert!((plain.object.len + 1..plain.object.len + 400_000).contains(&few.object.len));
     assert!(all.object.len > plain.object.len + 400_000);
     let search = Search { count: true, ..Search::new(phrase(["w1", "w4", "w2", "w3"]), 0) };
@@ -114,6 +115,54 @@ fn a_phrase_of_common_words_reads_less_and_pairs_keep_to_their_budget() {
     });
     assert!(plain.0 > 0 && plain.0 == few.0 && plain.0 == all.0);
     assert!(all.1 < plain.1 / 5 && few.1 < plain.1 / 2, "{plain:?} {few:?} {all:?}");
+}
+
+#[test]
+fn booleans_of_frequent_terms_are_counted_exactly_from_sets_alone() {
+    for seed in seeds(0, 3) {
+        let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(seed));
+        let shared: Vec<String> = (0..40).map(|_| words(&mut rng, 30)).collect();
+        let mut span = |start| {
+            let messages = Vec::from_iter((0..3).map(|_| shared[rng.usize(..shared.len())].clone()));
+            draft(
+                start % 11,
+                start,
+                vec![text("input.value", json_array(&messages)), text("note", words(&mut rng, 40))],
+            )
+        };
+        // A resource's words belong to all its spans.
+        let batches = [
+            spans((1..150).map(&mut span).collect()),
+            with_resource(vec![text("host", "w7 w9 w500 w500")], (150..300).map(&mut span).collect()),
+        ];
+        let segment = with_grams(&shelf, &batches.clone().map(|batch| sealed(&shelf, batch, 1)), 1 << 20);
+        let copies: Vec<Copy> = batches.iter().flatten().map(|span| Copy::new(span, 1)).collect();
+        for _ in 0..300 {
+            let mut leaf = || {
+                let len = rng.usize(1..4);
+                format!("\"{}\"", words(&mut rng, len))
+            };
+            let [a, b, c] = [leaf(), leaf(), leaf()];
+            let forms = [a.clone(), format!("{a} {b}"), format!("({a} OR {b}) NOT {c}"), format!("@note:{a} NOT {b}")];
+            let query = Query::parse(&forms[rng.usize(..4)]).unwrap();
+            let mut search = Search { count: true, ..Search::new(query, [0, 0, 5][rng.usize(..3)]) };
+            search.filter.start = [0, rng.u64(..300)][rng.usize(..2)];
+            check(&shelf, Source::Segment(&segment), &copies, &search, &everything());
+        }
+
+        // Without the holders, only sets can give this answer.
+        let sizes = shelf.run(segment.table_sizes(&shelf)).unwrap();
+        let len = |wanted: &[&str]| {
+            sizes.iter().filter(|(name, _)| wanted.contains(&&**name)).map(|(_, len)| *len as usize).sum::<usize>()
+        };
+        let mut bytes = shelf.bytes(segment.object).to_vec();
+        let end = bytes.len() - len(&["fields", "footer"]);
+        bytes[end - len(&["holders"])..end].fill(0xff);
+        shelf.put(segment.object.id, bytes.into());
+        let search =
+            Search { count: true, ..Search::new(Query::parse(r#"(w9 OR "w1 w1 w1") NOT "w1 w2""#).unwrap(), 0) };
+        assert!((1..299).contains(&check(&shelf, Source::Segment(&segment), &copies, &search, &everything())));
+    }
 }
 
 #[test]
@@ -129,7 +178,7 @@ fn the_words_of_a_deleted_trace_are_not_named() {
     let (shelf, trace) = (Shelf::default(), batch[1].key.trace);
     let inputs = [sealed(&shelf, batch, 1)];
     for (deleted, is_named) in [(vec![], true), (vec![trace], false)] {
-        let segment = merged(&shelf, &inputs, &Keep { deleted, pair_bytes: Some(1 << 20), ..Keep::default() });
+        let segment = merged(&shelf, &inputs, &Keep { deleted, gram_bytes: Some(1 << 20), ..Keep::default() });
         assert_eq!(shelf.bytes(segment.object).windows(8).any(|bytes| bytes == b"secret\0\0"), is_named);
     }
 }

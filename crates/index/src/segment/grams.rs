@@ -1,0 +1,102 @@
+//! Lists of *grams*, which are pairs and triples of frequent words. A phrase reads them in place of the words' own, far
+//! longer ones.
+//!
+//! A gram stands at the position of its last word, and is a term like any other. Only large segments have grams, and
+//! their footer ends by saying which:
+//!
+//! ```text
+//! grams  = heavy:varint  words:bytes
+//! words  = up to 256, each padded with zeros to 16 bytes, commonest first; a word's index is its rank
+//! pair   = 1:u8  first rank:u8  second rank:u8  1:u8
+//! triple = 1:u8  second rank:u8  third rank:u8  2:u8  first rank:u8  1:u8
+//! ```
+//!
+//! Any three of the words have a list, perhaps an empty one. So do two, if either's rank is below `heavy`. Format 1 has
+//! no triples.
+
+use bytes::Bytes;
+
+use super::footer::Footer;
+use crate::Result;
+use crate::codec::{Cursor, put_bytes, put_len};
+use crate::search::List;
+use crate::term::Term;
+
+/// The most words of a gram.
+pub(crate) const LONGEST: usize = 3;
+/// No token holds this byte, and all sort after it.
+const MARK: u8 = 1;
+/// A list that hides in a block is guessed to have at most this many positions.
+const MOST_HIDDEN: u64 = 2000;
+
+/// A word that can have grams, padded with at least one zero.
+pub(crate) type Word = [u8; 16];
+
+pub(crate) fn word(term: &[u8]) -> Option<Word> {
+    (term.len() < size_of::<Word>()).then(|| std::array::from_fn(|at| term.get(at).copied().unwrap_or(0)))
+}
+
+/// The term of two neighbouring words. Its last byte tells no two apart, so a block's shortened key is never a term.
+pub(crate) fn pair(first: u8, second: u8) -> Term {
+    Term::stored(&[MARK, first, second, MARK])
+}
+
+/// The same for three. It sorts between the pair of its last two words and the next pair.
+pub(crate) fn triple(first: u8, second: u8, third: u8) -> Term {
+    Term::stored(&[MARK, second, third, MARK + 1, first, MARK])
+}
+
+/// Whether a term, or the start of one, is a gram's.
+#[inline]
+pub(crate) fn is_gram(term: &[u8]) -> bool {
+    term.first() == Some(&MARK)
+}
+
+/// Which grams a segment has lists of.
+#[derive(Debug)]
+pub(crate) struct Grams {
+    pub heavy: usize,
+    pub words: Bytes,
+}
+
+impl Grams {
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        put_len(out, self.heavy);
+        put_bytes(out, &self.words);
+    }
+
+    /// Reads them at `rest`, which is the end of `footer`.
+    pub(super) fn read(footer: &Bytes, rest: &mut Cursor) -> Result<Grams> {
+        Ok(Grams { heavy: rest.u32()? as usize, words: footer.slice_ref(rest.bytes()?) })
+    }
+
+    fn rank(&self, list: &List) -> Option<u8> {
+        let wanted = word(list.term.as_bytes())?;
+        self.words.as_chunks().0.iter().position(|word| *word == wanted)?.try_into().ok()
+    }
+}
+
+impl Footer {
+    /// The term of some neighbouring words if they are a gram, and whether it has a list.
+    pub(super) fn gram(&self, words: &[List]) -> Option<(Term, bool)> {
+        let grams = self.grams.as_ref()?;
+        match words {
+            [first, second] => {
+                let (first, second) = (grams.rank(first)?, grams.rank(second)?);
+                Some((pair(first, second), usize::from(first.min(second)) < grams.heavy))
+            }
+            [first, second, third] => {
+                Some((triple(grams.rank(first)?, grams.rank(second)?, grams.rank(third)?), self.version > 1))
+            }
+            _ => None,
+        }
+    }
+
+    /// The list of the places where some words follow each other, if there is one. The stream has this many positions.
+    pub(super) fn gram_list(&self, words: &[List], positions: u32) -> Option<List> {
+        let (term, _) = self.gram(words).filter(|&(_, has_list)| has_list)?;
+        let positions = u64::from(positions.max(1));
+        let by_chance = words.iter().fold(positions, |left, word| left.saturating_mul(word.count.into()) / positions);
+        self.list_or(term, by_chance.min(MOST_HIDDEN))
+    }
+}

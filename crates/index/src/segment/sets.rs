@@ -1,0 +1,54 @@
+//! The sets table: for each frequent word or gram of a large segment, the rows that hold it in any field.
+//!
+//! ```text
+//! block = zstd(one bit for each row, in little-endian words of 64)
+//! ```
+//!
+//! A set is what a term's list and the holders would give together, so a search that needs no snippet of the term reads
+//! neither. Any term may be without one.
+
+use super::grid::partition_point;
+use super::{SegmentReader, Table, Tables};
+use crate::budget::{Claim, Pace};
+use crate::codec::decompress;
+use crate::search::{Bits, List};
+use crate::term::Term;
+use crate::{Io, Result};
+
+impl Tables {
+    /// Adds a set that is compressed already. Sets come in order of term, after all the terms' lists.
+    pub fn add_set(&mut self, term: &Term, block: &[u8]) {
+        self.term_keys.extend_from_slice(term.as_bytes());
+        let key = (term.as_bytes().len() as u32, self.term_keys.len() as u64);
+        self.add(Table::Sets, key.0, [key.1, 0], |out| out.extend_from_slice(block));
+    }
+}
+
+impl<I: Io> SegmentReader<'_, I> {
+    /// The block that has the set of a phrase, given by its words' lists.
+    pub(super) fn find_set(&self, words: &[List]) -> Option<u32> {
+        let term = if let [word] = words { word.term } else { self.footer.gram(words)?.0 };
+        let index = self.footer.index(Table::Sets);
+        let key = |block| {
+            let end = index.first_extra(block);
+            self.footer.keys(end.saturating_sub(index.key(block).into())..end)
+        };
+        let block = partition_point(index.blocks(), |block| key(block) < term.as_bytes());
+        (block < index.blocks() && key(block) == term.as_bytes()).then_some(block)
+    }
+
+    /// Reads some sets in one round, and adds them to `claim`.
+    pub(super) async fn read_sets(&self, blocks: &[u32], claim: &mut Claim<'_, I>) -> Result<Vec<Bits>> {
+        let len = self.segment.spans.div_ceil(64) as usize * size_of::<u64>();
+        let mut stored = Claim::new(self.io, len)?;
+        claim.grow(len * blocks.len())?;
+        let (mut sets, mut raw, mut pace) = (Vec::new(), Vec::new(), Pace::default());
+        for block in self.blocks(Table::Sets, blocks, &mut stored).await? {
+            raw.clear();
+            decompress(&block, len, &mut raw)?;
+            sets.push(Bits(raw.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()));
+            pace.spent(2 * len).await;
+        }
+        Ok(sets)
+    }
+}
