@@ -3,6 +3,7 @@
 //! A merge copies terms, so it can't change how values are read. This reads whole spans, a trace's together, into a
 //! tail, and seals that whenever it is full. Ordinary merges then join the small segments that come of it.
 
+use foldhash::HashSet;
 use tidewrack_spans::otlp::Span;
 
 use crate::budget::{self, Claim};
@@ -12,7 +13,7 @@ use crate::search::{self, Reader};
 use crate::{Error, Io, Keep, Mark, Output, Place, Result, Tail, Written, seal, seal_memory};
 
 /// The least and the most memory for spans and their tail. The most makes segments as large as a seal's.
-const ROOM: (usize, usize) = (4 << 20, 256 << 20);
+const ROOM: (usize, usize) = (6 << 20, 256 << 20);
 /// One read takes so many parts of the room. Two are held at a time, and reading takes twice what it gives.
 const READS: usize = 16;
 /// The tail is weighed after each so many parts of the room have gone in. Indexing can take twelve times its text.
@@ -63,8 +64,10 @@ pub(crate) async fn rewrite<R: Reader>(
         written: Written { applied, ..Written::default() },
     };
     let (mut rest, mut ready) = (&copies[..], (Vec::new(), Claim::empty(reader.io())));
+    let mut largest = None;
     while !rest.is_empty() || !ready.0.is_empty() {
-        let (next, ()) = futures::try_join!(read_some(reader, rest, room / READS), builder.add(ready.0, out))?;
+        let (next, ()) =
+            futures::try_join!(read_some(reader, rest, room / READS, &mut largest), builder.add(ready.0, out))?;
         (rest, ready) = (&rest[next.0.len()..], next);
     }
     builder.seal(out).await?;
@@ -102,23 +105,34 @@ fn leading<'a>(copies: impl Iterator<Item = &'a Copy>, bytes: usize) -> usize {
     copies.enumerate().take_while(fits).count()
 }
 
-/// Reads the spans of the first few copies.
+/// Reads the spans of the first few copies. No row tells how large its resource is, so each is taken to be like the `largest`
+/// so far, and only one is read while that is not known.
 async fn read_some<'a, R: Reader>(
     reader: &'a R,
     copies: &[Copy],
     bytes: usize,
+    largest: &mut Option<usize>,
 ) -> Result<(Vec<(Copy, Span)>, Claim<'a, R::Io>)> {
-    let mut copies = &copies[..leading(copies.iter(), bytes)];
+    let (most, mut origins) = (largest.map_or(1, |largest| (bytes / largest.max(1)).max(1)), HashSet::default());
+    let few = copies.iter().take_while(|copy| !origins.insert(copy.origin) || origins.len() <= most);
+    let mut copies = &copies[..leading(few, bytes)];
     loop {
         let place = |copy: &Copy| Place { recipe: copy.recipe, origin: copy.origin, ..Place::default() };
-        match search::spans(reader, &Vec::from_iter(copies.iter().map(place))).await {
-            // No row tells how large its resource is.
-            Err(Error::Outgrown(_)) if copies.len() > 1 => copies = &copies[..copies.len() / 2],
-            spans => {
-                let held = copies.iter().map(|copy| copy.size as usize + SPAN_MEMORY).sum();
-                return Ok((copies.iter().copied().zip(spans?).collect(), Claim::new(reader.io(), held)?));
+        let spans = match search::spans(reader, &Vec::from_iter(copies.iter().map(place))).await {
+            Err(Error::Outgrown(_)) if copies.len() > 1 => {
+                copies = &copies[..copies.len() / 2];
+                continue;
             }
+            spans => spans?,
+        };
+        origins.clear();
+        let mut read: Vec<_> = copies.iter().copied().zip(spans).collect();
+        for (copy, span) in read.iter_mut().filter(|(copy, _)| origins.insert(copy.origin)) {
+            let len = span.origin.resource.len() + span.origin.scope.len();
+            (copy.size, *largest) = (copy.size + len as u64, Some(len).max(*largest));
         }
+        let held = read.iter().map(|(copy, _)| copy.size as usize + SPAN_MEMORY).sum();
+        return Ok((read, Claim::new(reader.io(), held)?));
     }
 }
 
