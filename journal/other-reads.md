@@ -30,6 +30,25 @@ table of traces. The coordinator could have asked the directories instead (not b
 the table is among those that searchers keep. A segment that does hold the trace is still read row by row: 42 ms for the list of
 fields of a team with 238,000 spans in five segments.
 
+## Which segments a deletion rewrites
+
+The ledger leader rewrote every segment that a directory could not rule out. A team of 54 TB has 4,900 segments, and each trace about 1.4
+false positives among them, so a thousand deletions would rewrite a quarter of it. It also looked every pending id up again every 2 s.
+
+| how a directory's hit is confirmed | false rewrites of a segment with 16,000 traces, by arithmetic |
+|---|---|
+| not at all | 25% for 1,000 deletions |
+| by its table of traces, which has 32 bits of each | 0.4% for 1,000, but 17% for the 50,000 that may be pending |
+| by that table, and then the rows that it names (chosen) | none, for one more round of reads |
+
+What the leader learns stays in its memory while the segment lives. A record in the ledger would survive an election, but an election
+only costs one more pass. With over 32 ids for each segment in question, the directory is skipped: a look-up takes a read for each id, and a
+segment answers for all of them in about three. That number is an estimate, and was not tuned.
+
+The first test had segments of 50 spans, and passed without the confirmation: filters that small had no false positives.
+
+Every search is still sent all pending ids, though its sources now share one copy of them.
+
 ## Left as it is
 
 - A part of a value loads its whole span, 26 ms for 18 MB. Paging through that in MCP's 30 KB parts is 600 such loads, but

@@ -1,5 +1,7 @@
 //! What callers ask of a tail or segment, and what they get back.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::query::Query;
 use tidewrack_spans::{SpanId, SpanKey, Status, TraceId};
@@ -24,8 +26,8 @@ pub struct Visible {
     pub snapshot: u64,
     /// Replacements that the source may not know of, sorted.
     pub marks: Vec<Mark>,
-    /// Traces hidden at any snapshot, sorted.
-    pub deleted: Vec<TraceId>,
+    /// Traces hidden at any snapshot, sorted. All of a search's sources share them.
+    pub deleted: Arc<[TraceId]>,
 }
 
 /// The order of hits, by [`SpanKey`].

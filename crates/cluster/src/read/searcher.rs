@@ -79,7 +79,7 @@ pub fn places(targets: &[Arc<Target>]) -> usize {
 pub struct Question {
     pub team: TeamId,
     pub snapshot: u64,
-    pub deleted: Vec<TraceId>,
+    pub deleted: Arc<[TraceId]>,
     pub operation: Operation,
 }
 

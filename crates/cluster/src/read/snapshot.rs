@@ -145,7 +145,12 @@ impl Snapshot {
 
     pub fn question(&self, operation: Operation) -> Arc<Question> {
         let view = &self.current.view;
-        Arc::new(Question { team: view.team, snapshot: self.sequence, deleted: view.deleted_since(0), operation })
+        Arc::new(Question {
+            team: view.team,
+            snapshot: self.sequence,
+            deleted: view.deleted_since(0).into(),
+            operation,
+        })
     }
 
     /// Cuts sources into groups whose marks may be copied at once, each with their number. Only a mass of replacements

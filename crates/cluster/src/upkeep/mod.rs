@@ -12,6 +12,7 @@ mod leader;
 mod planner;
 pub mod policy;
 mod purge;
+mod suspects;
 mod worker;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -7,12 +7,17 @@ use std::{
     time::Duration,
 };
 
-use tidewrack_engine::Class;
+use futures::{StreamExt, stream};
+use tidewrack_engine::{Class, Work};
 use tidewrack_index::Mark;
 use tidewrack_spans::{SpanKey, TraceId};
 use tokio::time::{Instant, sleep};
 
-use super::{Assign, collector::Cleared};
+use super::{
+    Assign,
+    collector::Cleared,
+    suspects::{Step, Suspects},
+};
 use crate::{
     fault::{Fault, Outcome},
     ledger::{Inputs, TeamCommand, TeamId, View},
@@ -25,10 +30,27 @@ const ROUND: Duration = Duration::from_secs(2);
 /// A try that fails has read much of the object, and has the bucket swept.
 const RETRY_DAMAGED: Duration = Duration::from_secs(300);
 const REWRITES_PER_ROUND: usize = 32;
+/// How many segments are asked in one round, so that other teams get their turn, and how many of them at once.
+const CONFIRMATIONS: (usize, usize) = (256, 16);
+/// Asking a segment about any number of traces costs about as much as looking so many up in a directory.
+const LOOK_UPS_PER_SEGMENT: usize = 32;
 const MARKS_PER_RECORD: usize = 4_096;
 
+/// How far a team's deletions have got.
+#[derive(Default)]
+struct Progress {
+    /// It stays put until the deletions up to it are cleared. Otherwise new ones could keep any from ever finishing.
+    goal: u64,
+    suspects: Suspects,
+}
+
+/// The traces of the deletions after `since` and up to `through`, sorted.
+fn deleted(view: &View, since: u64, through: u64) -> Arc<[TraceId]> {
+    view.purging.iter().filter(|&(_, &number)| since < number && number <= through).map(|(&trace, _)| trace).collect()
+}
+
 pub async fn purge(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
-    let (mut goals, mut retried) = (BTreeMap::new(), Instant::now());
+    let (mut progress, mut retried) = (BTreeMap::new(), Instant::now());
     loop {
         if retried.elapsed() > RETRY_DAMAGED {
             for view in core.led_views(group) {
@@ -39,8 +61,11 @@ pub async fn purge(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
         for view in core.led_views(group) {
             let outcome = match (view.settings.lost.is_empty(), view.purging.is_empty()) {
                 (false, _) => core.repair(view.team).await,
-                (true, false) => core.purge(view.team, goals.entry(view.team).or_default(), &cleared).await,
-                (true, true) => Ok(()),
+                (true, false) => core.purge(view.team, progress.entry(view.team).or_default(), &cleared).await,
+                (true, true) => {
+                    progress.remove(&view.team);
+                    Ok(())
+                }
             };
             if let Err(fault) = outcome {
                 tracing::warn!(team = view.team, %fault, "purging or repairing failed, and will be tried again");
@@ -61,9 +86,8 @@ impl Core {
     /// A deletion is cleared when, in one view, no extent is older than it and no segment may hold its trace. Every later
     /// segment is made of those, or of extents in which the ledger marked the trace's spans as never saved. The
     /// collector then finishes it.
-    ///
-    /// `goal` stays put until the deletions up to it are cleared. Otherwise new ones could keep any from ever finishing.
-    async fn purge(&self, team: TeamId, goal: &mut u64, cleared: &Cleared) -> Outcome<()> {
+    async fn purge(&self, team: TeamId, progress: &mut Progress, cleared: &Cleared) -> Outcome<()> {
+        let Progress { goal, suspects } = progress;
         let before = cleared.through(team);
         let view = self.latest(team).await?.view;
         let reachable = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
@@ -73,46 +97,24 @@ impl Core {
             *goal = reachable;
         }
         let through = reachable.min(*goal);
-        let traces = |since: u64| -> Arc<[TraceId]> {
-            view.purging
-                .iter()
-                .filter(|&(_, &number)| since.max(before) < number && number <= through)
-                .map(|(&trace, _)| trace)
-                .collect()
-        };
-        if traces(0).is_empty() {
+        if deleted(&view, before, through).is_empty() {
             return Ok(());
         }
-        let behind = view.segments.values().filter(|sealed| sealed.purged_through < through);
-        let mut doubtful: BTreeMap<_, _> = behind.map(|sealed| (sealed.id(), sealed.purged_through)).collect();
+        suspects.update(view.segments.values().map(|sealed| (sealed.id(), sealed.purged_through)));
         let work = self.engine.work(team, Class::Upkeep);
-        for listing in view.directories.values() {
-            let Some(&since) = listing.segments.iter().filter_map(|id| doubtful.get(id)).min() else { continue };
-            let traces = traces(since);
-            let look_up = |io: Arc<_>| {
-                let (listing, traces) = (listing.clone(), traces.clone());
-                async move { listing.directory.with_traces(&*io, &traces).await }
-            };
-            let may_hold = match metered(&work, USUAL_MEMORY, look_up).await {
-                Err(Fault::Moved(_) | Fault::Corrupt(_)) => continue,
-                outcome => outcome?,
-            };
-            for (id, _) in listing.segments.iter().zip(may_hold).filter(|&(_, may_hold)| !may_hold) {
-                doubtful.remove(id);
-            }
+        filter(&view, suspects, through, &work).await?;
+        let confirmed = confirm(&view, suspects, through, &work).await;
+        if suspects.are_clean(through)
+            && let Some(ledger) = self.ledgers.leading(self.group_of(team))
+        {
+            cleared.add(team, through, ledger.clock);
         }
-        if doubtful.is_empty() {
-            if let Some(ledger) = self.ledgers.leading(self.group_of(team)) {
-                cleared.add(team, through, ledger.clock);
-            }
-            return Ok(());
-        }
-        let busy = view.busy();
-        let free = doubtful.into_keys().filter(|id| !busy.contains(id) && !view.segments[id].damaged);
+        let (busy, holders) = (view.busy(), suspects.due(Step::Rewrite, through));
+        let free = holders.into_keys().filter(|id| !busy.contains(id) && !view.segments[id].damaged);
         for id in free.take(REWRITES_PER_ROUND).collect::<Vec<_>>() {
             self.assign_merge(Assign::merge(&view, Inputs::Segments(vec![id]))).await.ok();
         }
-        Ok(())
+        confirmed
     }
 
     /// Once all that is left is sealed, brings back each copy whose replacement was lost.
@@ -148,4 +150,53 @@ impl Core {
         }
         self.propose(team, TeamCommand::Repaired { marks: Vec::new(), last: true }).await.map(drop)
     }
+}
+
+/// Rules segments out by their directories. Those that no directory answers for remain suspects.
+async fn filter(view: &View, suspects: &mut Suspects, through: u64, work: &Work) -> Outcome<()> {
+    let mut due = suspects.due(Step::Filter, through);
+    for listing in view.directories.values() {
+        let of_listed: Vec<u64> = listing.segments.iter().filter_map(|id| due.get(id).copied()).collect();
+        let Some(traces) = of_listed.iter().min().map(|&since| deleted(view, since, through)) else { continue };
+        if traces.len() > LOOK_UPS_PER_SEGMENT * of_listed.len() {
+            continue;
+        }
+        let look_up = |io: Arc<_>| {
+            let (listing, traces) = (listing.clone(), traces.clone());
+            async move { listing.directory.with_traces(&*io, &traces).await }
+        };
+        let may_hold = match metered(work, USUAL_MEMORY, look_up).await {
+            Err(Fault::Moved(_) | Fault::Corrupt(_)) => continue,
+            outcome => outcome?,
+        };
+        for (id, may_hold) in listing.segments.iter().zip(may_hold).filter(|(id, _)| due.remove(id).is_some()) {
+            suspects.learn(*id, through, may_hold);
+        }
+    }
+    due.into_keys().for_each(|id| suspects.learn(id, through, true));
+    Ok(())
+}
+
+/// Asks the suspects themselves. One that fails is asked again in the next round, and holds up no other.
+async fn confirm(view: &View, suspects: &mut Suspects, through: u64, work: &Work) -> Outcome<()> {
+    let due = suspects.due(Step::Confirm, through);
+    let Some(traces) = due.values().min().map(|&since| deleted(view, since, through)) else { return Ok(()) };
+    let ask = async |id: u128| {
+        let holds = |io: Arc<_>| {
+            let (sealed, traces) = (view.segments[&id].clone(), traces.clone());
+            async move { sealed.segment.holds_any(&*io, &traces).await }
+        };
+        (id, metered(work, USUAL_MEMORY, holds).await)
+    };
+    let mut answers = stream::iter(due.into_keys().take(CONFIRMATIONS.0)).map(ask).buffered(CONFIRMATIONS.1).boxed();
+    let mut outcome = Ok(());
+    while let Some((id, answer)) = answers.next().await {
+        match answer {
+            Ok(holds) => suspects.learn(id, through, holds),
+            // Its rewrite will find out whether it is damaged.
+            Err(Fault::Moved(_) | Fault::Corrupt(_)) => suspects.learn(id, through, true),
+            Err(fault) => outcome = Err(fault),
+        }
+    }
+    outcome
 }

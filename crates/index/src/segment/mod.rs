@@ -32,6 +32,7 @@ mod rows;
 mod sets;
 mod terms;
 mod text;
+mod traces;
 mod writer;
 
 use std::ops::Range;

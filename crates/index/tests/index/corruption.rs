@@ -34,7 +34,7 @@ fn exercise(shelf: &Shelf, source: Source, batch: &[Span]) -> usize {
     let queries = ["", "w0", "\"w0 w1\"", "\"w1 w0 w0 w1 w0 w1\"", "@note:w1 OR NOT alpha", "w1 beta"];
     let queries = queries.map(|query| Query::parse(query).unwrap());
     let more = [phrase(["tick", "tock"].repeat(20)), Query::HasField("note".into())];
-    let old = Visible { snapshot: 1, deleted: vec![batch[1].key.trace], ..Visible::default() };
+    let old = Visible { snapshot: 1, deleted: [batch[1].key.trace].into(), ..Visible::default() };
     let mut failures = usize::from(shelf.run(source.fields(shelf, &old, 0, "", usize::MAX)).is_err());
     for (at, query) in queries.into_iter().chain(more).enumerate() {
         let filter = Filter { trace: (at == 2).then_some(batch[0].key.trace), start: at as u64, ..Filter::default() };

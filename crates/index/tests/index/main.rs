@@ -4,6 +4,7 @@
 
 mod corpus;
 mod corruption;
+mod deletions;
 mod exact;
 mod grams;
 mod oracle;

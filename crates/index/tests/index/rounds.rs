@@ -120,7 +120,7 @@ fn deleted_traces_slow_only_the_segments_that_hold_them() {
     let bytes = |held: Option<&Copy>| {
         let mut deleted: Vec<_> = elsewhere.iter().copied().chain(held.map(|copy| copy.span.key.trace)).collect();
         deleted.sort_unstable();
-        let visible = Visible { deleted, ..everything() };
+        let visible = Visible { deleted: deleted.into(), ..everything() };
         assert_eq!(check(shelf, source, copies, &count, &visible), copies.len() - 2 * held.iter().len());
         shelf.cache_only(None);
         [

@@ -7,6 +7,7 @@ mod caches;
 mod damage;
 mod deadlines;
 mod deferral;
+mod deletions;
 mod large;
 mod log;
 mod losses;
