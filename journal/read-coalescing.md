@@ -73,6 +73,26 @@ What TLS really costs is new connections. A first round of 500 reads took 1.2-1.
 proxy's one core was the limit, and reads that waited for it were hedged, each with another handshake. A whole burst through that proxy
 overwhelmed it, so bursts over TLS are not measured.
 
+## Does our own reader still earn its place?
+
+Two faults put it in doubt: it took a chunked 206 for an error, and it tried a silent address family until its timeout. It also could
+not renew its keys. Deleting it would have removed about 500 lines. So I mended it and measured both again (`reads URL --rounds 40`,
+with and without `--general`; three runs each, alternately, on 3 cores, at a load of 28-39; plain HTTP).
+
+| | read | CPU a request | peak memory | p99 of a round of 50 |
+|---|---|---|---|---|
+| `object_store` | 8 KiB, 12,000 a second | 84-101 µs | 111-117 MiB | 257-274 ms |
+| ours | | 43-44 µs | 45-46 MiB | 202-205 ms |
+| `object_store` | 64 KiB, 4,200 a second | 147-164 µs | 190-215 MiB | 198-211 ms |
+| ours | | 80-90 µs | 95-102 MiB | 192-201 ms |
+
+It stays. At the 150,000 requests that a burst may make, the difference is 7-10 CPU-seconds, on nodes that have none to spare, and the memory
+is outside every budget. What libraries can do for it they now do. `hyper-util` connects, and races the two address families. The keys come
+from the general client's provider once a second, so whatever renews those renews both.
+
+I had assumed that `object_store` at least reads chunked replies. It refuses a GET without `Content-Length`, as the new test showed for named
+objects, so it needed a mend of its own (`Observed` in `store/s3.rs`).
+
 ## One lookup for many connections
 
 Every measurement named the store by its IP address, which hid that each new connection looked its name up. Idle connections

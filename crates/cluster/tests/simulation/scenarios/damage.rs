@@ -144,6 +144,24 @@ fn a_deletion_is_pending_until_its_objects_have_left_the_bucket() {
 }
 
 #[test]
+fn a_deletion_also_waits_for_what_a_failed_seal_left_behind() {
+    play(1, calm(), async |world| {
+        // Past a new leader's first sweep.
+        wait(40_000).await;
+        world.save(TEAM, &[span(1)]).await;
+        world.bucket.corrupt_uploads(1.0);
+        tokio::join!(world.flush(), async {
+            world.until("a seal fails", async || (world.total("failed_jobs") > 0).then_some(())).await;
+            world.bucket.corrupt_uploads(0.0);
+        });
+        let holding = world.bucket.data().await;
+        assert!(holding.len() > 2 && world.delete(TEAM, &world.any(), trace(1)).await);
+        world.until("it is done", async || (world.status().await.deletions_pending == 0).then_some(())).await;
+        assert!(world.bucket.data().await.iter().all(|object| !holding.contains(object)));
+    });
+}
+
+#[test]
 fn a_restore_goes_on_without_segments_only_when_told() {
     play(3, calm(), async |world| {
         let [_, directory] = world.seal_objects(1).await;
