@@ -2,62 +2,71 @@
 
 use std::sync::Arc;
 
+use tidewrack_engine::{Charge, Engine, Overloaded, Permit, Share, Work};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A tail takes up to this many times its text, when all of its words are short and distinct.
 const WORST: usize = 12;
-/// Texts up to this long have turns of their own, so that they never wait for a long one.
-const SHORT: usize = 1 << 20;
 
 /// Held until the tail has been weighed.
-pub type Turn = OwnedSemaphorePermit;
+#[expect(dead_code, reason = "they are held to be dropped")]
+pub enum Turn {
+    Reserved(Permit),
+    Charged(Charge, Option<OwnedSemaphorePermit>),
+}
 
 pub struct Growth {
-    budget: usize,
-    /// In KiB of the tails' budget.
-    short: Arc<Semaphore>,
-    long: Arc<Semaphore>,
-    /// One at a time, since no budget bounds what it takes.
+    engine: Engine,
+    /// One at a time, and outside the queue for memory, where all other teams' parts would wait for it.
     giant: Arc<Semaphore>,
 }
 
 impl Growth {
-    pub fn new(budget: usize) -> Self {
-        let [short, long, giant] = [budget >> 10, budget >> 10, 1].map(|permits| Arc::new(Semaphore::new(permits)));
-        Self { budget, short, long, giant }
+    pub fn new(engine: &Engine) -> Self {
+        Self { engine: engine.clone(), giant: Arc::new(Semaphore::new(1)) }
     }
 
     /// A tail that takes more holds a giant text. It is full, and so on its way out of memory.
     pub fn giant_memory(&self) -> usize {
-        self.budget / 2
+        self.engine.shares().tails / 2
     }
 
     pub fn is_giant(&self, text: usize) -> bool {
         text * WORST > self.giant_memory()
     }
 
-    /// Waits for the turn to index so many bytes.
-    pub async fn turn(&self, text: usize) -> Turn {
-        let (turns, permits) = match text {
-            _ if self.is_giant(text) => (&self.giant, 1),
-            0..=SHORT => (&self.short, (text * WORST) >> 10),
-            _ => (&self.long, (text * WORST) >> 10),
-        };
-        turns.clone().acquire_many_owned(permits as u32).await.expect("it is never closed")
+    /// Waits for the turn to index so many bytes of a write.
+    pub async fn turn(&self, work: &Work, text: usize) -> Result<Turn, Overloaded> {
+        match self.is_giant(text) {
+            true => work.turn(self.sure_turn(text)).await,
+            false => work.reserve_from(Share::Indexing, text * WORST).await.map(Turn::Reserved),
+        }
+    }
+
+    /// The same for text that can't be refused. Only a giant one waits.
+    pub async fn sure_turn(&self, text: usize) -> Turn {
+        let alone = if self.is_giant(text) { self.giant.clone().acquire_owned().await.ok() } else { None };
+        Turn::Charged(self.engine.charge(Share::Indexing, (text * WORST).min(self.engine.shares().largest)), alone)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use tidewrack_engine::Class;
 
     use super::*;
 
-    #[test]
-    fn turns_fit_the_budget_and_no_size_waits_for_another() {
-        let growth = Growth::new(120 << 20);
-        let all = |text| Vec::from_iter(std::iter::from_fn(|| growth.turn(text).now_or_never()));
-        let turns = [64 << 20, 4 << 20, 1 << 20].map(all);
-        assert_eq!(turns.each_ref().map(Vec::len), [1, 2, 10]);
+    #[tokio::test]
+    async fn turns_fit_the_budget_and_no_quiet_team_waits_for_another() {
+        let engine = crate::test_engine();
+        let growth = Growth::new(&engine);
+        let all = |(team, text)| {
+            let work = engine.work(team, Class::Ingest);
+            Vec::from_iter(std::iter::from_fn(|| growth.turn(&work, text).now_or_never()?.ok()))
+        };
+        let turns = [(1, 64 << 20), (1, 4 << 20), (2, 1 << 20)].map(all);
+        assert_eq!(turns.each_ref().map(Vec::len), [1, 2, 2]);
+        assert_eq!(engine.accounted(), engine.shares().largest + (10 << 20) * WORST);
     }
 }

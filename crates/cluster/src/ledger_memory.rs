@@ -1,10 +1,11 @@
 //! Shares a node's memory for ledgers among the groups that it hosts.
 //!
-//! A request is saved whole, so one of a million spans takes a ledger past its share until it is sealed. The cache makes
-//! room for that, and meanwhile the node's other groups take no such request.
+//! A request is saved whole, so one of a million spans takes a ledger past its share until it is sealed. The cache and new
+//! work make room for that, and meanwhile the node's other groups take no such request.
 
 use std::{sync::Arc, time::Duration};
 
+use tidewrack_engine::Share;
 use tokio::time::sleep;
 
 use crate::{Error, Node, Result, node::Core};
@@ -48,9 +49,9 @@ impl Core {
 }
 
 pub async fn make_room(core: Arc<Core>) {
+    let charge = core.engine.charge(Share::Ledger, 0);
     loop {
         sleep(LOOK_EVERY).await;
-        let bytes = core.held_in(0..core.charter.groups) * HELD_BYTES * COPIES;
-        core.engine.set_overdraft((bytes as usize).saturating_sub(core.engine.shares().ledger));
+        charge.set((core.held_in(0..core.charter.groups) * HELD_BYTES * COPIES) as usize);
     }
 }

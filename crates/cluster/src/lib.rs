@@ -43,3 +43,11 @@ pub use peer::Service;
 pub use read::TraceReader;
 pub use restore::{Restore, restore};
 pub use write::Packed;
+
+/// The engine of the smallest node, with no threads and an empty store.
+#[cfg(test)]
+fn test_engine() -> tidewrack_engine::Engine {
+    use tidewrack_engine::{Engine, Limits, Store};
+    let limits = Limits { memory: 1 << 30, cores: 1, disk_cache: None, memory_cache: None, inline: true, seed: 0 };
+    Engine::new(limits, Store::new(vec![std::sync::Arc::new(object_store::memory::InMemory::new())])).unwrap()
+}

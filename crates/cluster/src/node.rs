@@ -104,7 +104,7 @@ impl Node {
             keys: KnownKeys::default(),
             views: Views::default(),
             delegated: Delegated::default(),
-            tails: Tails::new(engine.shares().tails),
+            tails: Tails::new(&engine),
             writing: Writing::default(),
             reading: Reading::default(),
             upkeep: Upkeep::new(&config, charter.groups, &engine),

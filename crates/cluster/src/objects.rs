@@ -4,12 +4,13 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewrack_engine::{self as engine, Class, Permit, StoreError, Upload, Work};
+use tidewrack_engine::{self as engine, Permit, StoreError, Upload, Work};
 use tidewrack_index::{self as index, Io, Object, Output, Reuse};
 use tokio::task::JoinSet;
 
 use crate::{
-    fault::{Fault, Outcome},
+    Error,
+    fault::Outcome,
     ledger::{TeamId, object_id},
 };
 
@@ -34,8 +35,6 @@ pub struct Reader {
     work: Work,
     /// The reservation, and how much of it is claimed.
     memory: Mutex<(Permit, usize)>,
-    /// What it may claim beyond that.
-    overdraft: usize,
 }
 
 impl Io for Reader {
@@ -51,7 +50,7 @@ impl Io for Reader {
     fn claim(&self, bytes: usize) -> index::Result<()> {
         let (permit, claimed) = &mut *self.memory.lock();
         let needed = claimed.saturating_add(bytes);
-        if needed > permit.bytes() + self.overdraft && !permit.try_grow(needed - permit.bytes()) {
+        if needed > permit.bytes() && !permit.try_grow(needed - permit.bytes()) {
             return Err(index::Error::Outgrown(needed));
         }
         *claimed = needed;
@@ -74,16 +73,12 @@ where
     loop {
         let permit = work.reserve_step(memory).await?;
         let got_all = permit.bytes() >= memory;
-        // Reading the largest span takes more than a small node's whole share. Only one step at a time can hold that
-        // share, so the slack in the memory limit covers the rest.
-        let overdraft = if got_all || work.class() == Class::Upkeep { 0 } else { permit.bytes() / 2 };
-        let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)), overdraft };
+        let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)) };
         match work.run(operation(Arc::new(reader))).await {
             Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),
             Err(index::Error::Outgrown(needed)) => {
-                return Err(Fault::unavailable(format!(
-                    "this needs {needed} bytes, more than --memory-limit allows it"
-                )));
+                let cause = format!("one step of this takes {} MiB, more than --memory-limit allows", needed >> 20);
+                return Err(Error::Invalid(cause).into());
             }
             outcome => return Ok(outcome?),
         }

@@ -7,8 +7,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use serde::{Serialize, de::DeserializeOwned};
-use tidewrack_mesh::{Addr, Lane};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidewrack_engine::{Permit, Share, Work};
+use tidewrack_mesh::{Addr, Lane, SHORT_REPLY};
 use tokio::time::Instant;
 
 use crate::{
@@ -19,6 +20,8 @@ use crate::{
 
 /// Larger messages take the bulk lane, so that they don't delay small ones.
 const SMALL_MESSAGE: usize = 256 << 10;
+/// A reply and what it is decoded into take up to so many times its length.
+const DECODED: usize = 3;
 /// How often a node that is slow to answer a call looks at whether it is cut off.
 const CUT_OFF_POLL: Duration = Duration::from_millis(100);
 
@@ -68,13 +71,52 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     /// Answers on the node that was called. It is dropped if the caller leaves.
     fn serve(self, core: Arc<Core>, payload: Bytes) -> impl Future<Output = Outcome<(Self::Reply, Vec<u8>)>> + Send;
+
+    /// Takes out the memory that covers a reply until it has been sent.
+    fn permit(_: &mut Self::Reply) -> Option<Permit> {
+        None
+    }
+}
+
+/// A reply that may be long, with memory for it on the node that sends it.
+#[derive(Serialize, Deserialize)]
+pub struct Reserved<T>(pub T, #[serde(skip)] pub Option<Permit>);
+
+impl<T: Serialize> Reserved<T> {
+    /// Grows a permit of the request's, or a new one of `share`, to cover the reply and its encoded copy.
+    pub async fn new(work: &Work, (share, permit): (Share, Option<Permit>), reply: T, payload: &[u8]) -> Outcome<Self> {
+        let len = postcard::serialize_with_flavor(&reply, postcard::ser_flavors::Size::default()).unwrap_or(0);
+        if len + payload.len() <= SHORT_REPLY {
+            return Ok(Self(reply, None));
+        }
+        let mut permit = match permit {
+            Some(permit) => permit,
+            None => work.reserve_from(share, 0).await?,
+        };
+        permit.ensure(work, DECODED * len + payload.len(), len + payload.len()).await?;
+        Ok(Self(reply, Some(permit)))
+    }
 }
 
 pub fn frame(header: &impl Serialize, payload: Vec<u8>) -> Bytes {
+    framed(header, payload).into()
+}
+
+fn framed(header: &impl Serialize, mut payload: Vec<u8>) -> Vec<u8> {
     let start = payload.len();
+    if start > SHORT_REPLY {
+        // Growing as usual would double it.
+        let len = postcard::serialize_with_flavor(header, postcard::ser_flavors::Size::default()).unwrap_or(0);
+        payload.reserve_exact(len + 4);
+    }
     let mut message = postcard::to_extend(header, payload).expect("messages have no type that postcard refuses");
     message.extend(((message.len() - start) as u32).to_le_bytes());
-    message.into()
+    message
+}
+
+fn outcome_of<C: Call>(reply: &Bytes) -> Outcome<(C::Reply, Bytes)> {
+    let (outcome, payload) = unframe::<Outcome<C::Reply>>(reply)?;
+    Ok((outcome?, payload))
 }
 
 fn unframe<T: DeserializeOwned>(message: &Bytes) -> Outcome<(T, Bytes)> {
@@ -89,11 +131,20 @@ impl Core {
         let handler = move |message: Bytes| {
             let core = core.upgrade();
             let served = async move {
+                let core = core.ok_or_else(|| Fault::elsewhere("the node has stopped"))?;
+                // The network bounds these for each service. The journal may keep one after its call has ended.
+                let is_long = message.len() > SMALL_MESSAGE;
+                let message =
+                    if is_long { core.engine.charge(Share::Calls, message.len()).cover(message) } else { message };
                 let (call, payload) = unframe::<C>(&message)?;
-                call.serve(core.ok_or_else(|| Fault::elsewhere("the node has stopped"))?, payload).await
+                drop(message);
+                call.serve(core, payload).await
             };
             let reply = served.map(|outcome| match outcome {
-                Ok((reply, payload)) => frame(&Outcome::Ok(reply), payload),
+                Ok((mut reply, payload)) => match C::permit(&mut reply) {
+                    Some(permit) => permit.cover(framed(&Outcome::Ok(reply), payload)),
+                    None => frame(&Outcome::Ok(reply), payload),
+                },
                 Err(fault) => frame(&Outcome::<C::Reply>::Err(fault), Vec::new()),
             });
             reply.boxed()
@@ -104,13 +155,19 @@ impl Core {
     /// Sends a call that was framed already.
     pub async fn send<C: Call>(&self, to: &Addr, message: Bytes) -> Outcome<(C::Reply, Bytes)> {
         let lane = if message.len() > SMALL_MESSAGE { Lane::Bulk } else { C::LANE };
-        self.send_on::<C>(to, lane, message).await
+        outcome_of::<C>(&self.network.call(to, C::SERVICE.number(self.charter.id), lane, message).await?)
     }
 
-    pub async fn send_on<C: Call>(&self, to: &Addr, lane: Lane, message: Bytes) -> Outcome<(C::Reply, Bytes)> {
-        let reply = self.network.call(to, C::SERVICE.number(self.charter.id), lane, message).await?;
-        let (outcome, payload) = unframe::<Outcome<C::Reply>>(&reply)?;
-        Ok((outcome?, payload))
+    /// Makes a search's call, whose reply is sent only once this node has memory for taking it in.
+    pub async fn call_for<C: Call>(&self, work: &Work, to: &Addr, lane: Lane, call: &C) -> Outcome<(C::Reply, Bytes)> {
+        let message = frame(call, Vec::new());
+        let lane = if message.len() > SMALL_MESSAGE { Lane::Bulk } else { lane };
+        let offer = self.network.call_for_offer(to, C::SERVICE.number(self.charter.id), lane, message).await?;
+        // What is longer still is one span, which is not copied.
+        let decoded = offer.len.max((DECODED * offer.len).min(self.engine.shares().search));
+        let _step = if offer.len > SHORT_REPLY { Some(work.reserve_step(decoded).await?) } else { None };
+        work.moving(offer.len);
+        outcome_of::<C>(&offer.reply.await?)
     }
 
     pub async fn call<C: Call>(&self, to: &Addr, call: &C) -> Outcome<C::Reply> {

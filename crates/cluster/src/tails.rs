@@ -8,14 +8,14 @@ use std::{
     ops::Deref,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use scopeguard::{ScopeGuard, guard};
-use tidewrack_engine::{Class, Work};
+use tidewrack_engine::{Charge, Class, Engine, Overloaded, Share, Work};
 use tidewrack_index::Tail;
 use tokio::{
     sync::{Notify, OwnedRwLockReadGuard, RwLock, Semaphore},
@@ -47,10 +47,9 @@ pub fn team_of(stream: u128) -> TeamId {
     (stream >> 64) as TeamId
 }
 
-#[derive(Default)]
 pub struct Held {
     pub tail: Arc<RwLock<Tail>>,
-    memory: AtomicUsize,
+    memory: Charge,
     /// Whether its replay is waiting to index a giant text.
     waiting: AtomicBool,
 }
@@ -95,6 +94,7 @@ struct Entry {
 }
 
 pub struct Tails {
+    engine: Engine,
     pub budget: usize,
     entries: Mutex<BTreeMap<u128, Entry>>,
     freed: Notify,
@@ -105,17 +105,24 @@ pub struct Tails {
 }
 
 impl Tails {
-    pub fn new(budget: usize) -> Self {
+    pub fn new(engine: &Engine) -> Self {
+        let budget = engine.shares().tails;
         // A tail that is being built can't be dropped, so only as many are as the budget has room for.
         let replays = Semaphore::new((budget >> 26).clamp(2, 16));
         Self {
+            engine: engine.clone(),
             budget,
             entries: Mutex::default(),
             freed: Notify::new(),
             released: Arc::default(),
             replays,
-            growth: Growth::new(budget),
+            growth: Growth::new(engine),
         }
+    }
+
+    /// What all tails take, those too that were dropped but are still in use.
+    pub fn memory(&self) -> usize {
+        self.engine.charged(Share::Tails)
     }
 
     /// What tails may take for a while: those of quiet teams, and those that are in use.
@@ -126,8 +133,13 @@ impl Tails {
     /// An extent's tail, which is empty if the node had none. An `open` one stays until [`Self::spare`].
     pub fn entry(&self, stream: u128, open: bool) -> Arc<Held> {
         let (mut entries, now) = (self.entries.lock(), Instant::now());
-        let entry =
-            entries.entry(stream).or_insert_with(|| Entry { held: Arc::default(), used: now, spare_from: Some(now) });
+        let empty =
+            || Held { tail: Arc::default(), memory: self.engine.charge(Share::Tails, 0), waiting: false.into() };
+        let entry = entries.entry(stream).or_insert_with(|| Entry {
+            held: Arc::new(empty()),
+            used: now,
+            spare_from: Some(now),
+        });
         entry.used = now;
         entry.spare_from = entry.spare_from.filter(|_| !open);
         entry.held.clone()
@@ -160,14 +172,14 @@ impl Tails {
 
     /// One that waits for a giant to go doesn't count, or two could wait for each other.
     fn has_giant(&self) -> bool {
-        let is_giant = |entry: &Entry| entry.held.memory.load(Ordering::Relaxed) > self.growth.giant_memory();
+        let is_giant = |entry: &Entry| entry.held.memory.bytes() > self.growth.giant_memory();
         self.entries.lock().values().any(|entry| is_giant(entry) && !entry.held.waiting.load(Ordering::Relaxed))
     }
 
     /// Drops spare tails while over budget, least lately used first. Returns the memory of each team's tails.
     fn trim(&self) -> BTreeMap<TeamId, usize> {
         let (mut entries, now) = (self.entries.lock(), Instant::now());
-        let memory = |entry: &Entry| entry.held.memory.load(Ordering::Relaxed);
+        let memory = |entry: &Entry| entry.held.memory.bytes();
         let mut total: usize = entries.values().map(memory).sum();
         while total > self.budget {
             let unused = |held: &Arc<Held>| Arc::strong_count(held) == 1 && Arc::strong_count(&held.tail) == 1;
@@ -185,23 +197,23 @@ impl Tails {
 impl Core {
     /// Records a tail's size after it grew.
     pub fn weigh(&self, held: &Held, tail: &Tail) {
-        let (now, before) = (tail.memory(), held.memory.swap(tail.memory(), Ordering::Relaxed));
-        self.metrics.tail_bytes.inc_by(now as i64 - before as i64);
-        if self.metrics.tail_bytes.get() as usize > self.tails.budget {
+        held.memory.set(tail.memory());
+        self.metrics.tail_bytes.set(self.tails.memory() as i64);
+        if self.tails.memory() > self.tails.budget {
             self.trim_tails();
         }
     }
 
     pub fn trim_tails(&self) -> BTreeMap<TeamId, usize> {
         let teams = self.tails.trim();
-        self.metrics.tail_bytes.set(teams.values().sum::<usize>() as i64);
+        self.metrics.tail_bytes.set(self.tails.memory() as i64);
         teams
     }
 
     /// Waits until the team may add to its tails. Past the budget only those with less than their share may.
     pub async fn room_in_tails(&self, team: TeamId) {
         let budget = self.tails.budget;
-        while self.metrics.tail_bytes.get() as usize > budget {
+        while self.tails.memory() > budget {
             let freed = self.tails.freed.notified();
             let teams = self.trim_tails();
             let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
@@ -213,10 +225,10 @@ impl Core {
     }
 
     /// Waits for the turn to index a part. Otherwise any number of parts could find the same room, and all grow into it.
-    pub async fn turn_to_grow(&self, bytes: usize) -> Turn {
-        let turn = self.tails.growth.turn(bytes).await;
-        self.below_ceiling(|| false).await;
-        turn
+    pub async fn turn_to_grow(&self, work: &Work, bytes: usize) -> Result<Turn, Overloaded> {
+        let turn = self.tails.growth.turn(work, bytes).await?;
+        work.turn(self.below_ceiling(|| false)).await?;
+        Ok(turn)
     }
 
     /// The same as [`Self::pin_tail`], for a seal.
@@ -245,10 +257,7 @@ impl Core {
         let is_full = |bytes: usize| bytes > self.tails.ceiling();
         loop {
             let released = self.tails.released.notified();
-            if !is_full(self.metrics.tail_bytes.get() as usize)
-                || !is_full(self.trim_tails().values().sum())
-                || or_else()
-            {
+            if !is_full(self.tails.memory()) || !is_full(self.trim_tails().values().sum()) || or_else() {
                 return;
             }
             timeout(SPARE_POLL, released).await.ok();
@@ -281,10 +290,10 @@ impl Core {
                 Ok(tail)
             });
             tail = replayed.await?;
-            let (text, mut _turn) = (tail.text_bytes() - known, None);
+            let text = tail.text_bytes() - known;
+            held.waiting.store(self.tails.growth.is_giant(text), Ordering::Relaxed);
+            let _turn = self.tails.growth.sure_turn(text).await;
             if self.tails.growth.is_giant(text) {
-                held.waiting.store(true, Ordering::Relaxed);
-                _turn = Some(self.tails.growth.turn(text).await);
                 timeout(GIANT_PATIENCE, self.below_ceiling(|| !self.tails.has_giant())).await.ok();
                 held.waiting.store(false, Ordering::Relaxed);
             }
@@ -307,9 +316,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_tail_that_is_being_kept_is_kept_longer() {
-        let (tails, patience) = (Tails::new(0), Duration::from_secs(20));
+        let (tails, patience) = (Tails::new(&crate::test_engine()), Duration::from_secs(20));
         for (stream, open) in [(1, true), (2, true), (3, false)] {
-            tails.entry(stream, open).memory.store(1, Ordering::Relaxed);
+            tails.entry(stream, open).memory.set(2 * tails.budget);
         }
         tails.spare(2, patience);
         sleep(patience / 2).await;

@@ -4,16 +4,24 @@
 //! something. A budget therefore has two parts. The main part is granted strictly in fair order, so a large request is
 //! never starved by small ones. The headroom is granted out of turn, but only to teams that hold little.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Map,
+    Charge, Map, Overloaded, Share, Work,
     account::{Account, InPhase, Phase},
-    cache::MemoryCache,
     fair::{Class, FairQueue, Ticket},
+    memory::Root,
 };
 
 /// Teams are charged for amount times time. This much time is charged at the grant, so that turns rotate at once.
@@ -22,6 +30,8 @@ const DOWN_PAYMENT: Duration = Duration::from_millis(10);
 const GRANT_SERVICE: Duration = Duration::from_micros(50);
 /// How many of the most deserving teams are considered for headroom that has come free.
 const HEADROOM_CANDIDATES: usize = 16;
+/// Holding this little, a permit may always wait for more. Otherwise one team's large requests would get others' refused.
+const TRIFLE: usize = 128 << 10;
 
 /// The size of a budget.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,6 +73,8 @@ pub(crate) struct Usage {
 
 struct State {
     size: Size,
+    /// For a share of memory: its root, and how much it may grant without asking that.
+    root: Option<(Arc<Root>, usize)>,
     used: Grant,
     held: Map<(Class, u32), usize>,
     queue: FairQueue<Waiter>,
@@ -75,7 +87,11 @@ struct State {
 
 impl State {
     fn in_main(&self, amount: usize) -> Option<Grant> {
-        (amount <= self.size.main.saturating_sub(self.used.main)).then_some(Grant { main: amount, headroom: 0 })
+        let root_allows =
+            |(root, floor): &(Arc<Root>, usize)| self.used.main + amount <= *floor || root.has_room(amount);
+        let fits = amount <= self.size.main.saturating_sub(self.used.main);
+        (amount == 0 || (fits && self.root.as_ref().is_none_or(root_allows)))
+            .then_some(Grant { main: amount, headroom: 0 })
     }
 
     fn held_by(&self, account: &Account) -> usize {
@@ -102,6 +118,7 @@ impl State {
     fn hold(&mut self, account: &Account, grant: Grant) {
         self.used.main += grant.main;
         self.used.headroom += grant.headroom;
+        self.root.iter().for_each(|(root, _)| root.add(grant.total()));
         *self.held.entry((account.class, account.team)).or_default() += grant.total();
     }
 
@@ -158,15 +175,26 @@ impl State {
 
 pub(crate) struct Budget {
     state: Mutex<State>,
-    /// For budgets of memory: the cache, which uses what they don't.
-    borrower: Option<Arc<MemoryCache>>,
+    root: Option<(Arc<Root>, Share)>,
+    /// What is held by those who wait for more.
+    held_by_waiters: AtomicUsize,
 }
 
 impl Budget {
-    pub fn new(size: Size, borrower: Option<Arc<MemoryCache>>) -> Arc<Self> {
+    pub fn new(size: Size) -> Arc<Self> {
+        Self::with_root(size, None, 0)
+    }
+
+    /// A share of memory.
+    pub fn under(root: &Arc<Root>, share: Share, size: Size, floor: usize) -> Arc<Self> {
+        Self::with_root(size, Some((root.clone(), share)), floor)
+    }
+
+    fn with_root(size: Size, root: Option<(Arc<Root>, Share)>, floor: usize) -> Arc<Self> {
         let (queue, urgent_at) = (FairQueue::new(0), BTreeMap::new());
         let state = State {
             size,
+            root: root.clone().map(|(root, _)| (root, floor)),
             used: Grant::default(),
             held: Map::default(),
             queue,
@@ -174,12 +202,12 @@ impl Budget {
             urgent_at,
             waited: Duration::ZERO,
         };
-        Arc::new(Self { state: Mutex::new(state), borrower })
+        Arc::new(Self { state: Mutex::new(state), root, held_by_waiters: AtomicUsize::new(0) })
     }
 
     /// A budget whose waiters can be passed by other teams' for only so long.
     pub fn with_urgency(size: Size, after: Duration) -> Arc<Self> {
-        let budget = Self::new(size, None);
+        let budget = Self::new(size);
         budget.state.lock().urgent_after = Some(after);
         budget
     }
@@ -198,6 +226,16 @@ impl Budget {
 
     pub fn resize(self: &Arc<Self>, size: Size) {
         self.change(|state| state.size = size);
+    }
+
+    /// Grants what has become possible because the root has room again.
+    pub fn retry(self: &Arc<Self>) {
+        self.change(|_| ());
+    }
+
+    pub fn is_within_floor(&self) -> bool {
+        let state = self.state.lock();
+        state.root.as_ref().is_none_or(|(_, floor)| state.used.main <= *floor)
     }
 
     /// Whether `amount` could be had with no waiting.
@@ -246,13 +284,11 @@ impl Budget {
 
     fn permit(self: &Arc<Self>, account: Arc<Account>, grant: Grant) -> Permit {
         self.take_back(grant.total());
-        Permit { budget: self.clone(), account, grant, since: Instant::now() }
+        Permit { budget: self.clone(), account, grant, loan: None, since: Instant::now() }
     }
 
     fn take_back(&self, bytes: usize) {
-        if let Some(cache) = &self.borrower {
-            cache.give_way(bytes);
-        }
+        self.root.iter().for_each(|(root, _)| root.evict(bytes));
     }
 }
 
@@ -277,13 +313,61 @@ pub struct Permit {
     budget: Arc<Budget>,
     account: Arc<Account>,
     grant: Grant,
+    /// What it has beyond its whole share.
+    loan: Option<Charge>,
     since: Instant,
 }
 
 impl Permit {
     /// How much is reserved.
     pub fn bytes(&self) -> usize {
-        self.grant.total()
+        self.grant.total() + self.loan.as_ref().map_or(0, Charge::bytes)
+    }
+
+    /// The size of its share, which is the most that it can grow to.
+    pub fn limit(&self) -> usize {
+        self.budget.state.lock().size.main
+    }
+
+    /// Holds at least `bytes`, if that takes no waiting.
+    pub fn try_ensure(&mut self, bytes: usize) -> bool {
+        let missing = bytes.saturating_sub(self.bytes());
+        missing == 0 || self.try_grow(missing)
+    }
+
+    /// Holds at least `bytes`, or the whole share, for a request that has allocated `in_use` so far.
+    ///
+    /// Waiting for more while holding some can deadlock. So those who wait that way may together hold an eighth of the
+    /// share, nobody waits for more than the other seven eighths, and a request that would break the first rule is refused.
+    pub async fn ensure(&mut self, work: &Work, bytes: usize, in_use: usize) -> Result<(), Overloaded> {
+        let (budget, limit) = (self.budget.clone(), self.limit());
+        let (bytes, for_waiters) = (bytes.min(limit), limit / 8);
+        if self.try_ensure(bytes) {
+            return Ok(());
+        }
+        self.shrink_to(in_use);
+        let others = budget.held_by_waiters.fetch_add(in_use, Relaxed);
+        let _waiting = scopeguard::guard((), |()| _ = budget.held_by_waiters.fetch_sub(in_use, Relaxed));
+        if in_use > TRIFLE && others > 0 && others + in_use > for_waiters {
+            return Err(Overloaded { retry_after: Duration::from_secs(1) });
+        }
+        work.grow(self, bytes.min(limit - for_waiters).saturating_sub(self.bytes())).await?;
+        // The last eighth is taken if it is free, and borrowed if not.
+        if !self.try_ensure(bytes) {
+            self.borrow(bytes);
+        }
+        Ok(())
+    }
+
+    /// Has the root lend what it lacks of `bytes`.
+    pub(crate) fn borrow(&mut self, bytes: usize) {
+        self.loan = self.budget.root.as_ref().map(|(root, share)| root.charge(*share, bytes - self.grant.total()));
+    }
+
+    /// Bytes that keep as much of this reserved as they take, until the last of them is dropped.
+    pub fn cover(mut self, bytes: Vec<u8>) -> Bytes {
+        self.shrink_to(bytes.len());
+        Bytes::from_owner(Covered(bytes, self))
     }
 
     /// Reserves `more` if it is free now. It never waits, since waiting while holding memory can deadlock.
@@ -311,15 +395,23 @@ impl Permit {
 
     /// Gives back all but `bytes`.
     pub fn shrink_to(&mut self, bytes: usize) {
-        let excess = self.bytes().saturating_sub(bytes);
+        self.loan.iter().for_each(|loan| loan.set(loan.bytes().min(bytes.saturating_sub(self.grant.total()))));
+        let excess = self.grant.total().saturating_sub(bytes);
         let headroom = excess.min(self.grant.headroom);
         let freed = Grant { main: excess - headroom, headroom };
         self.grant.main -= freed.main;
         self.grant.headroom -= freed.headroom;
-        if let Some(cache) = &self.budget.borrower {
-            cache.lend(excess);
-        }
+        self.budget.root.iter().for_each(|(root, _)| root.free(excess));
         self.budget.change(|state| state.let_go(&self.account, freed, self.since.elapsed()));
+    }
+}
+
+/// A buffer, and whatever accounts for it.
+pub(crate) struct Covered<B, T>(pub B, pub T);
+
+impl<B: AsRef<[u8]>, T> AsRef<[u8]> for Covered<B, T> {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_ref()
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -16,11 +16,11 @@ use prometheus_client::registry::Registry;
 use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
-    Class, Overloaded, Shares, Store, Suspect, Work,
+    Charge, Class, Overloaded, Share, Shares, Store, Suspect, Work,
     account::Account,
-    budget::Budget,
     cache::{DiskCache, MemoryCache},
     door::{CHEAP_REFUSAL, Door, Shape},
+    memory::Memory,
     metrics::Metrics,
     pool::Pool,
     read::{Flights, Prefetch, Reader, Wanted},
@@ -54,16 +54,13 @@ pub(crate) struct Parts {
     pub searches: Arc<Door>,
     pub scans: Arc<Door>,
     pub ingest: Arc<Door>,
-    /// By class.
-    pub memory: [Arc<Budget>; 3],
-    pub steps: Arc<Budget>,
+    pub memory: Memory,
     pub overdue: [AtomicU64; 3],
     pub pool: Option<Arc<Pool>>,
     pub reader: Arc<Reader>,
     prefetch: Arc<Prefetch>,
     runtime: Handle,
     works: AtomicU64,
-    overdraft: AtomicUsize,
 }
 
 impl Engine {
@@ -91,15 +88,13 @@ impl Engine {
             searches: Door::new(quick, limits.seed),
             scans: Door::new(long, limits.seed ^ 1),
             ingest: Door::new(quick, limits.seed ^ 2),
-            memory: Class::ALL.map(|class| Budget::new(shares.size(class), Some(cache.clone()))),
-            steps: Budget::new(shares.steps_size(), Some(cache)),
+            memory: Memory::new(shares, cache),
             overdue: Default::default(),
             pool,
             prefetch: Prefetch::new(reader.clone()),
             reader,
             runtime,
             works: AtomicU64::new(0),
-            overdraft: AtomicUsize::new(0),
         })))
     }
 
@@ -118,10 +113,19 @@ impl Engine {
         self.0.shares
     }
 
-    /// Says how much memory is in use beyond the shares that the engine leaves alone. The cache borrows that much less.
-    pub fn set_overdraft(&self, bytes: usize) {
-        self.0.reader.memory.lend(self.0.overdraft.swap(bytes, Relaxed));
-        self.0.reader.memory.give_way(bytes);
+    /// Counts memory that can't wait or be refused. The cache makes room for it, and new work waits if that is not enough.
+    pub fn charge(&self, share: Share, bytes: usize) -> Charge {
+        self.0.memory.charge(share, bytes)
+    }
+
+    /// The sum of a share's charges.
+    pub fn charged(&self, share: Share) -> usize {
+        self.0.memory.charged(share)
+    }
+
+    /// All the memory that is reserved or charged, and what the cache holds.
+    pub fn accounted(&self) -> usize {
+        self.0.memory.total().used + self.0.reader.memory.bytes()
     }
 
     /// Has the pool's threads call `chore` after each slice of work. Only the first one given counts.

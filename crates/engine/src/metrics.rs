@@ -10,7 +10,7 @@ use std::{
 
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
-use crate::{budget::Usage, engine::Parts};
+use crate::{Share, budget::Usage, engine::Parts};
 
 const CLASSES: [&str; 3] = ["search", "ingest", "upkeep"];
 
@@ -50,13 +50,11 @@ impl Writer<'_> {
             ("search_places", parts.searches.places.usage()),
             ("scan_places", parts.scans.places.usage()),
             ("ingest_places", parts.ingest.places.usage()),
-            ("step_bytes", parts.steps.usage()),
-            ("search_bytes", parts.memory[0].usage()),
-            ("ingest_bytes", parts.memory[1].usage()),
-            ("upkeep_bytes", parts.memory[2].usage()),
+            ("memory_bytes", parts.memory.total()),
             ("read_slots", parts.reader.flights.slots.usage()),
             ("cpu_threads", cpu),
         ];
+        let budgets = [&budgets[..], &Share::ALL.map(|share| (share.name(), parts.memory.usage(share)))].concat();
         let mut family = |kind, about, value: fn(&Usage) -> f64| {
             self.family(kind, about, "budget", budgets.iter().map(|(name, usage)| (*name, value(usage))))
         };

@@ -5,11 +5,76 @@ use crate::{Class, budget::Size};
 const MIB: usize = 1 << 20;
 const GIB: usize = 1 << 30;
 
-/// The parts of a node's memory, in bytes. They leave a tenth of the limit for code, stacks, sockets, replies on
-/// their way from the store, and the allocator's waste.
+/// A use of memory. A request may wait for one of these while it holds only earlier ones, on any node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Share {
+    /// Ingest requests, at their gateways.
+    Ingest,
+    /// Their parts, once a writer has decompressed them.
+    Parts,
+    /// The most that a part can add to a tail, until the tail has been weighed.
+    Indexing,
+    /// Searches' results, and their replies to clients.
+    Search,
+    /// Copies of marks on their way to searchers.
+    Marks,
+    /// Searchers' replies, until their coordinators have taken them.
+    Replies,
+    /// Single steps, such as the search of one segment, or taking in one reply.
+    Steps,
+    /// Sealing and compaction.
+    Upkeep,
+    /// Unsealed spans. This and the rest are only charged.
+    Tails,
+    /// The ledger and what is cached of it.
+    Ledger,
+    /// Large requests from other nodes.
+    Calls,
+}
+
+impl Share {
+    pub(crate) const ALL: [Share; 11] = {
+        use Share::*;
+        [Ingest, Parts, Indexing, Search, Marks, Replies, Steps, Upkeep, Tails, Ledger, Calls]
+    };
+
+    /// Its name in metrics.
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Share::Ingest => "ingest_bytes",
+            Share::Parts => "part_bytes",
+            Share::Indexing => "indexing_bytes",
+            Share::Search => "search_bytes",
+            Share::Marks => "mark_bytes",
+            Share::Replies => "reply_bytes",
+            Share::Steps => "step_bytes",
+            Share::Upkeep => "upkeep_bytes",
+            Share::Tails => "tail_bytes",
+            Share::Ledger => "ledger_bytes",
+            Share::Calls => "call_bytes",
+        }
+    }
+}
+
+impl From<Class> for Share {
+    fn from(class: Class) -> Self {
+        match class {
+            Class::Search => Share::Search,
+            Class::Ingest => Share::Ingest,
+            Class::Upkeep => Share::Upkeep,
+        }
+    }
+}
+
+/// The sizes of the main shares, in bytes. The others follow from them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Shares {
-    /// For single steps of searches and of ingest, such as the search of one segment. The largest span can be read.
+    /// What all may hold together. That leaves a tenth of the limit for code, stacks, connections, reads on their way
+    /// from the store, and the allocator's waste.
+    pub all: usize,
+    /// The most that one step, seal or merge can have, by borrowing what its share lacks.
+    pub largest: usize,
+    /// For single steps of searches and of ingest, such as the search of one segment.
     /// Headroom for quiet teams comes on top, here and in the next two.
     pub steps: usize,
     /// For searches' results and replies.
@@ -18,11 +83,11 @@ pub struct Shares {
     pub ingest: usize,
     /// For sealing and compaction. Only they free tails, so nothing else may take their memory.
     pub upkeep: usize,
-    /// Unsealed spans. The engine leaves this alone.
+    /// Unsealed spans.
     pub tails: usize,
-    /// The ledger and what is cached of it. The engine leaves this alone.
+    /// The ledger and what is cached of it.
     pub ledger: usize,
-    /// What the cache of stored pages always has. It also borrows what the first four are not using.
+    /// What the cache of stored pages always has. It also borrows what the others are not using.
     pub cache: usize,
 }
 
@@ -31,6 +96,8 @@ impl Shares {
         // Each has so many MiB of the first GiB, and so many hundredths of the rest.
         let part = |mib: usize, percent: usize| limit.min(GIB) / 1024 * mib + limit.saturating_sub(GIB) / 100 * percent;
         Self {
+            all: limit / 10 * 9,
+            largest: limit / 5 * 2,
             steps: part(136, 9),
             search: part(59, 8),
             ingest: part(333, 8),
@@ -41,25 +108,39 @@ impl Shares {
         }
     }
 
-    pub(crate) fn size(&self, class: Class) -> Size {
-        let (main, headroom) = match class {
-            Class::Search => (self.search, self.search / 5),
-            Class::Ingest => (self.ingest, self.ingest / 21),
-            Class::Upkeep => (self.upkeep, 0),
+    pub(crate) fn size(&self, share: Share) -> Size {
+        let (main, headroom) = match share {
+            Share::Ingest => (self.ingest, self.ingest / 21),
+            Share::Parts => (self.ingest / 5, self.ingest / 21),
+            Share::Indexing => (self.tails, self.tails / 2),
+            Share::Search | Share::Replies => (self.search, self.search / 5),
+            Share::Marks => (self.search / 5, 0),
+            Share::Steps => (self.steps, self.steps / 8),
+            Share::Upkeep => (self.upkeep, 0),
+            Share::Tails => (self.tails, 0),
+            Share::Ledger => (self.ledger, 0),
+            Share::Calls => (0, 0),
         };
         // A slow client holds memory for seconds, so others can't count on a busy team's coming free.
-        let heavy = if class == Class::Upkeep { main } else { main / 4 * 3 };
+        let heavy = if matches!(share, Share::Ingest | Share::Search) { main / 4 * 3 } else { usize::MAX };
         Size { main, headroom, light: headroom / 2, heavy }
     }
 
-    pub(crate) fn steps_size(&self) -> Size {
-        Size { main: self.steps, headroom: self.steps / 8, light: self.steps / 16, heavy: usize::MAX }
+    /// How much of its main part a share may grant even if the root has nothing left. What finishes work that was let
+    /// in, and so frees memory, has all of it.
+    pub(crate) fn floor(&self, share: Share) -> usize {
+        let main = self.size(share).main;
+        match share {
+            Share::Ingest => main / 16,
+            Share::Search | Share::Replies | Share::Steps => main / 4,
+            _ => main,
+        }
     }
 
     /// What the cache may borrow while nothing is reserved. Freed pages don't come back as whole buffers at once, so
     /// it is less than all.
     pub(crate) fn lendable(&self) -> usize {
-        (self.steps + self.search + self.ingest + self.upkeep) / 3 * 2
+        (self.all - self.cache) / 3 * 2
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Class, Engine, Late, Overloaded, Past, Permit, Reuse, Stats, StoreError, Upload,
+    Class, Engine, Late, Overloaded, Past, Permit, Reuse, Share, Stats, StoreError, Upload,
     account::{Account, Phase},
     deadline::{TO_FINISH, WAIT_LIMIT},
     door::Place,
@@ -69,19 +69,23 @@ impl Work {
 
     /// Reserves memory from the class's share, or the whole share if more is asked. It fails if it is still waiting
     /// when the request is [overdue](Self::overdue). Two requests that each call this while holding a permit may block
-    /// each other until then, so holders use [`Permit::try_grow`] or [`Self::grow`].
+    /// each other until then, so holders use [`Permit::try_grow`] or [`Permit::ensure`].
     pub async fn reserve(&self, bytes: usize) -> Result<Permit, Overloaded> {
-        self.unless_overdue(self.engine.0.memory[self.account.class as usize].acquire(&self.account, bytes)).await
+        self.unless_overdue(self.engine.0.memory.branch(self.class().into()).acquire(&self.account, bytes)).await
+    }
+
+    /// The same from any share, and up to [`Shares::largest`](crate::Shares::largest) whatever its size. A write waits
+    /// only while that leaves it time to finish.
+    pub async fn reserve_from(&self, share: Share, bytes: usize) -> Result<Permit, Overloaded> {
+        let permit = self.unless_overdue(self.engine.0.memory.reserve(&self.account, share, bytes));
+        if self.class() == Class::Ingest { self.leaving_time(permit).await? } else { permit.await }
     }
 
     /// Reserves memory for one step, which must wait for no other memory and for no client while it holds this. It
     /// comes from a share of its own, so a request may hold a [reservation](Self::reserve) while its steps take their
     /// turns, here or on other nodes. Upkeep has only its one share.
     pub async fn reserve_step(&self, bytes: usize) -> Result<Permit, Overloaded> {
-        match self.account.class {
-            Class::Upkeep => self.reserve(bytes).await,
-            _ => self.unless_overdue(self.engine.0.steps.acquire(&self.account, bytes)).await,
-        }
+        self.reserve_from(if self.class() == Class::Upkeep { Share::Upkeep } else { Share::Steps }, bytes).await
     }
 
     /// Runs a request, or another node's part of one, and drops it with all its waits and steps once it is late: at its

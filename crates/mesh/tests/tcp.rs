@@ -385,3 +385,21 @@ async fn nested_calls_between_two_full_nodes_finish() {
     let calls = (0..80).map(|n| nodes[n % 2].call(nodes[1 - n % 2].local(), OTHER, Lane::Bulk, body.clone()));
     assert!(join_all(calls).await.into_iter().all(|reply| reply == Ok(body.slice(..1))));
 }
+
+#[tokio::test]
+async fn a_long_reply_stays_with_its_sender_until_it_is_asked_for_or_declined() {
+    let (caller, callee, reply) = (node().await, node().await, noise(1, MB));
+    // Its count shows whether the callee still has a reply.
+    let kept = Arc::<[u8]>::from(&reply[..]);
+    let source = Arc::downgrade(&kept);
+    callee.serve(OTHER, handler(move |_| std::future::ready(Bytes::from_owner(source.upgrade().unwrap()))));
+    let proxy = Proxy::to(callee.local()).await;
+    let offer = async || caller.call_for_offer(&proxy.addr, OTHER, Lane::Bulk, Bytes::new()).await.unwrap();
+    let (wanted, declined) = (offer().await, offer().await);
+    caller.call(&proxy.addr, ECHO, Lane::Bulk, Bytes::new()).await.unwrap();
+    assert_eq!((wanted.len, Arc::strong_count(&kept)), (MB, 3));
+    assert!(proxy.seen.lock().len() < MB / 10);
+    drop(declined);
+    assert_eq!(wanted.reply.await.unwrap(), reply);
+    until(|| Arc::strong_count(&kept) == 1).await;
+}

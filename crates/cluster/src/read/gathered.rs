@@ -117,17 +117,12 @@ fn memory(told: &Told) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use tidewrack_engine::{Class, Limits, Store};
+    use tidewrack_engine::Class;
     use tidewrack_index::Snippet;
     use tidewrack_spans::otlp::Origin;
 
     use super::*;
-    use crate::fault::Fault;
-
-    fn engine() -> Engine {
-        let limits = Limits { memory: 1 << 30, cores: 1, disk_cache: None, memory_cache: None, inline: true, seed: 0 };
-        Engine::new(limits, Store::new(vec![Arc::new(object_store::memory::InMemory::new())])).unwrap()
-    }
+    use crate::{fault::Fault, test_engine as engine};
 
     #[tokio::test]
     async fn the_origins_of_spans_count_once_each() {

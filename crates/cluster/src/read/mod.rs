@@ -32,14 +32,13 @@ use crate::{ledger::TeamId, node::Core};
 
 /// Hedges that one node has under way at most, so that they can't double the load of a cluster that is slow all over.
 const HEDGES: usize = 16;
-/// Marks that one node's searches have on their way to searchers at most, unless one source has more. Each takes 48 bytes.
+/// Marks that one search has on its way to searchers at most, unless one source has more.
 const MARKS: usize = 250_000;
 const KNOWN_FIELDS: usize = 100_000;
 
 /// The read path's state on one node.
 pub struct Reading {
     hedges: Semaphore,
-    marks: Semaphore,
     /// Hashes of fields that a team is known to have sent.
     known_fields: Recent<(TeamId, u64)>,
     routes: route::Routes,
@@ -52,7 +51,6 @@ impl Default for Reading {
     fn default() -> Self {
         Self {
             hedges: Semaphore::new(HEDGES),
-            marks: Semaphore::new(MARKS),
             known_fields: Recent::new(KNOWN_FIELDS, Duration::MAX),
             routes: route::Routes::default(),
             warming: warm::Queue::default(),

@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::Work;
+use tidewrack_engine::{Permit, Share, Work};
+use tidewrack_mesh::Lane;
 use tokio::time::Instant;
 
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
     headcount::{Counted, Headcount},
     ledger::TeamId,
     node::Core,
-    peer::{Call, Service},
+    peer::{Call, Reserved, Service},
 };
 
 /// The coordinators of a team that is not busy, and of any team's scans, whose cost is with the searchers.
@@ -71,7 +72,11 @@ pub struct Coordinate {
 impl Call for Coordinate {
     const SERVICE: Service = Service::Coordinate;
     /// With how many of the team's searches the coordinator had.
-    type Reply = (Outcome<SearchReply>, usize);
+    type Reply = (Outcome<Reserved<SearchReply>>, usize);
+
+    fn permit(reply: &mut Self::Reply) -> Option<Permit> {
+        reply.0.as_mut().ok()?.1.take()
+    }
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let (team, (_place, crowd)) = (self.caller.team, core.reading.routes.enter(self.caller.team));
@@ -84,7 +89,10 @@ impl Call for Coordinate {
             let work = node.admit_read(&caller, self.request.is_scan()).await?;
             let search = work.run({
                 let work = work.clone();
-                async move { node.0.coordinate(&caller, &self.request, &work).await }
+                async move {
+                    let reply = node.0.coordinate(&caller, &self.request, &work).await?;
+                    Reserved::new(&work, (Share::Search, None), reply, &[]).await
+                }
             });
             core.unless_cut_off(team, core.serve_delegated(self.delegation, &work, search)).await
         };
@@ -114,10 +122,11 @@ impl Node {
             let node = fit[core.random.number() as usize % fit.len()];
             let call = async |delegation| {
                 let (request, is_first_try) = (request.clone(), tried.is_empty());
-                core.call(node, &Coordinate { caller: *caller, delegation, request, is_first_try }).await
+                let call = Coordinate { caller: *caller, delegation, request, is_first_try };
+                core.call_for(work, node, Lane::Call, &call).await.map(|(reply, _)| reply)
             };
             let outcome = core.delegate(node, (work, work.past()), call).await;
-            match outcome.inspect(|&(_, crowd)| learn(among, crowd)).and_then(|(reply, _)| reply) {
+            match outcome.inspect(|&(_, crowd)| learn(among, crowd)).and_then(|(reply, _)| Ok(reply?.0)) {
                 Err(Fault::Elsewhere(_)) => tried.push(node),
                 outcome => return outcome.inspect(|reply| work.charge_remote(reply.stats)),
             }

@@ -7,13 +7,12 @@ use futures::{
     future::{BoxFuture, Either, select},
     stream::FuturesUnordered,
 };
-use tidewrack_engine::Stats;
-use tidewrack_index::{Hit, Place};
+use tidewrack_engine::{Share, Stats};
+use tidewrack_index::{Hit, Mark};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, timeout};
 
 use super::{
-    MARKS,
     gathered::Gathered,
     searcher::{Ask, Operation, Question, Stored, Target, Told, places},
     snapshot::Snapshot,
@@ -40,8 +39,11 @@ impl Snapshot {
         self.read.lock().extend(sources.iter().filter(|&&source| source < self.segments()));
         let (question, groups) = (self.question(operation), self.by_marks(sources));
         let ask = async |&(sources, marks): &(&[u32], usize)| {
-            let _room = self.core.reading.marks.acquire_many(marks.min(MARKS) as u32).await;
-            self.gather(&question, sources.iter().map(|&source| self.target(source, Vec::new())).collect()).await
+            let _room = match marks {
+                0 => None,
+                _ => Some(self.work.reserve_from(Share::Marks, marks * size_of::<Mark>()).await?),
+            };
+            self.gather(&question, sources.iter().map(|&source| self.target(source, &[])).collect()).await
         };
         if let [only] = &groups[..] {
             return ask(only).await;
@@ -55,9 +57,9 @@ impl Snapshot {
 
     /// Asks about hits, each of the source that found it. A source's places keep the order of its hits.
     pub async fn scatter_hits(&self, operation: Operation, hits: &[(u32, Hit)]) -> Outcome<Told> {
-        let mut places = BTreeMap::<u32, Vec<Place>>::new();
-        hits.iter().for_each(|(source, hit)| places.entry(*source).or_default().push(hit.place.clone()));
-        let targets = places.into_iter().map(|(source, places)| self.target(source, places)).collect();
+        let mut by_source = BTreeMap::<u32, Vec<&Hit>>::new();
+        hits.iter().for_each(|(source, hit)| by_source.entry(*source).or_default().push(hit));
+        let targets = by_source.into_iter().map(|(source, hits)| self.target(source, &hits)).collect();
         self.gather(&self.question(operation), targets).await
     }
 

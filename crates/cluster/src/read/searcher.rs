@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Stats, Work};
+use tidewrack_engine::{Class, Permit, Share, Stats, Work};
 use tidewrack_index::{self as index, Counts, Facets, Hit, Mark, Place, Search, Segment, Snippet, Source, Visible};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
@@ -25,7 +25,7 @@ use crate::{
     ledger::TeamId,
     node::Core,
     objects::{Reader, USUAL_MEMORY, metered},
-    peer::{Call, Service, frame},
+    peer::{Call, Reserved, Service},
 };
 
 /// Sources that one request has under way on one node. The engine's budgets decide how many of them really run.
@@ -60,6 +60,8 @@ pub struct Target {
     pub retain_from: u64,
     /// The hits whose snippets or spans are wanted.
     pub places: Vec<Place>,
+    /// The size of their spans.
+    pub span_bytes: u64,
 }
 
 impl Target {
@@ -154,7 +156,11 @@ pub struct Asked(Ask, Delegation);
 
 impl Call for Asked {
     const SERVICE: Service = Service::Ask;
-    type Reply = Told;
+    type Reply = Reserved<Told>;
+
+    fn permit(reply: &mut Self::Reply) -> Option<Permit> {
+        reply.1.take()
+    }
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(ask, delegation) = self;
@@ -164,13 +170,20 @@ impl Call for Asked {
         let is_small = ask.targets.len() <= 2 && !ask.is_bulky();
         let (node, inner) = (core.clone(), work.clone());
         let answer = async move {
+            // Gathering covers other results as they grow.
+            let spans: u64 = ask.targets.iter().map(|target| target.span_bytes).sum();
+            let permit = match ask.question.operation {
+                Operation::Spans => Some(inner.reserve_from(Share::Replies, 2 * spans as usize).await?),
+                _ => None,
+            };
             let mut told = node.answer(&ask, &inner).await?;
             let payload = encode_in_any_order(std::mem::take(&mut told.spans));
-            Outcome::Ok((told, payload))
+            Ok((Reserved::new(&inner, (Share::Replies, permit), told, &payload).await?, payload))
         };
         let answer = async { if is_small { answer.await } else { work.run(answer).await } };
-        let (told, payload) = core.serve_delegated(delegation, &work, answer).await?;
-        Ok((Told { remote: work.stats(), ..told }, payload))
+        let (mut reply, payload) = core.serve_delegated(delegation, &work, answer).await?;
+        reply.0.remote = work.stats();
+        Ok((reply, payload))
     }
 }
 
@@ -189,15 +202,9 @@ impl Core {
         if *node == self.me {
             return self.answer(ask, work).await;
         }
-        let call = async |delegation| {
-            let message = frame(&Asked(ask.clone(), delegation), Vec::new());
-            if ask.is_bulky() {
-                self.send_on::<Asked>(node, Lane::Bulk, message).await
-            } else {
-                self.send::<Asked>(node, message).await
-            }
-        };
-        let (mut told, payload) = self.delegate(node, (work, work.past()), call).await?;
+        let lane = if ask.is_bulky() { Lane::Bulk } else { Lane::Call };
+        let call = async |delegation| self.call_for(work, node, lane, &Asked(ask.clone(), delegation)).await;
+        let (Reserved(mut told, _), payload) = self.delegate(node, (work, work.past()), call).await?;
         work.charge_remote(told.remote);
         if !payload.is_empty() {
             told.spans = work.run(async move { otlp::parse(payload) }).await.map_err(Fault::elsewhere)?.spans;

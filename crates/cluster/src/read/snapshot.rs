@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
-use tidewrack_index::{Filter, Order, Place};
+use tidewrack_index::{Filter, Hit, Order};
 use tokio::time::sleep;
 
 use super::{
@@ -169,7 +169,7 @@ impl Snapshot {
         groups
     }
 
-    pub fn target(&self, source: u32, places: Vec<Place>) -> Arc<Target> {
+    pub fn target(&self, source: u32, hits: &[&Hit]) -> Arc<Target> {
         let stored = match source.checked_sub(self.segments()) {
             Some(extent) => {
                 let (id, extent, _) = &self.extents[extent as usize];
@@ -178,9 +178,11 @@ impl Snapshot {
             None => Stored::Segment(self.current.catalog().segments[source as usize].segment.clone()),
         };
         let marks = self.current.view.marks_within(self.bounds(source)).filter(|mark| mark.replaced <= self.sequence);
-        let marks = if places.is_empty() { marks.collect() } else { Vec::new() };
+        let marks = if hits.is_empty() { marks.collect() } else { Vec::new() };
         let retain_from = self.current.view.settings.cutoff_for(self.bounds(source).saved.1);
-        Arc::new(Target { tag: source, stored, marks, retain_from, places })
+        let (places, span_bytes) =
+            (hits.iter().map(|hit| hit.place.clone()).collect(), hits.iter().map(|hit| hit.size).sum());
+        Arc::new(Target { tag: source, stored, marks, retain_from, places, span_bytes })
     }
 
     /// What the request has cost on all nodes.

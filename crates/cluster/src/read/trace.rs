@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use futures::FutureExt;
-use tidewrack_engine::{Permit, Work};
+use tidewrack_engine::{Permit, Share, Work};
 use tidewrack_index::{Filter, Hit, Order, Search};
 use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 use tokio_util::task::AbortOnDropHandle;
@@ -107,7 +107,7 @@ impl TraceReader {
                 (count, bytes) = (count + 1, bytes + hit.size + SPAN_MEMORY);
             }
             // Only the chunk that is needed next waits for memory, so a reader never waits while it holds some.
-            let reserve = self.snapshot.work.reserve(2 * bytes as usize);
+            let reserve = self.snapshot.work.reserve_from(Share::Search, 2 * bytes as usize);
             let permit = if self.fetching.is_empty() {
                 Some(reserve.await?)
             } else {

@@ -80,7 +80,7 @@ pub async fn defer_seals(core: Arc<Core>) {
         sleep(ROUND).await;
         let is_busy = core.reading.searched.swap(0, Relaxed) >= SOURCES * core.config.cores;
         // Only sealing frees tails.
-        let has_room = (core.metrics.tail_bytes.get() as usize) < core.tails.budget / 2;
+        let has_room = core.tails.memory() < core.tails.budget / 2;
         let is_hurried = core.upkeep.hurried.lock().is_some_and(|at| at.elapsed() < HURRIED);
         let defers = burst.defers(is_busy) && has_room && !is_hurried;
         core.upkeep.bursting.send_if_modified(|was| std::mem::replace(was, defers) != defers);

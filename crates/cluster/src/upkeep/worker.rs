@@ -244,7 +244,7 @@ impl Taken {
         let upkeep = &self.core.upkeep;
         let is_large = memory > self.core.engine.shares().upkeep - upkeep.merging_bytes;
         let _waiting = is_large.then(|| upkeep.large_seals_waiting.enter());
-        Ok(self.work.reserve(memory).await?)
+        Ok(self.work.reserve_step(memory).await?)
     }
 
     async fn merge_segments(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {

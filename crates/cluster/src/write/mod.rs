@@ -35,7 +35,6 @@ pub struct Writing {
     /// For the holders of those.
     couriers: Mutex<BTreeMap<Addr, Arc<courier::Courier>>>,
     uploads: uploads::Kept,
-    inflating: writer::Inflating,
     pub checkers: duplicates::Checkers,
     inflow: inflow::Inflow,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.

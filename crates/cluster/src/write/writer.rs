@@ -7,11 +7,11 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Past, Stats, Work};
+use tidewrack_engine::{Class, Past, Share, Stats, Work};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
-    sync::{OwnedMutexGuard, Semaphore, oneshot},
+    sync::{OwnedMutexGuard, oneshot},
     time::Instant,
 };
 
@@ -29,8 +29,6 @@ use crate::{
     peer::{Call, Service, frame},
 };
 
-/// The memory for parts that arrive compressed.
-const INFLATING_BYTES: usize = 64 << 20;
 /// A step on fewer bytes takes less than the hop to the CPU pool.
 const SMALL_PART: usize = 256 << 10;
 /// A larger part's record is compressed on another core, while its text is indexed.
@@ -38,15 +36,6 @@ const LARGE_PART: usize = 1 << 20;
 
 /// Parts go through a lane one at a time, into its open extent.
 pub type Lane = Arc<tokio::sync::Mutex<Option<Arc<Own>>>>;
-
-/// This is not the engine's ingest memory: gateways hold that while they wait for writers.
-pub struct Inflating(Semaphore);
-
-impl Default for Inflating {
-    fn default() -> Self {
-        Self(Semaphore::new(INFLATING_BYTES))
-    }
-}
 
 /// What a writer is told of a part.
 #[derive(Serialize, Deserialize)]
@@ -97,9 +86,7 @@ impl Call for Forward {
         let _place = core.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
         let (team, work) = (write.team, core.engine.work(write.team, Class::Ingest).inherit(delegation.past));
         let part = async {
-            // Small parts are covered by the slack in the budgets, and must not queue behind a flood of large ones.
-            let large = form.inflated().filter(|&bytes| bytes > 1 << 20).map_or(0, |bytes| bytes.min(INFLATING_BYTES));
-            let _memory = work.turn(core.writing.inflating.0.acquire_many(large as u32)).await?;
+            let _memory = work.reserve_from(Share::Parts, form.inflated().unwrap_or(0)).await?;
             let spans = Arc::new(work.run(async move { wire::unpack(form, payload) }).await?);
             core.unless_cut_off(team, core.write(write, &spans, &work)).await
         };
@@ -191,7 +178,7 @@ impl Core {
             }
         };
         let opening = began.elapsed() - waited;
-        let turn = work.turn(self.turn_to_grow(write.bytes)).await?;
+        let turn = self.turn_to_grow(work, write.bytes).await?;
         let waited = began.elapsed() - opening;
         // A task of its own, because a batch that was begun must reach the tail and the replicas even if its caller
         // leaves: the batches after it refer to its text.

@@ -76,7 +76,7 @@ impl DiskCache {
                 std::thread::sleep(BETWEEN_WRITES);
             }
         })?;
-        let (backlog, readers) = (Arc::new(Semaphore::new(WRITE_BACKLOG)), Budget::new(READERS, None));
+        let (backlog, readers) = (Arc::new(Semaphore::new(WRITE_BACKLOG)), Budget::new(READERS));
         Ok(Self { shared, writes, backlog, readers, capacity })
     }
 

@@ -78,7 +78,7 @@ pub(crate) struct Flights {
 impl Flights {
     pub fn new(store: Store, slots: Size) -> Arc<Self> {
         let (counters, airborne, last_failure, suspects) = Default::default();
-        let (slots, hedging) = (Budget::new(slots, None), Mutex::new(Hedging::new()));
+        let (slots, hedging) = (Budget::new(slots), Mutex::new(Hedging::new()));
         Arc::new(Self { store, slots, counters, airborne, hedging, last_failure, suspects })
     }
 

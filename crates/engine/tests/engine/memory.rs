@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use tidewrack_engine::{Class, Limits};
+use tidewrack_engine::{Class, Limits, Share};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{MIB, engine, limits, metric};
@@ -115,10 +115,10 @@ async fn a_waiter_that_leaves_takes_nothing_and_blocks_nobody() {
 }
 
 #[tokio::test]
-async fn the_cache_gives_way_to_an_overdraft_while_it_lasts() {
+async fn the_cache_gives_way_to_a_charge_while_it_lasts() {
     let engine = engine(limits());
-    let [usual, less, again] = [0, 100 * MIB, 0].map(|overdraft| {
-        engine.set_overdraft(overdraft);
+    let [usual, less, again] = [0, 100 * MIB, 0].map(|charged| {
+        let _charge = engine.charge(Share::Ledger, charged);
         metric(&engine, r#"cache_limit_bytes{cache="memory"}"#) as usize
     });
     assert_eq!((usual - less, again), (100 * MIB, usual));
@@ -161,4 +161,40 @@ async fn a_teams_streams_take_turns() {
         Ok::<_, tidewrack_engine::Overloaded>(())
     };
     futures::future::try_join_all((0..20).map(stream)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_work_waits_for_what_other_shares_hold_but_quiet_teams_and_upkeep_do_not() {
+    let engine = engine(limits());
+    let (work, tails) = (engine.work(1, Class::Ingest), engine.charge(Share::Tails, 700 * MIB));
+    let mut held = work.reserve(100 * MIB).now_or_never().unwrap().unwrap();
+    assert!(!held.try_grow(140 * MIB));
+    let mut more = Box::pin(work.reserve(140 * MIB));
+    assert!((&mut more).now_or_never().is_none());
+    let upkeep = engine.work(1, Class::Upkeep).reserve(140 * MIB).now_or_never().unwrap();
+    assert!(engine.work(2, Class::Ingest).reserve(MIB).now_or_never().is_some());
+    assert!(engine.work(2, Class::Search).reserve_step(20 * MIB).now_or_never().is_some());
+    drop(upkeep);
+    assert!((&mut more).now_or_never().is_none());
+    tails.set(600 * MIB);
+    assert!(more.now_or_never().is_some());
+    drop((held, tails));
+    assert_eq!(engine.accounted(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_step_at_a_time_borrows_more_than_its_share_once_there_is_room() {
+    let engine = engine(limits());
+    let [search, ingest, upkeep] = [Class::Search, Class::Ingest, Class::Upkeep].map(|class| engine.work(1, class));
+    let step = search.reserve_step(usize::MAX).await.unwrap();
+    assert_eq!((step.bytes(), engine.accounted()), (engine.shares().largest, engine.shares().largest));
+    assert!(engine.work(2, Class::Search).reserve_step(200 * MIB).now_or_never().is_none());
+    drop(step);
+
+    let (_tails, request) = (engine.charge(Share::Tails, 600 * MIB), ingest.reserve(200 * MIB).await.unwrap());
+    assert!(search.reserve_step(400 * MIB).await.is_err(), "the node has no such room");
+    let mut seal = Box::pin(upkeep.reserve_step(400 * MIB));
+    assert!(timeout(Duration::from_secs(60), &mut seal).await.is_err());
+    drop(request);
+    assert_eq!(seal.await.unwrap().bytes(), 400 * MIB, "nothing else would free the tails");
 }

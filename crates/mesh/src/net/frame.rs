@@ -44,13 +44,13 @@ pub(super) enum Kind {
     Cancel,
     /// There is no room for the request, and it is being thrown away.
     Wait,
-    /// Now there is room: send the request again.
+    /// Now there is room: send the request again, or the reply that was offered.
     Go,
     /// Are you there?
     Ping,
     /// I am.
     Pong,
-    /// The length of a request, which will be sent once there is room.
+    /// The length of a request or a reply, which will be sent once there is room.
     Offer,
 }
 

@@ -7,12 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::frame::{FrameReader, Header, Kind, Outbox, Partial, ReadHalf, bad_frame};
-use super::{Addr, NetError};
+use super::{Addr, NetError, Offer};
 
 /// Calls in progress on one connection. More are refused, which bounds both ends' queues.
 pub(super) const MAX_CALLS: usize = 16_384;
@@ -44,6 +45,8 @@ struct Calls {
 
 struct Waiting {
     caller: oneshot::Sender<Answer>,
+    /// Takes the length of a long reply.
+    offered: Option<oneshot::Sender<usize>>,
     service: u16,
     /// Kept in case the peer has no room at first, and asks for it again.
     request: Bytes,
@@ -55,10 +58,21 @@ pub(super) struct Ticket {
     link: Arc<Link>,
     id: u64,
     answer: oneshot::Receiver<Answer>,
+    offered: oneshot::Receiver<usize>,
 }
 
 impl Ticket {
-    pub async fn answer(mut self) -> Answer {
+    pub async fn offer(mut self) -> Result<Offer, NetError> {
+        // A call that ends without an offer drops its sender.
+        let Ok(len) = (&mut self.offered).await else { return self.answer().await.map(Offer::from) };
+        let reply = async move {
+            self.link.outbox.tell(Kind::Go, self.id);
+            self.answer().await
+        };
+        Ok(Offer { len, reply: reply.boxed() })
+    }
+
+    async fn answer(mut self) -> Answer {
         let answer = (&mut self.answer).await;
         answer.unwrap_or_else(|_| Err(NetError::unreachable(&self.link.peer, "the connection was closed")))
     }
@@ -89,8 +103,10 @@ impl Link {
         }
         calls.last_id += 1;
         let id = calls.last_id;
-        let (caller, answer) = oneshot::channel();
-        calls.waiting.insert(id, Waiting { caller, service, request: request.clone(), reply: None });
+        let ((caller, answer), (offer, offered)) = (oneshot::channel(), oneshot::channel());
+        calls
+            .waiting
+            .insert(id, Waiting { caller, offered: Some(offer), service, request: request.clone(), reply: None });
         let crowded = calls.crowded_at.is_some_and(|at| at.elapsed() < CROWDED_FOR);
         drop(calls);
         if crowded && request.len() >= WORTH_OFFERING {
@@ -98,7 +114,7 @@ impl Link {
         } else {
             self.outbox.send(Kind::Call, service, id, request);
         }
-        Ok(Ticket { link: self.clone(), id, answer })
+        Ok(Ticket { link: self.clone(), id, answer, offered })
     }
 
     pub fn is_busy(&self) -> bool {
@@ -142,8 +158,12 @@ impl Link {
                         self.outbox.send(Kind::Call, call.service, header.call, call.request.clone());
                     }
                 }
+                Kind::Offer => {
+                    let offered = self.calls.lock().waiting.get_mut(&header.call).and_then(|call| call.offered.take());
+                    offered.into_iter().for_each(|offered| _ = offered.send(header.body_len));
+                }
                 Kind::Pong => {}
-                Kind::Call | Kind::Offer | Kind::Cancel | Kind::Ping => return Err(bad_frame()),
+                Kind::Call | Kind::Cancel | Kind::Ping => return Err(bad_frame()),
             }
         }
     }

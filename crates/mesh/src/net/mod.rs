@@ -13,6 +13,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +98,23 @@ impl NetError {
 /// Answers the calls to one service. Each call runs as a task of its own.
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
+/// A longer reply stays with its sender until the caller asks for it.
+pub const SHORT_REPLY: usize = 64 << 10;
+
+/// A reply that is ready.
+pub struct Offer {
+    /// Its length.
+    pub len: usize,
+    /// Has it sent, if it is not [short](SHORT_REPLY). Dropping this tells the peer to let it go.
+    pub reply: BoxFuture<'static, Result<Bytes, NetError>>,
+}
+
+impl From<Bytes> for Offer {
+    fn from(reply: Bytes) -> Offer {
+        Offer { len: reply.len(), reply: std::future::ready(Ok(reply)).boxed() }
+    }
+}
+
 /// One node's view of the network.
 pub trait Network: Send + Sync {
     /// The address at which others reach this node.
@@ -113,6 +131,17 @@ pub trait Network: Send + Sync {
     /// It fails within about half a second of the peer falling silent, and otherwise waits as long as the handler
     /// takes. Dropping it cancels the handler, at any await. Calls may overtake each other.
     fn call(&self, to: &Addr, service: u16, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>>;
+
+    /// The same, for a caller that must find memory for a long reply before it arrives.
+    fn call_for_offer(
+        &self,
+        to: &Addr,
+        service: u16,
+        lane: Lane,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Offer, NetError>> {
+        self.call(to, service, lane, body).map(|reply| reply.map(Offer::from)).boxed()
+    }
 
     /// Whether a recent call to `peer` failed and nothing has got through since. It is a hint for choosing among
     /// peers: calls to a suspect are still tried.

@@ -2,7 +2,7 @@
 //!
 //! A connection is always read, so that pings, cancellations and other services' calls get through. A request is sent
 //! without asking first. If there is no room for it, it is thrown away, and asked for again once there is; for a
-//! while its sender then asks first.
+//! while its sender then asks first. A long reply is always offered first, and kept until it is asked for.
 
 use std::collections::HashMap;
 use std::io;
@@ -10,6 +10,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,7 +22,7 @@ use super::frame::{FrameReader, Header, Kind, MAX_BODY, Outbox, Partial, ReadHal
 use super::handshake::Credentials;
 use super::link::MAX_CALLS;
 use super::peer::IDLE;
-use super::{Addr, Handler, Lane, NetError};
+use super::{Addr, Handler, Lane, NetError, SHORT_REPLY};
 
 /// Requests up to this size have room of their own, so that they never wait for a huge one.
 const SMALL_REQUEST: usize = 2 << 20;
@@ -110,6 +111,8 @@ enum Stage {
     /// It has room, and has been asked for again.
     Invited(OwnedSemaphorePermit),
     Arriving(Request),
+    /// Its reply waits to be asked for.
+    Offered(Bytes),
 }
 
 struct Request {
@@ -173,6 +176,12 @@ impl Connection {
             Kind::Cancel => {
                 self.calls.lock().remove(&header.call).into_iter().for_each(Stage::cancel);
                 self.outbox.withdraw(header.call);
+                None
+            }
+            Kind::Go => {
+                if let Some(Stage::Offered(reply)) = self.calls.lock().remove(&header.call) {
+                    self.outbox.send(Kind::Reply, 0, header.call, reply);
+                }
                 None
             }
             Kind::Ping => {
@@ -242,9 +251,14 @@ impl Connection {
     async fn answer(self: Arc<Self>, call: u64, Request { service, room, body }: Request) {
         let reply = AssertUnwindSafe(async { (service.handler)(body.finish()).await }).catch_unwind().await;
         drop(room);
-        if self.calls.lock().remove(&call).is_some() {
+        let mut calls = self.calls.lock();
+        if calls.remove(&call).is_some() {
             match reply {
-                Ok(reply) if reply.len() <= MAX_BODY => self.outbox.send(Kind::Reply, 0, call, reply),
+                Ok(reply) if reply.len() <= SHORT_REPLY => self.outbox.send(Kind::Reply, 0, call, reply),
+                Ok(reply) if reply.len() <= MAX_BODY => {
+                    self.outbox.offer(0, call, reply.len());
+                    calls.insert(call, Stage::Offered(reply));
+                }
                 _ => self.outbox.tell(Kind::Crashed, call),
             }
         }

@@ -17,7 +17,7 @@ use super::link::Ticket;
 use super::peer::Peer;
 use super::server::{self, Services};
 use super::turns::Turns;
-use super::{Addr, Handler, Lane, MAX_BODY, NetError, Network};
+use super::{Addr, Handler, Lane, MAX_BODY, NetError, Network, Offer};
 
 /// When a large cluster starts, every node dials the seeds at once.
 const BACKLOG: u32 = 4_096;
@@ -127,12 +127,23 @@ impl Network for TcpNetwork {
     }
 
     fn call(&self, to: &Addr, service: u16, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>> {
+        let offer = self.call_for_offer(to, service, lane, body);
+        async move { offer.await?.reply.await }.boxed()
+    }
+
+    fn call_for_offer(
+        &self,
+        to: &Addr,
+        service: u16,
+        lane: Lane,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Offer, NetError>> {
         let (shared, to) = (self.shared.clone(), to.clone());
         async move {
             if to == shared.services.local {
-                return Ok((shared.services.get(service)?.handler)(body).await);
+                return Ok((shared.services.get(service)?.handler)(body).await.into());
             }
-            shared.start_call(&to, service, lane, body)?.answer().await
+            shared.start_call(&to, service, lane, body)?.offer().await
         }
         .boxed()
     }

@@ -11,7 +11,6 @@ mod extract;
 mod health;
 mod ingest;
 mod mcp;
-mod memory;
 mod openapi;
 mod reply;
 mod search;
@@ -31,7 +30,6 @@ use utoipa_axum::router::OpenApiRouter;
 
 use error::Error;
 pub(crate) use ingest::ExportResponse;
-use memory::Memory;
 pub use server::Tls;
 pub use starting::refuse_while_starting;
 
@@ -53,7 +51,6 @@ struct Api {
     node: Node,
     admin_token: blake3::Hash,
     registry: Arc<Registry>,
-    memory: Memory,
     key_lookups: Arc<Semaphore>,
 }
 
@@ -70,7 +67,6 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
         node,
         admin_token: blake3::hash(admin_token.as_bytes()),
         registry: Arc::new(registry),
-        memory: Memory::new(shares),
         key_lookups: Arc::new(Semaphore::new(1024)),
     };
     let router = router(api).layer(middleware::from_fn_with_state(timings, health::time));

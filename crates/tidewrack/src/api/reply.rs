@@ -15,7 +15,6 @@ use tokio::sync::mpsc;
 
 use super::{
     error::{Error, Result},
-    memory::{Hold, Memory},
     server::QUANTUM,
 };
 
@@ -26,17 +25,12 @@ pub const PROTOBUF: &str = "application/x-protobuf";
 pub const PART: usize = 2 * QUANTUM;
 
 /// Encodes a value that takes about `size` bytes of memory.
-pub async fn encode<T: Serialize + Send + 'static>(
-    memory: &Memory,
-    work: &Work,
-    size: usize,
-    value: T,
-) -> Result<Bytes> {
+pub async fn encode<T: Serialize + Send + 'static>(work: &Work, size: usize, value: T) -> Result<Bytes> {
     // That is less work than handing it to the pool, and the connection's own allowance covers it.
     if size <= QUANTUM / 2 {
         return Ok(serde_json::to_vec(&value).map_err(Error::unavailable)?.into());
     }
-    let mut hold = memory.reserve(work, 0).await?;
+    let mut hold = work.reserve(0).await?;
     hold.ensure(work, 2 * size, size).await?;
     let inner = work.clone();
     work.run(async move {
@@ -45,8 +39,7 @@ pub async fn encode<T: Serialize + Send + 'static>(
         let mut bytes = Vec::with_capacity(len);
         serde_json::to_writer(&mut bytes, &value).map_err(Error::unavailable)?;
         drop(value);
-        hold.shrink_to(len);
-        Ok(Bytes::from_owner(Held { bytes, _hold: hold }))
+        Ok(hold.cover(bytes))
     })
     .await
 }
@@ -72,17 +65,6 @@ pub fn json_len(value: &impl Serialize) -> usize {
 
     let mut counter = Counter(0);
     serde_json::to_writer(&mut counter, value).map_or(0, |()| counter.0)
-}
-
-struct Held {
-    bytes: Vec<u8>,
-    _hold: Hold,
-}
-
-impl AsRef<[u8]> for Held {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }
 
 /// Where the producer of a streamed reply puts its parts.

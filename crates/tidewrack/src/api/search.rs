@@ -39,7 +39,7 @@ async fn search(team: Team, JsonBody(search): JsonBody<Search>) -> Result<Respon
     let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 48);
     let buckets = results.histogram.as_ref().map_or(0, Vec::len);
     let size = hits_size(&results.hits) + counted.sum::<usize>() + 64 * buckets + results.query.len();
-    reply::encode(&team.api.memory, &work, size, results).await.map(reply::json)
+    reply::encode(&work, size, results).await.map(reply::json)
 }
 
 /// Lists the field names of the team's spans.
@@ -48,9 +48,7 @@ async fn list_fields(team: Team) -> Result<Response> {
     let work = team.admit_read(true).await?;
     let (fields, next) = team.node().fields(&team.caller, &work, FieldCursor::default()).await?;
     if next.is_none() {
-        return reply::encode(&team.api.memory, &work, names_size(&fields), FieldList { fields })
-            .await
-            .map(reply::json);
+        return reply::encode(&work, names_size(&fields), FieldList { fields }).await.map(reply::json);
     }
     Ok(reply::streamed(work.clone(), JSON, |parts| all_fields(team, work, (fields, next), parts)))
 }
@@ -63,7 +61,7 @@ async fn all_fields(team: Team, work: Work, mut page: (Vec<String>, Option<Field
     let mut before: &[u8] = br#"{"fields":["#;
     loop {
         if !page.0.is_empty() {
-            let array = reply::encode(&team.api.memory, &work, names_size(&page.0), page.0).await?;
+            let array = reply::encode(&work, names_size(&page.0), page.0).await?;
             parts.send(std::mem::replace(&mut before, b",")).await?;
             parts.send(array.slice(1..array.len() - 1)).await?;
         }

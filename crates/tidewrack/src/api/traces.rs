@@ -56,7 +56,7 @@ async fn read_trace(
             let work = team.admit_read(options.limit.is_none_or(|limit| limit > 1000)).await?;
             let page = outline(&team, &work, trace, options.limit.unwrap_or(MAX_LIMIT), options.cursor).await?;
             if paged || page.next_cursor.is_none() {
-                return reply::encode(&team.api.memory, &work, hits_size(&page.spans), page).await.map(reply::json);
+                return reply::encode(&work, hits_size(&page.spans), page).await.map(reply::json);
             }
             Ok(reply::streamed(work.clone(), JSON, |parts| whole_outline(team, work, trace, page, parts)))
         }
@@ -125,7 +125,7 @@ async fn whole_outline(team: Team, work: Work, trace: TraceId, mut page: Outline
     let mut before: &[u8] = br#"{"spans":["#;
     loop {
         if !page.spans.is_empty() {
-            let array = reply::encode(&team.api.memory, &work, hits_size(&page.spans), page.spans).await?;
+            let array = reply::encode(&work, hits_size(&page.spans), page.spans).await?;
             parts.send(std::mem::replace(&mut before, b",")).await?;
             parts.send(array.slice(1..array.len() - 1)).await?;
         }

@@ -49,7 +49,7 @@ async fn list_values(
     let (work, list) = list(&team, &ids, options).await?;
     let size =
         list.values.iter().map(|value| size_of::<ValueSummary>() + value.field.len() + value.preview.len()).sum();
-    reply::encode(&team.api.memory, &work, size, list).await.map(reply::json)
+    reply::encode(&work, size, list).await.map(reply::json)
 }
 
 /// Reads part of one value.
@@ -61,7 +61,7 @@ async fn list_values(
 )]
 async fn read_value(team: Team, InPath(ids): InPath<Ids>, InUrl(options): InUrl<ValueOptions>) -> Result<Response> {
     let (work, part) = read(&team, &ids, options).await?;
-    reply::encode(&team.api.memory, &work, part.text.len(), part).await.map(reply::json)
+    reply::encode(&work, part.text.len(), part).await.map(reply::json)
 }
 
 pub async fn list(team: &Team, ids: &Ids, options: ValueListOptions) -> Result<(Work, ValueList)> {

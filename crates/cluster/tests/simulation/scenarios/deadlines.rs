@@ -18,7 +18,7 @@ impl World {
             let key = self.clients.key(TEAM);
             let take = async move |node: Node| {
                 let (engine, team) = (node.engine(), node.authenticate(&key, Scope::Read).await.unwrap().team);
-                let all = engine.work(team + 1, Class::Search).reserve_step(usize::MAX).await.unwrap();
+                let all = engine.work(team + 1, Class::Search).reserve_step(engine.shares().steps).await.unwrap();
                 let own = (all.bytes() / 16).saturating_sub(left);
                 [all, engine.work(team, Class::Search).reserve_step(own).await.unwrap()]
             };

@@ -7,16 +7,13 @@
 use std::io::{self, BufRead, Cursor, Read};
 
 use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
-use tidewrack_engine::Work;
+use tidewrack_engine::{Permit, Work};
 use tidewrack_index::pause;
 use tidewrack_spans::otlp::{Invalid, MAX_REQUEST_BYTES};
 use zstd::zstd_safe::{DCtx, InBuffer, OutBuffer, get_error_name};
 
 use super::memory_for;
-use crate::api::{
-    error::{Error, Result},
-    memory::Hold,
-};
+use crate::api::error::{Error, Result};
 
 pub const ONE_PASS_BYTES: usize = 32 << 20;
 /// Under a millisecond of work.
@@ -51,7 +48,7 @@ pub async fn decompress(
     compression: Compression,
     input: Vec<u8>,
     work: &Work,
-    hold: &mut Hold,
+    hold: &mut Permit,
 ) -> Result<(Vec<u8>, Option<Vec<u8>>)> {
     let input_len = input.len();
     let mut decoder = Decoder::new(compression, input);

@@ -97,7 +97,7 @@ async fn accept(signal: Signal, api: &Api, headers: &HeaderMap, body: Body) -> R
     };
     let format = Format { signal, json: false, compression };
     let declared = check_len(u32::from_be_bytes(len).into(), format)?;
-    let (message, hold) = receive(first, &mut parts, Some(declared), format, (&api.memory, &work)).await?;
+    let (message, hold) = receive(first, &mut parts, Some(declared), format, &work).await?;
     save(&team, &work, message, format, hold).await
 }
 

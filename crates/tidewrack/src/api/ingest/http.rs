@@ -117,7 +117,7 @@ async fn accept(
         _ => team.node().admit_upload(&team.caller, declared.unwrap_or(0)).await?,
     };
     let mut parts = body.into_data_stream();
-    let (body, hold) = receive(Bytes::new(), &mut parts, declared, format, (&api.memory, &work)).await?;
+    let (body, hold) = receive(Bytes::new(), &mut parts, declared, format, &work).await?;
     // No bytes at all are an empty request in any format.
     let format = if body.is_empty() { Format { signal, json: false, compression: None } } else { format };
     let (bytes, saved) = (body.len(), save(&team, &work, body, format, hold).await);

@@ -12,7 +12,7 @@ mod receive;
 use axum::{Router, http::HeaderMap, routing::post};
 use bytes::Bytes;
 use tidewrack_cluster::{Node, Packed};
-use tidewrack_engine::Work;
+use tidewrack_engine::{Permit, Work};
 use tidewrack_index::pause;
 use tidewrack_spans::otlp::{self, JsonReader, Losses, Parser, Signal};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -21,7 +21,6 @@ use super::{
     Api,
     error::{Error, Result},
     extract::Team,
-    memory::Hold,
 };
 use decompress::Compression;
 pub use messages::ExportResponse;
@@ -73,7 +72,7 @@ fn memory_for(len: usize) -> usize {
 }
 
 /// Decodes a body that `hold` covers, and saves its spans.
-async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold: Hold) -> Result<ExportResponse> {
+async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold: Permit) -> Result<ExportResponse> {
     let (node, inner) = (team.node().clone(), work.clone());
     let decoding = async move { decode(body, format, (&node, &inner), &mut hold).await.map(|request| (request, hold)) };
     let ((request, packed), _hold) = work.run(decoding).await?;
@@ -91,7 +90,7 @@ async fn decode(
     mut body: Vec<u8>,
     format: Format,
     (node, work): (&Node, &Work),
-    hold: &mut Hold,
+    hold: &mut Permit,
 ) -> Result<(otlp::Request, Option<Packed>)> {
     let mut packed = None;
     if let Some(compression) = format.compression {

@@ -5,15 +5,12 @@ use std::time::Duration;
 use axum::body::BodyDataStream;
 use bytes::Bytes;
 use futures::StreamExt;
-use tidewrack_engine::Work;
+use tidewrack_engine::{Permit, Work};
 use tidewrack_spans::otlp::{Invalid, MAX_REQUEST_BYTES};
 use tokio::time::{Instant, timeout_at};
 
 use super::Format;
-use crate::api::{
-    error::{Error, Result},
-    memory::{Hold, Memory},
-};
+use crate::api::error::{Error, Result};
 
 /// A body that compression made longer is still within the limit.
 const MAX_COMPRESSED_BYTES: usize = MAX_REQUEST_BYTES + MAX_REQUEST_BYTES / 128;
@@ -46,9 +43,9 @@ pub async fn receive(
     parts: &mut BodyDataStream,
     declared: Option<usize>,
     format: Format,
-    (memory, work): (&Memory, &Work),
-) -> Result<(Vec<u8>, Hold)> {
-    let mut hold = memory.reserve(work, format.estimate(declared.unwrap_or(GUESSED_BYTES))).await?;
+    work: &Work,
+) -> Result<(Vec<u8>, Permit)> {
+    let mut hold = work.reserve(format.estimate(declared.unwrap_or(GUESSED_BYTES))).await?;
     // Capacity that is never written to takes no memory, so only the length counts.
     let mut body = Vec::with_capacity(declared.unwrap_or(GUESSED_BYTES));
     let (start, mut part, mut lapsed) = (Instant::now(), first, false);
