@@ -101,10 +101,10 @@ impl Shares {
             steps: part(136, 9),
             search: part(59, 8),
             ingest: part(333, 8),
-            upkeep: part(144, 12),
-            tails: part(124, 24),
+            upkeep: part(144, 20),
+            tails: part(124, 20),
             ledger: part(72, 5),
-            cache: part(8, 18),
+            cache: part(8, 14),
         }
     }
 
