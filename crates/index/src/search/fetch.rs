@@ -32,7 +32,45 @@ pub(crate) async fn spans<R: Reader>(reader: &R, places: &[Place]) -> Result<Vec
     let spans = places.iter().map(|place| Owner::Span(place.recipe));
     let owners: Vec<Owner> = spans.chain(origins.iter().map(|&origin| Owner::Origin(origin))).collect();
 
-    let mut claim = Claim::new(reader.io(), owners.len() * (size_of::<Recipe>() + size_of::<Span>()))?;
+    let mut claim = Claim::empty(reader.io());
+    let (mut messages, mut pace) = (messages(reader, &owners, &mut claim).await?, Pace::default());
+    let mut by_number = BTreeMap::new();
+    for (number, message) in origins.into_iter().zip(messages.split_off(places.len())) {
+        pace.spent(500 + message.bytes.len()).await;
+        by_number.insert(number, Arc::new(message.into_origin()?));
+    }
+    let mut spans = Vec::with_capacity(places.len());
+    for (place, message) in places.iter().zip(messages) {
+        pace.spent(500 + message.bytes.len() / 2).await;
+        spans.push(message.into_span(by_number[&place.origin].clone())?);
+    }
+    Ok(spans)
+}
+
+/// What an owner's recipe makes.
+pub(super) struct Message {
+    pub bytes: Bytes,
+    resource_len: usize,
+}
+
+impl Message {
+    pub fn into_origin(mut self) -> Result<Origin> {
+        let scope = self.bytes.split_off(self.resource_len.min(self.bytes.len()));
+        Origin::new(self.bytes, scope).map_err(|_| corrupt("an origin is invalid"))
+    }
+
+    pub fn into_span(self, origin: Arc<Origin>) -> Result<Span> {
+        Span::new(origin, self.bytes).map_err(|_| corrupt("a span is invalid"))
+    }
+}
+
+/// `claim` grows to cover them.
+pub(super) async fn messages<'a, R: Reader>(
+    reader: &'a R,
+    owners: &[Owner],
+    claim: &mut Claim<'a, R::Io>,
+) -> Result<Vec<Message>> {
+    claim.grow(owners.len() * (size_of::<Recipe>() + size_of::<Span>()))?;
     let mut recipes = vec![Recipe::default(); owners.len()];
     let keep = |index: usize, first: usize, runs: &[Run]| {
         let (values, skeleton) = runs.split_at(runs.partition_point(|run| run.field != SKELETON));
@@ -44,25 +82,15 @@ pub(crate) async fn spans<R: Reader>(reader: &R, places: &[Place]) -> Result<Vec
         recipe.skeleton.extend_from_slice(skeleton);
         Ok(())
     };
-    reader.visit_recipes(&owners, keep).await?;
+    reader.visit_recipes(owners, keep).await?;
     let pieces =
         text_of(reader, recipes.iter().flat_map(|recipe| [&recipe.values, &recipe.skeleton]).collect()).await?;
     let mut assembler = Assembler { reader, pieces: &pieces, claim, pace: Pace::default() };
-
-    let mut by_number = BTreeMap::new();
-    for (origin, recipe) in origins.into_iter().zip(&recipes[places.len()..]) {
-        let (mut resource, resource_len) = assembler.message(Owner::Origin(origin), recipe).await?;
-        let scope = resource.split_off(resource_len.min(resource.len()));
-        assembler.pace.spent(500 + resource.len()).await;
-        by_number.insert(origin, Arc::new(Origin::new(resource, scope).map_err(|_| corrupt("an origin is invalid"))?));
+    let mut messages = Vec::with_capacity(owners.len());
+    for (&owner, recipe) in owners.iter().zip(&recipes) {
+        messages.push(assembler.message(owner, recipe).await?);
     }
-    let mut spans = Vec::with_capacity(places.len());
-    for (place, recipe) in places.iter().zip(&recipes) {
-        let (body, _) = assembler.message(Owner::Span(place.recipe), recipe).await?;
-        assembler.pace.spent(500 + body.len() / 2).await;
-        spans.push(Span::new(by_number[&place.origin].clone(), body).map_err(|_| corrupt("a span is invalid"))?);
-    }
-    Ok(spans)
+    Ok(messages)
 }
 
 /// A run and its range of positions, each in a vector that doubles.
@@ -74,17 +102,16 @@ async fn text_of<'a, R: Reader>(reader: &'a R, runs: Vec<&Vec<Run>>) -> Result<P
     reader.pieces(&ranges).await
 }
 
-struct Assembler<'a, R: Reader> {
+struct Assembler<'a, 'io, R: Reader> {
     reader: &'a R,
     /// Those of all the [`Recipe`]s.
     pieces: &'a Pieces<'a, R::Io>,
-    claim: Claim<'a, R::Io>,
+    claim: &'a mut Claim<'io, R::Io>,
     pace: Pace,
 }
 
-impl<R: Reader> Assembler<'_, R> {
-    /// An owner's message, and for an origin the length of its resource.
-    async fn message(&mut self, owner: Owner, recipe: &Recipe) -> Result<(Bytes, usize)> {
+impl<R: Reader> Assembler<'_, '_, R> {
+    async fn message(&mut self, owner: Owner, recipe: &Recipe) -> Result<Message> {
         let parts = recipe.skeleton.iter().flat_map(|run| self.pieces.overlapping(run.extent()));
         let parts: Vec<&[u8]> = parts.map(|part| &*part.text).collect();
         let mut skeleton = SkeletonReader::new(&parts, matches!(owner, Owner::Origin(_))).await?;
@@ -147,7 +174,7 @@ impl<R: Reader> Assembler<'_, R> {
         }
         let rest = skeleton.literal_len();
         self.copy_literal(&mut skeleton, rest, &mut message).await?;
-        Ok((message.into(), skeleton.resource_len))
+        Ok(Message { bytes: message.into(), resource_len: skeleton.resource_len })
     }
 
     async fn copy_literal(

@@ -165,7 +165,7 @@ impl<'a, I: Io> Findings<'a, I> {
             match leaf {
                 Leaf::Phrase(phrase) => findings.leaves[index].shown = phrase.shown,
                 Leaf::Set(_) => findings.make_room(index)?,
-                Leaf::Text(_) | Leaf::Field(_) => {
+                Leaf::Text(_) | Leaf::Double(_) | Leaf::Field(_) => {
                     findings.make_room(index)?;
                     findings.leaves[index].maybe = Bits::of_ranges(std::slice::from_ref(&(0..slots)), &(0..slots));
                 }

@@ -23,6 +23,7 @@ mod reader;
 mod schedule;
 mod selection;
 mod snippets;
+mod unlisted;
 mod verify;
 mod walk;
 

@@ -5,6 +5,7 @@ use tidewrack_spans::query::{Equality, Phrase, Query};
 use super::equality::TextPlan;
 use super::probes::{self, Lists, PASSAGE_WINDOW, Probe, SHORT_PHRASE, rarest_window};
 use super::selection::{Selection, Selections};
+use super::unlisted::DoublePlan;
 use super::{Effort, List, Reader, schedule};
 use crate::Search;
 use crate::term::Term;
@@ -42,6 +43,7 @@ enum Node {
 pub(super) enum Leaf {
     Phrase(PhrasePlan),
     Text(TextPlan),
+    Double(DoublePlan),
     Field(u32),
     /// A phrase whose rows the source has as a set, with this number.
     Set(u32),
@@ -186,7 +188,7 @@ impl Plan {
                     let times = [32, 2].get(phrase.probes.len() - 1).filter(|_| phrase.fields.is_none());
                     u64::from(phrase.probes[0].list.count) * times.unwrap_or(&1)
                 }
-                Leaf::Text(_) | Leaf::Field(_) | Leaf::Set(_) => ANY,
+                Leaf::Text(_) | Leaf::Double(_) | Leaf::Field(_) | Leaf::Set(_) => ANY,
             },
             Node::And(parts) => parts.iter().map(|part| self.plenty_of(part)).min().unwrap_or(ANY),
             Node::Or(parts) => parts.iter().map(|part| self.plenty_of(part)).sum(),
@@ -247,7 +249,12 @@ impl<R: Reader> Planner<'_, R> {
             ]))
         });
         let number = equality.phrase_of_number().and_then(|phrase| self.phrase(&phrase));
-        Node::Or(text.into_iter().chain(number).collect())
+        let unlisted = equality.unlisted_double().and_then(|(double, phrase)| {
+            let marked = self.phrase(&phrase)?;
+            let plan = DoublePlan { fields: equality.fields.clone(), double, marker: self.leaves.len() - 1 };
+            Some(Node::And(vec![marked, self.leaf(Leaf::Double(plan))]))
+        });
+        Node::Or([text, number, unlisted].into_iter().flatten().collect())
     }
 
     /// `None` if it cannot match.

@@ -5,6 +5,7 @@ use foldhash::HashMap;
 use super::candidates::Proof;
 use super::equality::{Suspects, TextPlan};
 use super::plan::{Leaf, PhrasePlan, Plan};
+use super::unlisted::Arrays;
 use super::{Blocks, Check, Findings, Judge, Reader};
 use crate::Result;
 use crate::budget::{Claim, Pace};
@@ -34,6 +35,8 @@ struct Round {
     known: HashMap<Check, usize>,
     /// For a leaf that compares whole values, these are the checks.
     values: Suspects,
+    /// And these for one that looks for a double.
+    arrays: Arrays,
     attempts: Vec<Attempt>,
     /// Owners that have no candidates beyond these attempts.
     exhausted: Vec<usize>,
@@ -90,6 +93,11 @@ impl Round {
         self.attempts.extend(checks.map(|checks| Attempt { owner: index, checks, last: 0, run: 0 }));
     }
 
+    fn try_double(&mut self, index: usize, owner: Owner, first: usize, runs: &[Run]) {
+        let checks = vec![self.arrays.add(owner, first == 0, runs)];
+        self.attempts.extend((first == 0).then_some(Attempt { owner: index, checks, last: 0, run: 0 }));
+    }
+
     fn try_field(&mut self, owner: usize, runs: &[Run], field: u32) {
         if self.seen == 0 && runs.iter().any(|run| run.field == field) {
             self.seen = 1;
@@ -130,6 +138,12 @@ pub(super) async fn settle<R: Reader>(
                     Leaf::Field(field) => round.try_field(owner, runs, *field),
                     Leaf::Text(text) => round.try_text(owner, owners[owner], runs, text),
                     Leaf::Set(_) => {}
+                    Leaf::Double(double) => {
+                        let marked = &leaves[double.marker];
+                        if marked.sure.has(slots[owner]) || marked.maybe.has(slots[owner]) {
+                            round.try_double(owner, owners[owner], first, runs);
+                        }
+                    }
                     Leaf::Phrase(phrase) => {
                         let candidates = &leaves[index].candidates;
                         let is_cheap = candidates.are_cheap_to_settle();
@@ -168,7 +182,7 @@ async fn answer<R: Reader>(
     postings: &Blocks<'_, R::Io>,
     leaf: &Leaf,
     proof: Proof,
-    Round { checks, values, .. }: &Round,
+    Round { checks, values, arrays, .. }: &Round,
 ) -> Result<Vec<bool>> {
     match leaf {
         Leaf::Phrase(phrase) if !checks.is_empty() && proof == Proof::Postings => {
@@ -176,6 +190,7 @@ async fn answer<R: Reader>(
         }
         Leaf::Phrase(phrase) if !checks.is_empty() => reader.spells(&phrase.terms, checks).await,
         Leaf::Text(text) => values.compare(reader, text).await,
+        Leaf::Double(double) => arrays.search(reader, double).await,
         _ => Ok(Vec::new()),
     }
 }

@@ -27,6 +27,8 @@ use crate::recipe::{SKELETON, Skeleton};
 
 /// A skeleton is stored in parts of this size, so that a large bytes attribute makes no large block.
 const SKELETON_PART: usize = 64 << 10;
+/// How many doubles of one array get a token each.
+const LISTED_DOUBLES: usize = 16;
 const UNREAD: u32 = u32::MAX;
 /// Short strings are packed once their span or resource has had this many values.
 const CROWD: usize = 4096;
@@ -181,13 +183,14 @@ impl<'a> Preparer<'a> {
     }
 
     async fn add_values(&mut self, mut values: otlp::Values<'a>, out: &mut Values) {
-        let (mut count, mut field) = (0, 0);
+        let (mut count, mut field, mut doubles) = (0, 0, 0);
         while let Some(value) = values.next_value() {
             if let Some(name) = values.new_field() {
-                field = self.known.fields.id(name);
+                (field, doubles) = (self.known.fields.id(name), 0);
                 self.pace.spent(name.len() / 4).await;
             }
             count += 1;
+            doubles += usize::from(matches!(value, Value::Double(_)));
             let text = match value {
                 Value::Text { text, .. } => text,
                 Value::Bool(value) => ["false", "true"][usize::from(value)],
@@ -195,6 +198,10 @@ impl<'a> Preparer<'a> {
             };
             let full = match value {
                 Value::Int(int) => self.packs.add(field, Kind::Numbers, |pack| Number::Int(int).push_to(pack)),
+                Value::Double(_) if doubles > LISTED_DOUBLES + 1 => None,
+                Value::Double(_) if doubles > LISTED_DOUBLES => {
+                    self.packs.add(field, Kind::Numbers, Number::push_unlisted)
+                }
                 Value::Double(double) => {
                     self.packs.add(field, Kind::Numbers, |pack| Number::Double(double).push_to(pack))
                 }

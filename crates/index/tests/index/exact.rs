@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, any_value::Value};
 use tidewrack_index::directory::Directory;
 use tidewrack_index::{Error, Filter, Keep, Mark, Order, Saved, Search, Segment, Source, Tail, Visible, Written};
 use tidewrack_index::{merge, merge_memory_within, seal};
@@ -11,7 +12,7 @@ use tidewrack_spans::query::{Equality, Fields, Phrase, Query};
 use tidewrack_spans::text::cut;
 use tidewrack_spans::{SpanKey, Status};
 
-use crate::corpus::{Author, FIELDS, draft, json_array, sealed, spans, tail_of, text};
+use crate::corpus::{Author, FIELDS, attribute, draft, json_array, sealed, spans, tail_of, text, with_resource};
 use crate::oracle::{Copy, check, check_fields, everything, phrase};
 use crate::shelf::Shelf;
 
@@ -516,4 +517,21 @@ fn a_tail_refuses_to_answer_for_batches_that_it_lacks() {
     assert_eq!(hits(&tail, &[1, 0]), Ok(1));
     shelf.run(tail.index());
     assert_eq!(hits(&tail, &[1, 2]), Ok(2));
+}
+
+#[test]
+fn any_element_of_a_vector_is_found_though_few_have_terms() {
+    let vector = |key, first: u32| {
+        let element = |at| AnyValue { value: Some(Value::DoubleValue(f64::from(at) / 4.0)) };
+        attribute(key, Value::ArrayValue(ArrayValue { values: (first..first + 2000).map(element).collect() }))
+    };
+    let batches = [
+        spans(vec![draft(1, 1, vec![vector("v", 0)]), draft(1, 2, vec![vector("w", 0), vector("v", 1000)])]),
+        with_resource(vec![vector("v", 2500)], vec![draft(2, 3, Vec::new())]),
+    ];
+    let queries = ["@v:=0.25", "@v:=4", "@v:=499.75", "@v:=700", "@v:=1000", "NOT @v:=100", "@v:=100.1", "@v:=\"700\""];
+    assert_eq!(check_everywhere(&batches, queries.map(|query| Query::parse(query).unwrap())), [1, 1, 2, 2, 1, 2, 0, 0]);
+    let (tail, _) = tail_of(&Shelf::default(), &batches);
+    let sent: usize = batches.iter().flatten().map(|span| span.body.len() + span.origin.resource.len()).sum();
+    assert!(tail.text_bytes() < sent + sent / 20, "{} of {sent}", tail.text_bytes());
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{Fields, Phrase, Query, write_quoted};
-use crate::text::{Key, Mode, Tokenizer};
+use crate::text::{Key, Mode, Number, Tokenizer};
 
 /// How many of a text's tokens are looked up to find the values that may equal it.
 const TELLING_TOKENS: usize = 64;
@@ -29,7 +29,7 @@ impl Equality {
         self.phrase(tokens)
     }
 
-    /// The phrase that just the equal numbers hold, if there are any.
+    /// The phrase that only equal numbers hold, if there are any.
     pub fn phrase_of_number(&self) -> Option<Phrase> {
         if !self.is_quoted {
             return self.phrase(vec![Key::parse(&self.text)?.as_str().to_owned()]);
@@ -38,10 +38,17 @@ impl Equality {
         self.phrase(Tokenizer::new().words(&self.text, Mode::NUMBERS))
     }
 
+    /// The double that it equals, and the phrase that a span holds if that may be among its [`Number::UNLISTED`] ones.
+    pub fn unlisted_double(&self) -> Option<(f64, Phrase)> {
+        let double = Key::parse(&self.text).filter(|_| !self.is_quoted)?.double()?;
+        Some((double, self.phrase(vec![Number::UNLISTED.to_owned()])?))
+    }
+
     /// A query of phrases alone that every match satisfies.
     pub fn implied(&self) -> Query {
         let Some(text) = self.phrase_of_text() else { return Query::And(Vec::new()) };
-        Query::Or(std::iter::once(text).chain(self.phrase_of_number()).map(Query::Phrase).collect())
+        let phrases = [Some(text), self.phrase_of_number(), self.unlisted_double().map(|(_, phrase)| phrase)];
+        Query::Or(phrases.into_iter().flatten().map(Query::Phrase).collect())
     }
 
     fn phrase(&self, tokens: Vec<String>) -> Option<Phrase> {

@@ -2,13 +2,16 @@
 //!
 //! ```text
 //! piece = (entry " ")*       neighbouring numbers of one field, so that a long array is few pieces
-//! entry = an integer in decimal | the key of a double
+//! entry = an integer in decimal | the key of a double | "#"
 //! key   = "#" and 78 bits, six to a character from "0" on, without the "0"s at the end
 //! ```
 //!
 //! The first 64 bits order the greatest double that is not above the number. The rest say how far above that it is, since
 //! not every large integer is a double. An integer gives two tokens, its digits and its key, so no phrase runs from one
 //! integer into the next. A double gives only its key. No word starts with `#`.
+//!
+//! A long array of doubles, such as an embedding, would be all distinct tokens that no one looks up. So the entry `#` alone
+//! stands for its later elements, and a search that meets it reads the span.
 
 use std::fmt::Write;
 
@@ -36,6 +39,14 @@ pub(crate) struct Key {
 }
 
 impl Number {
+    /// The token that stands for doubles which have none of their own.
+    pub const UNLISTED: &str = "#";
+
+    /// Appends that token to a piece.
+    pub fn push_unlisted(piece: &mut String) {
+        piece.extend([Number::UNLISTED, " "]);
+    }
+
     /// Appends it to a piece whose mode is [`Mode::NUMBERS`](super::Mode::NUMBERS). NaN compares with nothing, and adds
     /// nothing.
     pub fn push_to(self, piece: &mut String) {
@@ -86,6 +97,14 @@ impl Key {
         (format!("{:.0}", nearest.abs()) == unsigned.trim_start_matches('0')).then(|| Key::new(nearest, 0))
     }
 
+    /// The double that has this key, if there is one.
+    pub fn double(&self) -> Option<f64> {
+        let bits = self.bytes[1..].iter().fold(0, |bits, byte| bits << 6 | u128::from(byte - b'0'));
+        let order = (bits >> EXCESS_BITS) as u64;
+        let magnitude = f64::from_bits(order.abs_diff(1 << 63));
+        (bits.trailing_zeros() >= EXCESS_BITS).then_some(if order < 1 << 63 { -magnitude } else { magnitude })
+    }
+
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.bytes[..self.len]).unwrap_or_default()
     }
@@ -130,6 +149,8 @@ mod tests {
         let key = |text: &&str| Key::parse(text).unwrap().as_str().to_owned();
         assert!(ascending.iter().all(|equal| equal.iter().all(|text| key(text) == key(&equal[0]))));
         assert!(ascending.map(|equal| key(&equal[0])).is_sorted_by(|a, b| a < b));
+        let doubles = ["-0.5", "7", "1e999", "9007199254740993"].map(|text| Key::parse(text).unwrap().double());
+        assert_eq!(doubles, [Some(-0.5), Some(7.0), Some(f64::INFINITY), None]);
         for other in ["9223372036854775809", "", "-", "+1", "1.", ".5", "1e", "1_0", "inf", "NaN", "0x1", "1.2.3"] {
             assert!(Key::parse(other).is_none(), "{other}");
         }
