@@ -30,7 +30,7 @@ pub use merge::{merge, merge_memory, merge_memory_within};
 pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
 pub use rewrite::rewrite_memory;
 pub use seal::{seal, seal_memory};
-pub use segment::{Fingerprint, Fingerprints, Segment, Written};
+pub use segment::{Fingerprint, Segment, Written};
 pub use source::Source;
 pub use tail::{Draft, Prepared, Tail};
 

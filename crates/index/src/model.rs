@@ -197,6 +197,9 @@ pub struct Keep {
     pub retain_from: u64,
     /// As (sequence number, time): so are copies that were saved up to that number and start before that time.
     pub former_cutoffs: Vec<(u64, u64)>,
+    /// Spans that start after this time are sealed apart from the rest. They are the newest of all, so a search for
+    /// the newest matches would otherwise have to read every segment that has one.
+    pub ahead_after: u64,
     /// The most copies in one sealed segment.
     pub max_spans: u32,
     /// The memory that a merge may use if it helps. See [`merge_memory_within`](crate::merge_memory_within).
@@ -215,6 +218,7 @@ impl Default for Keep {
             horizon: 0,
             retain_from: 0,
             former_cutoffs: Vec::new(),
+            ahead_after: u64::MAX,
             max_spans: u32::MAX,
             memory: usize::MAX,
             gram_bytes: None,

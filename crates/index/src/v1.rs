@@ -73,7 +73,10 @@ impl From<&Segment> for crate::Segment {
             first_saved: old.first_saved,
             last_saved: old.last_saved,
             last_replaced: old.last_replaced,
+            is_ahead: false,
+            stretches: Vec::new(),
             layout: crate::segment::Layout {
+                fingerprints_at: 0,
                 hot_len,
                 footer_len,
                 fields_len,

@@ -139,7 +139,9 @@ impl Snapshot {
             saved.0 <= self.sequence && starts.1 >= start && filter.end.is_none_or(|end| starts.0 < end)
         };
         let mut segments = self.current.catalog().in_order(order);
-        segments.retain(relevant);
+        let times = filter.start..=filter.end.map_or(u64::MAX, |end| end.saturating_sub(1));
+        let catalog = self.current.catalog();
+        segments.retain(|at| relevant(at) && catalog.segments[*at as usize].segment.may_start_within(&times));
         ((self.segments()..).take(self.extents.len()).filter(relevant).collect(), segments)
     }
 

@@ -58,22 +58,24 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     free.retain(|sealed| !busy.contains(&sealed.id()));
     due.extend(rewrites(view, &free).into_iter().map(|id| Inputs::Segments(vec![id])));
     // They come last, so that the small segments which they become don't pile up.
-    outdated.sort_by_key(|sealed| Reverse(sealed.segment.last_start));
+    outdated.sort_by_key(|sealed| Reverse(sealed.segment.last_saved));
     due.extend(outdated.iter().map(|sealed| Inputs::Segments(vec![sealed.id()])));
     due
 }
 
 /// Runs of segments of one tier that are neighbours in time. Those that an operator had compacted are a tier of their own.
+/// Spans that are dated ahead of the clock stay apart.
 fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
-    let mut tiers = BTreeMap::<Option<usize>, Vec<&Segment>>::new();
+    let mut tiers = BTreeMap::<(Option<usize>, bool), Vec<&Segment>>::new();
     for sealed in free.iter().filter(|sealed| !caps.is_final(&sealed.segment)) {
         let segment = &sealed.segment;
         let by_size = TIERS.partition_point(|&(end, _)| end < segment.text_bytes);
-        tiers.entry((segment.last_saved > compact_through).then_some(by_size)).or_default().push(segment);
+        let tier = (segment.last_saved > compact_through).then_some(by_size);
+        tiers.entry((tier, segment.is_ahead)).or_default().push(segment);
     }
     let ids = |run: &[Segment]| run.iter().map(|segment| segment.object.id).collect();
     let mut runs = Vec::new();
-    for (tier, mut segments) in tiers {
+    for ((tier, _), mut segments) in tiers {
         segments.sort_by_key(|segment| segment.last_start);
         let mut run = Vec::new();
         for segment in segments {

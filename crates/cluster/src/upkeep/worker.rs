@@ -21,6 +21,8 @@ use crate::{
 
 /// A node does not take a job again for this long after it failed there, so that another gets its turn.
 const REST: Duration = Duration::from_secs(3);
+/// Spans that are dated further ahead of the clock are sealed apart. A wrong clock here costs only a segment more.
+const AHEAD: Duration = Duration::from_secs(3_600);
 const HEAVY_BYTES: u64 = 16 << 20;
 
 /// Asks a node to do a job. It answers once the job has begun, or will begin by itself.
@@ -188,6 +190,7 @@ impl Taken {
             horizon: view.settings.horizon,
             retain_from: view.settings.retain_from,
             former_cutoffs: view.settings.former_cutoffs.clone(),
+            ahead_after: (self.core.wall_clock)().saturating_add(AHEAD.as_nanos() as u64),
             max_spans: self.core.upkeep.caps.spans,
             memory: self.core.upkeep.caps.memory,
             gram_bytes: None,

@@ -1,11 +1,12 @@
 //! Finds the sealed copies of a part's spans. The ledger knows the unsealed ones itself.
 //!
-//! Only segments whose start times cover a span can hold it, and their fingerprints rule nearly all of those out. So
-//! the store is read before an acknowledgment only for a true resend, or for fingerprints that are not in memory.
+//! Only segments whose start times cover a span can hold it, and one block of fingerprints rules each of those out. So
+//! the store is read before an acknowledgment only for a true resend, or for a block that is not in memory.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeInclusive},
     sync::Arc,
     time::Duration,
 };
@@ -13,11 +14,14 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Class, Past, Work};
-use tidewrack_index::{Fingerprint, Fingerprints, pause};
+use tidewrack_index::{Fingerprint, Io, Object, Reuse, Saved, pause};
 use tidewrack_spans::SpanKey;
 use tokio::time::Instant;
 
-use super::cpu_if;
+use super::{
+    cpu_if,
+    fingerprints::{Cached, Fingerprints, cost},
+};
 use crate::{
     fault::{Fault, Outcome},
     ledger::{
@@ -26,7 +30,7 @@ use crate::{
         object_maker,
     },
     node::Core,
-    objects::{USUAL_MEMORY, metered},
+    objects::{Reader, USUAL_MEMORY, metered},
 };
 
 /// Fingerprints get this part of the memory for tails, on top of it.
@@ -37,6 +41,10 @@ const SHARE_AHEAD: usize = 4;
 /// loading thousands at once would take the store's requests from the searches that also find the caches empty.
 const CATCH_UP: usize = 16;
 const READS_AT_ONCE: usize = 64;
+/// One read ahead has this many blocks at most.
+const BLOCKS_AHEAD: usize = 128;
+/// What it takes to ask a segment's rows for one key.
+const SUSPECT_MEMORY: usize = 192;
 /// So many looks at fingerprints take less than the hop to the CPU pool.
 const FEW_PROBES: usize = 256;
 /// A team that has not written here for this long loses its checker and its fingerprints.
@@ -57,45 +65,14 @@ pub struct Checkers {
     /// Each with the time that a write last used it.
     published: Mutex<BTreeMap<TeamId, (Arc<Checker>, Instant)>>,
     refreshing: Mutex<BTreeSet<TeamId>>,
-    prints: Mutex<Prints>,
-}
-
-/// Fingerprints in two generations. Those not used during one are dropped at the end of the next.
-#[derive(Default)]
-struct Prints {
-    generations: [BTreeMap<u128, Arc<Fingerprints>>; 2],
-    young_bytes: usize,
-}
-
-impl Prints {
-    fn get(&mut self, segment: u128, budget: usize) -> Option<Arc<Fingerprints>> {
-        if let Some(prints) = self.generations[0].get(&segment) {
-            return Some(prints.clone());
-        }
-        let prints = self.generations[1].remove(&segment)?;
-        self.insert(segment, prints.clone(), budget);
-        Some(prints)
-    }
-
-    fn insert(&mut self, segment: u128, prints: Arc<Fingerprints>, budget: usize) {
-        if self.young_bytes > budget / 2 {
-            *self = Self { generations: [BTreeMap::new(), std::mem::take(&mut self.generations[0])], young_bytes: 0 };
-        }
-        self.young_bytes += Self::cost(&prints);
-        self.generations[0].insert(segment, prints);
-    }
-
-    fn retain(&mut self, keep: impl Fn(u128) -> bool) {
-        self.generations.iter_mut().for_each(|generation| generation.retain(|&segment, _| keep(segment)));
-        self.young_bytes = self.generations[0].values().map(|prints| Self::cost(prints)).sum();
-    }
-
-    fn cost(prints: &Fingerprints) -> usize {
-        prints.memory() + 128
-    }
+    fingerprints: Fingerprints,
 }
 
 impl Checkers {
+    pub fn new(tails_memory: usize) -> Self {
+        Self { fingerprints: Fingerprints::new(tails_memory / SHARE_OF_TAILS), ..Self::default() }
+    }
+
     /// Returns the team's newest checker, which may be of a later view.
     pub fn publish(&self, view: &View) -> Arc<Checker> {
         let new =
@@ -119,16 +96,40 @@ impl Checkers {
         Some(checker.clone())
     }
 
+    /// The blocks that the next writes are likely to need, which are those saved last, unless they are in memory.
+    fn missing(&self, segments: &BTreeMap<u128, Arc<Sealed>>, known: &Checker) -> Vec<(Object, Vec<Range<u64>>)> {
+        let mut newest: Vec<_> = segments.values().map(|sealed| &sealed.segment).collect();
+        newest.sort_by_key(|segment| Reverse(segment.last_saved));
+        let (mut room, mut old, mut missing) = ((self.fingerprints.budget / SHARE_AHEAD) as i64, 0, Vec::new());
+        for segment in newest {
+            let mut ranges: Vec<_> = segment.fingerprint_ranges().collect();
+            ranges.reverse();
+            ranges.retain(|range| {
+                room -= cost(range) as i64;
+                room > 0 && self.fingerprints.get(segment.object.id, range).is_none()
+            });
+            let is_old = !ranges.is_empty() && known.segments.contains_key(&segment.object.id);
+            old += usize::from(is_old);
+            if !is_old || old <= CATCH_UP {
+                missing.extend(ranges.chunks(BLOCKS_AHEAD).map(|ranges| (segment.object, ranges.to_vec())));
+            }
+            if room <= 0 {
+                break;
+            }
+        }
+        missing
+    }
+
     /// The memory that fingerprints take.
     pub fn memory(&self) -> usize {
-        self.prints.lock().generations.iter().flat_map(BTreeMap::values).map(|prints| Prints::cost(prints)).sum()
+        self.fingerprints.memory()
     }
 
     /// Drops the checkers of idle teams, and the fingerprints that no checker has or is about to have.
     pub fn forget_idle(&self) {
         let (mut published, refreshing) = (self.published.lock(), self.refreshing.lock());
         published.retain(|_, (_, used)| used.elapsed() < IDLE);
-        self.prints.lock().retain(|segment| {
+        self.fingerprints.retain(|segment| {
             let (team, _) = object_maker(segment);
             refreshing.contains(&team)
                 || published.get(&team).is_some_and(|(checker, _)| checker.segments.contains_key(&segment))
@@ -169,57 +170,79 @@ impl Core {
         part: &Work,
         work: &Work,
     ) -> Outcome<Checked> {
-        let covered = |sealed: &Sealed| {
-            let from = keys.partition_point(|key| key.start < sealed.segment.first_start);
-            from..keys.partition_point(|key| key.start <= sealed.segment.last_start)
+        let covers = |starts: RangeInclusive<u64>| {
+            keys.get(keys.partition_point(|key| key.start < *starts.start()))
+                .is_some_and(|key| key.start <= *starts.end())
         };
-        let near: Vec<_> = checker.segments.values().filter(|sealed| !covered(sealed).is_empty()).cloned().collect();
-        let mut found = BTreeMap::<u32, Copy>::new();
-        for segments in near.chunks(8 * READS_AT_ONCE) {
-            let loaded = stream::iter(segments).map(|sealed| self.fingerprints(sealed, work)).buffered(READS_AT_ONCE);
-            let prints: Vec<_> = loaded.boxed().try_collect().await?;
-            let (ranges, shared): (Vec<_>, _) = (segments.iter().map(|sealed| covered(sealed)).collect(), keys.clone());
-            let suspects = cpu_if(segments.len() * keys.len() > FEW_PROBES, part, async move {
-                let (mut suspects, mut probes) = (Vec::<Vec<usize>>::new(), 0);
-                // In order of hash, each look finds in the cache most of what the last one read.
-                let mut hashes: Vec<_> = shared.iter().map(Fingerprint::of).zip(0..).collect();
-                hashes.sort_unstable();
-                for (prints, range) in prints.iter().zip(ranges) {
-                    let held = hashes.iter().filter(|(hash, at)| range.contains(at) && prints.contains(*hash));
-                    suspects.push(held.map(|&(_, at)| at).collect());
-                    probes += 1 + shared.len();
-                    if probes > FEW_PROBES {
-                        probes = 0;
-                        pause().await;
-                    }
+        let near: Vec<_> =
+            checker.segments.values().filter(|sealed| sealed.segment.starts().any(covers)).cloned().collect();
+        if near.is_empty() {
+            return Ok((checker.through, epoch::of(checker.layout), Vec::new()));
+        }
+        let (core, shared) = (self.clone(), keys.clone());
+        let probing = cpu_if(near.len() * keys.len() > FEW_PROBES, part, async move {
+            let (probes, in_memory) = (Probes::new(shared), Cached(&core.writing.checkers.fingerprints, None));
+            let (mut doubtful, mut looks) = (Vec::new(), 0);
+            for sealed in near {
+                if !sealed.segment.suspects(&in_memory, &probes.fingerprints).await.is_ok_and(|it| it.is_empty()) {
+                    doubtful.push(sealed);
                 }
-                suspects
-            });
-            let suspects = segments.iter().zip(suspects.await).filter(|(_, suspects)| !suspects.is_empty());
-            let lookups = stream::iter(suspects).map(|(sealed, suspects)| look_up(sealed, keys, suspects, work));
-            let mut lookups = lookups.buffer_unordered(READS_AT_ONCE).boxed();
-            while let Some(copies) = lookups.try_next().await? {
-                for (at, copy) in copies {
-                    let standing = found.entry(at).or_insert(copy);
-                    *standing = std::cmp::max_by_key(*standing, copy, |copy| copy.saved);
+                looks += 1 + probes.keys.len();
+                if looks > FEW_PROBES {
+                    looks = 0;
+                    pause().await;
                 }
+            }
+            (Arc::new(probes), doubtful)
+        });
+        let (probes, doubtful) = probing.await;
+        let lookups = stream::iter(&doubtful).map(|sealed| self.look_up(sealed, &probes, work));
+        let (mut lookups, mut found) = (lookups.buffer_unordered(READS_AT_ONCE).boxed(), BTreeMap::<u32, Copy>::new());
+        while let Some(copies) = lookups.try_next().await? {
+            for (at, copy) in copies {
+                let standing = found.entry(at).or_insert(copy);
+                *standing = std::cmp::max_by_key(*standing, copy, |copy| copy.saved);
             }
         }
         Ok((checker.through, epoch::of(checker.layout), found.into_iter().collect()))
     }
 
-    async fn fingerprints(&self, sealed: &Arc<Sealed>, work: &Work) -> Outcome<Arc<Fingerprints>> {
-        let (cache, budget) = (&self.writing.checkers.prints, self.tails.budget / SHARE_OF_TAILS);
-        if let Some(prints) = cache.lock().get(sealed.id(), budget) {
-            return Ok(prints);
-        }
-        let load = |io: Arc<_>| {
-            let sealed = sealed.clone();
-            async move { sealed.segment.fingerprints(&*io).await }
+    /// The segment's copies of the keys, by their index. All that it reads is let go within its reservation.
+    async fn look_up(
+        self: &Arc<Self>,
+        sealed: &Arc<Sealed>,
+        probes: &Arc<Probes>,
+        work: &Work,
+    ) -> Outcome<Vec<(u32, Copy)>> {
+        let look_up = |io: Arc<Reader>| {
+            let (core, sealed, probes) = (self.clone(), sealed.clone(), probes.clone());
+            async move {
+                let cached = Cached(&core.writing.checkers.fingerprints, Some(io.clone()));
+                let suspects = sealed.segment.suspects(&cached, &probes.fingerprints).await?;
+                io.claim(suspects.len() * SUSPECT_MEMORY)?;
+                let indexes: Vec<_> = suspects.into_iter().map(|at| probes.indexes[at]).collect();
+                let keys: Vec<_> = indexes.iter().map(|&at| probes.keys[at as usize]).collect();
+                let copies = indexes.into_iter().zip(sealed.segment.standing(&*io, &keys).await?);
+                Ok(copies.filter_map(|(at, saved)| Some((at, copy_of(saved?)))).collect())
+            }
         };
-        let prints = Arc::new(metered(work, USUAL_MEMORY, load).await?);
-        cache.lock().insert(sealed.id(), prints.clone(), budget);
-        Ok(prints)
+        metered(work, USUAL_MEMORY, look_up).await
+    }
+
+    async fn load_ahead(self: &Arc<Self>, view: &View, known: Arc<Checker>) -> Outcome<()> {
+        let (core, segments, work) = (self.clone(), view.segments.clone(), self.engine.work(view.team, Class::Search));
+        let missing = work.run(async move { core.writing.checkers.missing(&segments, &known) }).await;
+        let load = async |(object, ranges): (Object, Vec<Range<u64>>)| {
+            let read = |io| {
+                let (core, ranges) = (self.clone(), ranges.clone());
+                async move {
+                    let cached = Cached(&core.writing.checkers.fingerprints, Some(io));
+                    cached.read(object, &ranges, Reuse::Never).await.map(drop)
+                }
+            };
+            metered(&work, 2 * ranges.iter().map(cost).sum::<usize>(), read).await
+        };
+        stream::iter(missing).map(load).buffer_unordered(READS_AT_ONCE).boxed().try_collect().await
     }
 
     /// Loads the fingerprints of the team's new segments in the background, and only then checks against them.
@@ -229,21 +252,7 @@ impl Core {
         let core = self.clone();
         tokio::spawn(async move {
             if let Ok(current) = core.latest(team).await {
-                let mut newest: Vec<_> = current.view.segments.values().collect();
-                newest.sort_by_key(|sealed| Reverse(sealed.segment.last_start));
-                let budget = core.tails.budget / SHARE_OF_TAILS;
-                let (mut room, mut old) = ((budget / SHARE_AHEAD) as i64, 0);
-                newest.retain(|sealed| {
-                    room -= 256 + 5 * i64::from(sealed.segment.spans);
-                    let wanted = room > 0 && core.writing.checkers.prints.lock().get(sealed.id(), budget).is_none();
-                    let is_old = wanted && known.segments.contains_key(&sealed.id());
-                    old += usize::from(is_old);
-                    wanted && (!is_old || old <= CATCH_UP)
-                });
-                let work = core.engine.work(team, Class::Search);
-                let loads =
-                    stream::iter(newest).map(|sealed| core.fingerprints(sealed, &work)).buffer_unordered(READS_AT_ONCE);
-                loads.boxed().try_all(|_| async { true }).await.ok();
+                core.load_ahead(&current.view, known).await.ok();
                 core.writing.checkers.publish(&current.view);
             }
             core.writing.checkers.refreshing.lock().remove(&team);
@@ -251,15 +260,24 @@ impl Core {
     }
 }
 
-async fn look_up(
-    sealed: &Arc<Sealed>,
-    keys: &[SpanKey],
-    suspects: Vec<usize>,
-    work: &Work,
-) -> Outcome<Vec<(u32, Copy)>> {
-    let keys: Vec<_> = suspects.iter().map(|&at| keys[at]).collect();
-    let copies = sealed_copies(sealed, keys, work).await?;
-    Ok(suspects.into_iter().zip(copies).filter_map(|(at, copy)| Some((at as u32, copy?))).collect())
+/// A part's keys, and their fingerprints in order, each with the index of its key.
+struct Probes {
+    keys: Arc<[SpanKey]>,
+    fingerprints: Vec<Fingerprint>,
+    indexes: Vec<u32>,
+}
+
+impl Probes {
+    fn new(keys: Arc<[SpanKey]>) -> Self {
+        let mut pairs: Vec<_> = keys.iter().map(Fingerprint::of).zip(0..).collect();
+        pairs.sort_unstable();
+        let (fingerprints, indexes) = pairs.into_iter().unzip();
+        Self { keys, fingerprints, indexes }
+    }
+}
+
+fn copy_of(Saved { end, saved, digest }: Saved) -> Copy {
+    Copy { saved, version: Version { end, digest: digest.to_le_bytes() } }
 }
 
 /// For each key, the newest copy in the segment.
@@ -268,11 +286,5 @@ pub async fn sealed_copies(sealed: &Arc<Sealed>, keys: Vec<SpanKey>, work: &Work
         let (sealed, keys) = (sealed.clone(), keys.clone());
         async move { sealed.segment.standing(&*io, &keys).await }
     };
-    let copies = metered(work, USUAL_MEMORY, standing).await?.into_iter().map(|copy| {
-        copy.map(|copy| Copy {
-            saved: copy.saved,
-            version: Version { end: copy.end, digest: copy.digest.to_le_bytes() },
-        })
-    });
-    Ok(copies.collect())
+    Ok(metered(work, USUAL_MEMORY, standing).await?.into_iter().map(|saved| saved.map(copy_of)).collect())
 }

@@ -5,6 +5,7 @@ mod balance;
 mod courier;
 mod duplicates;
 mod extent;
+mod fingerprints;
 mod gateway;
 mod inflow;
 mod pressure;
@@ -41,6 +42,12 @@ pub struct Writing {
     pub at_this_writer: pressure::Pressure,
     at_all_writers: pressure::Pressure,
     pub balance: balance::Balance,
+}
+
+impl Writing {
+    pub fn new(tails_memory: usize) -> Self {
+        Self { checkers: duplicates::Checkers::new(tails_memory), ..Self::default() }
+    }
 }
 
 /// Small steps are cheaper than the hop to the CPU pool.

@@ -11,6 +11,7 @@ use tidewrack_spans::{
 
 /// The wall clock when a simulation starts, in Unix nanoseconds.
 pub const EPOCH: u64 = 1_800_000_000_000_000_000;
+pub const YEAR: u64 = 365 * 86_400 * 1_000_000_000;
 const COLOURS: [&str; 5] = ["red", "green", "blue", "black", "white"];
 /// Traces from this number on hold one marker each.
 const MARKERS: u64 = 1 << 40;
@@ -40,6 +41,11 @@ impl Version {
     pub fn new(trace_number: u64, id: u64, start: u64) -> Self {
         let key = SpanKey { start: EPOCH + start, trace: trace(trace_number), span: SpanId(id.to_be_bytes()) };
         Self { key, end: key.start + 1, name: 0 }
+    }
+
+    /// The same at another time, in Unix nanoseconds.
+    pub fn starting(self, start: u64) -> Self {
+        Self { key: SpanKey { start, ..self.key }, end: start + 1, ..self }
     }
 
     /// A span that only request `number` holds. A search that finds all markers thereby tells its snapshot.

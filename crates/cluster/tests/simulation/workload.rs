@@ -8,7 +8,7 @@ use tidewrack_mesh::sim::Rng;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    spans::{EPOCH, Question, Version, Words, trace},
+    spans::{EPOCH, Question, Version, Words, YEAR, trace},
     world::{World, seconds},
 };
 
@@ -73,7 +73,9 @@ impl Workload<'_> {
         let (id, now) = (self.last_id.replace(self.last_id.get() + 1) + 1, self.world.sim.now().as_millis() as u64);
         // Root spans arrive long after they start, and start times often tie.
         let start = if rng.chance(0.2) { rng.range(0..now) } else { now } / 100 * 100_000_000;
-        Version { name, ..Version::new(self.some_trace(rng), id, start) }
+        let span = Version { name, ..Version::new(self.some_trace(rng), id, start) };
+        // Some agents' clocks are years ahead.
+        if id.is_multiple_of(23) { span.starting(span.key.start + (id % 3 + 1) * YEAR) } else { span }
     }
 
     async fn write(&self, mut rng: Rng) {

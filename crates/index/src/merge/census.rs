@@ -12,7 +12,7 @@ use crate::term::coalesce;
 use crate::{Io, Mark, Result};
 
 /// The memory that a merge needs for each row: its fingerprint, and numbers for its recipe and its origin.
-pub(super) const ROW_MEMORY: usize = 8 + 16;
+pub(super) const ROW_MEMORY: usize = size_of::<Fingerprint>() + 16;
 
 pub(super) struct Census {
     pub inputs: Vec<Kept>,

@@ -195,6 +195,8 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     }
     rest.holders.finish(&mut writer, &rest.origin_rows).await?;
     let fields = rest.fields.write(&readers, &mut writer).await?;
-    written.segments.push(writer.finish(fields, rest.origin_rows.len() as u32).await?.write_filter().await?);
+    let mut finished = writer.finish(fields, rest.origin_rows.len() as u32).await?;
+    finished.segment.is_ahead = inputs.iter().all(|input| input.is_ahead);
+    written.segments.push(finished.write_filter().await?);
     Ok(written)
 }

@@ -48,7 +48,7 @@ pub fn seal_memory(tail: &Tail) -> usize {
         + 36 * stream.dictionary.len()
         + 32 * stream.pieces.len()
         + 8 * stream.runs()
-        + (64 + RowWriter::ROW_MEMORY) * tail.spans()
+        + (68 + RowWriter::ROW_MEMORY) * tail.spans()
         + 2 * tail.fields.memory()
 }
 
@@ -88,9 +88,13 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
         placed: Vec::new(),
         terms: Vec::new(),
     };
-    let segments = kept.len().div_ceil(keep.max_spans.max(1) as usize);
-    for spans in kept.chunks(kept.len().div_ceil(segments.max(1)).max(1)) {
-        written.segments.push(sealer.segment(spans, keep, out).await?);
+    let timely = kept.partition_point(|&span| tail.row(span, saved).key.start <= keep.ahead_after);
+    for (kept, is_ahead) in [(&kept[..timely], false), (&kept[timely..], true)] {
+        let segments = kept.len().div_ceil(keep.max_spans.max(1) as usize);
+        for spans in kept.chunks(kept.len().div_ceil(segments.max(1)).max(1)) {
+            let (segment, directory) = sealer.segment(spans, keep, out).await?;
+            written.segments.push((Segment { is_ahead, ..segment }, directory));
+        }
     }
     Ok(written)
 }

@@ -47,8 +47,7 @@ impl<'a> Gate<'a> {
 
     /// Whether it admits none of a segment's rows.
     pub fn shuts_out(&self, segment: &Segment) -> bool {
-        segment.first_saved > self.visible.snapshot
-            || segment.first_start.max(*self.times.start()) > segment.last_start.min(*self.times.end())
+        segment.first_saved > self.visible.snapshot || !segment.may_start_within(&self.times)
     }
 
     /// Whether it admits every row of a segment that starts within `times` and that the segment holds as standing.

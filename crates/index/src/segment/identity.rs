@@ -1,22 +1,40 @@
 //! Finds out whether a segment already holds a span, which is how resends are settled.
 //!
-//! The fingerprints table is a 64-bit hash of each row's key, sorted, as little-endian bytes.
+//! ```text
+//! fingerprints = stretch*                  one for each in the segment's record (stretch.rs)
+//! stretch      = fence*  block*            a fence for each block but the first
+//! fence        = start:8  hash:4           the block's least fingerprint
+//! block        = hash:4*                   of the next 1,024 distinct fingerprints, sorted by hash
+//! ```
+//!
+//! A key is looked for in one block, which follows from the record and the fences, so the footer is not needed. Numbers
+//! are little-endian. The table of format 1 is not read: its rows are asked instead.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use tidewrack_spans::SpanKey;
 
 use super::grid::partition_point;
-use super::open::SMALL_TABLES;
+use super::stretch::{Stretch, stretches};
 use super::{RowBlock, Segment, SegmentReader, SegmentWriter, Table};
-use crate::budget::{self, Claim};
+use crate::budget::{self, Claim, Pace};
+use crate::codec::corrupt;
 use crate::{Io, Output, Result, Reuse, Saved};
 
-const BLOCK_KEYS: usize = 64 << 10;
-/// How far a guess at a fingerprint's place is usually off, at most.
-const NEAR: usize = 8;
+const BLOCK_KEYS: usize = 1_024;
+const HASH: usize = 4;
+const FENCE: usize = 8 + HASH;
+/// The most blocks that are read in one round.
+const ROUND_BLOCKS: usize = 32;
 
-/// The hash of a key, to look it up in many segments.
+/// A key's start time and hash, to look it up in many segments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Fingerprint(u64);
+#[repr(Rust, packed(4))]
+pub struct Fingerprint {
+    start: u64,
+    hash: u32,
+}
 
 impl Fingerprint {
     /// Hashes a key. The hash is part of the stored format.
@@ -25,7 +43,11 @@ impl Fingerprint {
         bytes[..8].copy_from_slice(&key.start.to_le_bytes());
         bytes[8..24].copy_from_slice(&key.trace.0);
         bytes[24..].copy_from_slice(&key.span.0);
-        Fingerprint(xxhash_rust::xxh3::xxh3_64(&bytes))
+        Fingerprint { start: key.start, hash: xxhash_rust::xxh3::xxh3_64(&bytes) as u32 }
+    }
+
+    fn of_fence(&[start @ .., a, b, c, d]: &[u8; FENCE]) -> Fingerprint {
+        Fingerprint { start: u64::from_le_bytes(start), hash: u32::from_le_bytes([a, b, c, d]) }
     }
 
     pub(crate) async fn write_all(
@@ -33,68 +55,125 @@ impl Fingerprint {
         writer: &mut SegmentWriter<'_, impl Output>,
     ) -> Result<()> {
         budget::sort(&mut all).await;
-        for block in all.chunks(BLOCK_KEYS) {
-            writer.tables.add(Table::Fingerprints, 0, [0, 0], |out| {
-                out.extend(block.iter().flat_map(|key| key.0.to_le_bytes()))
-            });
-            writer.spent(4 * block.len()).await?;
+        all.dedup();
+        let (stretches, mut rest) = (stretches(all.len(), |at| all[at].start), &mut all[..]);
+        writer.tables.segment.layout.fingerprints_at = writer.tables.len();
+        for stretch in &stretches {
+            let own;
+            (own, rest) = rest.split_at_mut(stretch.keys as usize);
+            let mut fences = Vec::new();
+            for fence in own.iter().step_by(BLOCK_KEYS).skip(1) {
+                fences.extend(fence.start.to_le_bytes().into_iter().chain(fence.hash.to_le_bytes()));
+            }
+            // Nothing is found through the footer, so it lists many blocks as one.
+            for blocks in own.chunks_mut(16 * BLOCK_KEYS) {
+                blocks.chunks_mut(BLOCK_KEYS).for_each(|block| block.sort_unstable_by_key(|key| key.hash));
+                writer.tables.add(Table::Fingerprints, 0, [0, 0], |out| {
+                    out.append(&mut fences);
+                    out.extend(blocks.iter().flat_map(|key| key.hash.to_le_bytes()));
+                });
+                writer.spent(20 * blocks.len()).await?;
+            }
         }
+        writer.tables.segment.stretches = stretches;
         Ok(())
     }
 }
 
-/// The fingerprints of one segment's spans.
-#[derive(Debug, Clone, Default)]
-pub struct Fingerprints(Vec<Fingerprint>);
+/// Where a stretch's fingerprints are in the object.
+#[derive(Clone, Copy)]
+struct Stored {
+    stretch: Stretch,
+    at: u64,
+}
 
-impl Fingerprints {
-    /// False only if the segment holds no copy of this span. A wrong true is rarer than one in 2^32.
-    pub fn may_hold(&self, key: &SpanKey) -> bool {
-        self.contains(Fingerprint::of(key))
+impl Stored {
+    fn blocks(&self) -> usize {
+        (self.stretch.keys as usize).div_ceil(BLOCK_KEYS)
     }
 
-    /// [`Fingerprints::may_hold`], for a key that is already hashed.
-    pub fn contains(&self, fingerprint: Fingerprint) -> bool {
-        // Hashes are spread evenly, so two corrected guesses come near it, where halving would miss the cache ten times.
-        let (all, mut at) = (&self.0[..], 0);
-        let Some(last) = all.len().checked_sub(1) else { return false };
-        let place = |Fingerprint(hash)| ((u128::from(hash) * all.len() as u128) >> 64) as usize;
-        for _ in 0..3 {
-            at = (at + place(fingerprint)).saturating_sub(place(all[at])).min(last);
-        }
-        let (from, to) = (at.saturating_sub(NEAR), last.min(at + NEAR));
-        let is_near = (all[from]..=all[to]).contains(&fingerprint);
-        if is_near { &all[from..=to] } else { all }.binary_search(&fingerprint).is_ok()
+    fn fences(&self) -> Range<u64> {
+        self.at..self.at + (FENCE * self.blocks().saturating_sub(1)) as u64
     }
 
-    /// The memory that they take.
-    pub fn memory(&self) -> usize {
-        budget::heap(&self.0)
+    fn block(&self, block: usize) -> Range<u64> {
+        let place = |block: usize| (HASH * (BLOCK_KEYS * block).min(self.stretch.keys as usize)) as u64;
+        self.fences().end + place(block)..self.fences().end + place(block + 1)
     }
 }
 
 impl Segment {
-    /// Reads the fingerprints, which take 8 bytes a span.
-    pub async fn fingerprints(&self, io: &impl Io) -> Result<Fingerprints> {
-        // They lie just before the tables, so a small segment's come with one read. A writer has no use for the rest.
-        let with_tables = self.layout.hot_len + 8 * u64::from(self.spans);
-        let len = if with_tables <= SMALL_TABLES { with_tables } else { 0 };
-        let reader = SegmentReader::open_with(io, self, len, Reuse::Never).await?;
-        let _claim = Claim::new(io, 8 * self.spans as usize)?;
-        let mut all = Vec::with_capacity(self.spans as usize);
-        let blocks: Vec<u32> = (0..reader.footer.index(Table::Fingerprints).blocks()).collect();
-        let add = |_, bytes: &bytes::Bytes| {
-            all.extend(bytes.as_chunks().0.iter().map(|&key| Fingerprint(u64::from_le_bytes(key))));
-            Ok(())
+    fn stored_stretches(&self) -> impl Iterator<Item = Stored> {
+        self.stretches.iter().scan(self.layout.fingerprints_at, |at, &stretch| {
+            let stored = Stored { stretch, at: *at };
+            *at = stored.block(stored.blocks()).end;
+            Some(stored)
+        })
+    }
+
+    /// Each range that [`Segment::suspects`] may read, in order of start time. They take 4 bytes a span.
+    pub fn fingerprint_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let ranges =
+            |stored: Stored| (0..stored.blocks()).map(move |block| stored.block(block)).chain([stored.fences()]);
+        self.stored_stretches().flat_map(ranges).filter(|range| !range.is_empty())
+    }
+
+    /// The indexes, among sorted fingerprints, of those whose spans it may hold. One in four million is wrongly listed.
+    pub async fn suspects(&self, io: &impl Io, wanted: &[Fingerprint]) -> Result<Vec<usize>> {
+        let within = |first: u64, last: u64| {
+            wanted.partition_point(|key| key.start < first)..wanted.partition_point(|key| key.start <= last)
         };
-        reader.visit(Table::Fingerprints, &blocks, add).await?;
-        Ok(Fingerprints(all))
+        if self.is_outdated() {
+            return Ok(within(self.first_start, self.last_start).collect());
+        }
+        let (mut suspects, mut pace) = (Vec::new(), Pace::default());
+        for stored in self.stored_stretches() {
+            let asked = within(stored.stretch.first, stored.stretch.last);
+            for round in self.blocks_of(io, stored, wanted, asked).await?.chunks(ROUND_BLOCKS) {
+                let _claim = Claim::new(io, HASH * BLOCK_KEYS * round.len())?;
+                let ranges: Vec<_> = round.iter().map(|(block, _)| stored.block(*block)).collect();
+                for ((_, asked), block) in round.iter().zip(io.read(self.object, &ranges, Reuse::Maybe).await?) {
+                    let hashes = block.as_chunks::<HASH>().0;
+                    let holds = |hash: u32| hashes.binary_search_by_key(&hash, |&own| u32::from_le_bytes(own)).is_ok();
+                    suspects.extend(asked.clone().filter(|&at| holds(wanted[at].hash)));
+                    pace.spent(100 + 20 * asked.len()).await;
+                }
+            }
+        }
+        Ok(suspects)
+    }
+
+    /// Divides some of the `wanted` among the blocks of a stretch.
+    async fn blocks_of(
+        &self,
+        io: &impl Io,
+        stored: Stored,
+        wanted: &[Fingerprint],
+        mut asked: Range<usize>,
+    ) -> Result<Vec<(usize, Range<usize>)>> {
+        let (mut fences, mut claim) = (Bytes::new(), Claim::empty(io));
+        if !asked.is_empty() && stored.blocks() > 1 {
+            claim.grow(FENCE * stored.blocks())?;
+            fences = io.read(self.object, &[stored.fences()], Reuse::Maybe).await?.pop().unwrap_or_default();
+        }
+        let (fences, mut blocks) = (fences.as_chunks().0, Vec::new());
+        while !asked.is_empty() {
+            let block = fences.partition_point(|fence| Fingerprint::of_fence(fence) <= wanted[asked.start]);
+            let next = fences.get(block).map(Fingerprint::of_fence);
+            let count = wanted[asked.clone()].partition_point(|key| next.is_none_or(|next| *key < next));
+            if count == 0 {
+                return Err(corrupt("fingerprints are out of order"));
+            }
+            blocks.push((block, asked.start..asked.start + count));
+            asked.start += count;
+        }
+        Ok(blocks)
     }
 
     /// For each key, the copy with the greatest end time and then sequence number, if the segment holds any.
     pub async fn standing(&self, io: &impl Io, keys: &[SpanKey]) -> Result<Vec<Option<Saved>>> {
         let mut standing: Vec<Option<Saved>> = vec![None; keys.len()];
-        let in_range = |(key, _): &(SpanKey, usize)| (self.first_start..=self.last_start).contains(&key.start);
+        let in_range = |(key, _): &(SpanKey, usize)| self.may_start_within(&(key.start..=key.start));
         let mut wanted: Vec<_> = keys.iter().copied().zip(0..).filter(in_range).collect();
         if wanted.is_empty() {
             return Ok(standing);
@@ -106,7 +185,7 @@ impl Segment {
             let holding = reader.row_blocks(&(key.start..=key.start));
             blocks.extend(holding.start.max(blocks.last().map_or(0, |last| last + 1))..holding.end);
         }
-        let look = |_, bytes: &bytes::Bytes| {
+        let look = |_, bytes: &Bytes| {
             let block = RowBlock::read(bytes)?;
             for row in (0..block.rows()).map(|row| block.row(row)) {
                 let row = row?;
@@ -121,20 +200,5 @@ impl Segment {
         };
         reader.visit(Table::Rows, &blocks, look).await?;
         Ok(standing)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn fingerprints_are_found_however_they_are_spread() {
-        let spreads: [fn(u64) -> u64; 3] = [|at| xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()), |at| at, |at| !at];
-        for (spread, len) in spreads.into_iter().flat_map(|spread| [0, 1, 9, 5_000].map(|len| (spread, len))) {
-            let mut all = Fingerprints((0..len).map(|at| Fingerprint(spread(2 * at))).collect());
-            all.0.sort();
-            assert!((0..2 * len + 9).all(|at| all.contains(Fingerprint(spread(at))) == (at % 2 == 0 && at < 2 * len)));
-        }
     }
 }

@@ -4,7 +4,7 @@
 //! cold   text          each distinct piece once, in zstd blocks          (text.rs)
 //!        terms         (term, positions), sorted               (terms.rs, grams.rs)
 //!        sets          the rows of frequent terms, in a large segment    (sets.rs)
-//!        fingerprints  of the spans' keys                                (identity.rs)
+//!        fingerprints  of the spans' keys, by start time                 (identity.rs)
 //! hot    origins       their recipes                                     (recipes.rs)
 //!        rows          one for each copy of a span, in order of key      (rows.rs)
 //!        row origins   each row's origin again, in one column
@@ -30,6 +30,7 @@ mod reader;
 mod recipes;
 mod rows;
 mod sets;
+mod stretch;
 mod terms;
 mod text;
 mod traces;
@@ -42,7 +43,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::fields::{FieldWriter, read_names};
 pub(crate) use self::footer::Table;
 pub(crate) use self::holders::HolderWriter;
-pub use self::identity::{Fingerprint, Fingerprints};
+pub use self::identity::Fingerprint;
 pub(crate) use self::open::SegmentReader;
 pub(crate) use self::recipes::RecipeWriter;
 pub(crate) use self::rows::{RowBlock, RowWriter};
@@ -77,12 +78,17 @@ pub struct Segment {
     pub last_saved: u64,
     /// The greatest sequence number that replaced a copy, or 0.
     pub last_replaced: u64,
+    /// Whether its spans were dated well ahead of the clock when they were sealed. See [`Keep`](crate::Keep).
+    pub is_ahead: bool,
+    /// In order. Format 1 has none.
+    pub(crate) stretches: Vec<stretch::Stretch>,
     pub(crate) layout: Layout,
 }
 
 /// Where to start reading a segment, and the sizes that bound the memory of merging it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layout {
+    pub fingerprints_at: u64,
     pub hot_len: u64,
     pub footer_len: u32,
     /// The length of the table before the footer, and of the names in it.
@@ -136,6 +142,8 @@ impl Segment {
             first_saved: u64::MAX,
             last_saved: 0,
             last_replaced: 0,
+            is_ahead: false,
+            stretches: Vec::new(),
             layout: Layout::default(),
         }
     }

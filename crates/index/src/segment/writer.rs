@@ -76,7 +76,7 @@ impl Tables {
         self.indexes[table as usize].blocks.len() as u32
     }
 
-    fn len(&self) -> u64 {
+    pub(super) fn len(&self) -> u64 {
         self.sent + self.pending.len() as u64
     }
 }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidewrack_index::{Error, Filter, Keep, Order, Search, Segment, Source, Tail, Visible, merge, seal};
+use tidewrack_index::{Error, Filter, Fingerprint, Keep, Order, Search, Segment, Source, Tail, Visible, merge, seal};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
@@ -86,7 +86,7 @@ fn damaged_segments_never_panic() {
             shelf.cache_only(None);
             failures += exercise(&shelf, Source::Segment(segment), &batch);
             failures += usize::from(shelf.run(segment.standing(&shelf, &[batch[0].key])).is_err());
-            failures += usize::from(shelf.run(segment.fingerprints(&shelf)).is_err());
+            failures += usize::from(shelf.run(segment.suspects(&shelf, &[Fingerprint::of(&batch[0].key)])).is_err());
             let keep = Keep { retain_from: rng.u64(..2) * 250, ..Keep::default() };
             match shelf.run(merge(&shelf, &inputs, &keep, &mut shelf.output())) {
                 Ok(written) => written

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, any_value::Value};
 use tidewrack_index::directory::Directory;
-use tidewrack_index::{Error, Filter, Keep, Mark, Order, Saved, Search, Segment, Source, Tail, Visible, Written};
+use tidewrack_index::{
+    Error, Filter, Fingerprint, Keep, Mark, Order, Saved, Search, Segment, Source, Tail, Visible, Written,
+};
 use tidewrack_index::{merge, merge_memory_within, seal};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Equality, Fields, Phrase, Query};
@@ -134,6 +136,7 @@ impl Case {
 
     fn keep(&mut self) -> Keep {
         Keep {
+            ahead_after: u64::MAX,
             marks: self.marks.iter().copied().filter(|_| self.author.rng.bool()).collect(),
             deleted: (0..3).filter_map(|_| self.sometimes(|case| case.any_copy().span.key.trace)).collect(),
             horizon: self.author.rng.u64(..=self.last_saved),
@@ -215,10 +218,10 @@ impl Case {
         }
         let keys: Vec<SpanKey> = self.all.iter().map(|copy| copy.span.key).collect();
         let standing = self.shelf.run(segment.standing(&self.shelf, &keys)).unwrap();
-        let fingerprints = self.shelf.run(segment.fingerprints(&self.shelf)).unwrap();
         for (key, standing) in keys.iter().zip(standing) {
             assert_eq!(standing.as_ref(), best.get(key));
-            assert_eq!(fingerprints.may_hold(key), best.contains_key(key));
+            let suspects = self.shelf.run(segment.suspects(&self.shelf, &[Fingerprint::of(key)])).unwrap();
+            assert_eq!(suspects == [0], best.contains_key(key));
         }
     }
 

@@ -6,6 +6,7 @@ mod corpus;
 mod corruption;
 mod deletions;
 mod exact;
+mod fingerprints;
 mod grams;
 mod oracle;
 mod rewrite;

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use tidewrack_index::{Error, FORMAT, Keep, Mark, Search, Segment, Source, Tail, merge, v1};
+use tidewrack_index::{Error, FORMAT, Fingerprint, Keep, Mark, Search, Segment, Source, Tail, merge, v1};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
@@ -92,7 +92,7 @@ fn a_version_1_segment_opens_and_is_rewritten_but_never_merged() {
         check_answers(&shelf, Source::Segment(segment), &copies, 1, [2, 2, 2, 1, 0, 1]);
         check_answers(&shelf, Source::Segment(segment), &copies, 2, [3, 3, 3, 1, 2, 2]);
         let span = &batches[1][1];
-        assert!(shelf.run(segment.fingerprints(&shelf)).unwrap().may_hold(&span.key));
+        assert_eq!(shelf.run(segment.suspects(&shelf, &[Fingerprint::of(&span.key)])), Ok(vec![0]));
         assert_eq!(shelf.run(segment.standing(&shelf, &[span.key])).unwrap()[0].unwrap().digest, span.digest());
     }
 }

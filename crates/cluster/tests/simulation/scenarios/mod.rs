@@ -18,6 +18,7 @@ mod resends;
 mod retention;
 mod snapshots;
 mod storage;
+mod wild;
 mod writes;
 
 use std::{rc::Rc, time::Duration};
