@@ -100,7 +100,7 @@ async fn count(world: &World, key: &str, query: &str) -> Option<u64> {
 /// Waits for the rewriting to end, and checks the third team, whose spans only today's rules find.
 async fn check_rewritten(world: &World, sample: &Sample) {
     world.until("nothing is left to rewrite", async || (left_to_rewrite(world).await == 0).then_some(())).await;
-    for query in ["failed" /*NEW*/] {
+    for query in ["failed", "AssertionError", "istanbul", "@tokens:=512", "@cost:=0.25"] {
         assert_eq!(count(world, &sample.key, query).await, Some(2), "{query}");
     }
 }
