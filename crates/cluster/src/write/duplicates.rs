@@ -47,6 +47,8 @@ const BLOCKS_AHEAD: usize = 128;
 const SUSPECT_MEMORY: usize = 192;
 /// So many looks at fingerprints take less than the hop to the CPU pool.
 const FEW_PROBES: usize = 256;
+/// The reads of a part that comes late in a long request have this long to make some progress.
+const LEAST_PATIENCE: Duration = Duration::from_millis(1_500);
 /// A team that has not written here for this long loses its checker and its fingerprints.
 const IDLE: Duration = Duration::from_secs(5 * 60);
 
@@ -198,7 +200,9 @@ impl Core {
         let (probes, doubtful) = probing.await;
         let lookups = stream::iter(&doubtful).map(|sealed| self.look_up(sealed, &probes, work));
         let (mut lookups, mut found) = (lookups.buffer_unordered(READS_AT_ONCE).boxed(), BTreeMap::<u32, Copy>::new());
-        while let Some(copies) = lookups.try_next().await? {
+        // The time that the request's other parts have earned is no reason to wait longer for a silent store.
+        work.extend_to(Instant::now() + LEAST_PATIENCE);
+        while let Some(copies) = work.within(lookups.try_next()).await?? {
             for (at, copy) in copies {
                 let standing = found.entry(at).or_insert(copy);
                 *standing = std::cmp::max_by_key(*standing, copy, |copy| copy.saved);
