@@ -107,15 +107,15 @@ impl Setup {
     fn up(&self, dir: &Path) -> anyhow::Result<Command> {
         let mut command = Command::new(self.program()?);
         command.arg("up").arg("--dir").arg(dir);
-        let mebibytes = |bytes: u64| format!("{}MiB", bytes >> 20);
+        let size = |bytes: u64| format!("{bytes}B");
         let flags = [
             ("--nodes", Some(self.nodes.to_string())),
             ("--base-port", Some(self.base_port.to_string())),
             ("--latency-ms", Some(self.latency_ms.clone())),
             ("--fail-rate", Some(self.fail_rate.to_string())),
-            ("--memory-limit", Some(mebibytes(self.memory_limit))),
-            ("--memory-cache", self.memory_cache.map(mebibytes)),
-            ("--disk-cache", self.disk_cache.map(mebibytes)),
+            ("--memory-limit", Some(size(self.memory_limit))),
+            ("--memory-cache", self.memory_cache.map(size)),
+            ("--disk-cache", self.disk_cache.map(size)),
             ("--segment-max-spans", self.segment_max_spans.map(|spans| spans.to_string())),
         ];
         for (flag, value) in flags {
