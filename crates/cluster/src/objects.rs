@@ -40,11 +40,16 @@ pub struct Reader {
 impl Io for Reader {
     async fn read(&self, object: Object, ranges: &[Range<u64>], reuse: Reuse) -> index::Result<Vec<Bytes>> {
         let reuse = match reuse {
+            Reuse::Whole => engine::Reuse::Whole,
             Reuse::Always => engine::Reuse::Always,
             Reuse::Maybe => engine::Reuse::Maybe,
             Reuse::Never => engine::Reuse::Never,
         };
         self.work.read(object.id, object.len, ranges, reuse).await.map_err(index_error)
+    }
+
+    fn lacks(&self, object: Object, range: &Range<u64>) -> bool {
+        self.work.lacks(object.id, range)
     }
 
     fn claim(&self, bytes: usize) -> index::Result<()> {

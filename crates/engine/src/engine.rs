@@ -211,14 +211,18 @@ impl Engine {
         Work::new(self.clone(), self.account(team, class), None)
     }
 
-    /// Brings a range that every search will need into the caches, in the background and as upkeep. Returns false if
-    /// there is nothing to fetch.
-    pub fn prefetch(&self, team: u32, id: u128, len: u64, range: Range<u64>) -> bool {
-        let lacks = range.end <= len && self.0.reader.lacks(id, &range);
-        if lacks {
-            self.0.prefetch.add(&self.0.runtime, Wanted { account: self.account(team, Class::Upkeep), id, len, range });
+    /// Brings tables into the caches, in the background and as upkeep: those from `needed_from` on, and the others too if
+    /// there is room to spare. Returns about how many bytes that will fetch.
+    pub fn prefetch(&self, team: u32, (id, len): (u128, u64), mut range: Range<u64>, needed_from: u64) -> u64 {
+        if !self.0.reader.has_room_for_tables() {
+            range.start = needed_from;
         }
-        lacks
+        if range.end > len || !self.0.reader.lacks(id, &range) {
+            return 0;
+        }
+        let (account, bytes) = (self.account(team, Class::Upkeep), range.end - range.start);
+        self.0.prefetch.add(&self.0.runtime, Wanted { account, id, len, range, needed_from });
+        bytes
     }
 
     /// The objects that have a page in a cache. This looks at every page in memory, so it is work for the pool.

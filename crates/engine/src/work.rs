@@ -206,7 +206,7 @@ impl Work {
     }
 
     /// Reads ranges of the object `id`, which has `len` bytes, in one round trip. They come back verified, in the order
-    /// asked, in new buffers that the caller's permit has to cover. If they are all cached it does not wait.
+    /// asked, in buffers that the caller's permit has to cover. If they are all cached it does not wait.
     pub async fn read(
         &self,
         id: u128,
@@ -215,6 +215,11 @@ impl Work {
         reuse: Reuse,
     ) -> Result<Vec<Bytes>, StoreError> {
         self.engine.0.reader.read(&self.account, (id, len), ranges, reuse).await
+    }
+
+    /// Whether reading a range of an object would need the store.
+    pub fn lacks(&self, id: u128, range: &Range<u64>) -> bool {
+        self.engine.0.reader.lacks(id, range)
     }
 
     /// Starts a new object. The caller's permit has to cover [`Upload::MEMORY`].

@@ -17,6 +17,7 @@ mod shelf;
 
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
+use std::ops::Range;
 
 use shelf::{Cost, Shelf, cpu_time};
 use tidewrack_index::{Keep, Order, Search, Segment, Source, Tail, Visible, merge, seal};
@@ -65,12 +66,12 @@ fn visible() -> Visible {
 }
 
 /// The cost of a search and its snippets, and their CPU time in microseconds.
-fn cost(shelf: &Shelf, segment: &Segment, search: &Search, is_hot: bool) -> (Cost, u64) {
-    shelf.cache_only(is_hot.then(|| (segment.object, segment.hot())));
+fn cost(shelf: &Shelf, segment: &Segment, search: &Search, cached: &Range<u64>) -> (Cost, u64) {
+    shelf.cache_only(Some((segment.object, cached.clone())));
     let (source, start) = (Source::Segment(segment), cpu_time());
     let ((), cost) = shelf.measure(async {
         let found = source.search(shelf, search, &visible()).await.unwrap();
-        let places: Vec<_> = found.hits.into_iter().map(|hit| hit.place).collect();
+        let places: Vec<_> = found.hits.into_iter().filter(|hit| hit.snippets.is_none()).map(|hit| hit.place).collect();
         source.snippets(shelf, &search.query, &places).await.unwrap();
     });
     (cost, (cpu_time() - start).as_micros() as u64)
@@ -90,16 +91,22 @@ fn search(file: &str) {
         kinds.entry(shot["kind"].as_str().unwrap().into()).or_default().push(query);
     }
     println!("searches by rounds (0, 1, 2, ...), then mean / p99 of requests, KB read, KB claimed and µs");
-    for (name, limit, order, is_hot) in [
-        ("newest", 20, Order::Newest, true),
-        ("cold", 20, Order::Newest, false),
-        ("oldest", 20, Order::Oldest, true),
-        ("1000", 1000, Order::Newest, true),
-        ("count", 0, Order::Newest, true),
+    for (name, limit, order, cached) in [
+        ("newest", 20, Order::Newest, segment.hot()),
+        ("hottest", 20, Order::Newest, segment.hottest()),
+        ("cold", 20, Order::Newest, 0..0),
+        ("oldest", 20, Order::Oldest, segment.hot()),
+        ("1000", 1000, Order::Newest, segment.hot()),
+        ("count", 0, Order::Newest, segment.hottest()),
     ] {
         for (kind, queries) in &kinds {
-            let search = |query: &Query| Search { count: limit == 0, order, ..Search::new(query.clone(), limit) };
-            let costs: Vec<_> = queries.iter().map(|query| cost(&shelf, &segment, &search(query), is_hot)).collect();
+            let search = |query: &Query| Search {
+                count: limit == 0,
+                order,
+                snippets: true,
+                ..Search::new(query.clone(), limit)
+            };
+            let costs: Vec<_> = queries.iter().map(|query| cost(&shelf, &segment, &search(query), &cached)).collect();
             let mut rounds = vec![0; costs.iter().map(|(cost, _)| cost.rounds + 1).max().unwrap()];
             costs.iter().for_each(|(cost, _)| rounds[cost.rounds] += 1);
             let spread = |of: fn(&(Cost, u64)) -> u64| {
@@ -108,7 +115,7 @@ fn search(file: &str) {
                 format!("{:>6} / {:<6}", all.iter().sum::<u64>() / all.len() as u64, all[all.len() * 99 / 100])
             };
             println!(
-                "{name:6} {kind:13} {:40} {} {} {} {}",
+                "{name:7} {kind:13} {:40} {} {} {} {}",
                 format!("{rounds:?}"),
                 spread(|(cost, _)| cost.requests as u64),
                 spread(|(cost, _)| cost.bytes / 1000),

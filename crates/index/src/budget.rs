@@ -29,6 +29,11 @@ impl<'a, I: Io> Claim<'a, I> {
         Ok(())
     }
 
+    /// Leaves it to the caller to release its bytes.
+    pub fn hand_over(mut self) -> usize {
+        std::mem::take(&mut self.bytes)
+    }
+
     /// Grows to `total`, if it is smaller.
     pub fn cover(&mut self, total: usize) -> Result<()> {
         self.grow(total.saturating_sub(self.bytes))

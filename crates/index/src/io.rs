@@ -43,7 +43,9 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// How likely a range is to be read again, which decides how it is cached.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Reuse {
-    /// Footers and tables, which every search of the segment needs.
+    /// A footer, which every search of the segment reads as just this range.
+    Whole,
+    /// The tables that a search takes a round more without.
     Always,
     /// Postings, text and directory pages.
     Maybe,
@@ -60,6 +62,9 @@ pub trait Io: Send + Sync {
         ranges: &[Range<u64>],
         reuse: Reuse,
     ) -> impl Future<Output = Result<Vec<Bytes>>> + Send;
+
+    /// Whether reading a range would take a round trip.
+    fn lacks(&self, object: Object, range: &Range<u64>) -> bool;
 
     /// Claims memory ahead of allocating or reading it. It never waits: past the reservation it is [`Error::Outgrown`].
     fn claim(&self, bytes: usize) -> Result<()>;

@@ -85,6 +85,8 @@ pub struct Search {
     pub until: Option<SpanKey>,
     /// A hint: other sources had about one match in this many spans, or fewer. 0 if nothing is known.
     pub spacing: u32,
+    /// A hint: the snippets of the hits will be wanted.
+    pub snippets: bool,
     /// Whether to count all matching spans.
     pub count: bool,
     /// Asks for facets.
@@ -104,6 +106,7 @@ impl Search {
             after: None,
             until: None,
             spacing: 0,
+            snippets: false,
             count: false,
             facets: None,
             by_trace: false,
@@ -151,6 +154,8 @@ pub struct Hit {
     pub size: u64,
     /// What to hand back to the same source for snippets or the span itself.
     pub place: Place,
+    /// Its snippets, if the search had their text at hand.
+    pub snippets: Option<Vec<Snippet>>,
 }
 
 /// One source's answer to a search.

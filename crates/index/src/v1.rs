@@ -78,6 +78,7 @@ impl From<&Segment> for crate::Segment {
             layout: crate::segment::Layout {
                 fingerprints_at: 0,
                 hot_len,
+                hottest_len: hot_len,
                 footer_len,
                 fields_len,
                 names_len,

@@ -45,6 +45,10 @@ impl Io for Meter<'_> {
         Ok(ranges.iter().map(|range| object.slice(range.start as usize..range.end as usize)).collect())
     }
 
+    fn lacks(&self, _: Object, _: &Range<u64>) -> bool {
+        true
+    }
+
     fn claim(&self, _: usize) -> Result<()> {
         Ok(())
     }

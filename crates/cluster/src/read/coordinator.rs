@@ -71,6 +71,7 @@ impl Core {
             after: cursor.map(|cursor| cursor.after),
             count: request.count,
             by_trace: request.by_trace,
+            snippets: request.snippets && !request.query.positive_phrases().is_empty(),
             ..plain_search(request.query.clone(), request.filter.clone(), request.order, request.limit)
         };
         let reply = async |snapshot: Arc<Snapshot>| {
@@ -88,10 +89,10 @@ impl Snapshot {
         let plan = Plan::new(self, search.clone());
         let hits = async {
             let hits = plan.page().await?;
-            let wanted = request.snippets && !search.query.positive_phrases().is_empty();
-            let snippets =
-                if wanted { self.snippets(&search.query, &hits).await? } else { vec![Vec::new(); hits.len()] };
-            Ok(hits.into_iter().map(|(_, hit)| hit).zip(snippets).collect())
+            if search.snippets {
+                return self.with_snippets(&search.query, hits).await;
+            }
+            Ok(hits.into_iter().map(|(_, hit)| (hit, Vec::new())).collect())
         };
         let is_counted = search.count || request.count_by != CountBy::default();
         let counts = async {
@@ -110,13 +111,17 @@ impl Snapshot {
         })
     }
 
-    async fn snippets(&self, query: &Query, hits: &[(u32, Hit)]) -> Outcome<Vec<Vec<Snippet>>> {
-        let told = self.scatter_hits(Operation::Snippets(query.clone()), hits).await?;
+    /// Fetches the snippets that the hits didn't come with.
+    async fn with_snippets(&self, query: &Query, hits: Vec<(u32, Hit)>) -> Outcome<Vec<(Hit, Vec<Snippet>)>> {
+        let lacking: Vec<_> = hits.iter().filter(|(_, hit)| hit.snippets.is_none()).cloned().collect();
+        let told = self.scatter_hits(Operation::Snippets(query.clone()), &lacking).await?;
         let mut by_source: BTreeMap<_, _> =
             told.snippets.into_iter().map(|(source, each)| (source, each.into_iter())).collect();
-        hits.iter()
-            .map(|(source, _)| by_source.get_mut(source).and_then(Iterator::next).ok_or_else(Fault::garbled))
-            .collect()
+        let with_snippets = |(source, mut hit): (u32, Hit)| {
+            let snippets = hit.snippets.take().or_else(|| by_source.get_mut(&source)?.next());
+            Ok((hit, snippets.ok_or_else(Fault::garbled)?))
+        };
+        hits.into_iter().map(with_snippets).collect()
     }
 
     async fn unknown_fields(&self, query: &Query) -> Outcome<Vec<String>> {

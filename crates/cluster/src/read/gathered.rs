@@ -7,7 +7,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use futures::FutureExt;
 use tidewrack_engine::{Engine, Permit, Work};
-use tidewrack_index::Hit;
+use tidewrack_index::{Hit, Snippet};
 use tidewrack_spans::otlp::Span;
 
 use super::{
@@ -96,7 +96,12 @@ impl<'a> Gathered<'a> {
 }
 
 pub fn hits_memory(hits: &[(u32, Hit)]) -> usize {
-    size_of_val(hits) + hits.iter().map(|(_, hit)| hit.name.len() + hit.service.len()).sum::<usize>()
+    let own = |hit: &Hit| hit.name.len() + hit.service.len() + snippets_memory(hit.snippets.iter().flatten());
+    size_of_val(hits) + hits.iter().map(|(_, hit)| own(hit)).sum::<usize>()
+}
+
+fn snippets_memory<'a>(snippets: impl Iterator<Item = &'a Snippet>) -> usize {
+    snippets.map(|snippet| size_of_val(snippet) + snippet.field.len() + snippet.text.len()).sum()
 }
 
 /// A trace's reader has reserved its spans, but could not know their origins.
@@ -112,13 +117,12 @@ fn memory(told: &Told) -> usize {
         + origins_memory(&told.spans)
         + told.facets.memory()
         + told.fields.memory()
-        + snippets.map(|snippet| size_of_val(snippet) + snippet.field.len() + snippet.text.len()).sum::<usize>()
+        + snippets_memory(snippets)
 }
 
 #[cfg(test)]
 mod tests {
     use tidewrack_engine::Class;
-    use tidewrack_index::Snippet;
     use tidewrack_spans::otlp::Origin;
 
     use super::*;

@@ -216,7 +216,7 @@ impl Core {
         if ask.is_first_choice && matches!(&ask.question.operation, Operation::Search(search) if search.limit > 0) {
             // Tables that are missing would cost every search a round each, so the first has them all fetched.
             let large = ask.segments().filter(|segment| is_large(&segment.hot()));
-            large.for_each(|segment| self.reading.warming.hurry((segment.object, segment.hot())));
+            large.for_each(|segment| self.reading.warming.hurry(segment.into()));
         }
         self.reading.searched.fetch_add(ask.targets.len(), Relaxed);
         let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.config.cores);

@@ -38,8 +38,15 @@ const SAVED: Duration = Duration::from_secs(8);
 const REMEMBERED: Duration = Duration::from_secs(60);
 const LARGE_TABLES: u64 = 1 << 20;
 
-/// A segment, and where its footer and tables are.
-type Tables = (Object, Range<u64>);
+/// A segment, and how long its [hot](Segment::hot) and [hottest](Segment::hottest) ends are.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Tables(Object, [u64; 2]);
+
+impl From<&Segment> for Tables {
+    fn from(segment: &Segment) -> Self {
+        Self(segment.object, [segment.hot(), segment.hottest()].map(|range| range.end - range.start))
+    }
+}
 
 /// Whether a segment with these tables is slow to search on a node that lacks them.
 pub fn is_large(tables: &Range<u64>) -> bool {
@@ -104,12 +111,14 @@ pub async fn prefetch(core: Arc<Core>) {
     let mut due = Instant::now();
     loop {
         let next = queue.waiting.lock().pop_front();
-        let Some((object, range)) = next else {
+        let Some(Tables(Object { id, len }, ends)) = next else {
             queue.added.notified().await;
             continue;
         };
-        let cost = Duration::from_micros((1_000_000 / PACE.0).max((range.end - range.start) * 1_000_000 / PACE.1));
-        if core.engine.prefetch(object_maker(object.id).0, object.id, object.len, range) {
+        let [hot, hottest] = ends.map(|end| len.saturating_sub(end));
+        let bytes = core.engine.prefetch(object_maker(id).0, (id, len), hot..len, hottest);
+        let cost = Duration::from_micros((1_000_000 / PACE.0).max(bytes * 1_000_000 / PACE.1));
+        if bytes > 0 {
             due = due.max(Instant::now()) + cost;
         }
         if due > Instant::now() + SAVED {
@@ -130,7 +139,7 @@ impl Core {
         let mut lists = BTreeMap::<_, Vec<_>>::new();
         for segment in segments {
             for owner in searchers.owners(segment.object) {
-                lists.entry(owner).or_default().push((segment.object, segment.hot()));
+                lists.entry(owner).or_default().push(segment.into());
             }
         }
         let calls: Vec<_> = lists.into_iter().map(|(node, segments)| (node, Warm { segments, is_urgent })).collect();
@@ -164,7 +173,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn urgent_tables_go_first_and_are_not_fetched_again_at_once() {
-        let (queue, tables) = (Queue::default(), |id| (Object { id, len: 100 }, 0..100));
+        let (queue, tables) = (Queue::default(), |id| Tables(Object { id, len: 100 }, [100, 10]));
         queue.waiting.lock().push_back(tables(1));
         [2, 3, 2].into_iter().for_each(|id| queue.hurry(tables(id)));
         sleep(2 * REMEMBERED).await;

@@ -89,6 +89,10 @@ impl DiskCache {
         self.shared.ring.lock().find(id, page, now)
     }
 
+    pub fn has_room_for_tables(&self) -> bool {
+        self.shared.ring.lock().has_room_for_tables()
+    }
+
     pub fn holds(&self, id: u128, pages: Range<u64>) -> bool {
         self.shared.ring.lock().first_absent(id, pages).is_none()
     }

@@ -3,19 +3,21 @@
 //! A page read once waits in a probation queue, and moves to the protected queue only if it is read again, so a scan
 //! displaces little but itself. Footers and tables have a queue of their own, which gives way only when it has three
 //! quarters of the cache: each one that is missing costs a search a round. The cache grows into memory that the budgets
-//! are not using, and gives it back before a reservation returns.
+//! are not using, and gives it back before a reservation returns. Up to half of it holds long footers in one piece.
 
 use std::{
     collections::{BTreeSet, HashSet, VecDeque},
     hash::BuildHasher,
+    ops::Range,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use bytes::Bytes;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{HOG_SHARE, STALE_AFTER};
+use super::{HOG_SHARE, STALE_AFTER, whole::Wholes};
 use crate::{Map, PAGE, Reuse};
 
 const SHARDS: usize = 16;
@@ -117,6 +119,8 @@ pub(crate) struct MemoryCache {
     /// What the budgets of memory have granted.
     reserved: AtomicUsize,
     pages: AtomicUsize,
+    wholes: Mutex<Wholes>,
+    whole_bytes: AtomicUsize,
 }
 
 impl MemoryCache {
@@ -129,6 +133,8 @@ impl MemoryCache {
             most,
             reserved: AtomicUsize::new(0),
             pages: AtomicUsize::new(0),
+            wholes: Mutex::default(),
+            whole_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -137,11 +143,32 @@ impl MemoryCache {
     }
 
     pub fn bytes(&self) -> usize {
-        self.pages.load(Relaxed) * PAGE_COST
+        self.pages.load(Relaxed) * PAGE_COST + self.whole_bytes.load(Relaxed)
     }
 
     fn shard_pages(&self) -> usize {
-        self.capacity() / PAGE_COST / SHARDS
+        self.capacity().saturating_sub(self.whole_bytes.load(Relaxed)) / PAGE_COST / SHARDS
+    }
+
+    /// Whether footers and tables fill less than half of it.
+    pub fn has_room_for_tables(&self) -> bool {
+        let pages: usize = self.shards.iter().map(|shard| shard.lock().queues[TABLES].len).sum();
+        2 * (pages * PAGE_COST + self.whole_bytes.load(Relaxed)) < self.capacity()
+    }
+
+    fn change_wholes(&self, change: impl FnOnce(&mut Wholes)) {
+        let mut wholes = self.wholes.lock();
+        change(&mut wholes);
+        self.whole_bytes.store(wholes.bytes, Relaxed);
+    }
+
+    pub fn whole(&self, id: u128, range: &Range<u64>, now: Instant) -> Option<Bytes> {
+        self.wholes.lock().get(id, range, now)
+    }
+
+    pub fn offer_whole(&self, id: u128, start: u64, bytes: Bytes, now: Instant) {
+        self.change_wholes(|wholes| wholes.offer(id, start, bytes, self.capacity() / 2, now));
+        self.shrink();
     }
 
     fn shard(&self, key: &Key) -> &Mutex<Shard> {
@@ -161,7 +188,7 @@ impl MemoryCache {
         let mut shard = self.shard(&key).lock();
         let Some(entry) = shard.entries.get_mut(&key) else { return false };
         match reuse {
-            Reuse::Always => (entry.chances, entry.used) = (3, now),
+            Reuse::Whole | Reuse::Always => (entry.chances, entry.used) = (3, now),
             Reuse::Maybe => (entry.chances, entry.used) = (entry.chances.max(1), now),
             Reuse::Never => {}
         }
@@ -172,7 +199,7 @@ impl MemoryCache {
     pub fn insert(&self, key: Key, payload: &[u8], team: u32, reuse: Reuse, now: Instant) {
         let room = self.shard_pages();
         let (queue, chances) = match reuse {
-            Reuse::Always if room > 0 => (TABLES, 2),
+            Reuse::Whole | Reuse::Always if room > 0 => (TABLES, 2),
             Reuse::Maybe if room > 0 => (PROBATION, 0),
             _ => return,
         };
@@ -197,20 +224,26 @@ impl MemoryCache {
     pub fn objects(&self) -> BTreeSet<u128> {
         let mut objects = HashSet::with_hasher(FixedState::default());
         self.shards.iter().for_each(|shard| objects.extend(shard.lock().entries.keys().map(|&(id, _)| id)));
-        objects.into_iter().collect()
+        objects.into_iter().chain(self.wholes.lock().objects()).collect()
     }
 
     /// Drops every page of these objects.
     pub fn forget(&self, objects: &BTreeSet<u128>) {
         self.shards.iter().for_each(|shard| self.change(shard, |shard| shard.forget(objects)));
+        self.change_wholes(|wholes| wholes.forget(objects));
     }
 
     /// Notes a reservation, and frees what the cache had borrowed of it.
     pub fn give_way(&self, bytes: usize) {
         self.reserved.fetch_add(bytes, Relaxed);
+        self.shrink();
+    }
+
+    fn shrink(&self) {
         if self.bytes() <= self.capacity() {
             return;
         }
+        self.change_wholes(|wholes| wholes.shrink(self.capacity() / 2, |_| true));
         let (room, now) = (self.shard_pages(), Instant::now());
         for shard in &self.shards {
             self.change(shard, |shard| (room..shard.entries.len()).for_each(|_| _ = shard.evict(None, now)));

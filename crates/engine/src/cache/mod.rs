@@ -3,6 +3,7 @@
 mod disk;
 mod memory;
 mod ring;
+mod whole;
 
 use std::time::Duration;
 

@@ -49,6 +49,11 @@ impl Ring {
         self.used
     }
 
+    /// Whether footers and tables fill less than half of it.
+    pub fn has_room_for_tables(&self) -> bool {
+        2 * self.always < self.slots
+    }
+
     fn holding(&self, id: u128, page: u64) -> Option<(u64, &Entry)> {
         let (_, &slot) = self.by_page.range((id, 0)..=(id, page)).next_back()?;
         self.by_slot.get(&slot).filter(|entry| entry.pages.contains(&page)).map(|entry| (slot, entry))

@@ -32,6 +32,22 @@ fn a_scan_flushes_neither_pages_read_twice_nor_those_always_needed() {
 }
 
 #[test]
+fn whole_ranges_take_at_most_half_and_give_way_only_when_idle_or_to_a_reservation() {
+    let (cache, now, footer) = (MemoryCache::new(0, 4096 * PAGE, usize::MAX), Instant::now(), 1000 * PAGE);
+    let offer = |id, now| cache.offer_whole(id, 0, vec![id as u8; footer].into(), now);
+    let kept = |now| Vec::from_iter((0..4).filter_map(|id| Some(cache.whole(id, &(0..footer as u64), now)?[0])));
+    read(&cache, 9, 0..5000, Reuse::Always, now);
+    (0..3).for_each(|id| offer(id, now));
+    assert!(kept(now) == [0, 1] && cache.bytes() <= cache.capacity());
+    offer(3, now + STALE_AFTER);
+    assert_eq!(kept(now + STALE_AFTER), [1, 3]);
+    cache.forget(&[1].into());
+    assert_eq!(cache.objects(), [3, 9].into());
+    cache.give_way(3000 * PAGE);
+    assert!(kept(now).is_empty() && cache.bytes() <= cache.capacity());
+}
+
+#[test]
 fn tables_outlast_pages_that_are_read_more_often_but_leave_them_a_quarter() {
     let (cache, now) = (cache(), Instant::now());
     let read_twice = |first: u64| (0..2).map(|_| read(&cache, 1, first..first + 400, Reuse::Maybe, now)).last();

@@ -24,7 +24,7 @@ pub(crate) use prefetch::{Prefetch, Wanted};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Class, Spawned, StoreError,
+    Class, PAGE, Spawned, StoreError,
     account::{Account, Phase},
     cache::{DiskCache, MemoryCache},
     deadline::STALL,
@@ -40,6 +40,8 @@ const LONGEST_RUN: u64 = 128;
 const WIDEST_READ: usize = 256;
 /// The most pages that one read takes from the disk cache without yielding.
 const MOST_INLINE_PAGES: u64 = 128;
+/// A shorter range is copied in less time than it takes to share it.
+const SHORTEST_WHOLE: u64 = 64 << 10;
 /// How long upkeep, which has no deadline, waits for the store to deliver anything.
 const UPKEEP_PATIENCE: Duration = Duration::from_secs(30);
 /// Requests below this level of service are not held back for the CPU's sake: they add little to its queue.
@@ -50,6 +52,8 @@ const MOST_PAUSES: usize = 10;
 /// How likely a range is to be read again, which decides how it is cached.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Reuse {
+    /// The same as `Always`, for a range that is only ever read whole and alone. A long one is shared, not copied.
+    Whole,
     /// Every search of the object needs it. It is the last to be evicted.
     Always,
     /// It is kept for a while, and longer if it is read again.
@@ -87,6 +91,31 @@ impl Reader {
     pub async fn read(
         self: &Arc<Self>,
         account: &Arc<Account>,
+        object: (u128, u64),
+        ranges: &[Range<u64>],
+        reuse: Reuse,
+    ) -> Result<Vec<Bytes>, StoreError> {
+        let (whole, reuse) = match (reuse, ranges) {
+            (Reuse::Whole, [range]) if range.end.saturating_sub(range.start) >= SHORTEST_WHOLE => {
+                (Some(range), Reuse::Always)
+            }
+            (Reuse::Whole, _) => (None, Reuse::Always),
+            _ => (None, reuse),
+        };
+        if let Some(bytes) = whole.and_then(|range| self.memory.whole(object.0, range, Instant::now())) {
+            self.sources.memory.fetch_add((bytes.len() / PAGE) as u64, Relaxed);
+            return Ok(vec![bytes]);
+        }
+        let read = self.read_pages(account, object, ranges, reuse).await?;
+        if let Some((range, bytes)) = whole.zip(read.first()) {
+            self.memory.offer_whole(object.0, range.start, bytes.clone(), Instant::now());
+        }
+        Ok(read)
+    }
+
+    async fn read_pages(
+        self: &Arc<Self>,
+        account: &Arc<Account>,
         (id, len): (u128, u64),
         ranges: &[Range<u64>],
         reuse: Reuse,
@@ -120,6 +149,11 @@ impl Reader {
         let now = Instant::now();
         !self.disk.as_ref().is_some_and(|disk| disk.holds(id, pages_of(range)))
             && !pages_of(range).all(|page| self.memory.with((id, page), Reuse::Never, now, |_| ()))
+    }
+
+    /// Whether the largest cache has room for tables that searches can do without.
+    pub fn has_room_for_tables(&self) -> bool {
+        self.disk.as_ref().is_some_and(DiskCache::has_room_for_tables) || self.memory.has_room_for_tables()
     }
 
     pub fn cached_objects(&self) -> BTreeSet<u128> {

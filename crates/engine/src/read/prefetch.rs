@@ -21,6 +21,8 @@ pub(crate) struct Wanted {
     pub id: u128,
     pub len: u64,
     pub range: Range<u64>,
+    /// What lies before this is fetched only while the caches have room to spare.
+    pub needed_from: u64,
 }
 
 pub(crate) struct Prefetch {
@@ -35,20 +37,25 @@ impl Prefetch {
         Arc::new(Self { reader, steps: Mutex::default(), bytes: Semaphore::new(BYTES) })
     }
 
-    pub fn add(self: &Arc<Self>, runtime: &Handle, Wanted { account, id, len, range }: Wanted) {
+    pub fn add(self: &Arc<Self>, runtime: &Handle, Wanted { account, id, len, range, needed_from }: Wanted) {
         let mut steps = self.steps.lock();
         // The end comes first, since it has the footer.
-        for start in (0..(range.end - range.start).div_ceil(STEP)).rev().map(|step| range.start + step * STEP) {
-            if steps.len() < BACKLOG && steps.insert((id, start)) {
-                let range = start..range.end.min(start + STEP);
-                runtime.spawn(self.clone().fetch(Wanted { account: account.clone(), id, len, range }));
+        let parts = [needed_from..range.end, range.start..needed_from];
+        let steps_of = |part: Range<u64>| {
+            let starts =
+                (0..part.end.saturating_sub(part.start).div_ceil(STEP)).rev().map(move |step| part.start + step * STEP);
+            starts.map(move |start| start..part.end.min(start + STEP))
+        };
+        for range in parts.into_iter().flat_map(steps_of) {
+            if steps.len() < BACKLOG && steps.insert((id, range.start)) {
+                runtime.spawn(self.clone().fetch(Wanted { account: account.clone(), id, len, range, needed_from }));
             }
         }
     }
 
-    async fn fetch(self: Arc<Self>, Wanted { account, id, len, range }: Wanted) {
+    async fn fetch(self: Arc<Self>, Wanted { account, id, len, range, needed_from }: Wanted) {
         let _turn = self.bytes.acquire_many((range.end - range.start).max(SHORTEST) as u32).await;
-        if self.reader.lacks(id, &range) {
+        if (range.start >= needed_from || self.reader.has_room_for_tables()) && self.reader.lacks(id, &range) {
             // It is only a hint: the search that needs the range will meet the failure again.
             self.reader.read(&account, (id, len), std::slice::from_ref(&range), Reuse::Always).await.ok();
         }

@@ -76,11 +76,11 @@ async fn cached_pages_need_no_wait_until_they_are_forgotten() {
     let (engine, store, work) = start(limits()).await;
     read(&work, &[1], Reuse::Never).await.unwrap();
     assert_eq!(read(&work, &[1], Reuse::Maybe).await, Ok(LATENCY));
-    engine.prefetch(1, 1, LEN, 10 * PAGE as u64..200 * PAGE as u64);
+    engine.prefetch(1, (1, LEN), 10 * PAGE as u64..200 * PAGE as u64, 100 * PAGE as u64);
     // All of it comes in one round.
     sleep(LATENCY + Duration::from_millis(5)).await;
     store.take_reads();
-    engine.prefetch(1, 1, LEN, 10 * PAGE as u64..200 * PAGE as u64);
+    engine.prefetch(1, (1, LEN), 10 * PAGE as u64..200 * PAGE as u64, 100 * PAGE as u64);
     assert_eq!(read(&work, &[1, 10, 199], Reuse::Maybe).now_or_never(), Some(Ok(Duration::ZERO)));
     assert_eq!(engine.cached_objects(), [1].into());
     engine.forget(&[1].into());

@@ -45,6 +45,10 @@ impl Io for Shelf {
         Ok(ranges.iter().map(read).collect())
     }
 
+    fn lacks(&self, _: Object, _: &Range<u64>) -> bool {
+        true
+    }
+
     fn claim(&self, _: usize) -> Result<()> {
         Ok(())
     }

@@ -15,7 +15,7 @@ use crate::term::{Lead, Term};
 use crate::{Output, Result};
 
 /// A shorter stream has no grams: a phrase of its commonest words reads little more than the snippets of a page do.
-const LEAST_POSITIONS: u64 = 32 << 20;
+const LEAST_POSITIONS: u64 = 8 << 20;
 /// Grams are made of the `WORDS` commonest words. A pair has a list only if one of its words is among the `HEAVY`.
 const HEAVY: usize = 32;
 const WORDS: usize = u8::MAX as usize;

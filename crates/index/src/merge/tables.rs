@@ -103,8 +103,7 @@ pub(super) async fn write<I: Io>(
     let mut row_writer = RowWriter::default();
     let row_of_recipe = merge_rows(row_feeds, &inputs, rows, keeper, &mut row_writer, writer).await?;
     let recipe_feeds = opened.feeds(Table::Recipes).await?;
-    let of_rows = row_writer.origins().to_vec();
-    let origin_rows = row_writer.finish(writer, origins).await?;
+    row_writer.end_block(&mut writer.tables);
 
     let mut recipes = RecipeWriter::new(Table::Recipes);
     for (feed, input) in recipe_feeds.into_iter().zip(&mut inputs) {
@@ -125,6 +124,8 @@ pub(super) async fn write<I: Io>(
         }
     }
     recipes.flush(&mut writer.tables);
+    let of_rows = row_writer.origins().to_vec();
+    let origin_rows = row_writer.finish(writer, origins).await?;
     holders.sort().await;
     Ok(Rest { holders, origins: of_rows, origin_rows, fields })
 }

@@ -199,9 +199,10 @@ impl<'a> Sealer<'a> {
         let mut holders = HolderWriter::default();
         let numbered = origins.iter().copied().zip(spans.len() as u32..);
         self.write_recipes(Table::Origins, numbered.collect(), &mut holders, &mut writer).await?;
-        let origin_rows = self.write_rows(spans, &by_trace, &mut writer).await?;
+        let rows = self.write_rows(spans, &by_trace, &mut writer).await?;
         let numbered = by_trace.iter().map(|&row| (Owner::Span(spans[row as usize]), row));
         self.write_recipes(Table::Recipes, numbered.collect(), &mut holders, &mut writer).await?;
+        let origin_rows = rows.finish(&mut writer, origins.len() as u32).await?;
         holders.finish(&mut writer, &origin_rows).await?;
 
         let mut fields = FieldWriter::default();
@@ -459,7 +460,7 @@ impl<'a> Sealer<'a> {
         spans: &[u32],
         by_trace: &[u32],
         writer: &mut SegmentWriter<'_, impl Output>,
-    ) -> Result<Vec<(u32, u32)>> {
+    ) -> Result<RowWriter> {
         let mut recipes = vec![0; spans.len()];
         by_trace.iter().zip(0..).for_each(|(&row, recipe)| recipes[row as usize] = recipe);
         let mut rows = RowWriter::default();
@@ -469,7 +470,8 @@ impl<'a> Sealer<'a> {
             }
             writer.spent(150).await?;
         }
-        rows.finish(writer, self.origins.old.len() as u32).await
+        rows.end_block(&mut writer.tables);
+        Ok(rows)
     }
 
     /// The terms that a piece adds to the segment's stream, in parts: those of its lead, and its own.

@@ -99,7 +99,7 @@ impl Suspects {
         let mut values: Vec<_> = self.numbers.iter().collect();
         values.sort_unstable_by_key(|&(extents, &number)| (extents[0].start, number));
         let (bulky, usual): (Vec<_>, Vec<_>) =
-            values.into_iter().partition(|(extents, _)| extents.iter().any(|extent| reader.is_bulky(extent)));
+            values.into_iter().partition(|(extents, _)| extents.iter().any(|extent| reader.is_costly(extent)));
         let (mut equal, mut pace) = (vec![false; self.numbers.len()], Pace::default());
         for group in usual.chunks(GROUP).chain(bulky.chunks(1)) {
             let mut ranges = group.iter().flat_map(|(extents, _)| extents.iter().cloned()).collect();

@@ -6,11 +6,13 @@ use super::bits::Bits;
 use super::candidates::{self, Candidates, Partial, Proof};
 use super::plan::{Leaf, PhrasePlan, Plan, Truth};
 use super::reach::reach;
-use super::schedule::Schedule;
+use super::schedule::{FEW_CANDIDATES, Schedule};
+use super::snippets::surroundings;
 use super::{Blocks, Check, Effort, Gate, Reader, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
+use crate::term::coalesce;
 use crate::{Io, Result};
 
 /// A hit shows at most this many phrases.
@@ -110,6 +112,23 @@ impl<'a, I: Io> Findings<'a, I> {
         }
         witnesses.sort_by_key(|witness| witness.phrase);
         witnesses
+    }
+
+    /// The text that settling some slots is likely to need, and the snippets of the first `hits` of them.
+    pub(super) fn likely_text(&self, plan: &Plan, slots: &[u32], hits: usize) -> Vec<Range<u32>> {
+        let witnesses: Vec<_> = slots.iter().take(hits).flat_map(|&slot| self.witnesses(slot, u32::MAX)).collect();
+        let mut ranges = Vec::new();
+        for (leaf, phrase) in plan.phrases() {
+            let (owners, around) = (&self.leaves[leaf], |last| surroundings(last, phrase.terms.len()));
+            let shown = witnesses.iter().filter(|witness| Some(witness.phrase) == phrase.shown);
+            ranges.extend(shown.map(|witness| around(witness.last)));
+            let Candidates { whole, .. } = &owners.candidates;
+            if whole.len() <= FEW_CANDIDATES as usize && slots.iter().any(|&slot| owners.is_unsure(slot)) {
+                ranges.extend(whole.iter().map(|anchor| around(anchor.saturating_add(phrase.after))));
+            }
+        }
+        coalesce(&mut ranges, 0);
+        ranges
     }
 
     /// The truth of the query for the slots of one word.

@@ -36,7 +36,7 @@ pub(crate) use self::fields::fields;
 pub(crate) use self::findings::{Evidence, Findings};
 pub(crate) use self::gate::Gate;
 use self::plan::{Guards, Plan};
-pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader};
+pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader, recipes_in_rows};
 use self::schedule::Schedule;
 use self::selection::Selections;
 pub(crate) use self::snippets::{MARGIN, snippets};
@@ -52,10 +52,20 @@ pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'
     let selections = Selections::new(reader, &search.query, &mut claim).await?;
     loop {
         match follow(reader, search, gate, &Plan::new(reader, search, &selections, guards)).await? {
-            Some(found) => return Ok(found),
+            Some(found) => return with_snippets(reader, search, found).await,
             None => guards = Guards::Strong,
         }
     }
+}
+
+/// Adds the hits' snippets if their text is at hand.
+async fn with_snippets<R: Reader>(reader: &R, search: &Search, mut found: Found) -> Result<Found> {
+    if reader.has_read_ahead() {
+        let places: Vec<_> = found.hits.iter().map(|hit| hit.place.clone()).collect();
+        let each = snippets(reader, &search.query, &places).await?;
+        found.hits.iter_mut().zip(each).for_each(|(hit, snippets)| hit.snippets = Some(snippets));
+    }
+    Ok(found)
 }
 
 /// `None` if the plan needs stronger guards.

@@ -167,6 +167,11 @@ pub(crate) trait Reader: Sync {
     /// The origin of each row.
     fn origins_of(&self, rows: Range<u32>) -> impl Future<Output = Result<Vec<u32>>> + Send;
 
+    /// The number of each of some rows' recipes. The rows are in order.
+    fn recipes_of(&self, rows: &[u32]) -> impl Future<Output = Result<Vec<u32>>> + Send {
+        recipes_in_rows(self, rows)
+    }
+
     /// Calls `each` with these rows, which are in either order of key, in that order.
     fn visit_rows(&self, rows: &[u32], each: impl FnMut(u32, &Row) + Send) -> impl Future<Output = Result<()>> + Send;
 
@@ -184,9 +189,27 @@ pub(crate) trait Reader: Sync {
     /// The text of the pieces that overlap these positions.
     fn pieces(&self, ranges: &[Range<u32>]) -> impl Future<Output = Result<Pieces<'_, Self::Io>>> + Send;
 
-    /// Whether the text at these positions is much more than a snippet needs.
-    fn is_bulky(&self, range: &Range<u32>) -> bool;
+    /// Whether the text at these positions is much more than a snippet needs, or would take a round more than what was
+    /// read ahead.
+    fn is_costly(&self, range: &Range<u32>) -> bool;
+
+    /// Readies rows that may become hits, and the text that their snippets will need, if that spares rounds.
+    fn read_ahead(&self, _rows: &[u32], _text: &[Range<u32>]) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
+
+    /// Whether it holds text that another reader would have to read again.
+    fn has_read_ahead(&self) -> bool {
+        false
+    }
 
     /// Starts the reads that [`Reader::pieces`] will need, so that on a cold node they share a round with others.
     fn warm(&self, ranges: &[Range<u32>]) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// [`Reader::recipes_of`], from the rows themselves.
+pub(crate) async fn recipes_in_rows(reader: &(impl Reader + ?Sized), rows: &[u32]) -> Result<Vec<u32>> {
+    let mut recipes = Vec::with_capacity(rows.len());
+    reader.visit_rows(rows, |_, row| recipes.push(row.recipe)).await?;
+    Ok(recipes)
 }

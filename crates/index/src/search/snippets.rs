@@ -33,6 +33,11 @@ struct Excerpt {
     parts: Vec<Range<u32>>,
 }
 
+/// Where the snippet of a match of so many tokens is, unless it crosses into another run.
+pub(super) fn surroundings(last: u32, tokens: usize) -> Range<u32> {
+    last.saturating_sub(tokens as u32 + MARGIN)..last.saturating_add(MARGIN + 1)
+}
+
 pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Place]) -> Result<Vec<Vec<Snippet>>> {
     let phrases = query.positive_phrases();
     let (mut wanted, mut owners, mut likely) = (Vec::new(), Vec::new(), Vec::new());
@@ -41,8 +46,7 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
             let phrase = *phrases.get(witness.phrase as usize).ok_or_else(|| corrupt("a place is of another query"))?;
             wanted.push((index, witness, phrase));
             owners.push(if witness.in_origin { Owner::Origin(place.origin) } else { Owner::Span(place.recipe) });
-            let before = phrase.tokens.len() as u32 + MARGIN;
-            likely.push(witness.last.saturating_sub(before)..witness.last.saturating_add(MARGIN + 1));
+            likely.push(surroundings(witness.last, phrase.tokens.len()));
         }
     }
     coalesce(&mut likely, 0);
@@ -179,7 +183,7 @@ fn excerpt(
     let more = if witness.run.is_some() { 0 } else { MARGIN_RUNS };
     let near = first.saturating_sub(more)..runs.len().min(run + 1 + more);
     let mut parts: Vec<_> = extents(Path::around(&runs[near.clone()], run - near.start, last, before + MARGIN, MARGIN));
-    if parts.iter().any(|part| reader.is_bulky(part)) {
+    if parts.iter().any(|part| reader.is_costly(part)) {
         parts = extents(Path::around(runs, run, last, before, 0));
     }
     Some(Excerpt { field: runs[run].field, parts })

@@ -1,7 +1,5 @@
 //! Goes through a wave's possible matches in the order of results, and makes hits, counts and facets of them.
 
-use std::ops::Range;
-
 use foldhash::HashSet;
 use tidewrack_spans::TraceId;
 
@@ -13,10 +11,14 @@ use crate::budget::{Claim, Pace};
 use crate::counts::FacetCounter;
 use crate::recipe::Owner;
 use crate::row::Row;
-use crate::{Found, Hit, Place, Result, Search};
+use crate::{Found, Hit, Order, Place, Result, Search};
 
 /// The most rows that are read together.
 const MAX_BATCH: usize = 4096;
+/// The most that are settled together only to be counted.
+const MAX_COUNTED: usize = 16 << 10;
+/// The most rows that are read ahead, and so kept until the search ends.
+const MOST_AHEAD: usize = 256;
 /// A batch of hits whose names are shorter takes little memory before it is claimed.
 const LONG_NAMES: usize = 256;
 
@@ -67,13 +69,13 @@ impl<'a, R: Reader> Walk<'a, R> {
     }
 
     pub async fn through(&mut self, mut findings: Findings<'_, R::Io>, possible: Possible) -> Result<()> {
-        let Possible { first, all: mut possible, sure } = possible;
+        let Possible { first, all: mut possible, mut sure } = possible;
         let mut pace = Pace::default();
         let (mut spare, mut counted_settled) = (4, false);
         while self.wants_more() {
             let missing = self.tally.missing();
             if missing == 0 && self.tally.search.facets.is_none() && !std::mem::replace(&mut counted_settled, true) {
-                self.count_settled(&mut possible, &sure, &findings.rows);
+                self.count_settled(&mut possible, &mut sure, &mut findings).await?;
             }
             let wanted = if missing == 0 { MAX_BATCH } else { missing.saturating_add(spare).min(MAX_BATCH) };
             spare = (32 * spare).min(MAX_BATCH);
@@ -88,6 +90,9 @@ impl<'a, R: Reader> Walk<'a, R> {
                 break;
             }
             let mut rows: Vec<u32> = slots.iter().map(|slot| first + slot).collect();
+            if self.tally.search.snippets && missing > 0 && rows.len() <= MOST_AHEAD {
+                self.reader.read_ahead(&rows, &findings.likely_text(self.plan, &slots, missing)).await?;
+            }
             // A hit that is sure through a NOT still needs the phrases that it may hold, for its snippets.
             let is_open = |slot: u32| !sure.has(slot) || (missing > 0 && findings.is_unsure(slot));
             if slots.iter().any(|&slot| is_open(slot)) {
@@ -111,16 +116,36 @@ impl<'a, R: Reader> Walk<'a, R> {
         Ok(())
     }
 
-    /// Counts the sure rows that need not be read, and takes them out of the possible ones.
-    fn count_settled(&mut self, possible: &mut Bits, sure: &Bits, rows: &Range<u32>) {
-        if possible.count() > 0 {
-            let settled = Bits::of_ranges(&self.reader.settled(self.gate), rows);
-            for (index, word) in possible.0.iter_mut().enumerate() {
-                let counted = *word & sure.word(index) & settled.word(index);
-                self.tally.found.total += u64::from(counted.count_ones());
-                *word &= !counted;
+    /// Counts the rows that are known to pass the gate, which need not be read, and takes them out of the possible ones.
+    async fn count_settled(
+        &mut self,
+        possible: &mut Bits,
+        sure: &mut Bits,
+        findings: &mut Findings<'_, R::Io>,
+    ) -> Result<()> {
+        if possible.count() == 0 {
+            return Ok(());
+        }
+        let (first, settled) = (findings.rows.start, Bits::of_ranges(&self.reader.settled(self.gate), &findings.rows));
+        let is_unsure = |(index, word): (usize, &u64)| word & settled.word(index) & !sure.word(index);
+        let mut unsure = Bits(possible.0.iter().enumerate().map(is_unsure).collect());
+        while let slots = unsure.take(MAX_COUNTED, Order::Oldest)
+            && !slots.is_empty()
+        {
+            let _claim = Claim::new(self.reader.io(), 64 * slots.len())?;
+            let recipes = self.reader.recipes_of(&Vec::from_iter(slots.iter().map(|slot| first + slot))).await?;
+            let owners: Vec<_> = slots.iter().copied().zip(recipes.into_iter().map(Owner::Span)).collect();
+            verify::settle(self.reader, self.plan, findings, &owners).await?;
+            for slots in slots.chunk_by(|a, b| a / 64 == b / 64) {
+                let index = slots[0] as usize / 64;
+                sure.0[index] |= findings.truth(self.plan, index).sure & possible.word(index);
             }
         }
+        for (index, word) in possible.0.iter_mut().enumerate() {
+            self.tally.found.total += u64::from((*word & sure.word(index) & settled.word(index)).count_ones());
+            *word &= !settled.word(index);
+        }
+        Ok(())
     }
 
     /// The rows that pass the gate and match.
@@ -179,7 +204,7 @@ impl Tally<'_> {
             let place = Place { recipe, origin, witnesses: witnesses() };
             let (name, service) = (row.name.to_owned(), row.service.to_owned());
             self.memory += 2 * size_of::<Hit>() + name.len() + service.len();
-            self.found.hits.push(Hit { key, end, parent, name, service, status, size, place });
+            self.found.hits.push(Hit { key, end, parent, name, service, status, size, place, snippets: None });
         }
     }
 }

@@ -31,7 +31,7 @@ use crate::codec::{Cursor, MAX_RAW_BYTES, check_version, corrupt, put_bytes, put
 
 const VERSION: u8 = crate::FORMAT;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Table {
     Text,
     Terms,
@@ -62,6 +62,11 @@ impl Table {
         Table::Fields,
         Table::Sets,
     ];
+
+    /// Whether a search that lacks it takes a round more.
+    pub fn is_hottest(self) -> bool {
+        matches!(self, Table::RowOrigins | Table::Traces | Table::Holders | Table::Fields)
+    }
 
     pub fn is_hot(self) -> bool {
         !matches!(self, Table::Text | Table::Terms | Table::Fingerprints | Table::Sets)

@@ -48,9 +48,14 @@ impl<const N: usize> Grid<N> {
 
     /// Reads the grid at `rest`, which is the end of `all`.
     pub fn read(all: &[u8], rest: &mut Cursor) -> Result<Self> {
+        Self::read_some(all, rest, N)
+    }
+
+    /// The same for a grid that has only the first so many columns. The others are zero.
+    pub fn read_some(all: &[u8], rest: &mut Cursor, stored: usize) -> Result<Self> {
         let rows = rest.count()?;
         let mut columns = [Column::default(); N];
-        for column in &mut columns {
+        for column in &mut columns[..stored] {
             (column.base, column.width) = (rest.u64()?, rest.byte()?.into());
             if column.width > 8 {
                 return Err(corrupt("a column is too wide"));

@@ -7,9 +7,9 @@
 //!        fingerprints  of the spans' keys, by start time                 (identity.rs)
 //! hot    origins       their recipes                                     (recipes.rs)
 //!        rows          one for each copy of a span, in order of key      (rows.rs)
-//!        row origins   each row's origin again, in one column
-//!        traces        which row blocks hold a trace
 //!        recipes       the spans' recipes, a trace's together            (recipes.rs)
+//!        row origins   each row's origin and recipe again, in columns; the hottest tables start here
+//!        traces        which row blocks hold a trace
 //!        holders       runs in order of position, with who holds each    (holders.rs)
 //!        fields        their names                                       (fields.rs)
 //!        footer        the version, and an index of every table's blocks (footer.rs)
@@ -18,6 +18,7 @@
 //! Every table is a sequence of blocks that can be read alone. The [`Segment`] record says where the footer is, so
 //! opening takes one read. Checksums are the business of whatever implements [`Io`].
 
+mod ahead;
 mod fields;
 mod footer;
 mod frame;
@@ -90,6 +91,7 @@ pub struct Segment {
 pub(crate) struct Layout {
     pub fingerprints_at: u64,
     pub hot_len: u64,
+    pub hottest_len: u64,
     pub footer_len: u32,
     /// The length of the table before the footer, and of the names in it.
     pub fields_len: u32,
@@ -108,16 +110,23 @@ impl Segment {
         self.format < crate::FORMAT
     }
 
-    /// The footer and tables, which every search needs and a searcher therefore prefetches.
+    /// The footer and tables, which a searcher prefetches if it has room.
     pub fn hot(&self) -> Range<u64> {
         self.object.len.saturating_sub(self.layout.hot_len)..self.object.len
     }
 
-    /// The stored length of each table that it has, and last of the footer.
+    /// The end of those, which it prefetches anyway. A top 20 takes no more rounds with these than with all.
+    pub fn hottest(&self) -> Range<u64> {
+        self.object.len.saturating_sub(self.layout.hottest_len)..self.object.len
+    }
+
+    /// The stored length of each table that it has, in their order in the object, and last of the footer.
     pub async fn table_sizes(&self, io: &impl Io) -> Result<Vec<(String, u64)>> {
         let reader = SegmentReader::open(io, self).await?;
         let mut sizes = Vec::new();
-        for table in Table::ALL {
+        let mut tables = Table::ALL;
+        tables.sort_by_key(|&table| reader.footer.index(table).place(0).ok().map(|place| place.start));
+        for table in tables {
             let index = reader.footer.index(table);
             let len = index
                 .place(index.blocks().saturating_sub(1))

@@ -3,7 +3,9 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
+use super::ahead::Ahead;
 use super::footer::Footer;
 use super::grid::partition_point;
 use super::{Layout, Segment, Table};
@@ -24,6 +26,7 @@ pub(crate) struct SegmentReader<'a, I: Io> {
     pub footer: Footer,
     /// The end of the object, as it was read with the footer.
     resident: Bytes,
+    pub(super) ahead: Mutex<Ahead>,
     _claim: Claim<'a, I>,
 }
 
@@ -31,7 +34,7 @@ impl<'a, I: Io> SegmentReader<'a, I> {
     pub async fn open(io: &'a I, segment: &'a Segment) -> Result<Self> {
         let Layout { hot_len, footer_len, fields_len, .. } = segment.layout;
         let with_fields = u64::from(footer_len) + if fields_len <= SMALL_FIELDS { fields_len.into() } else { 0 };
-        Self::open_with(io, segment, if hot_len <= SMALL_TABLES { hot_len } else { with_fields }, Reuse::Always).await
+        Self::open_with(io, segment, if hot_len <= SMALL_TABLES { hot_len } else { with_fields }, Reuse::Whole).await
     }
 
     /// Opens a segment by reading at least its last `len` bytes.
@@ -44,7 +47,7 @@ impl<'a, I: Io> SegmentReader<'a, I> {
         if footer.origins > segment.spans {
             return Err(corrupt("a segment has more origins than spans"));
         }
-        Ok(SegmentReader { io, segment, footer, resident, _claim: claim })
+        Ok(SegmentReader { io, segment, footer, resident, ahead: Mutex::default(), _claim: claim })
     }
 
     /// A range, if it came with the footer.
@@ -55,24 +58,33 @@ impl<'a, I: Io> SegmentReader<'a, I> {
             .then(|| self.resident.slice((range.start - first) as usize..(range.end - first) as usize))
     }
 
+    /// A block, if it takes no read.
+    #[inline]
+    pub(super) fn at_hand(&self, table: Table, block: u32, place: &Range<u64>) -> Option<Bytes> {
+        self.resident(place).or_else(|| self.ahead.lock().blocks.get(&(table, block)).cloned())
+    }
+
     /// Reads some blocks of a table in one round, and adds them to `claim`.
     pub async fn blocks(&self, table: Table, blocks: &[u32], claim: &mut Claim<'_, I>) -> Result<Vec<Bytes>> {
-        let index = self.footer.index(table);
-        let places: Vec<Range<u64>> = blocks.iter().map(|&block| index.place(block)).collect::<Result<_>>()?;
-        if let Some(resident) = places.iter().map(|place| self.resident(place)).collect() {
-            return Ok(resident);
+        let (index, mut found, mut missing) = (self.footer.index(table), Vec::with_capacity(blocks.len()), Vec::new());
+        for &block in blocks {
+            let place = index.place(block)?;
+            found.push(self.at_hand(table, block, &place).unwrap_or_else(|| {
+                missing.push((found.len(), place));
+                Bytes::new()
+            }));
         }
         // Neighbours are asked for as one range.
-        let neighbours = || places.chunk_by(|a, b| a.end == b.start);
-        let ranges: Vec<_> = neighbours().map(|places| places[0].start..places[places.len() - 1].end).collect();
-        claim.grow(ranges.iter().map(|range| (range.end - range.start) as usize).sum())?;
-        let reuse = if table.is_hot() { Reuse::Always } else { Reuse::Maybe };
-        let read = self.io.read(self.segment.object, &ranges, reuse).await?;
-        let mut blocks = Vec::with_capacity(places.len());
-        for (places, mut bytes) in neighbours().zip(read) {
-            blocks.extend(places.iter().map(|place| bytes.split_to((place.end - place.start) as usize)));
+        let neighbours = || missing.chunk_by(|(_, a), (_, b)| a.end == b.start);
+        let ranges: Vec<_> = neighbours().map(|places| places[0].1.start..places[places.len() - 1].1.end).collect();
+        if !ranges.is_empty() {
+            claim.grow(ranges.iter().map(|range| (range.end - range.start) as usize).sum())?;
+            let reuse = if table.is_hottest() { Reuse::Always } else { Reuse::Maybe };
+            for (places, mut bytes) in neighbours().zip(self.io.read(self.segment.object, &ranges, reuse).await?) {
+                places.iter().for_each(|(at, place)| found[*at] = bytes.split_to((place.end - place.start) as usize));
+            }
         }
-        Ok(blocks)
+        Ok(found)
     }
 
     /// Calls `each` with the number and the bytes of some blocks, in the order given.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidewrack_spans::{TraceId, text::Tokenizer};
 
+use super::ahead::BULKY_BLOCK;
 use super::grid::{Grid, partition_point};
 use super::holders::Entry;
 use super::rows::trace_hash;
@@ -14,11 +15,11 @@ use crate::budget::Claim;
 use crate::codec::{Cursor, corrupt, decompress, utf8};
 use crate::recipe::{Owner, Run, read_recipe};
 use crate::row::Row;
-use crate::search::{Bits, Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader};
+use crate::search::{
+    Bits, Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader, recipes_in_rows,
+};
 use crate::term::{CONTEXT, Term, coalesce};
 use crate::{Io, Result};
-
-const BULKY_BLOCK: u64 = 256 << 10;
 
 impl<I: Io> SegmentReader<'_, I> {
     /// The rows of some blocks, as ranges.
@@ -338,17 +339,19 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         if self.origins() == 1 {
             return Ok(vec![0; rows.len()]);
         }
-        let index = self.footer.index(Table::RowOrigins);
         let mut origins = Vec::with_capacity(rows.len());
-        let add = |block, bytes: &Bytes| {
-            let grid = Grid::<1>::read(bytes, &mut Cursor(bytes))?;
-            let first = rows.start.saturating_sub(index.key(block));
-            let wanted = (first..grid.rows()).take(rows.len() - origins.len());
-            origins.extend(wanted.map(|row| grid.get(bytes, row, 0) as u32));
-            Ok(())
-        };
-        self.visit(Table::RowOrigins, &index.covering(std::slice::from_ref(&rows)), add).await?;
+        self.visit_row_origins(std::slice::from_ref(&rows), |origin, _| origins.push(origin)).await?;
         Ok(origins)
+    }
+
+    async fn recipes_of(&self, rows: &[u32]) -> Result<Vec<u32>> {
+        if self.footer.version == 1 {
+            return recipes_in_rows(self, rows).await;
+        }
+        let mut recipes = Vec::with_capacity(rows.len());
+        self.visit_row_origins(&Vec::from_iter(rows.iter().map(|&row| row..row + 1)), |_, recipe| recipes.push(recipe))
+            .await?;
+        Ok(recipes)
     }
 
     async fn visit_rows(&self, rows: &[u32], mut each: impl FnMut(u32, &Row) + Send) -> Result<()> {
@@ -397,7 +400,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         // The margins are read along, so that a match's snippet needs no further round.
         let extent = |Check { positions, .. }: &Check| {
             let wide = positions.start.saturating_sub(MARGIN)..positions.end.saturating_add(MARGIN);
-            if self.is_bulky(&wide) {
+            if self.is_costly(&wide) {
                 positions.start..positions.end.max(positions.start.saturating_add(1))
             } else {
                 wide
@@ -450,9 +453,20 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         Ok(kept)
     }
 
-    fn is_bulky(&self, range: &Range<u32>) -> bool {
-        let index = self.footer.index(Table::Text);
-        index.covering(std::slice::from_ref(range)).into_iter().any(|block| index.first_extra(block) > BULKY_BLOCK)
+    fn is_costly(&self, range: &Range<u32>) -> bool {
+        let (index, ahead) = (self.footer.index(Table::Text), &self.ahead.lock().blocks);
+        let is_costly = |block| {
+            index.first_extra(block) > BULKY_BLOCK || !(ahead.is_empty() || ahead.contains_key(&(Table::Text, block)))
+        };
+        index.covering(std::slice::from_ref(range)).into_iter().any(is_costly)
+    }
+
+    async fn read_ahead(&self, rows: &[u32], text: &[Range<u32>]) -> Result<()> {
+        self.read_ahead_for(rows, text).await
+    }
+
+    fn has_read_ahead(&self) -> bool {
+        !self.ahead.lock().blocks.is_empty()
     }
 
     async fn warm(&self, ranges: &[Range<u32>]) -> Result<()> {

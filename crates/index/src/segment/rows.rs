@@ -2,23 +2,26 @@
 //!
 //! ```text
 //! rows block        = grid  traces:bytes  count:varint label:bytes*  (span id:8  parent:8  digest:16)*rows
-//! row origins block = grid of one column
+//! row origins block = grid of (origin, recipe); format 1 has the origin alone
 //! traces block      = grid of (hash of a trace id, a rows block that holds the trace), sorted
 //! ```
 //!
 //! The grid of a rows block has the columns named below. Traces, names and services are stored once a block, and the
 //! grid points into them.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use foldhash::HashMap;
 use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
 use super::grid::{Grid, write_grid};
-use super::{SegmentWriter, Table, Tables};
+use super::{SegmentReader, SegmentWriter, Table, Tables};
 use crate::budget;
 use crate::codec::{Cursor, corrupt, put_bytes};
 use crate::names::{NameList, Names};
 use crate::row::{Row, parent_of, status_code, status_of};
-use crate::{Output, Result};
+use crate::{Io, Output, Result};
 
 const START: usize = 0;
 const DURATION: usize = 1;
@@ -37,7 +40,7 @@ const COLUMNS: usize = 11;
 const IDS: usize = 32;
 const BLOCK_ROWS: usize = 128;
 const BLOCK_LABEL_BYTES: usize = 16 << 10;
-const ORIGIN_BLOCK_ROWS: usize = 16 << 10;
+const ORIGIN_BLOCK_ROWS: usize = 2 << 10;
 const TRACE_BLOCK_ROWS: usize = 1024;
 
 pub(super) fn trace_hash(trace: &TraceId) -> u32 {
@@ -54,13 +57,14 @@ pub(crate) struct RowWriter {
     labels: Names,
     label_bytes: usize,
     origins: Vec<u32>,
+    recipes: Vec<u32>,
     /// A trace's hash in the high half and a block in the low.
     trace_blocks: Vec<u64>,
 }
 
 impl RowWriter {
     /// The memory that it needs for each row.
-    pub const ROW_MEMORY: usize = 2 * (4 + 8);
+    pub const ROW_MEMORY: usize = 2 * (4 + 4 + 8);
 
     pub fn push(&mut self, writer: &mut SegmentWriter<impl Output>, row: &Row) {
         let block = writer.tables.blocks(Table::Rows);
@@ -91,6 +95,7 @@ impl RowWriter {
         self.ids.extend_from_slice(&row.parent.unwrap_or_default().0);
         self.ids.extend_from_slice(&row.digest.to_le_bytes());
         self.origins.push(row.origin);
+        self.recipes.push(row.recipe);
 
         let segment = &mut writer.tables.segment;
         segment.spans += 1;
@@ -110,7 +115,8 @@ impl RowWriter {
         &self.origins
     }
 
-    fn end_block(&mut self, tables: &mut Tables) {
+    /// Writes the open block, as must be done before any other table begins.
+    pub fn end_block(&mut self, tables: &mut Tables) {
         let Some(first) = self.grid.first() else { return };
         let extras = [first[START], self.grid.iter().any(|row| row[STOOD] != 0).into()];
         tables.add(Table::Rows, (self.origins.len() - self.grid.len()) as u32, extras, |out| {
@@ -131,14 +137,17 @@ impl RowWriter {
         writer: &mut SegmentWriter<'_, impl Output>,
         origins: u32,
     ) -> Result<Vec<(u32, u32)>> {
-        self.end_block(&mut writer.tables);
         let mut origin_rows = vec![(u32::MAX, 0); origins as usize];
         for (origins, first) in self.origins.chunks(ORIGIN_BLOCK_ROWS).zip((0..).step_by(ORIGIN_BLOCK_ROWS)) {
             for (&origin, row) in origins.iter().zip(first..) {
                 let rows = &mut origin_rows[origin as usize];
                 *rows = (rows.0.min(row), row);
             }
-            let grid: Vec<_> = origins.iter().map(|&origin| [u64::from(origin)]).collect();
+            let grid: Vec<_> = origins
+                .iter()
+                .zip(&self.recipes[first as usize..])
+                .map(|(&origin, &recipe)| [origin, recipe].map(u64::from))
+                .collect();
             writer.tables.add(Table::RowOrigins, first, [0, 0], |out| write_grid(&grid, out));
             writer.spent(5 * origins.len()).await?;
         }
@@ -157,12 +166,33 @@ impl RowWriter {
     }
 }
 
+impl<I: Io> SegmentReader<'_, I> {
+    /// Calls `each` with the origin and recipe of each of some rows, in order. In format 1 the recipe is always 0.
+    pub(super) async fn visit_row_origins(
+        &self,
+        rows: &[Range<u32>],
+        mut each: impl FnMut(u32, u32) + Send,
+    ) -> Result<()> {
+        let (index, mut left) = (self.footer.index(Table::RowOrigins), rows.iter().cloned().flatten().peekable());
+        let open = |block, bytes: &Bytes| {
+            let grid = Grid::<2>::read_some(bytes, &mut Cursor(bytes), if self.footer.version == 1 { 1 } else { 2 })?;
+            let first = index.key(block);
+            while let Some(row) = left.next_if(|row| row.wrapping_sub(first) < grid.rows()) {
+                each(grid.get(bytes, row - first, 0) as u32, grid.get(bytes, row - first, 1) as u32);
+            }
+            Ok(())
+        };
+        self.visit(Table::RowOrigins, &index.covering(rows), open).await?;
+        left.next().map_or(Ok(()), |_| Err(corrupt("a row is missing")))
+    }
+}
+
 /// A rows block, opened.
 #[derive(Debug)]
 pub(crate) struct RowBlock<B> {
     bytes: B,
     grid: Grid<COLUMNS>,
-    traces: std::ops::Range<usize>,
+    traces: Range<usize>,
     labels: NameList,
     ids_at: usize,
 }

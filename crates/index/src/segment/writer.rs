@@ -166,6 +166,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         tables.grams.iter().for_each(|grams| grams.write(&mut tables.pending));
         tables.segment.layout = Layout {
             hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),
+            hottest_len: tables.len() - tables.indexes[Table::RowOrigins as usize].offset,
             footer_len: (tables.len() - footer_at) as u32,
             ..tables.segment.layout
         };

@@ -125,6 +125,7 @@ impl Case {
             facets: self.sometimes(|case| crate::oracle::breakdown(case.rng().u64(1..50))),
             by_trace: self.sometimes(|_| ()).is_some(),
             spacing: 0,
+            snippets: true,
         }
     }
 

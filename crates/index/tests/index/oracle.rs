@@ -212,7 +212,7 @@ pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, vi
     for (((copy, hit), snippets), span) in matches.into_iter().zip(&found.hits).zip(snippets).zip(spans) {
         assert!(span == copy.span, "span {:?} comes back changed", span.key);
         if search.limit > 0 {
-            copy.check_hit(hit, &snippets, &search.query);
+            hit.snippets.iter().chain([&snippets]).for_each(|snippets| copy.check_hit(hit, snippets, &search.query));
         }
     }
     total

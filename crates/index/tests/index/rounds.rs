@@ -112,6 +112,22 @@ fn each_kind_of_query_keeps_to_its_rounds() {
 }
 
 #[test]
+fn rows_and_recipes_that_are_not_cached_cost_no_round_and_change_no_hit() {
+    let large = large();
+    let (shelf, segment) = (&large.shelf, &large.segment);
+    let queries = ["id000000004321", "the", "\"of the\"", "@input:w17", "w1 OR w2 OR w3 NOT w4"].map(newest);
+    for search in queries.into_iter().chain([Search::new(large.passage(4000, 100..300), 20)]) {
+        let search = Search { snippets: true, ..search };
+        large.ask(&search);
+        shelf.cache_only(Some((segment.object, segment.hottest())));
+        let (found, cost) = shelf.measure(Source::Segment(segment).search(shelf, &search, &everything()));
+        let hits = found.unwrap().hits;
+        assert!(!hits.is_empty() && hits.iter().all(|hit| hit.snippets.as_ref().is_some_and(|each| !each.is_empty())));
+        assert_eq!(cost.rounds, 2, "{}", search.query);
+    }
+}
+
+#[test]
 fn deleted_traces_slow_only_the_segments_that_hold_them() {
     let Large { shelf, segment, copies, .. } = &*large();
     let (source, count) = (Source::Segment(segment), Search { count: true, limit: 0, ..newest("") });

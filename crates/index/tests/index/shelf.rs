@@ -34,6 +34,15 @@ struct State {
     waiting: Vec<Waker>,
 }
 
+impl State {
+    fn lacks(&self, object: Object, range: &Range<u64>) -> bool {
+        !self
+            .cached
+            .iter()
+            .any(|(id, cached)| *id == object.id && cached.start <= range.start && range.end <= cached.end)
+    }
+}
+
 #[derive(Default)]
 pub struct Shelf(Mutex<State>);
 
@@ -114,13 +123,7 @@ impl Io for Shelf {
     async fn read(&self, object: Object, ranges: &[Range<u64>], reuse: Reuse) -> Result<Vec<Bytes>> {
         let (due, missing) = {
             let mut state = self.state();
-            let is_cached = |range: &Range<u64>| {
-                state
-                    .cached
-                    .iter()
-                    .any(|(id, cached)| *id == object.id && cached.start <= range.start && range.end <= cached.end)
-            };
-            let missing: Vec<_> = ranges.iter().filter(|range| !is_cached(range)).cloned().collect();
+            let missing: Vec<_> = ranges.iter().filter(|range| state.lacks(object, range)).cloned().collect();
             state.cost.requests += missing.len();
             state.cost.bytes += missing.iter().map(|range| range.end - range.start).sum::<u64>();
             (state.cost.rounds + usize::from(!missing.is_empty()), missing)
@@ -139,6 +142,10 @@ impl Io for Shelf {
         }
         let bytes = self.bytes(object);
         Ok(ranges.iter().map(|range| bytes.slice(range.start as usize..range.end as usize)).collect())
+    }
+
+    fn lacks(&self, object: Object, range: &Range<u64>) -> bool {
+        self.state().lacks(object, range)
     }
 
     fn claim(&self, bytes: usize) -> Result<()> {

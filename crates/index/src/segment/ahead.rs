@@ -1,0 +1,76 @@
+//! Reading ahead, for a search whose rows or recipes are not cached.
+//!
+//! A hit needs its row, which names its recipe, which names its text. Read in turn from the store they would take three
+//! rounds. But a small table also has each row's recipe, and the postings have already said where the text is, so all
+//! three are read at once. The reader keeps them, since a small cache would lose them before they are used.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+
+use super::{SegmentReader, Table};
+use crate::budget::Claim;
+use crate::search::Reader;
+use crate::{Io, Result};
+
+/// Longer blocks are left until they are known to be needed.
+pub(super) const BULKY_BLOCK: u64 = 256 << 10;
+
+/// The blocks that were read ahead, and the memory that is claimed for them.
+#[derive(Default)]
+pub(super) struct Ahead {
+    pub blocks: HashMap<(Table, u32), Bytes>,
+    claimed: usize,
+}
+
+impl<I: Io> Drop for SegmentReader<'_, I> {
+    fn drop(&mut self) {
+        self.io.release(self.ahead.get_mut().claimed);
+    }
+}
+
+impl<I: Io> SegmentReader<'_, I> {
+    /// If any of these rows or of their recipes must come from the store, reads them all, and the text at some positions.
+    pub(super) async fn read_ahead_for(&self, rows: &[u32], text: &[Range<u32>]) -> Result<()> {
+        let mut rows = rows.to_vec();
+        rows.sort_unstable();
+        let holding = |table, keys: &[u32]| {
+            let mut blocks: Vec<_> = keys.iter().map(|&key| self.footer.index(table).find(key)).collect();
+            blocks.sort_unstable();
+            blocks.dedup();
+            blocks
+        };
+        let recipes = async || Ok(holding(Table::Recipes, &self.recipes_of(&rows).await?));
+        let row_blocks = holding(Table::Rows, &rows);
+        let lacks_rows = self.lacks(Table::Rows, &row_blocks)?
+            || self.lacks(Table::RowOrigins, &holding(Table::RowOrigins, &rows))?;
+        if lacks_rows || self.lacks(Table::Recipes, &recipes().await?)? {
+            let recipes = async { self.keep(Table::Recipes, recipes().await?).await };
+            let text = self.keep(Table::Text, self.footer.index(Table::Text).covering(text));
+            futures::try_join!(self.keep(Table::Rows, row_blocks), recipes, text)?;
+        }
+        Ok(())
+    }
+
+    fn lacks(&self, table: Table, blocks: &[u32]) -> Result<bool> {
+        for &block in blocks {
+            let place = self.footer.index(table).place(block)?;
+            if self.at_hand(table, block, &place).is_none() && self.io.lacks(self.segment.object, &place) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn keep(&self, table: Table, mut blocks: Vec<u32>) -> Result<()> {
+        let index = self.footer.index(table);
+        blocks.retain(|&block| table == Table::Rows || index.first_extra(block) <= BULKY_BLOCK);
+        let mut claim = Claim::empty(self.io);
+        let read = self.blocks(table, &blocks, &mut claim).await?;
+        let mut ahead = self.ahead.lock();
+        ahead.blocks.extend(blocks.into_iter().map(|block| (table, block)).zip(read));
+        ahead.claimed += claim.hand_over();
+        Ok(())
+    }
+}
