@@ -94,6 +94,10 @@ impl Io for Cached<'_> {
         Ok(blocks.into_iter().flatten().collect())
     }
 
+    fn lacks(&self, object: Object, range: &Range<u64>) -> bool {
+        self.0.get(object.id, range).is_none()
+    }
+
     fn claim(&self, bytes: usize) -> index::Result<()> {
         self.1.as_ref().map_or(Ok(()), |reader| reader.claim(bytes))
     }

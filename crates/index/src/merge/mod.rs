@@ -138,10 +138,9 @@ fn holders_len(inputs: &[Segment]) -> usize {
 
 /// About how long the hot tables before the holders will be. Rows of different inputs share less in one block.
 fn held_len(inputs: &[Segment]) -> usize {
-    let len = |Segment { layout, .. }: &Segment| {
-        layout.hot_len.saturating_sub(layout.resident_len + u64::from(layout.footer_len))
-    };
-    inputs.iter().map(|input| len(input) + 24 * u64::from(input.spans)).sum::<u64>() as usize
+    let len =
+        |input: &Segment| input.layout.hot_len.saturating_sub(input.layout.hottest_len) + 32 * u64::from(input.spans);
+    inputs.iter().map(len).sum::<u64>() as usize
 }
 
 fn read_at_once(input: &Segment) -> u64 {

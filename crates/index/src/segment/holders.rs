@@ -1,7 +1,7 @@
 //! The holders table, which takes a position to the spans and fields that hold it. It is the recipes, inverted.
 //!
 //! ```text
-//! block = entry*
+//! block = zstd(entry*)        format 1 has it plain
 //! entry = start:varint, from the entry before  len:varint  field:varint  owners:bytes
 //! owners = delta:varint*      an owner is a row, or the number of rows plus an origin
 //! ```
@@ -14,12 +14,14 @@ use std::collections::BinaryHeap;
 
 use super::{SegmentWriter, Table, Tables};
 use crate::budget;
-use crate::codec::{Cursor, corrupt, put_bytes, put_varint};
+use crate::codec::{Cursor, compress, corrupt, put_bytes, put_varint};
 use crate::recipe::Run;
 use crate::term::MAX_POSITIONS;
 use crate::{Output, Result};
 
 const BLOCK: usize = 2 << 10;
+/// Neighbouring runs have much the same owners. This level finds that, and leaves the rest as it is, so it is quick to undo.
+const LEVEL: i32 = -1;
 /// A block is also the grain at which a search tells which positions its rows hold.
 const BLOCK_POSITIONS: u32 = 32 << 10;
 /// How many uses are held unsorted, at 16 bytes each. Sorted, they take two or three.
@@ -203,12 +205,14 @@ impl<'a> OpenBlock<'a> {
             (first, last) = (first.min(reach.0), last.max(reach.1));
         }
         if !self.entries.is_empty() {
-            tables.add(Table::Holders, self.start, [first.into(), last.into()], |out| {
-                self.entries.iter().fold(0, |previous, entry| {
-                    entry.write(previous, out);
-                    entry.start
-                });
+            let mut raw = Vec::new();
+            self.entries.iter().fold(0, |previous, entry| {
+                entry.write(previous, &mut raw);
+                entry.start
             });
+            tables.segment.layout.resident_len += raw.len() as u64;
+            tables.add(Table::Holders, self.start, [first.into(), last.into()], |out| compress(&raw, LEVEL, out));
+            tables.nanos += 3 * raw.len();
         }
     }
 }

@@ -100,7 +100,7 @@ pub(crate) struct Layout {
     pub pieces: u32,
     /// The longest block, uncompressed.
     pub largest_block: u32,
-    /// The length of the holders.
+    /// The length of the holders, uncompressed.
     pub resident_len: u64,
 }
 

@@ -12,7 +12,7 @@ use super::rows::trace_hash;
 use super::terms::decode_term;
 use super::{RowBlock, SegmentReader, StoredPiece, Table, TextBlock};
 use crate::budget::Claim;
-use crate::codec::{Cursor, corrupt, decompress, utf8};
+use crate::codec::{Cursor, corrupt, decompress, first_frame, utf8};
 use crate::recipe::{Owner, Run, read_recipe};
 use crate::row::Row;
 use crate::search::{
@@ -328,11 +328,24 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         }
         blocks.sort_unstable();
         blocks.dedup();
-        let note = |block, bytes: &Bytes| {
-            let mut here = judges.iter().filter_map(|judge| judge.within(index.keys(block, u32::MAX)));
-            here.try_for_each(|judge| note_holders(bytes, judge, self.rows(), findings))
+        let (mut raw, mut claim) = (Vec::new(), Claim::empty(self.io));
+        let note = |block, stored: &Bytes| {
+            let mut entries = &stored[..];
+            if self.footer.version > 1 {
+                let (_, len) = first_frame(stored)?;
+                claim.cover(len)?;
+                raw.clear();
+                decompress(stored, len, &mut raw)?;
+                entries = &raw;
+            }
+            let mut nanos = 2 * entries.len();
+            for judge in judges.iter().filter_map(|judge| judge.within(index.keys(block, u32::MAX))) {
+                note_holders(entries, judge, self.rows(), findings)?;
+                nanos += 2 * entries.len();
+            }
+            Ok(nanos)
         };
-        self.visit(Table::Holders, &blocks, note).await
+        self.visit_paced(Table::Holders, &blocks, note).await
     }
 
     async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {

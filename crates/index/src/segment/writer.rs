@@ -52,9 +52,7 @@ impl Tables {
         if table.is_hot() {
             self.hot_at.get_or_insert(start);
         }
-        if table == Table::Holders {
-            self.segment.layout.resident_len += end - start;
-        } else {
+        if table != Table::Holders {
             self.note_size((end - start) as usize);
         }
     }
