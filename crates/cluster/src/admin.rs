@@ -141,6 +141,7 @@ impl Node {
             zone: member.profile.zone.clone(),
             roles: member.profile.roles,
             up: member.up,
+            sick: member.up && member.profile.sick,
             draining: member.standing == Standing::Draining,
         });
         Ok(ClusterStatus { nodes: nodes.collect(), teams })

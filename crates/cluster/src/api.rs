@@ -242,6 +242,8 @@ pub struct NodeStatus {
     pub roles: Roles,
     /// Whether it has reported lately.
     pub up: bool,
+    /// Whether it can't reach the bucket or get CPU time, though others can.
+    pub sick: bool,
     /// Whether its work is being moved to others.
     pub draining: bool,
 }

@@ -34,6 +34,7 @@ use crate::{
 
 const FORMAT: u8 = 2;
 const CHARTER: &str = "charter";
+pub const PLACE: &str = "place";
 pub const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
 /// How long a node that knows its cluster waits for the store before it starts without.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
@@ -116,7 +117,7 @@ pub async fn agree<T: Record + PartialEq>(store: &Store, name: &str, record: &T)
 pub async fn endpoints_in_order(store: &Store) -> Result<bool, StoreError> {
     let count = store.each_endpoint().len();
     for (at, endpoint) in store.each_endpoint().enumerate() {
-        if !agree(&endpoint, "place", &(at, count)).await? {
+        if !agree(&endpoint, PLACE, &(at, count)).await? {
             return Ok(false);
         }
     }

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub damage_found: Counter,
     pub tail_replays: Counter,
     pub damaged_objects: Gauge,
+    pub sick: Gauge,
     pub tail_bytes: Gauge,
     pub journal_bytes: Gauge,
     pub fingerprint_bytes: Gauge,
@@ -50,6 +51,8 @@ impl Metrics {
         }
         let about = "Segments that are missing or corrupt, in the groups that this node leads";
         registry.register("damaged_objects", about, self.damaged_objects.clone());
+        let about = "1 while this node can't reach the bucket, pass large messages or get CPU time, though others can";
+        registry.register("sick", about, self.sick.clone());
         registry.register("tail_bytes", "Memory of unsealed extents", self.tail_bytes.clone());
         registry.register("journal_bytes", "Disk used by unsealed extents", self.journal_bytes.clone());
         registry.register("fingerprint_bytes", "Memory for recognizing resent spans", self.fingerprint_bytes.clone());

@@ -49,6 +49,8 @@ pub enum Service {
     Extend,
     Clock,
     AcceptLoss,
+    Echo,
+    Test,
 }
 
 impl Service {

@@ -141,6 +141,40 @@ async fn an_unserved_service_is_refused_here_and_there() {
 }
 
 #[tokio::test]
+async fn a_node_that_withdraws_ends_its_calls_and_passes_only_probes() {
+    let (a, b) = (node().await, node().await);
+    let (entered, mut running) = mpsc::unbounded_channel();
+    for net in [&a, &b] {
+        let entered = entered.clone();
+        net.serve(OTHER, handler(move |_| (entered.send(()), pending()).1));
+    }
+    let both_ways = |service, lane| {
+        join_all([(&a, &b), (&b, &a)].map(|(from, to)| from.call(to.local(), service, lane, noise(1, 9))))
+    };
+    let withdraw = async {
+        for _ in 0..2 {
+            running.recv().await;
+        }
+        b.withdraw(true);
+    };
+    assert!(tokio::join!(both_ways(OTHER, Lane::Call), withdraw).0.iter().all(Result::is_err));
+    assert!(both_ways(ECHO, Lane::Control).await.iter().all(Result::is_err));
+    assert_eq!(both_ways(ECHO, Lane::Probe).await, [Ok(noise(1, 9)), Ok(noise(1, 9))]);
+    assert!(a.suspect(b.local()) && b.suspect(a.local()));
+    b.withdraw(false);
+    until(|| !a.suspect(b.local()) && !b.suspect(a.local())).await;
+    assert!(both_ways(ECHO, Lane::Bulk).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn a_small_probe_needs_no_large_packet_even_with_tls() {
+    let (a, b) = (node_with("the secret", true).await, node_with("the secret", true).await);
+    let proxy = Proxy::to(b.local()).await;
+    assert_eq!(a.call(&proxy.addr, ECHO, Lane::Probe, noise(1, 9)).await, Ok(noise(1, 9)));
+    assert!(proxy.seen.lock().len() < 1_200, "{} bytes in all", proxy.seen.lock().len());
+}
+
+#[tokio::test]
 async fn mismatched_settings_are_named() {
     for (ours, theirs, cause) in [
         (("one", false), ("two", false), "different cluster secret"),

@@ -21,6 +21,8 @@ pub struct Profile {
     pub boot: u64,
     /// It is much slower than the others at present.
     pub resting: bool,
+    /// It can't reach the bucket or get CPU time, though others can.
+    pub sick: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,7 +142,10 @@ impl Machine for Roster {
                 }
             }
             RootCommand::Drain { node, least } => {
-                let others = self.members.iter().filter(|(other, member)| **other != node && member.takes_work());
+                let others = self
+                    .members
+                    .iter()
+                    .filter(|(other, member)| **other != node && member.takes_work() && !member.profile.sick);
                 let serving = self.members.get(&node).is_some_and(|member| member.standing == Standing::Serving);
                 if serving && others.count() < least {
                     return false;

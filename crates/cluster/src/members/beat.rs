@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Placement, steward::SILENCE};
 use crate::{
@@ -103,6 +103,7 @@ impl Core {
             cores: config.cores,
             boot: self.boot,
             resting: self.members.lag.resting.load(Ordering::Relaxed),
+            sick: self.members.health.is_sick(),
         };
         let led = (0..self.charter.groups).filter(|&group| self.ledgers.leads(group));
         let led = led.filter_map(|group| Some((group, self.ledgers.voters(group)?))).collect();
@@ -166,11 +167,12 @@ pub async fn beat(core: Arc<Core>) {
     let mut candidates: Vec<Addr> = Vec::new();
     let mut told: Vec<Addr> = Vec::new();
     let mut pause = EAGER;
+    let rest = async |length| _ = timeout(length, core.members.health.changed()).await;
     loop {
         if let Some(deputy) = core.deputy(&core.placement())
             && core.report_to(&deputy, true, &mut told).await
         {
-            sleep(BEAT).await;
+            rest(BEAT).await;
             continue;
         }
         let Some(node) = candidates.pop() else {
@@ -191,7 +193,7 @@ pub async fn beat(core: Arc<Core>) {
         if core.report_to(&node, false, &mut told).await {
             (candidates, pause) = (vec![node], EAGER);
             let forming = !core.is_listed() || core.members.starting.lock().is_some();
-            sleep(if forming && core.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;
+            rest(if forming && core.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;
         }
     }
 }

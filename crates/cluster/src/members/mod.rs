@@ -2,6 +2,7 @@
 
 mod beat;
 mod founding;
+mod health;
 mod lag;
 mod placement;
 mod readiness;
@@ -30,6 +31,7 @@ pub struct Members {
     signposted: Mutex<Vec<Addr>>,
     /// When the root leader, or a deputy in touch with it, last answered.
     answered: Mutex<Instant>,
+    pub health: health::Health,
     pub lag: lag::Lag,
     /// What the root leader has heard from each node.
     heard: Mutex<BTreeMap<Addr, beat::Heard>>,
@@ -47,6 +49,7 @@ impl Members {
             answered: Mutex::new(Instant::now()),
             heard: Mutex::default(),
             to_relay: Mutex::default(),
+            health: health::Health::default(),
             lag: lag::Lag::default(),
         }
     }
@@ -55,11 +58,18 @@ impl Members {
 pub fn start(core: &Arc<Core>) {
     core.serve::<beat::Report>();
     core.serve::<seats::Seats>();
+    core.serve::<health::Echo>();
+    core.serve::<health::Test>();
     founding::serve_hello(core);
     core.point_at_voters();
     core.keep_running(readiness::join(core.clone()));
     core.keep_running(signpost::tend(core.clone()));
     core.keep_running(beat::beat(core.clone()));
+    let endpoints = (0..core.engine.store().each_endpoint().len()).map(health::Test::Bucket);
+    endpoints
+        .chain([health::Test::Links, health::Test::Cpu])
+        .for_each(|test| core.keep_running(health::watch(core.clone(), test)));
+    core.keep_running(health::stand_aside(core.clone()));
     core.keep_running(lag::watch(core.clone()));
     core.keep_running(steward::steward(core.clone()));
 }
@@ -77,7 +87,16 @@ impl Core {
 
     /// Whether a node should get work that others could do as well.
     pub fn fit(&self, placement: &Placement, node: &Addr) -> bool {
-        self.healthy(placement, node) && placement.roster.members.get(node).is_none_or(|member| !member.profile.resting)
+        let resting = placement.roster.members.get(node).is_some_and(|member| member.profile.resting);
+        self.healthy(placement, node) && !resting && !self.is_sick(placement, node)
+    }
+
+    /// Whether a node can't do what others can. Of itself a node knows sooner than the roster.
+    fn is_sick(&self, placement: &Placement, node: &Addr) -> bool {
+        match *node == self.me {
+            true => self.members.health.is_sick(),
+            false => placement.roster.members.get(node).is_some_and(|member| member.profile.sick),
+        }
     }
 
     /// Keeps the order, but with the nodes that seem down last.

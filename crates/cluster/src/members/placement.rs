@@ -39,8 +39,12 @@ impl Placement {
 
     /// How many more nodes may rest: a tenth in all, since the others must take over their work.
     pub fn can_spare(&self) -> usize {
-        let working =
-            self.roster.members.values().filter(|member| member.takes_work() && !member.profile.resting).count();
+        let working = self
+            .roster
+            .members
+            .values()
+            .filter(|member| member.takes_work() && !member.profile.resting && !member.profile.sick)
+            .count();
         let needed = (self.serving.len() - self.serving.len().div_ceil(10)).max(self.replicas + 1);
         working.saturating_sub(needed)
     }

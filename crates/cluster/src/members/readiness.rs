@@ -88,6 +88,9 @@ impl Core {
     }
 
     pub fn readiness(&self) -> Result<(), String> {
+        if let Some(cause) = self.members.health.sickness() {
+            return Err(cause);
+        }
         if let Some(cause) = self.root.waiting_for().or_else(|| self.ledgers.waiting_for()) {
             return Err(format!("{cause}; if a majority is lost for good, see `tidewrack accept-loss`"));
         }

@@ -74,7 +74,7 @@ impl Core {
 
     async fn hand_over<M: Machine>(&self, groups: &Groups<M>, group: u32) {
         let (placement, mut others) = (self.placement(), groups.voters(group).unwrap_or_default());
-        others.retain(|voter| *voter != self.me && self.healthy(&placement, voter));
+        others.retain(|voter| *voter != self.me && self.healthy(&placement, voter) && !self.is_sick(&placement, voter));
         if others.iter().any(|voter| self.fit(&placement, voter)) {
             others.retain(|voter| self.fit(&placement, voter));
         }

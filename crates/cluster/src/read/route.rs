@@ -94,7 +94,8 @@ impl Call for Coordinate {
                     Reserved::new(&work, (Share::Search, None), reply, &[]).await
                 }
             });
-            core.unless_cut_off(team, core.serve_delegated(self.delegation, &work, search)).await
+            let search = core.members.health.needing_bucket(core.serve_delegated(self.delegation, &work, search));
+            core.unless_cut_off(team, search).await
         };
         Ok(((answer.await, crowd), Vec::new()))
     }

@@ -19,7 +19,6 @@ use super::{
     warm::is_large,
 };
 use crate::{
-    Error,
     fault::{Fault, Outcome},
     members::Placement,
 };
@@ -31,8 +30,6 @@ const HEDGE_LARGE_AFTER: Duration = Duration::from_millis(600);
 const SLOW: Duration = Duration::from_millis(300);
 /// More targets than this are slow for their own reasons, and are not hedged.
 const HEDGE_TARGETS: usize = 64;
-/// A searcher that could not reach the store is worth replacing only if it said so quickly.
-const QUICKLY: Duration = Duration::from_millis(1_200);
 
 impl Snapshot {
     pub async fn scatter(&self, operation: Operation, sources: &[u32]) -> Outcome<Told> {
@@ -161,9 +158,6 @@ impl Snapshot {
         }
         match outcome {
             Err(Fault::Elsewhere(_)) => pass_on().await,
-            Err(first @ Fault::Final(Error::Unavailable(_))) if began.elapsed() < QUICKLY && tried.is_empty() => {
-                pass_on().await.map_err(|_| first)
-            }
             outcome => outcome,
         }
     }

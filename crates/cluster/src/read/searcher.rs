@@ -231,6 +231,10 @@ impl Core {
             }
             Ok(gathered.finish())
         };
+        // Tails need no bucket, and this node may be the only one to hold them.
+        let all = async {
+            if ask.segments().next().is_some() { self.members.health.needing_bucket(all).await } else { all.await }
+        };
         tokio::select! {
             biased;
             told = all => told,

@@ -93,6 +93,7 @@ impl Core {
         if self.upkeep.failed.lock().contains_key(&key) {
             return Err(Fault::elsewhere("the job has just failed here"));
         }
+        self.members.health.has_bucket()?;
         if *self.upkeep.running.lock().entry(key).or_insert(ticket) != ticket {
             return Ok(());
         }
@@ -109,7 +110,7 @@ impl Core {
         };
         let job = self.propose_new(team, TeamCommand::Begin(Job { inputs, worker: self.me.clone(), ticket })).await?;
         tokio::spawn(async move {
-            if let Err(fault) = taken.run(job).await {
+            if let Err(fault) = taken.core.members.health.needing_bucket(taken.run(job)).await {
                 taken.fail(job, fault).await;
             }
             drop(slot);

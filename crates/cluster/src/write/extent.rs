@@ -162,8 +162,10 @@ impl Core {
         let (core, own) = (self.clone(), own.clone());
         tokio::spawn(async move {
             core.wait_for_commits(&own).await;
-            // If this fails, the group's leader will see an extent that is due and have a holder seal it.
-            core.begin_job(Assign::seal(own.team, own.id)).await.ok();
+            if core.begin_job(Assign::seal(own.team, own.id)).await.is_err() {
+                // The group's leader has another holder seal an extent that is closed, or else once it is overdue.
+                core.propose(own.team, TeamCommand::Close { extent: own.id }).await.ok();
+            }
             core.writing.own.lock().remove(&stream);
         });
     }

@@ -142,7 +142,8 @@ impl Core {
                 identities
             });
             let identities = identities.await;
-            let checked = self.find_sealed(work, &write.advice, &identities).await?;
+            let checked =
+                self.members.health.needing_bucket(self.find_sealed(work, &write.advice, &identities)).await?;
             Outcome::Ok((identities, checked, began.elapsed()))
         };
         let append = async {

@@ -10,7 +10,10 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use tidewrack_engine::{ChecksumMatched, PAGE, Store};
-use tidewrack_mesh::sim::{Life, Rng};
+use tidewrack_mesh::{
+    Addr,
+    sim::{Process, Rng},
+};
 use tokio::{runtime::Handle, time::sleep};
 
 /// A request, as a staged race sees it.
@@ -20,6 +23,16 @@ pub enum Verb {
     Put,
     Delete,
     List,
+}
+
+/// What one machine gets from the bucket.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Access {
+    Full,
+    /// Its requests are never answered.
+    Unreachable,
+    /// They are refused.
+    Expired,
 }
 
 type Filter = Box<dyn Fn(Verb, &str) -> bool + Send>;
@@ -47,6 +60,7 @@ struct Weather {
     hold: Option<Filter>,
     held: u64,
     panic_on: Option<&'static str>,
+    access: BTreeMap<Addr, Access>,
 }
 
 fn injected() -> Error {
@@ -65,6 +79,7 @@ impl Bucket {
             hold: None,
             held: 0,
             panic_on: None,
+            access: BTreeMap::new(),
         };
         Self {
             objects: Arc::default(),
@@ -81,8 +96,8 @@ impl Bucket {
     }
 
     /// The store as one process sees it, or as the test does.
-    pub fn store(&self, life: Option<Life>) -> Store {
-        Store::new(vec![Arc::new(Client { bucket: self.clone(), life })])
+    pub fn store(&self, process: Option<Process>) -> Store {
+        Store::new(vec![Arc::new(Client { bucket: self.clone(), process })])
     }
 
     pub fn set_weather(&self, delay_ms: Range<u64>, trouble: f64) {
@@ -108,6 +123,10 @@ impl Bucket {
         let at = rng.index(bytes.len());
         bytes[at] ^= 1 << rng.index(8);
         (bytes.into(), false)
+    }
+
+    pub fn set_access(&self, machine: &Addr, access: Access) {
+        self.weather.lock().access.insert(machine.clone(), access);
     }
 
     /// Fails every request for a while.
@@ -180,7 +199,7 @@ impl Bucket {
 #[derive(Clone)]
 struct Client {
     bucket: Bucket,
-    life: Option<Life>,
+    process: Option<Process>,
 }
 
 impl Client {
@@ -189,8 +208,14 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        if self.life.as_ref().is_some_and(|life| !life.step()) {
+        let access = |process: &Process| self.bucket.weather.lock().access.get(process.addr()).copied();
+        let access = self.process.as_ref().and_then(access).unwrap_or(Access::Full);
+        if self.process.as_ref().is_some_and(|process| !process.life().step()) || access == Access::Unreachable {
             return std::future::pending().await;
+        }
+        if access == Access::Expired {
+            sleep(Duration::from_millis(10)).await;
+            return Err(Error::PermissionDenied { path: path.to_string(), source: "ExpiredToken".into() });
         }
         if self.bucket.weather.lock().panic_on.is_some_and(|part| path.as_ref().contains(part)) {
             std::panic::resume_unwind(Box::new(format!("a bug on the way to {path}")));

@@ -204,7 +204,8 @@ impl World {
         self.until("a search is answered", async || self.search(team, &self.any(), Question::everything()).await).await
     }
 
-    pub async fn read_trace(&self, team: usize, via: &Machine, trace: TraceId) {
+    /// Returns whether it was answered.
+    pub async fn read_trace(&self, team: usize, via: &Machine, trace: TraceId) -> bool {
         let mut read = self.begin_read(Question {
             filter: Filter { trace: Some(trace), ..Filter::default() },
             ..Question::everything()
@@ -216,11 +217,13 @@ impl World {
             }
             Ok(spans)
         };
-        if let Some(hits) = self.request((team, via), Class::Search, fetch).await.map(Result::unwrap) {
-            let now = self.now();
-            (read.begun, read.ended, read.hits, read.complete) = (now, now, hits, true);
-            self.clients.history(team).reads.push(read);
-        }
+        let Some(hits) = self.request((team, via), Class::Search, fetch).await.map(Result::unwrap) else {
+            return false;
+        };
+        let now = self.now();
+        (read.begun, read.ended, read.hits, read.complete) = (now, now, hits, true);
+        self.clients.history(team).reads.push(read);
+        true
     }
 }
 

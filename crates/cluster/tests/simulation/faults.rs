@@ -13,7 +13,7 @@ use tidewrack_mesh::sim::{DiskImage, NetFaults, Rng, SimDisk, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    bucket::Verb,
+    bucket::{Access, Verb},
     world::{DAY, Machine, POLL, World, seconds},
 };
 
@@ -34,6 +34,9 @@ pub enum Fault {
     FullDisk,
     FailedSync,
     SlowDisk,
+    StarvedCpu,
+    NarrowLinks,
+    LostBucket,
     StoreOutage,
     BadStore,
     CorruptUploads,
@@ -64,6 +67,9 @@ pub const ALL: &[Fault] = {
         FullDisk,
         FailedSync,
         SlowDisk,
+        StarvedCpu,
+        NarrowLinks,
+        LostBucket,
         StoreOutage,
         BadStore,
         CorruptUploads,
@@ -183,6 +189,21 @@ impl<'a> Nemesis<'a> {
                 disk.set_sync_ms(1..*rng.pick(&[30, 300, 3_000]));
                 sleep(length).await;
                 disk.set_sync_ms(1..4);
+            }
+            Fault::StarvedCpu => {
+                sim.starve(&machine.addr, *rng.pick(&[5, 20, 50]));
+                sleep(2 * length).await;
+                sim.starve(&machine.addr, 1);
+            }
+            Fault::NarrowLinks => {
+                sim.narrow_links(&machine.addr, *rng.pick(&[60, 150, 500, 1_400]));
+                sleep(2 * length).await;
+                sim.heal();
+            }
+            Fault::LostBucket => {
+                world.bucket.set_access(&machine.addr, *rng.pick(&[Access::Unreachable, Access::Expired]));
+                sleep(2 * length).await;
+                world.bucket.set_access(&machine.addr, Access::Full);
             }
             Fault::StoreOutage => world.bucket.outage(length).await,
             Fault::BadStore => {

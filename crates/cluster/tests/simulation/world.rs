@@ -221,7 +221,7 @@ impl World {
         // Half the nodes have no room to cache pages, so that they notice objects that are gone.
         let memory_cache = (!machine.caches.get().unwrap_or(random % 2 == 1)).then_some(0);
         let limits = Limits { memory: 1 << 30, cores: 2, disk_cache: None, memory_cache, inline: true, seed: random };
-        let store = bucket.store(Some(run.process.life().clone()));
+        let store = bucket.store(Some(run.process.clone()));
         drop(run.process.clone().run(async move {
             let (disk, network, engine) = (run.process.disk(), run.process.net(), Engine::new(limits, store).unwrap());
             match Node::start(config, Host { disk, network, engine, seed, wall_clock }).await.map(Arc::new) {

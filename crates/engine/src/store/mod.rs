@@ -21,9 +21,11 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, multipart::MultipartStore, path::Path};
+use parking_lot::Mutex;
 use retry::{Backoff, Timeout};
 pub use s3::StoreConfig;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 pub use upload::Upload;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -61,6 +63,13 @@ impl StoreError {
         Self::Unavailable(format!("{path} was damaged on its way to the object store, which does not check checksums"))
     }
 
+    /// S3's code for an error, or else its root cause. The rest names the bucket, and S3 may quote the credentials.
+    fn in_brief(error: &(dyn std::error::Error + 'static)) -> Self {
+        let root = std::iter::successors(Some(error), |cause| cause.source()).last().unwrap_or(error).to_string();
+        let cause = ranged::error_code(root.as_bytes()).unwrap_or(&root);
+        Self::Unavailable(cause.chars().take_while(|c| !matches!(c, '<' | '{' | '\n')).take(80).collect())
+    }
+
     /// The general client says only "error sending request", and leaves why to its last source.
     fn failed(error: impl std::error::Error) -> Self {
         let (said, root) = (error.to_string(), std::iter::successors(error.source(), |cause| cause.source()).last());
@@ -89,11 +98,20 @@ struct Endpoint {
     ranged: Option<Arc<ranged::Client>>,
     prefix: Path,
     backoff: Arc<Backoff>,
+    /// When it last answered a read of pages, or a ping.
+    answered: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Endpoint {
     fn new(objects: Arc<dyn ObjectStore>, parts: Option<Arc<dyn MultipartStore>>) -> Self {
-        Self { objects, parts, ranged: None, prefix: Path::default(), backoff: Arc::default() }
+        Self {
+            objects,
+            parts,
+            ranged: None,
+            prefix: Path::default(),
+            backoff: Arc::default(),
+            answered: Arc::default(),
+        }
     }
 
     fn path(&self, rest: &str) -> Path {
@@ -192,13 +210,30 @@ impl Store {
     pub(crate) async fn get(&self, id: u128, range: Range<u64>) -> Result<Bytes, StoreError> {
         let (index, name) = self.name(id);
         let endpoint = &self.endpoints[index];
-        if let Some(client) = &endpoint.ranged {
-            return client.get(id, &name, range).await;
+        let read = match &endpoint.ranged {
+            Some(client) => client.get(id, &name, range).await,
+            None => endpoint.objects.get_range(&endpoint.path(&name), range).await.map_err(|error| match error {
+                object_store::Error::NotFound { .. } => StoreError::Gone(id),
+                error => StoreError::failed(error),
+            }),
+        };
+        read.inspect(|_| *endpoint.answered.lock() = Some(Instant::now()))
+    }
+
+    /// Asks the first endpoint once for a named object, which need not exist, only to see that it answers. The error is
+    /// fit for anyone to read.
+    pub async fn ping(&self, name: &str) -> Result<(), StoreError> {
+        let (endpoint, path) = self.locate_named(name);
+        match async { endpoint.objects.get(&path).await?.bytes().await }.await {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => *endpoint.answered.lock() = Some(Instant::now()),
+            Err(error) => return Err(StoreError::in_brief(&error)),
         }
-        endpoint.objects.get_range(&endpoint.path(&name), range).await.map_err(|error| match error {
-            object_store::Error::NotFound { .. } => StoreError::Gone(id),
-            error => StoreError::failed(error),
-        })
+        Ok(())
+    }
+
+    /// When the first endpoint last answered a read of pages or a ping.
+    pub fn last_answer(&self) -> Option<Instant> {
+        *self.endpoints[0].answered.lock()
     }
 
     /// Reads a range of an object of `len` bytes from the store itself, only to see that it is there and undamaged.
@@ -250,5 +285,21 @@ impl Store {
         let listings: Vec<_> = self.endpoints.iter().map(|endpoint| endpoint.list("data")).collect();
         let id = |path: Path| u128::from_str_radix(path.filename().filter(|name| name.len() == 32)?, 16).ok();
         stream::iter(listings).flatten().try_filter_map(move |path| std::future::ready(Ok(id(path)))).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_brief_error_names_neither_the_bucket_nor_the_token() {
+        let brief = |cause: &str| {
+            let error =
+                object_store::Error::PermissionDenied { path: "bucket/named/place".into(), source: cause.into() };
+            StoreError::in_brief(&error).to_string()
+        };
+        assert_eq!(brief("400: <Error><Code>ExpiredToken</Code><Token-0>secret</Token-0></Error>"), "ExpiredToken");
+        assert_eq!(brief("Connection refused"), "Connection refused");
     }
 }

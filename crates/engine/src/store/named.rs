@@ -13,7 +13,7 @@ use super::{
 use crate::page::checksum;
 
 impl Store {
-    fn locate_named(&self, name: &str) -> (&Endpoint, Path) {
+    pub(super) fn locate_named(&self, name: &str) -> (&Endpoint, Path) {
         (&self.endpoints[0], self.endpoints[0].path(&format!("named/{name}")))
     }
 

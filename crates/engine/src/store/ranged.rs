@@ -177,7 +177,7 @@ impl Client {
 }
 
 /// S3's name for an error, such as `ExpiredToken`, which is a 400 like many others.
-fn error_code(body: &[u8]) -> Option<&str> {
+pub(super) fn error_code(body: &[u8]) -> Option<&str> {
     let (_, rest) = body.utf8_chunks().next()?.valid().split_once("<Code>")?;
     rest.split_once('<').map(|(code, _)| code).filter(|code| code.bytes().all(|byte| byte.is_ascii_alphanumeric()))
 }

@@ -176,7 +176,7 @@ fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::er
         &prefix,
         backoff.clone(),
     )?));
-    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix, backoff })
+    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix, backoff, answered: Arc::default() })
 }
 
 #[cfg(test)]

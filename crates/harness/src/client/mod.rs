@@ -314,13 +314,18 @@ impl Client {
 
     /// Waits until a node says that it is ready.
     pub async fn wait_ready(&self, node: usize, patience: Duration) -> anyhow::Result<()> {
-        let (deadline, call) = (Instant::now() + patience, Call::get("/readyz", ""));
+        let deadline = Instant::now() + patience;
         let ready = async {
-            while !matches!(tokio::time::timeout(LONG_SILENCE, self.call_at(node, &call)).await, Ok(Ok(_))) {
+            while !self.is_ready(node).await {
                 sleep(Duration::from_millis(50)).await;
             }
         };
         timeout_at(deadline, ready).await.with_context(|| format!("{} did not become ready", self.urls[node]))
+    }
+
+    /// Asks a node's `/readyz` once.
+    pub async fn is_ready(&self, node: usize) -> bool {
+        matches!(tokio::time::timeout(LONG_SILENCE, self.call_at(node, &Call::get("/readyz", ""))).await, Ok(Ok(_)))
     }
 }
 

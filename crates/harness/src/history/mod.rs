@@ -103,11 +103,11 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
     ensure!((0.0..=1_000.0).contains(&options.pace), "--pace must be from 0 to 1,000");
     let temporary = tempfile::Builder::new().prefix("tidewrack-history-").tempdir()?;
     let dir = std::path::absolute(options.setup.dir.as_deref().unwrap_or(temporary.path()))?;
-    let mut stage = Stage::open(&options.setup, &dir).await?;
+    let kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults };
+    let mut stage = Stage::open(&options.setup, &dir, kinds.contains(&Kind::SlowDisk)).await?;
     let load = Load::new(&stage.cluster, options.teams.into()).await?;
     let clients = load.start(options.seed, options.rate.into());
 
-    let kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults };
     let (mut order, mut round) = (Rng::new(&[options.seed, 1]), Vec::new());
     let mut saboteur =
         Saboteur { stage: &mut stage, load: &load, rng: Rng::new(&[options.seed, 2]), pace: options.pace };

@@ -174,6 +174,8 @@ pub struct Fault {
     pub began: Time,
     /// After the last step.
     pub in_force: Time,
+    /// When a victim of a sickness first failed `/readyz`, if it did.
+    pub unready: Option<Time>,
     /// Before the first step to undo it.
     pub lifted: Time,
     /// When every node was ready again.

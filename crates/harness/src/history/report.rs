@@ -10,6 +10,8 @@ use crate::figures::percentile;
 const SEARCH_GOAL: f64 = 1.5;
 const WRITE_GOAL: f64 = 3.0;
 const REFUSAL_GOAL: f64 = 5.0;
+/// From this long after a node falls sick, it should cost the others nothing.
+const SICKNESS_GOAL: Time = 3 * SECOND;
 /// Requests above this are promised more time.
 const SMALL_SPANS: usize = 200;
 const SMALL_BYTES: usize = 1 << 20;
@@ -61,6 +63,42 @@ fn small_attempts(history: &History) -> impl Iterator<Item = &Attempt> {
     small.flat_map(|batch| &batch.attempts).chain(reads)
 }
 
+/// What one kind of sickness cost the nodes that it spared.
+#[derive(Default)]
+struct Sickness {
+    /// How long each victim that said so took to fail `/readyz`.
+    unready: Vec<f64>,
+    /// Small requests that were refused, before the goal and after it.
+    refused: [usize; 2],
+    /// How long each took that was sent after it.
+    later: Vec<f64>,
+}
+
+impl Sickness {
+    fn add(&mut self, history: &History, fault: &Fault) {
+        self.unready.extend(fault.unready.map(|at| seconds(at - fault.began)));
+        let met = |attempt: &&Attempt| (fault.began..fault.lifted).contains(&attempt.start);
+        for attempt in small_attempts(history).filter(met).filter(|attempt| !fault.victims.contains(&attempt.node)) {
+            let is_late = attempt.start >= fault.began + SICKNESS_GOAL;
+            self.refused[usize::from(is_late)] += usize::from(attempt.retry_after_ms.is_some());
+            self.later.extend(is_late.then(|| seconds(attempt.end - attempt.start)));
+        }
+    }
+
+    fn print(&self, kind: Kind) {
+        let Sickness { unready, refused: [early, late], later } = self;
+        let worst = |times: &[f64]| times.iter().copied().fold(0.0, f64::max);
+        println!(
+            "{kind:?}: unready {} times, within {:.2} s; {early} requests to others refused in the first 3 s, and {late} of \
+             {} later, when their p99 was {:.2} s",
+            unready.len(),
+            worst(unready),
+            later.len(),
+            if later.is_empty() { 0.0 } else { percentile(later.clone(), 0.99) },
+        );
+    }
+}
+
 /// The sums over some runs.
 #[derive(Default)]
 pub struct Report {
@@ -77,6 +115,7 @@ pub struct Report {
     refusals: Vec<f64>,
     /// The same for every small request to a node that a fault spared, whatever its answer.
     replies: Vec<f64>,
+    sicknesses: BTreeMap<Kind, Sickness>,
 }
 
 impl Report {
@@ -115,6 +154,9 @@ impl Report {
                 let period = format!("{:.1}-{:.1} s (Unix {unix:.1})", seconds(*began), seconds(*lifted));
                 println!("missed a goal: {kind:?} of {victims:?} at {period}: {nodes}");
             }
+            if fault.kind.is_sickness() {
+                self.sicknesses.entry(fault.kind).or_default().add(history, fault);
+            }
             previous_end = fault.recovered;
             self.refusals.extend(refusals);
             self.replies.extend(replies);
@@ -152,6 +194,7 @@ impl Report {
             let slowest = times.iter().copied().fold(0.0, f64::max);
             println!("{name}: {} requests, the longest kept {slowest:.2} s, {late} over 5 s", times.len());
         }
+        self.sicknesses.iter().for_each(|(&kind, sickness)| sickness.print(kind));
     }
 }
 

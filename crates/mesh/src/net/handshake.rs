@@ -83,7 +83,7 @@ impl Credentials {
             _ => return Err(mismatch("that is not the peer port of a Tidewrack node")),
         }
         let (mut input, mut output) = match &self.tls {
-            Some(tls) => tls.dial(stream).await?,
+            Some(tls) => tls.dial(stream, lane).await?,
             None => plain(stream),
         };
         let nonce: [u8; NONCE] = tls::random()?;
@@ -95,7 +95,8 @@ impl Credentials {
         Ok((input, output))
     }
 
-    pub async fn accept(&self, mut stream: TcpStream) -> io::Result<(Lane, ReadHalf, WriteHalf)> {
+    /// With `only`, it hangs up on any other lane before the dialer can take it for reachable.
+    pub async fn accept(&self, mut stream: TcpStream, only: Option<Lane>) -> io::Result<(Lane, ReadHalf, WriteHalf)> {
         tune(&stream)?;
         let greeting = [&MAGIC[..], &[VERSION, self.tls.is_some().into()], &tls::random::<NONCE>()?].concat();
         stream.write_all(&greeting).await?;
@@ -106,6 +107,7 @@ impl Credentials {
         let [lane, hello @ ..] = receive::<{ 1 + NONCE + 32 }>(&mut input).await?;
         let (nonce, proof) = hello.split_at(NONCE);
         match Lane::ALL.get(usize::from(lane)) {
+            Some(&lane) if only.is_some_and(|only| only != lane) => Err(io::ErrorKind::ConnectionRefused.into()),
             Some(&lane) if self.proof(b"dial", &greeting, nonce) == *proof => {
                 send(&mut output, &[&[1], self.proof(b"take", &greeting, nonce).as_bytes()]).await?;
                 Ok((lane, input, output))

@@ -64,10 +64,13 @@ pub enum Lane {
     Call,
     /// Spans, log records and snapshots.
     Bulk,
+    /// Tests of the network itself. Each call has a connection of its own, so nothing that is stuck holds it up, and its
+    /// outcome makes no peer suspect. It needs a timeout.
+    Probe,
 }
 
 impl Lane {
-    const ALL: [Lane; 3] = [Lane::Control, Lane::Call, Lane::Bulk];
+    const ALL: [Lane; 4] = [Lane::Control, Lane::Call, Lane::Bulk, Lane::Probe];
 }
 
 /// Why a call has no answer.
@@ -84,6 +87,10 @@ pub enum NetError {
 impl NetError {
     pub(crate) fn unreachable(peer: &Addr, why: impl fmt::Display) -> NetError {
         NetError::Unreachable(format!("{peer} is unreachable: {why}"))
+    }
+
+    pub(crate) fn withdrawn(peer: &Addr) -> NetError {
+        NetError::unreachable(peer, "this node has withdrawn from the network")
     }
 
     fn overloaded(peer: &Addr) -> NetError {
@@ -146,4 +153,8 @@ pub trait Network: Send + Sync {
     /// Whether a recent call to `peer` failed and nothing has got through since. It is a hint for choosing among
     /// peers: calls to a suspect are still tried.
     fn suspect(&self, peer: &Addr) -> bool;
+
+    /// Takes this node off the network, or puts it back. While it is off, calls between it and others fail at once,
+    /// those under way included, except on [`Lane::Probe`].
+    fn withdraw(&self, withdrawn: bool);
 }

@@ -85,6 +85,21 @@ async fn connect(addr: &Addr) -> io::Result<TcpStream> {
     Err(io::ErrorKind::TimedOut.into())
 }
 
+/// Makes one call on a connection of its own.
+pub(super) async fn probe(to: &Addr, credentials: &Credentials, service: u16, body: Bytes) -> Result<Bytes, NetError> {
+    let link = Arc::new(Link::new(to.clone()));
+    let ticket = link.start(service, body)?;
+    let talk = async {
+        let (input, output) = credentials.dial(connect(to).await?, Lane::Probe).await?;
+        exchange(&link.outbox, output, link.listen(input)).await
+    };
+    tokio::select! {
+        biased;
+        answer = async { ticket.offer().await?.reply.await } => answer,
+        Err(error) = talk => Err(NetError::unreachable(to, error)),
+    }
+}
+
 impl Peer {
     pub fn new(addr: Addr, credentials: Arc<Credentials>, turns: Arc<Turns>) -> Peer {
         Peer { addr, credentials, turns, state: Mutex::default(), called: Notify::new() }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -43,18 +43,19 @@ const MAX_HANDSHAKES: usize = 1_024;
 /// The services of this node.
 pub(super) struct Services {
     pub local: Addr,
+    pub withdrawn: watch::Sender<bool>,
     by_number: RwLock<HashMap<u16, Arc<Service>>>,
 }
 
 pub(super) struct Service {
     pub handler: Handler,
     /// Bytes for small and for large requests on each lane, held until their handlers return.
-    room: [[Arc<Semaphore>; 2]; 3],
+    room: [[Arc<Semaphore>; 2]; Lane::ALL.len()],
 }
 
 impl Services {
     pub fn new(local: Addr) -> Services {
-        Services { local, by_number: RwLock::default() }
+        Services { local, withdrawn: Default::default(), by_number: RwLock::default() }
     }
 
     pub fn add(&self, number: u16, handler: Handler) {
@@ -92,10 +93,16 @@ async fn serve(
     credentials: Arc<Credentials>,
     services: Arc<Services>,
 ) -> io::Result<()> {
-    let (lane, input, output) = timeout(HANDSHAKE, Box::pin(credentials.accept(stream))).await??;
+    let mut withdrawn = services.withdrawn.subscribe();
+    let only = withdrawn.borrow().then_some(Lane::Probe);
+    let (lane, input, output) = timeout(HANDSHAKE, Box::pin(credentials.accept(stream, only))).await??;
     drop(turn);
     let session = Session(Arc::new(Connection { lane, services, outbox: Outbox::default(), calls: Mutex::default() }));
-    exchange(&session.0.outbox, output, session.0.listen(input)).await
+    tokio::select! {
+        biased;
+        _ = withdrawn.wait_for(|&withdrawn| withdrawn), if lane != Lane::Probe => Ok(()),
+        ended = exchange(&session.0.outbox, output, session.0.listen(input)) => ended,
+    }
 }
 
 struct Connection {

@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 
 use super::handshake::Credentials;
 use super::link::Ticket;
-use super::peer::Peer;
+use super::peer::{Peer, probe};
 use super::server::{self, Services};
 use super::turns::Turns;
 use super::{Addr, Handler, Lane, MAX_BODY, NetError, Network, Offer};
@@ -93,6 +93,11 @@ impl Shared {
         if body.len() > MAX_BODY {
             return Err(NetError::Refused(format!("a request of {} bytes is over the limit", body.len())));
         }
+        // Held meanwhile, so that withdrawing closes every call that got past this.
+        let withdrawn = self.services.withdrawn.borrow();
+        if *withdrawn {
+            return Err(NetError::withdrawn(to));
+        }
         if let Some((peer, _)) = self.peers.read().get(to) {
             return peer.call(service, lane, body);
         }
@@ -143,12 +148,22 @@ impl Network for TcpNetwork {
             if to == shared.services.local {
                 return Ok((shared.services.get(service)?.handler)(body).await.into());
             }
+            if lane == Lane::Probe {
+                return Box::pin(probe(&to, &shared.credentials, service, body)).await.map(Offer::from);
+            }
             shared.start_call(&to, service, lane, body)?.offer().await
         }
         .boxed()
     }
 
     fn suspect(&self, peer: &Addr) -> bool {
-        self.shared.peers.read().get(peer).is_some_and(|(peer, _)| peer.is_suspect())
+        let withdrawn = *self.shared.services.withdrawn.borrow() && peer != self.local();
+        withdrawn || self.shared.peers.read().get(peer).is_some_and(|(peer, _)| peer.is_suspect())
+    }
+
+    fn withdraw(&self, withdrawn: bool) {
+        if !self.shared.services.withdrawn.send_replace(withdrawn) && withdrawn {
+            self.shared.peers.read().values().for_each(|(peer, _)| peer.close());
+        }
     }
 }

@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::Lane;
 use super::frame::{ReadHalf, WriteHalf};
 use super::handshake::other_secret;
 
@@ -24,6 +25,8 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 
 pub(super) struct Tls {
     connector: TlsConnector,
+    /// For probes, which hold no secrets, and must connect where only small packets pass. The usual key share is 1.2 KB.
+    brief_connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
 
@@ -54,17 +57,24 @@ impl Tls {
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(presented)));
         server.send_tls13_tickets = 0;
-        let client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(PinnedKey { public, provider }))
-            .with_no_client_auth();
-        Ok(Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        let brief = CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::X25519], ..CryptoProvider::clone(&provider) };
+        let verifier = Arc::new(PinnedKey { public, provider: provider.clone() });
+        let connector = |provider| -> Result<TlsConnector, Error> {
+            let client = ClientConfig::builder_with_provider(provider)
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .dangerous()
+                .with_custom_certificate_verifier(verifier.clone())
+                .with_no_client_auth();
+            Ok(Arc::new(client).into())
+        };
+        let (connector, brief_connector) = (connector(provider)?, connector(Arc::new(brief))?);
+        Ok(Tls { connector, brief_connector, acceptor: Arc::new(server).into() })
     }
 
-    pub async fn dial(&self, stream: TcpStream) -> io::Result<(ReadHalf, WriteHalf)> {
+    pub async fn dial(&self, stream: TcpStream, lane: Lane) -> io::Result<(ReadHalf, WriteHalf)> {
+        let connector = if lane == Lane::Probe { &self.brief_connector } else { &self.connector };
         let name = ServerName::from(stream.peer_addr()?.ip());
-        self.connector.connect(name, stream).await.map(split).map_err(|error| {
+        connector.connect(name, stream).await.map(split).map_err(|error| {
             match error.get_ref().and_then(|cause| cause.downcast_ref()) {
                 Some(Error::InvalidCertificate(_)) => other_secret(),
                 _ => error,

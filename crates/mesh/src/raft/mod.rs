@@ -265,6 +265,12 @@ impl<M: Machine> Groups<M> {
     }
 }
 
+/// Whether an encoded request carries a leader's heartbeat or entries.
+#[cfg(feature = "sim")]
+pub(crate) fn is_append(request: &[u8]) -> bool {
+    wire::decode(request).is_ok_and(|sent: wire::Envelope| matches!(sent.request, wire::Request::Append(_)))
+}
+
 fn unavailable(group: u32) -> impl Fn(Refusal) -> Unavailable {
     move |Refusal(cause)| Unavailable { group, cause }
 }

@@ -212,11 +212,24 @@ impl Sim {
         self.wires.lock().blocks.insert((from.clone(), to.clone()));
     }
 
-    /// Ends every cut, block and partition.
+    /// Holds up every message to or from a machine that is longer than `most`, as links that drop large packets do.
+    pub fn narrow_links(&self, addr: &Addr, most: usize) {
+        self.wires.lock().narrow.insert(addr.clone(), most);
+    }
+
+    /// Lets a process run for only one tick in so many, as when its CPU is starved. With 1 it runs as usual.
+    pub fn starve(&self, addr: &Addr, ticks: u32) {
+        if let Some(process) = self.process(addr) {
+            process.starve(ticks);
+        }
+    }
+
+    /// Ends every cut, narrowing, block and partition.
     pub fn heal(&self) {
         let mut wires = self.wires.lock();
         wires.cuts.clear();
         wires.blocks.clear();
+        wires.narrow.clear();
     }
 
     /// Sets what happens at random to messages sent from now on.

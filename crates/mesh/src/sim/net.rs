@@ -53,10 +53,19 @@ pub struct Message {
     pub to: Addr,
     /// The service that it called.
     pub service: u16,
+    /// The lane that it took.
+    pub lane: Lane,
     /// The request.
     pub body: Bytes,
     /// Whether this is the reply to that request, on its way back.
     pub is_reply: bool,
+}
+
+impl Message {
+    /// Whether it is a heartbeat or entries from a leader, given that its service is Raft's.
+    pub fn is_raft_append(&self) -> bool {
+        crate::raft::is_append(&self.body)
+    }
 }
 
 /// What an interceptor does with a message.
@@ -79,13 +88,21 @@ pub(super) struct Endpoint {
     pub runtime: Handle,
     /// Paused or without power: it neither answers nor refuses.
     pub silent: bool,
+    withdrawn: bool,
     handlers: BTreeMap<u16, Handler>,
     suspects: BTreeSet<Addr>,
 }
 
 impl Endpoint {
     pub fn new(life: Life, runtime: Handle) -> Endpoint {
-        Endpoint { life, runtime, silent: false, handlers: BTreeMap::new(), suspects: BTreeSet::new() }
+        Endpoint {
+            life,
+            runtime,
+            silent: false,
+            withdrawn: false,
+            handlers: BTreeMap::new(),
+            suspects: BTreeSet::new(),
+        }
     }
 
     /// Handlers keep their node's state alive, so they must go when it dies.
@@ -97,6 +114,7 @@ impl Endpoint {
 struct Call {
     from: Addr,
     to: Addr,
+    lane: Lane,
     caller: oneshot::Sender<Answer>,
     caller_life: Life,
     /// The process that took the request, and its task.
@@ -130,6 +148,8 @@ pub(super) struct Wires {
     pub cuts: BTreeSet<(Addr, Addr)>,
     /// The pairs, (caller, callee), whose calls get nowhere.
     pub blocks: BTreeSet<(Addr, Addr)>,
+    /// The machines whose links drop large packets, with the longest message that gets through.
+    pub narrow: BTreeMap<Addr, usize>,
     pub interceptor: Option<Interceptor>,
     /// A digest of every message so far, with its time.
     pub history: crc32fast::Hasher,
@@ -147,6 +167,7 @@ impl Wires {
             endpoints: BTreeMap::new(),
             cuts: BTreeSet::new(),
             blocks: BTreeSet::new(),
+            narrow: BTreeMap::new(),
             interceptor: None,
             history: crc32fast::Hasher::new(),
             rng,
@@ -182,7 +203,8 @@ impl Wires {
         self.last_id += 1;
         let id = self.last_id;
         let (from, to) = (message.from.clone(), message.to.clone());
-        self.calls.insert(id, Call { from, to, caller, caller_life, running: None, silent_checks: 0 });
+        self.calls
+            .insert(id, Call { from, to, lane: message.lane, caller, caller_life, running: None, silent_checks: 0 });
         if self.rng.chance(self.faults.repeat) {
             let after = self.rng.range(self.faults.late_ms.clone());
             self.schedule(after, Event::Request(0, message.clone()));
@@ -203,9 +225,10 @@ impl Wires {
     }
 
     fn fail(&mut self, id: u64, why: &str) {
-        let Some(Call { from, to, caller, .. }) = self.end_call(id) else { return };
+        let Some(Call { from, to, lane, caller, .. }) = self.end_call(id) else { return };
         let _ = caller.send(Err(NetError::unreachable(&to, why)));
-        if self.endpoints.get_mut(&from).is_some_and(|endpoint| endpoint.suspects.insert(to.clone())) {
+        let suspect = |endpoint: &mut Endpoint| endpoint.suspects.insert(to.clone());
+        if lane != Lane::Probe && self.endpoints.get_mut(&from).is_some_and(suspect) {
             self.schedule(CHECK_MS, Event::Probe(from, to));
         }
     }
@@ -229,6 +252,14 @@ impl Wires {
         self.endpoints.get(addr).is_some_and(|endpoint| endpoint.life.is_alive())
     }
 
+    fn is_withdrawn(&self, addr: &Addr) -> bool {
+        self.endpoints.get(addr).is_some_and(|endpoint| endpoint.withdrawn && endpoint.life.is_alive())
+    }
+
+    fn is_shut_out(&self, from: &Addr, to: &Addr, lane: Lane) -> bool {
+        lane != Lane::Probe && (self.is_withdrawn(from) || self.is_withdrawn(to))
+    }
+
     fn check(&mut self, id: u64) {
         let Some(call) = self.calls.get(&id) else { return };
         let silent = self.is_silent(&call.from, &call.to);
@@ -238,7 +269,7 @@ impl Wires {
             self.end_call(id);
         } else if silent_checks >= SILENT_CHECKS {
             self.fail(id, "it has gone silent");
-        } else if died && !silent {
+        } else if (died || self.is_shut_out(&call.from, &call.to, call.lane)) && !silent {
             self.fail(id, "the connection was reset");
         } else {
             self.calls.entry(id).and_modify(|call| call.silent_checks = silent_checks);
@@ -247,7 +278,7 @@ impl Wires {
     }
 
     fn probe(&mut self, from: Addr, to: Addr) {
-        if self.is_silent(&from, &to) || !self.is_alive(&to) {
+        if self.is_silent(&from, &to) || !self.is_alive(&to) || self.is_withdrawn(&to) {
             if self.endpoints.get(&from).is_some_and(|endpoint| endpoint.suspects.contains(&to)) {
                 self.schedule(CHECK_MS, Event::Probe(from, to));
             }
@@ -257,13 +288,17 @@ impl Wires {
     }
 
     /// Decides the fate of a message that has reached the far end of its link.
-    fn judge(&mut self, id: u64, message: &Message) -> Verdict {
+    fn judge(&mut self, id: u64, message: &Message, bytes: usize) -> Verdict {
         let (from, to) = if message.is_reply { (&message.to, &message.from) } else { (&message.from, &message.to) };
         let unpowered = self.endpoints.get(to).is_some_and(|peer| peer.silent && !peer.life.is_alive());
-        if self.is_cut(from, to) || self.is_blocked(&message.from, &message.to) || unpowered {
+        let too_large = [from, to].iter().any(|end| self.narrow.get(end).is_some_and(|&most| bytes > most));
+        if self.is_cut(from, to) || self.is_blocked(&message.from, &message.to) || unpowered || too_large {
             // Some requests outlive their callers in a buffer, and arrive when the link is back.
             let kept = self.calls.contains_key(&id) || self.rng.chance(0.95);
             return if kept { Verdict::Hold } else { Verdict::Lose };
+        }
+        if self.is_shut_out(from, to, message.lane) {
+            return Verdict::Lose;
         }
         self.interceptor.as_mut().map_or(Verdict::Pass, |intercept| intercept(message))
     }
@@ -283,7 +318,11 @@ impl Wires {
 
     fn handle(&mut self, event: Event) -> Option<Start> {
         if let Event::Request(id, message) | Event::Reply(id, message, _) = &event {
-            match self.judge(*id, message) {
+            let bytes = match &event {
+                Event::Reply(_, _, answer) => answer.as_ref().map_or(0, Bytes::len),
+                _ => message.body.len(),
+            };
+            match self.judge(*id, message, bytes) {
                 Verdict::Pass => {}
                 Verdict::Hold => {
                     self.schedule(RETRANSMIT_MS, event);
@@ -372,9 +411,9 @@ impl Network for SimNetwork {
         drop(replaced);
     }
 
-    fn call(&self, to: &Addr, service: u16, _: Lane, body: Bytes) -> BoxFuture<'static, Answer> {
+    fn call(&self, to: &Addr, service: u16, lane: Lane, body: Bytes) -> BoxFuture<'static, Answer> {
         let (wires, life) = (self.wires.clone(), self.life.clone());
-        let message = Message { from: self.local.clone(), to: to.clone(), service, body, is_reply: false };
+        let message = Message { from: self.local.clone(), to: to.clone(), service, lane, body, is_reply: false };
         async move {
             if !life.step() {
                 return std::future::pending().await;
@@ -393,6 +432,16 @@ impl Network for SimNetwork {
     }
 
     fn suspect(&self, peer: &Addr) -> bool {
-        self.wires.lock().endpoints.get(&self.local).is_some_and(|me| me.suspects.contains(peer))
+        self.wires
+            .lock()
+            .endpoints
+            .get(&self.local)
+            .is_some_and(|me| me.suspects.contains(peer) || (me.withdrawn && *peer != self.local))
+    }
+
+    fn withdraw(&self, withdrawn: bool) {
+        if let Some(me) = self.wires.lock().endpoints.get_mut(&self.local).filter(|_| self.life.is_alive()) {
+            me.withdrawn = withdrawn;
+        }
     }
 }

@@ -41,6 +41,9 @@ pub(super) struct Running {
 #[derive(Default)]
 struct Clock {
     paused: bool,
+    /// It runs once in so many ticks, and has had this many.
+    period: u32,
+    ticks: u32,
     /// How far it leaps before the process next runs.
     leap: Duration,
 }
@@ -76,6 +79,10 @@ impl Running {
         self.clock.lock().paused = paused;
     }
 
+    pub fn starve(&self, ticks: u32) {
+        self.clock.lock().period = ticks;
+    }
+
     pub fn jump_clock(&self, by: Duration) {
         self.clock.lock().leap += by;
     }
@@ -83,7 +90,8 @@ impl Running {
     fn step(&self, tick: Duration) {
         let leap = {
             let mut clock = self.clock.lock();
-            if clock.paused {
+            clock.ticks += 1;
+            if clock.paused || !clock.ticks.is_multiple_of(clock.period.max(1)) {
                 clock.leap += tick;
                 return;
             }

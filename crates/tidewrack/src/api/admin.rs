@@ -191,8 +191,8 @@ fn new_key(key: cluster::NewKey) -> Json<Key> {
 }
 
 fn node_report(node: NodeStatus) -> NodeReport {
-    let NodeStatus { url, address, zone, roles, up, draining } = node;
-    NodeReport { url, up, address, zone, roles, draining }
+    let NodeStatus { url, address, zone, roles, up, sick, draining } = node;
+    NodeReport { url, up, sick, address, zone, roles, draining }
 }
 
 fn team_report(team: TeamStatus) -> TeamReport {

@@ -445,6 +445,8 @@ pub struct NodeReport {
     pub url: String,
     /// Whether it has reported lately.
     pub up: bool,
+    /// Whether it can't reach the bucket or get CPU time, though others can. Its `/readyz` says more.
+    pub sick: bool,
     /// Where other nodes reach it.
     pub address: String,
     /// Its failure domain.

@@ -216,7 +216,14 @@ fn status(report: &ClusterReport) -> Result<()> {
 }
 
 fn node_row(node: &NodeReport) -> [String; 5] {
-    let state = format!("{}{}", if node.up { "up" } else { "DOWN" }, if node.draining { ", draining" } else { "" });
+    let health = if node.sick {
+        "SICK"
+    } else if node.up {
+        "up"
+    } else {
+        "DOWN"
+    };
+    let state = format!("{health}{}", if node.draining { ", draining" } else { "" });
     let zone = if node.zone.is_empty() { "-" } else { &node.zone };
     let has = node.roles;
     let roles = [(has.ledger, "ledger"), (has.ingest, "ingest"), (has.search, "search"), (has.compact, "compact")];

@@ -117,7 +117,15 @@ fn member(old: &old_root::Member) -> Member {
     let old_root::Profile { url, zone, roles: [ledger, ingest, search, compact], cores, boot, resting } =
         old.profile.clone();
     Member {
-        profile: Profile { url, zone, roles: Roles { ledger, ingest, search, compact }, cores, boot, resting },
+        profile: Profile {
+            url,
+            zone,
+            roles: Roles { ledger, ingest, search, compact },
+            cores,
+            boot,
+            resting,
+            sick: false,
+        },
         up: old.up,
         standing: match old.standing {
             old_root::Standing::Serving => Standing::Serving,

@@ -16,6 +16,7 @@ mod partial;
 mod placement;
 mod resends;
 mod retention;
+mod sickness;
 mod snapshots;
 mod storage;
 mod wild;

@@ -161,6 +161,7 @@ fn teams_keys_majorities_and_statuses() {
     new().with(|history| history.keys = vec![key((4, 5), 200), key((4, 5), 401), key((7, 8), 401)]).breaks(&[]);
     new().with(|history| history.keys = vec![key((1, 2), 401), key((7, 8), 200)]).breaks(&[Revoked, Revoked]);
     let cut = |lifted| Fault {
+        unready: None,
         kind: Kind::Isolate,
         victims: vec![0],
         cut_off: vec![0],

@@ -1,4 +1,4 @@
-//! A TCP proxy in front of every node's peer port, which makes partitions without any privilege.
+//! A TCP proxy in front of every node's peer port and of the store, which makes partitions without any privilege.
 //!
 //! A cut link holds its bytes and delivers them when it heals, as TCP would. Nothing tells the sender.
 
@@ -24,6 +24,10 @@ const POLL: Duration = Duration::from_millis(5);
 const TRICKLE: usize = 200;
 const TRICKLE_BYTE: Duration = Duration::from_micros(50);
 
+/// The most that passes where large packets are dropped.
+const PACKET: usize = 1_400;
+const EXPIRED: &str = "<Error><Code>ExpiredToken</Code><Message>The provided token has expired.</Message></Error>";
+
 /// What is wrong with the way from one node to another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Damage {
@@ -35,6 +39,10 @@ pub enum Damage {
     Slow,
     /// Connections are closed, and what they held is lost.
     Severed,
+    /// A connection carries nothing more once it is given more than a packet at once, as when the path's MTU is too low.
+    SmallOnly,
+    /// Each request is answered as S3 answers expired keys.
+    Expired,
 }
 
 #[derive(Default)]
@@ -51,7 +59,7 @@ pub struct Links {
 }
 
 impl Links {
-    /// Forwards each node's peer port from [`PROXY_HOST`] to the node.
+    /// Forwards each port from [`PROXY_HOST`] to its listener, which is known by its place in the list.
     pub fn open(ports: &[u16]) -> anyhow::Result<Links> {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (handle, state) = (runtime.handle().clone(), Arc::<Mutex<State>>::default());
@@ -100,10 +108,19 @@ async fn accept(listener: std::net::TcpListener, callee: usize, state: Arc<Mutex
             outbound.set_nodelay(true)?;
             let connection = Connection { source, port, caller: OnceLock::new(), callee, state };
             let ((from_caller, to_caller), (from_callee, to_callee)) = (inbound.split(), outbound.split());
-            tokio::select! {
-                result = connection.pump(from_caller, to_callee, true) => result,
-                result = connection.pump(from_callee, to_caller, false) => result,
+            let ended_by = tokio::select! {
+                result = connection.pump(from_caller, to_callee, true) => result?,
+                result = connection.pump(from_callee, to_caller, false) => result?,
+            };
+            if ended_by == Some(Damage::Expired) {
+                let head =
+                    format!("HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: {}", EXPIRED.len());
+                inbound.write_all(format!("{head}\r\n\r\n{EXPIRED}").as_bytes()).await?;
+                inbound.shutdown().await?;
+                // Closing with unread bytes would reset the connection, and take the reply with it.
+                tokio::io::copy(&mut inbound, &mut tokio::io::sink()).await?;
             }
+            std::io::Result::Ok(())
         });
     }
 }
@@ -134,7 +151,13 @@ impl Connection {
         if forward || out == Some(Damage::NoCalls) { out } else { back.filter(|&back| back != Damage::NoCalls) }
     }
 
-    async fn pump(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, forward: bool) -> std::io::Result<()> {
+    /// Returns the damage that ended the connection, if any did.
+    async fn pump(
+        &self,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        forward: bool,
+    ) -> std::io::Result<Option<Damage>> {
         let mut buffer = vec![0; 64 << 10];
         loop {
             let read = from.read(&mut buffer).await?;
@@ -142,12 +165,13 @@ impl Connection {
             loop {
                 let passing = match self.damage(forward) {
                     None => left.len(),
-                    Some(Damage::Severed) => return Ok(()),
+                    Some(Damage::SmallOnly) if left.len() <= PACKET => left.len(),
+                    ending @ Some(Damage::Severed | Damage::Expired) => return Ok(ending),
                     Some(Damage::Slow) => {
                         sleep(TRICKLE_BYTE * left.len().min(TRICKLE) as u32).await;
                         left.len().min(TRICKLE)
                     }
-                    Some(Damage::Silent | Damage::NoCalls) => {
+                    Some(Damage::Silent | Damage::NoCalls | Damage::SmallOnly) => {
                         sleep(POLL).await;
                         continue;
                     }
@@ -159,7 +183,7 @@ impl Connection {
                 }
             }
             if read == 0 {
-                return Ok(());
+                return Ok(None);
             }
         }
     }

@@ -1,11 +1,13 @@
 //! Faults on a local cluster, one after another. Each is undone, and every node is ready, before the next begins.
 
 mod disks;
+mod drag;
 mod links;
 mod sockets;
 mod stage;
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -17,7 +19,7 @@ use links::Damage;
 pub use stage::Stage;
 
 use super::load::Load;
-use super::record::Fault;
+use super::record::{Fault, Time};
 use crate::rng::Rng;
 
 /// Time for a signal to take effect, and for bytes that were already on their way to arrive.
@@ -50,6 +52,16 @@ pub enum Kind {
     BlockCallsOut,
     /// The victims make calls, and receive none.
     BlockCallsIn,
+    /// The victims' requests to the store get no answer.
+    LoseBucket,
+    /// The store refuses the victims' keys.
+    ExpireKeys,
+    /// The links between the victims and the others drop large packets.
+    DropLargePackets,
+    /// Each of the victims' fsyncs takes a second.
+    SlowDisk,
+    /// The victims run for a twentieth of the time.
+    StarveCpu,
     /// Nothing passes between a victim and one other node.
     DropLink,
     /// SIGTERM and a restart for each node in turn.
@@ -76,6 +88,11 @@ impl Kind {
     /// Whether the contract promises service throughout, on the nodes that it spares.
     pub fn is_within_minority(self) -> bool {
         self <= Kind::DropLink
+    }
+
+    /// Whether it leaves the victims alive and in touch, but unable to do their work.
+    pub fn is_sickness(self) -> bool {
+        (Kind::LoseBucket..=Kind::StarveCpu).contains(&self)
     }
 }
 
@@ -119,8 +136,10 @@ impl Saboteur<'_> {
         self.apply(kind, victims, others).await?;
         sleep(SETTLE).await;
         let in_force = self.load.now();
+        let mut unready = None;
         match kind {
             Kind::RollingRestart => {}
+            _ if kind.is_sickness() => unready = self.rest_watching(victims[0]).await,
             // Short faults end in the middle of the reaction to them. Long ones outlast the promised times.
             _ if self.rng.chance(0.3) => self.rest(0, 1_000).await,
             _ if self.rng.chance(0.15) => self.rest(7_000, 10_000).await,
@@ -130,7 +149,8 @@ impl Saboteur<'_> {
         let lifted = self.load.now();
         let recovery = self.stage.recover().await;
         let (victims, recovered) = (victims.to_vec(), self.load.now());
-        self.load.history.lock().faults.push(Fault { kind, victims, cut_off, began, in_force, lifted, recovered });
+        let fault = Fault { kind, victims, cut_off, began, in_force, unready, lifted, recovered };
+        self.load.history.lock().faults.push(fault);
         recovery
     }
 
@@ -140,6 +160,25 @@ impl Saboteur<'_> {
 
     async fn rest(&mut self, least_ms: usize, most_ms: usize) {
         sleep(Duration::from_millis(self.rng.between(least_ms, most_ms) as u64).mul_f64(self.pace)).await;
+    }
+
+    /// Rests for long enough to see a sick node's effects end, and returns when its `/readyz` first failed.
+    async fn rest_watching(&mut self, node: usize) -> Option<Time> {
+        let (client, load) = (self.stage.cluster.client.clone(), self.load);
+        let watch = async {
+            while client.is_ready(node).await {
+                sleep(Duration::from_millis(50)).await;
+            }
+            load.now()
+        };
+        let mut rest = pin!(self.rest(7_000, 10_000));
+        tokio::select! {
+            () = &mut rest => None,
+            unready = watch => {
+                rest.await;
+                Some(unready)
+            }
+        }
     }
 
     async fn apply(&mut self, kind: Kind, victims: &[usize], others: &[usize]) -> anyhow::Result<()> {
@@ -158,6 +197,14 @@ impl Saboteur<'_> {
             Kind::Deafen => self.damage(others, victims, Damage::Silent),
             Kind::BlockCallsOut => self.damage(victims, others, Damage::NoCalls),
             Kind::BlockCallsIn => self.damage(others, victims, Damage::NoCalls),
+            Kind::LoseBucket => self.damage(victims, &[victims.len() + others.len()], Damage::Silent),
+            Kind::ExpireKeys => self.damage(victims, &[victims.len() + others.len()], Damage::Expired),
+            Kind::DropLargePackets => {
+                self.damage(victims, &[victims, others].concat(), Damage::SmallOnly);
+                self.damage(others, victims, Damage::SmallOnly);
+            }
+            Kind::SlowDisk => victims.iter().try_for_each(|&node| self.stage.drag.set(node, true))?,
+            Kind::StarveCpu => victims.iter().try_for_each(|&node| self.stage.starve(node))?,
             Kind::DropLink => self.separate(victims, &others[..1]),
             Kind::IsolateAll => self.separate(victims, victims),
             Kind::RollingRestart => {

@@ -9,8 +9,10 @@ use anyhow::{Context, ensure};
 use hyper::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::drag::Drag;
 use super::links::{Links, PROXY_HOST};
 use crate::client::{Call, Client};
 use crate::cluster::{Cluster, Setup, process};
@@ -18,6 +20,8 @@ use crate::cluster::{Cluster, Setup, process};
 const READY_PATIENCE: Duration = Duration::from_secs(120);
 /// Short-lived extents and small segments keep sealing and compaction busy. `--up-arg` overrides these.
 const TUNING: [(&str, &str); 3] = [("--seal-after", "3s"), ("--cores", "2"), ("--disk-cache", "64MiB")];
+/// For how long a starved node is stopped at a time, and then runs.
+const STARVED: (Duration, Duration) = (Duration::from_millis(190), Duration::from_millis(10));
 
 /// The test store's process.
 pub struct Store {
@@ -69,13 +73,16 @@ impl Drop for Store {
 pub struct Stage {
     /// The nodes.
     pub cluster: Cluster,
-    /// The network between them.
+    /// The network between them, and to the store, which is numbered after the last node.
     pub links: Links,
     /// Their store.
     pub store: Store,
+    /// What slows their disks.
+    pub drag: Drag,
+    starving: JoinSet<anyhow::Result<()>>,
 }
 
-fn describe_node(setup: &Setup, binary: &Path, dir: &Path, node: usize, token: &str) -> Value {
+fn describe_node(setup: &Setup, binary: &Path, dir: &Path, node: usize, token: &str, drag: &Drag) -> Value {
     let port = |node: usize| setup.base_port + 4 * node as u16;
     let seeds = (0..if setup.nodes >= 5 { 5 } else { 3 }).map(|seed| format!("{PROXY_HOST}:{}", port(seed) + 2));
     let (url, data_dir) = (format!("http://127.0.0.1:{}", port(node)), dir.join(format!("node-{node}")));
@@ -84,7 +91,7 @@ fn describe_node(setup: &Setup, binary: &Path, dir: &Path, node: usize, token: &
     argv.extend([log.display().to_string(), binary.display().to_string(), "node".into()]);
     argv.extend([
         format!("--data-dir={}", data_dir.display()),
-        format!("--store-url=http://127.0.0.1:{}/history", setup.base_port + 3),
+        format!("--store-url=http://{PROXY_HOST}:{}/history", setup.base_port + 3),
         format!("--seeds={}", Vec::from_iter(seeds).join(",")),
         format!("--host={PROXY_HOST}"),
         "--bind=127.0.0.1".into(),
@@ -96,21 +103,24 @@ fn describe_node(setup: &Setup, binary: &Path, dir: &Path, node: usize, token: &
     ]);
     let defaults = TUNING.iter().filter(|(flag, _)| !setup.up_arg.iter().any(|given| given.starts_with(flag)));
     argv.extend(defaults.map(|(flag, value)| format!("{flag}={value}")).chain(setup.up_arg.clone()));
-    let env = json!({
+    let mut env = json!({
         "TIDEWRACK_SECRET": token, "TIDEWRACK_ADMIN_TOKEN": token,
         "AWS_ACCESS_KEY_ID": "tidewrack", "AWS_SECRET_ACCESS_KEY": "tidewrack", "AWS_SESSION_TOKEN": "",
     });
+    drag.environment(node).into_iter().for_each(|(name, value)| env[name] = json!(value));
     json!({ "url": url, "data_dir": data_dir, "argv": argv, "env": env })
 }
 
 impl Stage {
     /// Founds a cluster in an empty folder, on the ports that `tidewrack up` would take.
-    pub async fn open(setup: &Setup, dir: &Path) -> anyhow::Result<Stage> {
+    pub async fn open(setup: &Setup, dir: &Path, slow_disks: bool) -> anyhow::Result<Stage> {
         ensure!(setup.nodes >= 3, "faults need three nodes or more");
         ensure!(!dir.join("cluster.json").exists(), "{} holds a cluster already", dir.display());
         fs::create_dir_all(dir)?;
         let binary: PathBuf = setup.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("tidewrack"));
-        let links = Links::open(&Vec::from_iter((0..setup.nodes as u16).map(|node| setup.base_port + 4 * node + 2)))?;
+        let peer_ports = (0..setup.nodes as u16).map(|node| setup.base_port + 4 * node + 2);
+        let links = Links::open(&Vec::from_iter(peer_ports.chain([setup.base_port + 3])))?;
+        let drag = if slow_disks { Drag::build(dir)? } else { Drag::default() };
 
         let mut command = Command::new(&binary);
         command.arg("store").arg("--dir").arg(dir.join("store"));
@@ -123,10 +133,11 @@ impl Stage {
         store.start()?;
 
         let token = fs::read_to_string("/proc/sys/kernel/random/uuid")?.trim().to_owned();
-        let nodes = Vec::from_iter((0..setup.nodes).map(|node| describe_node(setup, &binary, dir, node, &token)));
+        let nodes =
+            Vec::from_iter((0..setup.nodes).map(|node| describe_node(setup, &binary, dir, node, &token, &drag)));
         fs::write(dir.join("cluster.json"), json!({ "admin_token": token, "nodes": nodes }).to_string())?;
         let cluster = Cluster::open(&Setup { attach: true, dir: Some(dir.to_owned()), ..setup.clone() }).await?;
-        let mut stage = Stage { cluster, links, store };
+        let mut stage = Stage { cluster, links, store, drag, starving: JoinSet::new() };
         stage.recover().await?;
         Ok(stage)
     }
@@ -143,9 +154,25 @@ impl Stage {
         self.cluster.kill(node).await
     }
 
+    /// Lets a node run only a twentieth of the time, as a CPU quota would.
+    pub fn starve(&mut self, node: usize) -> anyhow::Result<()> {
+        let pid = self.cluster.nodes()[node].pid.context("the node is not running")?;
+        self.starving.spawn(async move {
+            loop {
+                for (signal, length) in [(Signal::STOP, STARVED.0), (Signal::CONT, STARVED.1)] {
+                    process::signal(pid, signal)?;
+                    sleep(length).await;
+                }
+            }
+        });
+        Ok(())
+    }
+
     /// Undoes every fault, and waits until all nodes are ready.
     pub async fn recover(&mut self) -> anyhow::Result<()> {
         self.links.heal();
+        self.starving.shutdown().await;
+        (0..self.cluster.nodes().len()).try_for_each(|node| self.drag.set(node, false))?;
         self.store.start()?;
         self.store.signal(Signal::CONT)?;
         if self.store.corrupting {

@@ -1,0 +1,184 @@
+//! One node that is alive but can't do its work costs the others nothing.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use futures::future::join_all;
+use tidewrack_cluster::Service;
+use tokio::time::Instant;
+
+use super::*;
+use crate::{bucket::Access, spans::trace};
+
+/// Two reads of the bucket.
+const SLACK: Duration = Duration::from_millis(200);
+
+/// Two groups, and segments of one span that no node caches. So every node has a part in every count.
+fn play_with_cold_segments(nodes: usize, scenario: impl AsyncFn(&World, Rc<Machine>)) {
+    for victim in 0..nodes {
+        play(nodes, Config { ledger_groups: 2, segment_max_spans: 1, ..calm() }, async |world| {
+            world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
+            world.restart_all().await;
+            world.save(TEAM, &[1, 2, 3, 4, 5, 6].map(span)).await;
+            world.flush().await;
+            wait(8_000).await;
+            scenario(world, world.machines()[victim].clone()).await;
+        });
+    }
+}
+
+impl World {
+    /// Sends a count, a trace read and a resend through each other node four times a second, and requires an answer to
+    /// all. Returns the longest that one took.
+    async fn load_beside(&self, victim: &Machine, length: Duration) -> Duration {
+        let others: Vec<_> = self.machines().into_iter().filter(|other| other.addr != victim.addr).collect();
+        let round = async |number: u64| {
+            wait(250 * number).await;
+            let (via, began) = (&others[number as usize % others.len()], Instant::now());
+            let spans = [span(1 + number % 6), Version::new(2, self.clients.fresh_name(), 1 << 40)];
+            let question = Question { limit: 0, ..Question::everything() };
+            let answered = tokio::join!(
+                self.search(TEAM, via, question),
+                self.read_trace(TEAM, via, trace(1)),
+                self.write(TEAM, via, &spans)
+            );
+            assert!(matches!(answered, (Some(_), true, true)), "round {number} via {}: {answered:?}", via.addr);
+            began.elapsed()
+        };
+        join_all((0..length.as_millis() as u64 / 250).map(round)).await.into_iter().max().unwrap()
+    }
+
+    /// Requires the others to refuse nothing, and after 3 s to be as quick as without the fault, and the victim to say why.
+    async fn shrugs_off(&self, victim: &Machine, symptom: &str, fault: impl FnOnce()) {
+        let usual = self.load_beside(victim, seconds(3)).await;
+        fault();
+        let after = async {
+            wait(3_000).await;
+            let said = victim.ready().unwrap_err();
+            assert!(said.contains(symptom), "{said}");
+            let appends = self.count_raft_appends_from(victim);
+            let took = self.load_beside(victim, seconds(8)).await;
+            assert!(took <= usual + SLACK, "{took:?}, and {usual:?} before the fault");
+            // A leader sends ten heartbeats a second to each follower.
+            assert_eq!(appends.load(Relaxed), 0, "it still leads");
+        };
+        tokio::join!(self.load_beside(victim, seconds(3)), after);
+        assert!(self.machines().iter().all(|other| other.ready().is_ok() == (other.addr != victim.addr)));
+        let via = self.machines().into_iter().find(|other| other.addr != victim.addr).unwrap();
+        let began = Instant::now();
+        assert_eq!(via.ask(async |node| node.flush().await).await, Some(Ok(())));
+        assert!(began.elapsed() < seconds(10), "a flush took {:?}", began.elapsed());
+    }
+
+    fn count_raft_appends_from(&self, machine: &Machine) -> Arc<AtomicU64> {
+        let (count, from) = (Arc::new(AtomicU64::new(0)), machine.addr.clone());
+        let counter = count.clone();
+        self.sim.intercept(move |message| {
+            let is_raft = is(message, Service::TeamGroups) || is(message, Service::RootGroup);
+            counter.fetch_add(u64::from(is_raft && message.from == from && message.is_raft_append()), Relaxed);
+            Verdict::Pass
+        });
+        count
+    }
+
+    async fn recovers(&self, victim: &Machine) {
+        self.until_within(seconds(5), "it is ready again", async || victim.ready().ok()).await;
+        self.save_via(victim, &[span(7)]).await;
+        self.spans_via(victim).await.unwrap();
+    }
+}
+
+fn loses_the_bucket(nodes: usize, access: Access, symptom: &str) {
+    play_with_cold_segments(nodes, async |world, victim| {
+        world.shrugs_off(&victim, symptom, || world.bucket.set_access(&victim.addr, access)).await;
+        let status = world.admin("the status is known", async |node| node.status().await).await;
+        assert!(status.nodes.iter().all(|node| node.sick == (node.address == victim.addr.as_str())));
+        world.bucket.set_access(&victim.addr, Access::Full);
+        world.recovers(&victim).await;
+    });
+}
+
+#[test]
+fn a_node_that_cannot_reach_the_bucket_stands_aside() {
+    loses_the_bucket(3, Access::Unreachable, "can't reach the bucket");
+}
+
+#[test]
+fn a_node_whose_keys_have_expired_stands_aside() {
+    loses_the_bucket(5, Access::Expired, "ExpiredToken");
+}
+
+#[test]
+fn a_node_whose_links_drop_large_packets_withdraws() {
+    play_with_cold_segments(3, async |world, victim| {
+        world.shrugs_off(&victim, "large packets", || world.sim.narrow_links(&victim.addr, 100)).await;
+        world.sim.heal();
+        world.recovers(&victim).await;
+    });
+}
+
+#[test]
+fn a_node_without_the_bucket_still_counts_toward_the_majority() {
+    play_every_cast(calm(), async |world, [sick, down, well]| {
+        world.bucket.set_access(&sick.addr, Access::Expired);
+        wait(3_000).await;
+        world.sim.power_loss(&down.addr);
+        world.save_via(&well, &[span(1)]).await;
+        world.flush_via(&well).await;
+        assert!(sick.ready().is_err() && world.spans_via(&well).await == Some(vec![span(1)]));
+    });
+}
+
+#[test]
+fn a_fault_that_all_share_makes_no_node_sick() {
+    for fault in ["outage", "slow store", "cpu", "large packets"] {
+        play(3, calm(), async |world| {
+            let strike = async {
+                match fault {
+                    "outage" => return world.bucket.outage(seconds(15)).await,
+                    "slow store" => world.bucket.set_weather(800..3_000, 0.0),
+                    "cpu" => world.machines().iter().for_each(|machine| world.sim.starve(&machine.addr, 15)),
+                    _ => world.machines().iter().for_each(|machine| world.sim.narrow_links(&machine.addr, 1_400)),
+                }
+                wait(15_000).await;
+                world.bucket.set_weather(30..100, 0.0);
+                world.machines().iter().for_each(|machine| world.sim.starve(&machine.addr, 1));
+                world.sim.heal();
+            };
+            let watch = async {
+                for _ in 0..400 {
+                    world.machines().iter().for_each(|machine| assert_eq!(machine.ready(), Ok(()), "{fault}"));
+                    wait(50).await;
+                }
+            };
+            tokio::join!(strike, watch);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_is_starved_of_cpu_stands_aside() {
+    play_with_cold_segments(3, async |world, victim| {
+        let usual = world.load_beside(&victim, seconds(3)).await;
+        world.sim.starve(&victim.addr, 40);
+        world.load_beside(&victim, seconds(6)).await;
+        assert!(victim.ready().unwrap_err().contains("CPU"));
+        let took = world.load_beside(&victim, seconds(8)).await;
+        assert!(took <= usual + SLACK, "{took:?}, and {usual:?} before the fault");
+        world.sim.starve(&victim.addr, 1);
+        world.recovers(&victim).await;
+    });
+}
+
+/// No acknowledgment waits for the slowest disk, even the leader's.
+#[test]
+fn a_slow_disk_slows_nobody_else() {
+    play_with_cold_segments(3, async |world, victim| {
+        let usual = world.load_beside(&victim, seconds(3)).await;
+        world.sim.disk(&victim.addr).set_sync_ms(800..1_200);
+        let took = world.load_beside(&victim, seconds(10)).await;
+        assert!(took <= usual + SLACK, "{took:?}, and {usual:?} before the fault");
+    });
+}
