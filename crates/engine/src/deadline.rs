@@ -80,10 +80,17 @@ impl Deadline {
     }
 
     pub fn earn(&mut self, time: Duration, now: Instant) {
-        self.extend_to(self.arrived + self.earned + time, now);
+        self.raise(self.arrived + self.earned + time, now);
     }
 
+    /// Takes on a part's deadline if that is later. The usual one was not earned, and later work must not add to it.
     pub fn extend_to(&mut self, time: Instant, now: Instant) {
+        if time > self.at() {
+            self.raise(time, now);
+        }
+    }
+
+    fn raise(&mut self, time: Instant, now: Instant) {
         self.earned = self.earned.max(time.min(now + STALL).saturating_duration_since(self.arrived));
     }
 }
@@ -112,5 +119,14 @@ mod tests {
         assert_eq!(end(100, seconds(1)), (USUAL, Late::Stalled), "time can't be saved up");
         assert_eq!(end(10, seconds(20)), (seconds(20) + STALL, Late::Stalled));
         assert_eq!(end(100, seconds(999)), (LONGEST_READ, Late::TooLong(LONGEST_READ)));
+    }
+
+    #[test]
+    fn comparing_deadlines_earns_no_time() {
+        let mut deadline = Deadline::new(Class::Search, Instant::now());
+        let (usual, now) = (deadline.at(), deadline.arrived + STALL);
+        deadline.extend_to(usual, now);
+        deadline.earn(earned_by(Duration::ZERO, 50, 0), now);
+        assert_eq!(deadline.at(), usual);
     }
 }
