@@ -107,9 +107,11 @@ pub async fn get<T: Record>(store: &Store, name: &str) -> Result<Option<T>, Stor
 
 /// Stores a record unless its name is taken, and says whether the bucket then has an equal one.
 pub async fn agree<T: Record + PartialEq>(store: &Store, name: &str, record: &T) -> Result<bool, StoreError> {
-    match get::<T>(store, name).await? {
-        Some(stored) => Ok(stored == *record),
-        None => store.create_named(name, encode(record)).await,
+    match get::<T>(store, name).await {
+        Ok(Some(stored)) => Ok(stored == *record),
+        // Its writer may have died before it saw that it had arrived damaged.
+        Ok(None) | Err(StoreError::Corrupt(_)) => store.create_named(name, encode(record)).await,
+        Err(error) => Err(error),
     }
 }
 
@@ -165,7 +167,7 @@ impl Charter {
                 None => Self::stored(store).await?,
             },
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                if Self::stored(store).await?.is_none() {
+                if Self::is_vacant(store).await? {
                     let new = Self::new(random.number(), config.ledger_groups.max(1), config.replicas, &config.secret);
                     store.create_named(CHARTER, encode(&new)).await?;
                 }
@@ -177,6 +179,16 @@ impl Charter {
             StartError::Mismatch("the bucket or the data folder belongs to a cluster with another secret".into())
         })?;
         Ok(charter)
+    }
+
+    /// Whether no cluster has the bucket. A founder may have died before it saw that its charter had arrived damaged.
+    async fn is_vacant(store: &Store) -> Result<bool, StoreError> {
+        match Self::stored(store).await {
+            Err(StoreError::Corrupt(_)) => {
+                Ok(store.list_named("").await?.iter().all(|name| [CHARTER, PLACE].contains(&name.as_str())))
+            }
+            stored => Ok(stored?.is_none()),
+        }
     }
 
     /// Refuses a wrong list of endpoints, if they answer in time. Jobs check again before they write.
@@ -284,5 +296,15 @@ mod tests {
             assert_eq!(asking.owns(&store).await.unwrap(), format == FORMAT);
             assert_eq!(store.get_named(CHARTER).await.unwrap().unwrap()[0], format);
         }
+    }
+
+    #[tokio::test]
+    async fn a_damaged_charter_is_replaced_only_if_no_cluster_has_used_it() {
+        let objects = Arc::new(InMemory::new());
+        let store = Store::new(vec![objects.clone()]);
+        object_store::ObjectStoreExt::put(&*objects, &"named/charter".into(), "damaged".into()).await.unwrap();
+        assert_eq!(Charter::is_vacant(&store).await, Ok(true));
+        store.put_named("0000000000000001/founders", Bytes::new()).await.unwrap();
+        assert_eq!(Charter::is_vacant(&store).await, Ok(false));
     }
 }
