@@ -105,7 +105,7 @@ impl Node {
             views: Views::default(),
             delegated: Delegated::default(),
             tails: Tails::new(&engine),
-            writing: Writing::new(engine.shares().tails),
+            writing: Writing::new(&engine),
             reading: Reading::default(),
             upkeep: Upkeep::new(&config, charter.groups, &engine),
             metrics: Metrics::default(),

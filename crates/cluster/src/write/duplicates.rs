@@ -13,7 +13,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewrack_engine::{Class, Past, Work};
+use tidewrack_engine::{Class, Engine, Past, Share, Work};
 use tidewrack_index::{Fingerprint, Io, Object, Reuse, Saved, pause};
 use tidewrack_spans::SpanKey;
 use tokio::time::Instant;
@@ -71,8 +71,9 @@ pub struct Checkers {
 }
 
 impl Checkers {
-    pub fn new(tails_memory: usize) -> Self {
-        Self { fingerprints: Fingerprints::new(tails_memory / SHARE_OF_TAILS), ..Self::default() }
+    pub fn new(engine: &Engine) -> Self {
+        let (budget, charge) = (engine.shares().tails / SHARE_OF_TAILS, engine.charge(Share::Ledger, 0));
+        Self { fingerprints: Fingerprints::new(budget, charge), ..Self::default() }
     }
 
     /// Returns the team's newest checker, which may be of a later view.

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewrack_engine::Charge;
 use tidewrack_index::{self as index, Io, Object, Reuse};
 
 use crate::objects::Reader;
@@ -17,6 +18,7 @@ const BLOCK_COST: usize = 128;
 pub struct Fingerprints {
     pub budget: usize,
     generations: Mutex<[Generation; 2]>,
+    charge: Option<Charge>,
 }
 
 #[derive(Default)]
@@ -31,8 +33,8 @@ pub fn cost(range: &Range<u64>) -> usize {
 }
 
 impl Fingerprints {
-    pub fn new(budget: usize) -> Self {
-        Self { budget, generations: Mutex::default() }
+    pub fn new(budget: usize, charge: Charge) -> Self {
+        Self { budget, generations: Mutex::default(), charge: Some(charge) }
     }
 
     pub fn get(&self, segment: u128, range: &Range<u64>) -> Option<Bytes> {
@@ -60,6 +62,10 @@ impl Fingerprints {
         self.generations.lock().iter().map(|generation| generation.bytes).sum()
     }
 
+    fn weigh(&self) {
+        self.charge.iter().for_each(|charge| charge.set(self.memory()));
+    }
+
     /// Drops the blocks of all other segments.
     pub fn retain(&self, keep: impl Fn(u128) -> bool) {
         for Generation { blocks, bytes } in &mut *self.generations.lock() {
@@ -71,6 +77,7 @@ impl Fingerprints {
                 stays
             });
         }
+        self.weigh();
     }
 }
 
@@ -90,6 +97,7 @@ impl Io for Cached<'_> {
                 let block = place.insert(Bytes::copy_from_slice(&read));
                 kept.insert(&mut kept.generations.lock(), (object.id, range.start), block.clone());
             }
+            kept.weigh();
         }
         Ok(blocks.into_iter().flatten().collect())
     }
@@ -113,7 +121,7 @@ mod tests {
 
     #[test]
     fn it_stays_within_its_budget_and_keeps_what_is_used() {
-        let (kept, range) = (Fingerprints::new(100_000), 0..4_096);
+        let (kept, range) = (Fingerprints { budget: 100_000, ..Fingerprints::default() }, 0..4_096);
         for segment in 0..1_000 {
             kept.insert(&mut kept.generations.lock(), (segment, 0), vec![0; 4_096].into());
             assert!(kept.get(0, &range).is_some() && kept.memory() <= kept.budget);

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, sync::Arc};
 pub use duplicates::sealed_copies;
 use parking_lot::Mutex;
 pub use replica::Holds;
-use tidewrack_engine::Work;
+use tidewrack_engine::{Engine, Work};
 use tidewrack_mesh::Addr;
 pub use wire::Packed;
 
@@ -45,8 +45,8 @@ pub struct Writing {
 }
 
 impl Writing {
-    pub fn new(tails_memory: usize) -> Self {
-        Self { checkers: duplicates::Checkers::new(tails_memory), ..Self::default() }
+    pub fn new(engine: &Engine) -> Self {
+        Self { checkers: duplicates::Checkers::new(engine), ..Self::default() }
     }
 }
 
