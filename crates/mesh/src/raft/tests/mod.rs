@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod former;
 mod guards;
 mod partial;
 mod random;
