@@ -6,7 +6,10 @@ use tidewrack_index::{Filter, Order};
 use tidewrack_spans::query::Query;
 
 use super::*;
-use crate::spans::{EPOCH, YEAR};
+use crate::{
+    bucket::Verb,
+    spans::{EPOCH, YEAR},
+};
 
 const SEGMENTS: u64 = 100;
 
@@ -51,9 +54,10 @@ impl World {
 fn a_writer_that_has_read_nothing_saves_timely_spans_while_the_store_is_down() {
     play(1, small_segments(), async |world| {
         world.seal_with_wild_times().await;
-        wait(400_000).await;
+        wait(10_000).await;
+        world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("data"));
+        world.restart_all().await;
         let now = Version::new(1, 1 << 20, world.sim.now().as_nanos() as u64);
-        world.bucket.hold(|_, _| true);
         assert!(world.write(TEAM, &world.any(), &[now]).await);
         world.bucket.release();
     });
