@@ -34,6 +34,20 @@ impl<'a, I: Io> Claim<'a, I> {
         std::mem::take(&mut self.bytes)
     }
 
+    /// Makes room in a vector for `more` items, claiming it first. Its capacity so far must be part of this claim.
+    #[inline]
+    pub fn reserve<T>(&mut self, items: &mut Vec<T>, more: usize) -> Result<()> {
+        if items.capacity() - items.len() < more {
+            let (old, more) = (heap(items), more.max(items.len() / 2).max(16));
+            self.grow((items.len() + more) * size_of::<T>())?;
+            items.reserve_exact(more);
+            let old = old.min(self.bytes);
+            self.io.release(old);
+            self.bytes -= old;
+        }
+        Ok(())
+    }
+
     /// Grows to `total`, if it is smaller.
     pub fn cover(&mut self, total: usize) -> Result<()> {
         self.grow(total.saturating_sub(self.bytes))
@@ -94,6 +108,16 @@ pub(crate) async fn sort_by<T: Send>(items: &mut [T], compare: impl Fn(&T, &T) -
         if !parts.is_empty() {
             pause().await;
         }
+    }
+}
+
+/// Appends in the longer of the two if that has room, so that a giant batch is not held twice.
+pub(crate) fn append<T: Copy>(items: &mut Vec<T>, mut more: Vec<T>) {
+    if more.len() > items.len() && more.capacity() - more.len() >= items.len() {
+        more.splice(..0, items.iter().copied());
+        *items = more;
+    } else {
+        items.append(&mut more);
     }
 }
 

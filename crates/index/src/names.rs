@@ -6,7 +6,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
 use crate::Result;
-use crate::budget::heap;
+use crate::budget::{self, heap};
 use crate::codec::{Cursor, put_bytes, put_len, utf8};
 
 /// The first table of [`Names`] holds so many, and the rest go to one of [`SHARDS`] others.
@@ -18,6 +18,8 @@ const SHARDS: u64 = 64;
 pub(crate) struct NameList {
     text: String,
     ends: Vec<usize>,
+    /// No name is longer.
+    longest: usize,
 }
 
 impl NameList {
@@ -28,8 +30,11 @@ impl NameList {
     /// The name with this number; empty if there is none.
     #[inline]
     pub fn get(&self, id: u32) -> &str {
-        let start = id.checked_sub(1).and_then(|before| self.ends.get(before as usize)).map_or(0, |&end| end);
-        self.ends.get(id as usize).map_or("", |&end| &self.text[start..end])
+        self.ends.get(id as usize).map_or("", |&end| &self.text[self.start(id)..end])
+    }
+
+    pub fn longest(&self) -> usize {
+        self.longest
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &str> {
@@ -39,19 +44,40 @@ impl NameList {
     pub fn push(&mut self, name: &str) {
         self.text.push_str(name);
         self.ends.push(self.text.len());
+        self.longest = self.longest.max(name.len());
     }
 
-    pub fn append(&mut self, more: NameList) {
-        let len = self.text.len();
-        self.text.push_str(&more.text);
-        self.ends.extend(more.ends.iter().map(|end| len + end));
+    pub fn append(&mut self, mut more: NameList) {
+        more.ends.iter_mut().for_each(|end| *end += self.text.len());
+        self.longest = self.longest.max(more.longest);
+        budget::append(&mut self.ends, more.ends);
+        if more.text.len() > self.text.len() {
+            more.text.insert_str(0, &self.text);
+            self.text = more.text;
+        } else {
+            self.text.push_str(&more.text);
+        }
     }
 
     /// The names from this number on.
     pub fn from(&self, first: u32) -> NameList {
-        let start = first.checked_sub(1).map_or(0, |before| self.ends[before as usize]);
+        let start = self.start(first);
         let ends = self.ends[first as usize..].iter().map(|end| end - start).collect();
-        NameList { text: self.text[start..].to_owned(), ends }
+        NameList { text: self.text[start..].to_owned(), ends, longest: self.longest }
+    }
+
+    /// The same without a copy.
+    pub fn into_from(mut self, first: u32) -> NameList {
+        let start = self.start(first);
+        self.text.drain(..start);
+        self.ends.drain(..first as usize);
+        self.ends.iter_mut().for_each(|end| *end -= start);
+        self
+    }
+
+    #[inline]
+    fn start(&self, id: u32) -> usize {
+        id.checked_sub(1).and_then(|before| self.ends.get(before as usize)).map_or(0, |&end| end)
     }
 
     pub fn memory(&self) -> usize {
@@ -60,6 +86,7 @@ impl NameList {
 
     /// Writes how many names there are, then each after its length.
     pub fn write(&self, out: &mut Vec<u8>) {
+        out.reserve(self.text.len() + 5 * self.ends.len() + 5);
         put_len(out, self.ends.len());
         self.iter().for_each(|name| put_bytes(out, name.as_bytes()));
     }

@@ -31,7 +31,10 @@ struct Source<'a, I: Io> {
 impl<I: Io> Source<'_, I> {
     /// Moves to the next entry that has positions in the output. Returns false at the end.
     async fn advance(&mut self) -> Result<bool> {
+        let mut pace = Pace::default();
         while !self.advance_in_block()? {
+            // All of a deleted span's terms may be passed over here.
+            pace.spent(10 * self.block.len()).await;
             let Some((_, block)) = self.feed.next().await? else { return Ok(false) };
             (self.block, self.used) = (block, 0);
         }

@@ -47,9 +47,9 @@ pub fn seal_memory(tail: &Tail) -> usize {
         + 3 * tail.largest_text()
         + 36 * stream.dictionary.len()
         + 32 * stream.pieces.len()
-        + 8 * stream.runs()
+        + 12 * stream.runs()
         + (68 + RowWriter::ROW_MEMORY) * tail.spans()
-        + 2 * tail.fields.memory()
+        + 12 * tail.fields.len() as usize
 }
 
 /// Sealing has little memory, and its filter lasts only until the next merge.
@@ -442,7 +442,13 @@ impl<'a> Sealer<'a> {
                     let field = if run.field == SKELETON { SKELETON } else { self.fields.number(run.field) };
                     let pieces = self.pieces_of(run);
                     for piece in pieces.clone() {
-                        let (start, len) = (self.starts[piece], tail.stream.pieces[piece].len);
+                        // A run may be a slice of its piece.
+                        let whole = &tail.stream.pieces[piece];
+                        let first = run.start.max(whole.start);
+                        let (start, len) = (
+                            self.starts[piece] + (first - whole.start),
+                            run.end().min(whole.start + whole.len) - first,
+                        );
                         Run { start, len, field, opens: run.opens && piece == pieces.start }.push_to(&mut runs);
                     }
                 }

@@ -59,10 +59,6 @@ impl Candidates {
         self.proof == Proof::Postings || self.whole.len() + self.partial.len() / 16 <= 128
     }
 
-    pub fn memory(&self) -> usize {
-        size_of_val(&self.whole[..]) + size_of_val(&self.partial[..])
-    }
-
     pub fn judge<'a>(&'a self, leaf: usize, phrase: &'a PhrasePlan) -> Judge<'a> {
         Judge { leaf, phrase, whole: &self.whole, partial: &self.partial, exact: self.proof != Proof::Partial }
     }
@@ -159,7 +155,7 @@ fn slice_within<'a, T>(items: &'a [T], range: &Range<u32>, position: impl Fn(&T)
 impl PhrasePlan {
     #[inline]
     fn allows(&self, field: u32) -> bool {
-        self.fields.as_ref().is_none_or(|fields| fields.binary_search(&field).is_ok())
+        self.fields.as_ref().is_none_or(|fields| fields.has(field))
     }
 
     /// The anchors at which the whole phrase lies in a run and its context.
@@ -217,7 +213,8 @@ pub(super) async fn find<R: Reader>(
                 more.probe(reader, blocks, probe, &mut pace).await?;
             }
             kept += candidate_bytes(sieve.phrase) * more.anchors.len();
-            claim.cover(kept)?;
+            claim.reserve(&mut sieve.anchors, more.anchors.len())?;
+            claim.reserve(&mut sieve.agreeing, more.agreeing.len())?;
             sieve.anchors.append(&mut more.anchors);
             sieve.agreeing.append(&mut more.agreeing);
         }
@@ -241,6 +238,7 @@ pub(super) async fn find<R: Reader>(
             }
         }
     }
+    claim.grow(sieves.iter().map(|sieve| size_of::<Partial>() * sieve.agreeing.len()).sum())?;
     Ok(sieves.into_iter().map(Sieve::finish).collect())
 }
 
@@ -276,8 +274,8 @@ impl<'a> Sieve<'a> {
         let window = phrase.probes.iter().filter(|probe| probe.in_window).map(|probe| (probe.shift, &probe.list));
         for ranges in groups(shifted(&reader.narrow(window, ranges), lead.shift), stride as u32) {
             let known = anchors.len();
-            reader.decode(blocks, &lead.list, &ranges, anchors)?;
-            claim.grow(candidate_bytes(phrase) * (anchors.len() - known))?;
+            reader.decode(blocks, &lead.list, &ranges, anchors, claim)?;
+            claim.grow((candidate_bytes(phrase) - size_of::<u32>()) * (anchors.len() - known))?;
             pace.spent(2000 * ranges.len() + 4 * (anchors.len() - known)).await;
         }
         anchors.iter_mut().for_each(|position| *position = position.wrapping_add_signed(-lead.shift));
@@ -343,7 +341,9 @@ impl<'a> Sieve<'a> {
         if self.agreeing.is_empty() {
             return Candidates { whole: self.anchors, partial: Vec::new(), proof };
         }
-        let mut candidates = Candidates { proof, ..Candidates::default() };
+        let whole = self.agreeing.iter().filter(|&&sides| sides == (u16::MAX, u16::MAX)).count();
+        let (whole, partial) = (Vec::with_capacity(whole), Vec::with_capacity(self.anchors.len() - whole));
+        let mut candidates = Candidates { whole, partial, proof };
         for (anchor, sides) in self.anchors.into_iter().zip(self.agreeing) {
             match sides {
                 (u16::MAX, u16::MAX) => candidates.whole.push(anchor),

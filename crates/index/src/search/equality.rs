@@ -5,16 +5,15 @@ use std::ops::Range;
 use foldhash::HashMap;
 use tidewrack_spans::otlp::STATUS_MESSAGE;
 use tidewrack_spans::query::Equality;
-use tidewrack_spans::text::{Mode, Tokenizer, strings};
+use tidewrack_spans::text::{Mode, Tokenizer};
 
 use super::selection::Selection;
-use super::{PieceText, Reader};
-use crate::Result;
+use super::{Pieces, Reader};
 use crate::budget::Pace;
-use crate::codec::utf8;
 use crate::form::{Joiner, Role};
 use crate::recipe::{Run, values_of};
 use crate::term::coalesce;
+use crate::{Io, Result};
 
 /// How many values have their text in memory together.
 const GROUP: usize = 256;
@@ -42,7 +41,9 @@ impl TextPlan {
     /// The values in a part of a recipe that may equal the text.
     pub fn values_among<'a>(&self, runs: &'a [Run]) -> impl Iterator<Item = &'a [Run]> {
         values_of(runs).filter(|value| {
-            let may_be_pack = value.len() == 2 && value[0].len == 0;
+            // In a pack, one string has a token before it, and several have a blank piece.
+            let may_be_pack = matches!(value, [blank, _] if blank.len == 0)
+                || matches!(value, [one] if u64::from(one.len) == self.tokens + 1);
             // Each run adds a byte at least, unless it is all of an empty value.
             self.allows(&value[0])
                 && (may_be_pack
@@ -52,14 +53,18 @@ impl TextPlan {
     }
 
     pub fn allows(&self, run: &Run) -> bool {
-        self.fields.binary_search(&run.field).is_ok()
+        self.fields.has(run.field)
     }
 
-    fn is_made_of<'a>(&self, pieces: impl Iterator<Item = &'a PieceText<'a>>) -> Result<bool> {
+    fn is_made_of<I: Io>(&self, extents: &[Range<u32>], pieces: &Pieces<I>, tokenizer: &mut Tokenizer) -> Result<bool> {
         let (mut joiner, mut joined) = (Joiner::default(), Vec::new());
-        for piece in pieces {
+        for (extent, piece) in
+            extents.iter().flat_map(|extent| pieces.overlapping(extent.clone()).map(move |piece| (extent, piece)))
+        {
             if piece.form.mode() == Mode::STRINGS {
-                return Ok(strings(utf8(&piece.text)?).any(|(value, _)| value == self.text));
+                let is_it = |&(value, mode): &(&str, Mode)| value == self.text && mode != Mode::NUMBERS;
+                let may_hold = memchr::memmem::find(&piece.text, self.text.as_bytes()).is_some();
+                return Ok(may_hold && piece.strings_in(extent, tokenizer)?.iter().any(is_it));
             }
             if piece.form.mode() == Mode::NUMBERS
                 || piece.form.role() != Role::Text
@@ -85,7 +90,7 @@ impl Suspects {
     pub fn add(&mut self, value: &[Run]) -> usize {
         let next = self.numbers.len();
         *self.numbers.entry(value.iter().map(Run::extent).collect()).or_insert_with(|| {
-            self.memory += 128 + size_of_val(value);
+            self.memory += 256 + size_of_val(value);
             next
         })
     }
@@ -101,14 +106,14 @@ impl Suspects {
         let (bulky, usual): (Vec<_>, Vec<_>) =
             values.into_iter().partition(|(extents, _)| extents.iter().any(|extent| reader.is_costly(extent)));
         let (mut equal, mut pace) = (vec![false; self.numbers.len()], Pace::default());
+        let mut tokenizer = Tokenizer::new();
         for group in usual.chunks(GROUP).chain(bulky.chunks(1)) {
             let mut ranges = group.iter().flat_map(|(extents, _)| extents.iter().cloned()).collect();
             coalesce(&mut ranges, 0);
             let pieces = reader.pieces(&ranges).await?;
             for &(extents, &number) in group {
-                equal[number] =
-                    plan.is_made_of(extents.iter().flat_map(|extent| pieces.overlapping(extent.clone())))?;
-                pace.spent(2000 + plan.text.len()).await;
+                equal[number] = plan.is_made_of(extents, &pieces, &mut tokenizer)?;
+                pace.spent(5000 + plan.text.len()).await;
             }
         }
         Ok(equal)

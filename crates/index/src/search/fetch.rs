@@ -14,14 +14,16 @@ use crate::recipe::{Owner, Run, SKELETON, SkeletonReader, values_of};
 use crate::term::coalesce;
 use crate::{Place, Result};
 
+const MANY_TOKENS: usize = 1 << 20;
+
 /// What is known of an owner's recipe after one look.
 #[derive(Clone, Default)]
 struct Recipe {
     /// Empty if it is long.
     values: Vec<Run>,
     skeleton: Vec<Run>,
-    /// Whether it has several parts. Most of its values are then likely to be in the skeleton, so their runs and their
-    /// text are left until that has said which are not.
+    /// Whether it has several parts, or very many tokens. Many of its values may then be only for searching, so their
+    /// runs and their text are left until the skeleton has said which are in the message.
     is_long: bool,
 }
 
@@ -75,7 +77,7 @@ pub(super) async fn messages<'a, R: Reader>(
     let keep = |index: usize, first: usize, runs: &[Run]| {
         let (values, skeleton) = runs.split_at(runs.partition_point(|run| run.field != SKELETON));
         let recipe = &mut recipes[index];
-        recipe.is_long = first > 0;
+        recipe.is_long = first > 0 || values.iter().map(|run| run.len as usize).sum::<usize>() > MANY_TOKENS;
         let values = if recipe.is_long { &[] } else { values };
         claim.grow(RUN_MEMORY * (values.len() + skeleton.len()))?;
         recipe.values = values.to_vec();

@@ -13,7 +13,7 @@ use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
 use crate::term::coalesce;
-use crate::{Io, Result};
+use crate::{Error, Io, Result};
 
 /// A hit shows at most this many phrases.
 const MAX_WITNESSES: usize = 3;
@@ -56,6 +56,8 @@ pub(crate) struct Findings<'a, I: Io> {
     /// One more than the index of each slot's last link, or 0.
     heads: Vec<u32>,
     links: Vec<Link>,
+    /// Set once there was no memory for a link.
+    outgrown: Option<Error>,
     /// The lists that were read last, if they can settle a maybe. A small cache would have lost them by then.
     pub(super) postings: Blocks<'a, I>,
     claim: Claim<'a, I>,
@@ -89,12 +91,20 @@ impl<'a, I: Io> Findings<'a, I> {
             && let Some(head) = self.heads.get_mut(slot as usize)
         {
             let depth = head.checked_sub(1).map_or(0, |link| self.links[link as usize].depth);
-            if usize::from(depth) < MAX_WITNESSES {
+            if usize::from(depth) < MAX_WITNESSES && self.outgrown.is_none() {
+                if let Err(outgrown) = self.claim.reserve(&mut self.links, 1) {
+                    return self.outgrown = Some(outgrown);
+                }
                 let witness = Witness { phrase, in_origin: slot >= self.rows.end - self.rows.start, last, run };
                 self.links.push(Link { witness, before: *head, depth: depth + 1 });
                 *head = self.links.len() as u32;
             }
         }
+    }
+
+    /// Fails if something that was proved could not be noted.
+    pub(super) fn is_whole(&self) -> Result<()> {
+        self.outgrown.clone().map_or(Ok(()), Err)
     }
 
     /// Where the phrases matched in the row of a slot, or else in its origin.
@@ -176,6 +186,7 @@ impl<'a, I: Io> Findings<'a, I> {
             leaves: Vec::new(),
             heads: Vec::new(),
             links: Vec::new(),
+            outgrown: None,
             postings: Blocks::new(reader.io()),
             claim,
         };
@@ -258,14 +269,14 @@ impl<'a, I: Io> Findings<'a, I> {
         }
         found.iter().try_for_each(|&((leaf, _), _)| self.make_room(leaf))?;
         let judges: Vec<_> = found.iter().map(|((leaf, phrase), candidates)| candidates.judge(*leaf, phrase)).collect();
-        let links = self.links.len();
         reader.holders(&judges, self).await?;
-        self.claim.grow((self.links.len() - links) * size_of::<Link>())?;
+        self.is_whole()?;
 
         for ((leaf, _), candidates) in found {
             let owners = &mut self.leaves[leaf];
             if owners.unsure() > 0 {
-                self.claim.grow(candidates.memory())?;
+                self.claim.reserve(&mut owners.candidates.whole, candidates.whole.len())?;
+                self.claim.reserve(&mut owners.candidates.partial, candidates.partial.len())?;
                 let so_far = if owners.candidates.is_empty() { Proof::Postings } else { owners.candidates.proof };
                 owners.candidates.proof = so_far.min(candidates.proof);
                 owners.candidates.whole.extend(candidates.whole);

@@ -1,5 +1,6 @@
 //! A query, bound to one source's terms and fields.
 
+use foldhash::HashMap;
 use tidewrack_spans::query::{Equality, Phrase, Query};
 
 use super::equality::TextPlan;
@@ -30,7 +31,7 @@ pub(super) struct Plan {
     pub is_weakly_guarded: bool,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 enum Node {
     Leaf(usize),
     Never,
@@ -109,6 +110,8 @@ struct Planner<'a, R> {
     fields: &'a Selections<'a>,
     shown: Vec<&'a Phrase>,
     leaves: Vec<Leaf>,
+    /// A phrase that comes twice, and is shown both times or neither, is looked for once.
+    known: HashMap<(Phrase, bool), Option<Node>>,
     guards: Guards,
     is_weakly_guarded: bool,
 }
@@ -116,7 +119,15 @@ struct Planner<'a, R> {
 impl Plan {
     pub fn new(reader: &impl Reader, search: &Search, fields: &Selections, guards: Guards) -> Plan {
         let shown = if search.limit > 0 { search.query.positive_phrases() } else { Vec::new() };
-        let mut planner = Planner { reader, fields, shown, leaves: Vec::new(), guards, is_weakly_guarded: false };
+        let mut planner = Planner {
+            reader,
+            fields,
+            shown,
+            leaves: Vec::new(),
+            known: HashMap::default(),
+            guards,
+            is_weakly_guarded: false,
+        };
         let root = planner.node(&search.query);
         Plan { root, leaves: planner.leaves, is_weakly_guarded: planner.is_weakly_guarded }
     }
@@ -259,13 +270,22 @@ impl<R: Reader> Planner<'_, R> {
 
     /// `None` if it cannot match.
     fn phrase(&mut self, phrase: &Phrase) -> Option<Node> {
+        let shown = self.shown.iter().position(|&shown| std::ptr::eq(shown, phrase)).map(|index| index as u32);
+        let key = (phrase.clone(), shown.is_some());
+        if let Some(known) = self.known.get(&key) {
+            return known.clone();
+        }
+        let node = self.new_phrase(phrase, shown);
+        self.known.entry(key).or_insert(node).clone()
+    }
+
+    fn new_phrase(&mut self, phrase: &Phrase, shown: Option<u32>) -> Option<Node> {
         let fields = phrase.fields.as_ref().map(|wanted| self.fields.of(wanted));
         if fields.as_ref().is_some_and(|fields| fields.is_empty()) {
             return None;
         }
         let list = |token: &String| self.reader.list(Term::of_token(token.as_bytes()));
         let words: Vec<List> = phrase.tokens.iter().map(list).collect::<Option<_>>()?;
-        let shown = self.shown.iter().position(|&shown| std::ptr::eq(shown, phrase)).map(|index| index as u32);
         if let Some(set) = self.reader.set(&words).filter(|_| shown.is_none() && fields.is_none()) {
             return Some(self.leaf(Leaf::Set(set)));
         }

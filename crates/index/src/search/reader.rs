@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use tidewrack_spans::text::{Mode, Tokenizer, strings};
 
 use super::{Bits, Findings, Gate, Judge};
 use crate::budget::Claim;
-use crate::codec::corrupt;
+use crate::codec::{corrupt, utf8};
 use crate::form::Form;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
@@ -61,6 +62,20 @@ pub(crate) struct PieceText<'a> {
     pub extent: Range<u32>,
     pub form: Form,
     pub text: Cow<'a, [u8]>,
+}
+
+impl PieceText<'_> {
+    /// The values of a [`Mode::STRINGS`] piece that overlap these positions, each with its mode.
+    pub fn strings_in(&self, positions: &Range<u32>, tokenizer: &mut Tokenizer) -> Result<Vec<(&str, Mode)>> {
+        let (mut position, mut found) = (self.extent.start, Vec::new());
+        for (value, mode) in strings(utf8(&self.text)?) {
+            let start = position;
+            position += 1;
+            tokenizer.tokens(value, mode, |_| position += 1);
+            found.extend((start < positions.end && positions.start < position).then_some((value, mode)));
+        }
+        Ok(found)
+    }
 }
 
 /// The text of some pieces, in order of position.
@@ -148,8 +163,15 @@ pub(crate) trait Reader: Sync {
         blocks: &mut Blocks<'_, Self::Io>,
     ) -> impl Future<Output = Result<()>> + Send;
 
-    /// Appends the positions that a loaded list has in some ranges, in order.
-    fn decode(&self, blocks: &Blocks<Self::Io>, list: &List, ranges: &[Range<u32>], out: &mut Vec<u32>) -> Result<()>;
+    /// Appends the positions that a loaded list has in some ranges, in order. `claim` covers the capacity of `out`.
+    fn decode(
+        &self,
+        blocks: &Blocks<Self::Io>,
+        list: &List,
+        ranges: &[Range<u32>],
+        out: &mut Vec<u32>,
+        claim: &mut Claim<Self::Io>,
+    ) -> Result<()>;
 
     /// Sets `found[i]` to whether a loaded list has the position `shift` after `anchors[i]`, which are in order.
     fn probe(

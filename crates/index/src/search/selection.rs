@@ -6,11 +6,40 @@ use foldhash::HashMap;
 use tidewrack_spans::query::{Fields, Query};
 
 use super::Reader;
-use crate::Result;
 use crate::budget::Claim;
+use crate::codec::corrupt;
+use crate::{Io, Result};
 
-/// Field numbers, in order.
-pub(super) type Selection = Arc<[u32]>;
+/// Some fields: a bit for each from the first on.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Selection {
+    first: u32,
+    bits: Arc<Vec<u64>>,
+}
+
+impl Selection {
+    pub fn is_empty(&self) -> bool {
+        self.bits.is_empty()
+    }
+
+    #[inline]
+    pub fn has(&self, field: u32) -> bool {
+        let at = field.wrapping_sub(self.first) as usize;
+        self.bits.get(at / 64).is_some_and(|word| word >> (at % 64) & 1 == 1)
+    }
+
+    /// Adds a field after all that it has.
+    fn push(&mut self, field: u32, claim: &mut Claim<impl Io>) -> Result<()> {
+        let bits = Arc::make_mut(&mut self.bits);
+        self.first = if bits.is_empty() { field } else { self.first };
+        let at = field.checked_sub(self.first).ok_or_else(|| corrupt("fields are out of order"))? as usize;
+        let more = (at / 64 + 1).saturating_sub(bits.len());
+        claim.reserve(bits, more)?;
+        bits.resize(bits.len() + more, 0);
+        bits[at / 64] |= 1 << (at % 64);
+        Ok(())
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Selections<'q> {
@@ -28,20 +57,14 @@ impl<'q> Selections<'q> {
             return Ok(selections);
         }
         let Selections { exact, aliases } = &mut selections;
-        let mut selected = vec![Vec::new(); aliases.len()];
         let select = |number, name: &str| {
             exact.get_mut(name).into_iter().for_each(|field| *field = Some(number));
-            for (_, selected) in aliases.iter().zip(&mut selected).filter(|((alias, _), _)| alias.contains(name)) {
-                if selected.len() == selected.capacity() {
-                    // It doubles, and is copied once more at the end.
-                    claim.grow(4 * size_of::<u32>() * selected.len().max(4))?;
-                }
-                selected.push(number);
+            for (_, selection) in aliases.iter_mut().filter(|(alias, _)| alias.contains(name)) {
+                selection.push(number, claim)?;
             }
             Ok(20 + 100 * aliases.len())
         };
         reader.visit_fields(std::slice::from_ref(&(0..u32::MAX)), select).await?;
-        aliases.iter_mut().zip(selected).for_each(|((_, selection), selected)| *selection = selected.into());
         Ok(selections)
     }
 
@@ -70,6 +93,7 @@ impl<'q> Selections<'q> {
     /// What a `@name:` of the query selects.
     pub fn of(&self, fields: &Fields) -> Selection {
         let alias = self.aliases.iter().find(|(alias, _)| *alias == fields);
-        alias.map_or_else(|| self.named(fields.name()).into_iter().collect(), |(_, selection)| selection.clone())
+        let only = || self.named(fields.name()).map(|first| Selection { first, bits: Arc::new(vec![1]) });
+        alias.map(|(_, selection)| selection.clone()).or_else(only).unwrap_or_default()
     }
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidewrack_spans::query::{Phrase, Query};
-use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, snippet, strings};
+use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, snippet};
 
 use super::Reader;
 use super::selection::Selections;
 use crate::budget::{Claim, Pace};
-use crate::codec::{corrupt, utf8};
+use crate::codec::corrupt;
 use crate::model::Witness;
 use crate::recipe::{Owner, Path, Run};
 use crate::term::coalesce;
@@ -59,7 +59,7 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
             let (_, witness, phrase) = wanted[index];
             if excerpts[index].is_none() {
                 let fields = phrase.fields.as_ref().map(|fields| selections.of(fields));
-                let allows = |field| fields.as_ref().is_none_or(|fields| fields.binary_search(&field).is_ok());
+                let allows = |field| fields.as_ref().is_none_or(|fields| fields.has(field));
                 excerpts[index] = excerpt(reader, (first, runs), witness, phrase, allows);
                 claim.grow(excerpts[index].as_ref().map_or(0, |excerpt| 3 * size_of_val(&excerpt.parts[..])))?;
             }
@@ -82,13 +82,14 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
         let shown = excerpt.parts.iter().flat_map(|part| pieces.overlapping(part.clone()));
         scratch.cover(4 * shown.map(|piece| piece.text.len() + 8).sum::<usize>())?;
         let mut text = None;
-        let mut shown = excerpt.parts.iter().flat_map(|part| pieces.overlapping(part.clone()));
-        let pack = shown.find(|piece| piece.form.mode() == Mode::STRINGS);
-        if let Some(pack) = pack {
-            text = strings(utf8(&pack.text)?).find_map(|(value, mode)| {
+        let pack = excerpt.parts.iter().find_map(|part| {
+            Some((part, pieces.overlapping(part.clone()).find(|piece| piece.form.mode() == Mode::STRINGS)?))
+        });
+        if let Some((part, pack)) = pack {
+            text = pack.strings_in(part, &mut tokenizer)?.into_iter().find_map(|(value, mode)| {
                 decoded.clear();
                 tokenizer.decode(value, mode, &mut decoded);
-                snippet(&decoded, &phrase.tokens)
+                cut(&decoded, mode == Mode::NUMBERS, phrase)
             });
             pace.spent(100 * pack.text.len()).await;
         }
@@ -103,8 +104,7 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
                     pace.spent(50 + 2 * piece.text.len()).await;
                 }
             }
-            let cut = |value| snippet(value, &phrase.tokens);
-            text = if has_numbers { Number::integers(&decoded).find_map(cut) } else { cut(&decoded) };
+            text = cut(&decoded, has_numbers, phrase);
             if text.is_some() {
                 break;
             }
@@ -134,6 +134,11 @@ async fn names<R: Reader>(reader: &R, fields: Vec<u32>, claim: &mut Claim<'_, R:
     };
     reader.visit_fields(&numbers, keep).await?;
     Ok(names)
+}
+
+fn cut(decoded: &str, is_numbers: bool, phrase: &Phrase) -> Option<String> {
+    let cut = |value| snippet(value, &phrase.tokens);
+    if is_numbers { Number::integers(decoded).find_map(cut) } else { cut(decoded) }
 }
 
 fn shortened(text: String) -> String {

@@ -1,5 +1,7 @@
 //! Settles unsure owners: follows each candidate through the owner's recipe, and checks the tokens on that path.
 
+use std::cmp::Ordering;
+
 use foldhash::HashMap;
 
 use super::candidates::Proof;
@@ -40,15 +42,26 @@ struct Round {
     attempts: Vec<Attempt>,
     /// Owners that have no candidates beyond these attempts.
     exhausted: Vec<usize>,
-    /// How many candidates the owner in hand has had, or parts of its recipe with the field.
+    /// How many candidates the owner in hand has had, and whether it has had the leaf's field.
     seen: usize,
+    has_field: bool,
 }
 
 impl Round {
     /// Starts on the next owner's recipe.
     fn begin(&mut self, owner: usize) {
-        self.seen = 0;
+        (self.seen, self.has_field) = (0, false);
         self.exhausted.push(owner);
+    }
+
+    /// Whether the owner's next candidate is for an earlier round, for this one or for a later one.
+    fn turn(&mut self, owner: usize, (tried, to_try): (usize, usize)) -> Ordering {
+        self.seen += 1;
+        if self.seen > tried + to_try {
+            self.exhausted.pop_if(|last| *last == owner);
+            return Ordering::Greater;
+        }
+        if self.seen > tried { Ordering::Equal } else { Ordering::Less }
     }
 
     fn try_phrase(
@@ -61,12 +74,10 @@ impl Round {
     ) {
         let anchors = runs.iter().enumerate().flat_map(|(index, run)| judge.passing(run).map(move |at| (index, at)));
         for (run, anchor) in anchors {
-            self.seen += 1;
-            if self.seen <= tries.0 {
-                continue;
-            } else if self.seen > tries.0 + tries.1 {
-                self.exhausted.pop_if(|last| *last == owner);
-                break;
+            match self.turn(owner, tries) {
+                Ordering::Less => continue,
+                Ordering::Equal => {}
+                Ordering::Greater => break,
             }
             let path = Path::around(runs, run, anchor, phrase.before, phrase.after);
             let (mut checks, mut offset, mut last) = (Vec::new(), 0, 0);
@@ -85,12 +96,19 @@ impl Round {
         }
     }
 
-    fn try_text(&mut self, index: usize, owner: Owner, runs: &[Run], text: &TextPlan) {
-        self.seen += usize::from(runs.iter().any(|run| text.allows(run)));
+    fn try_text(&mut self, index: usize, owner: Owner, runs: &[Run], text: &TextPlan, tries: (usize, usize)) {
+        self.has_field |= runs.iter().any(|run| text.allows(run));
         let is_last_part = runs.last().is_some_and(|run| run.field == SKELETON);
-        let by_default = text.is_default && is_last_part && self.seen == 0 && matches!(owner, Owner::Span(_));
-        let checks = text.values_among(runs).map(|value| vec![self.values.add(value)]).chain(by_default.then(Vec::new));
-        self.attempts.extend(checks.map(|checks| Attempt { owner: index, checks, last: 0, run: 0 }));
+        let by_default = text.is_default && is_last_part && !self.has_field && matches!(owner, Owner::Span(_));
+        let attempt = |checks| Attempt { owner: index, checks, last: 0, run: 0 };
+        self.attempts.extend(by_default.then(Vec::new).map(attempt));
+        for value in text.values_among(runs) {
+            match self.turn(index, tries) {
+                Ordering::Less => {}
+                Ordering::Equal => self.attempts.push(attempt(vec![self.values.add(value)])),
+                Ordering::Greater => break,
+            }
+        }
     }
 
     fn try_double(&mut self, index: usize, owner: Owner, first: usize, runs: &[Run]) {
@@ -99,8 +117,8 @@ impl Round {
     }
 
     fn try_field(&mut self, owner: usize, runs: &[Run], field: u32) {
-        if self.seen == 0 && runs.iter().any(|run| run.field == field) {
-            self.seen = 1;
+        if !self.has_field && runs.iter().any(|run| run.field == field) {
+            self.has_field = true;
             self.attempts.push(Attempt { owner, checks: Vec::new(), last: 0, run: 0 });
         }
     }
@@ -123,7 +141,7 @@ pub(super) async fn settle<R: Reader>(
         let (slots, owners): (Vec<u32>, Vec<Owner>) =
             unsure.iter().filter(|(slot, _)| findings.is_unsure(*slot)).copied().unzip();
         if slots.is_empty() {
-            return Ok(());
+            return findings.is_whole();
         }
         let mut rounds: Vec<Round> = plan.leaves.iter().map(|_| Round::default()).collect();
         let mut claim = Claim::empty(reader.io());
@@ -136,7 +154,9 @@ pub(super) async fn settle<R: Reader>(
                 }
                 match &plan.leaves[index] {
                     Leaf::Field(field) => round.try_field(owner, runs, *field),
-                    Leaf::Text(text) => round.try_text(owner, owners[owner], runs, text),
+                    Leaf::Text(text) => {
+                        round.try_text(owner, owners[owner], runs, text, (CHEAP_TRIES * tries.0, CHEAP_TRIES * tries.1))
+                    }
                     Leaf::Set(_) => {}
                     Leaf::Double(double) => {
                         let marked = &leaves[double.marker];

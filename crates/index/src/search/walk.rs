@@ -101,10 +101,13 @@ impl<'a, R: Reader> Walk<'a, R> {
             let (gate, tally, claim, mut covered) = (self.gate, &mut self.tally, &mut self.claim, Ok(()));
             let visit = |number: u32, row: &Row| {
                 if covered.is_ok() && gate.admits(row) {
-                    tally.add(row, || findings.witnesses(number - first, row.origin));
                     // Each hit has its own copy of a name, however long, so a batch can't wait for its end to ask.
                     if row.name.len() + row.service.len() > LONG_NAMES {
-                        covered = claim.cover(tally.memory());
+                        let copies = usize::from(tally.missing() > 0) + usize::from(tally.facets.is_some());
+                        covered = claim.cover(tally.memory() + copies * (row.name.len() + row.service.len()));
+                    }
+                    if covered.is_ok() {
+                        tally.add(row, || findings.witnesses(number - first, row.origin));
                     }
                 }
             };

@@ -21,6 +21,9 @@ use crate::search::{
 use crate::term::{CONTEXT, Term, coalesce};
 use crate::{Io, Result};
 
+/// The most bytes of holders that are gone through in one step, counted once for each phrase.
+const JUDGED_BYTES: usize = 1 << 20;
+
 impl<I: Io> SegmentReader<'_, I> {
     /// The rows of some blocks, as ranges.
     fn rows_of(&self, blocks: impl Iterator<Item = u32>) -> Vec<Range<u32>> {
@@ -280,7 +283,14 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         Ok(())
     }
 
-    fn decode(&self, blocks: &Blocks<I>, list: &List, ranges: &[Range<u32>], out: &mut Vec<u32>) -> Result<()> {
+    fn decode(
+        &self,
+        blocks: &Blocks<I>,
+        list: &List,
+        ranges: &[Range<u32>],
+        out: &mut Vec<u32>,
+        claim: &mut Claim<I>,
+    ) -> Result<()> {
         let (mut decoded, mut positions) = (None, Vec::new());
         for range in ranges {
             for number in self.footer.chunks(list, range) {
@@ -289,7 +299,9 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
                     decode_term(blocks.get(number)?, &list.term, None, &mut positions)?;
                 }
                 let from = &positions[positions.partition_point(|&position| position < range.start)..];
-                out.extend_from_slice(&from[..from.partition_point(|&position| position < range.end)]);
+                let within = &from[..from.partition_point(|&position| position < range.end)];
+                claim.reserve(out, within.len())?;
+                out.extend_from_slice(within);
             }
         }
         Ok(())
@@ -329,23 +341,33 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         blocks.sort_unstable();
         blocks.dedup();
         let (mut raw, mut claim) = (Vec::new(), Claim::empty(self.io));
-        let note = |block, stored: &Bytes| {
-            let mut entries = &stored[..];
-            if self.footer.version > 1 {
-                let (_, len) = first_frame(stored)?;
-                claim.cover(len)?;
-                raw.clear();
-                decompress(stored, len, &mut raw)?;
-                entries = &raw;
-            }
-            let mut nanos = 2 * entries.len();
-            for judge in judges.iter().filter_map(|judge| judge.within(index.keys(block, u32::MAX))) {
-                note_holders(entries, judge, self.rows(), findings)?;
-                nanos += 2 * entries.len();
-            }
-            Ok(nanos)
-        };
-        self.visit_paced(Table::Holders, &blocks, note).await
+        // Runs with one start share a block, so a value in a million fields makes a long one, which takes several turns.
+        let mut judged = vec![0; blocks.len()];
+        while !blocks.is_empty() {
+            let mut turns = judged.iter_mut();
+            let note = |block, stored: &Bytes| {
+                let mut entries = &stored[..];
+                if self.footer.version > 1 {
+                    let (_, len) = first_frame(stored)?;
+                    claim.cover(len)?;
+                    raw.clear();
+                    decompress(stored, len, &mut raw)?;
+                    entries = &raw;
+                }
+                let (Some(judged), mut bytes) = (turns.next(), 0) else { return Ok(0) };
+                while let Some(judge) = judges.get(*judged).filter(|_| bytes < JUDGED_BYTES) {
+                    *judged += 1;
+                    if let Some(judge) = judge.within(index.keys(block, u32::MAX)) {
+                        note_holders(entries, judge, self.rows(), findings)?;
+                        bytes += entries.len();
+                    }
+                }
+                Ok(2 * (entries.len() + bytes))
+            };
+            self.visit_paced(Table::Holders, &blocks, note).await?;
+            (blocks, judged) = blocks.into_iter().zip(judged).filter(|&(_, judged)| judged < judges.len()).unzip();
+        }
+        Ok(())
     }
 
     async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {
@@ -376,8 +398,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
                 held = index.keys(blocks[blocks.len() - 1], self.rows());
             }
         }
-        let mut rows = rows.iter().peekable();
+        let (mut rows, mut claim) = (rows.iter().peekable(), Claim::empty(self.io));
         let open = |number, bytes: &Bytes| {
+            // Its names are copied.
+            claim.cover(bytes.len())?;
             let (block, held) = (RowBlock::read(bytes)?, index.keys(number, self.rows()));
             while let Some(&row) = rows.next_if(|row| held.contains(row)) {
                 each(row, &block.row(row - held.start)?);
@@ -454,7 +478,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
                 next.is_some_and(|range| range.start < piece.extent().end)
             };
             let wanted = pieces.iter().filter(is_wanted);
-            kept.claim.grow(wanted.clone().map(|piece| piece.text.len() + 2 * size_of::<PieceText>()).sum())?;
+            kept.claim.grow(wanted.clone().map(|piece| piece.text.len() + 16).sum())?;
+            kept.claim.reserve(&mut kept.list, wanted.clone().count())?;
             kept.list.extend(wanted.map(|piece| PieceText {
                 extent: piece.extent(),
                 form: piece.form,

@@ -122,6 +122,8 @@ impl RowWriter {
         tables.add(Table::Rows, (self.origins.len() - self.grid.len()) as u32, extras, |out| {
             write_grid(&self.grid, out);
             put_bytes(out, &self.traces);
+            // A name can be as long as a span, and must not be moved again.
+            out.reserve(self.labels.list.memory() + 2 * self.ids.len());
             self.labels.list.write(out);
             out.append(&mut self.ids);
         });

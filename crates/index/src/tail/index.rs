@@ -205,11 +205,22 @@ pub(super) struct Unindexed {
     entry: usize,
     text: u32,
     context: TermIds,
+    /// How many tokens the slices of the text in hand have taken.
+    sliced: u32,
 }
 
 impl Unindexed {
     pub fn new(origins: Values, spans: Values, order: Vec<u32>) -> Unindexed {
-        Unindexed { values: [origins, spans], order, kind: 0, owner: 0, entry: 0, text: 0, context: [GAP; CONTEXT] }
+        Unindexed {
+            values: [origins, spans],
+            order,
+            kind: 0,
+            owner: 0,
+            entry: 0,
+            text: 0,
+            context: [GAP; CONTEXT],
+            sliced: 0,
+        }
     }
 
     pub fn memory(&self) -> usize {
@@ -255,7 +266,7 @@ impl Tail {
                 continue;
             }
 
-            let Texts { first, count, field, opens } = values.texts[batch.entry];
+            let Texts { first, count, field, opens, slice } = values.texts[batch.entry];
             let (id, opens) = (first + batch.text, opens && batch.text == 0);
             if opens {
                 batch.context = [GAP; CONTEXT];
@@ -271,7 +282,16 @@ impl Tail {
             if piece.len > 0 {
                 batch.context = piece.after;
             }
-            Run { start: piece.start, len: piece.len, field, opens }.push_to(&mut stream.recipes(batch.kind).runs);
+            let (mut run, runs) =
+                (Run { start: piece.start, len: piece.len, field, opens }, &mut stream.recipes(batch.kind).runs);
+            if slice > 0 {
+                let taken = batch.sliced % piece.len.max(1);
+                (run.start, run.len) = (run.start + taken, (run.len - taken).min(slice.into()));
+                batch.sliced = (taken + run.len) % piece.len.max(1);
+            }
+            // Each entry makes a run at least, and doubling up to millions of them would leave as many unused.
+            runs.reserve(values.texts.len() - batch.entry);
+            run.push_to(runs);
             nanos += 20;
             batch.text += 1;
             if batch.text == count {

@@ -39,7 +39,7 @@ pub(crate) use self::index::{Piece, Stream, TermIds};
 use self::prepare::Known;
 pub(crate) use self::reader::TailReader;
 pub use self::record::Draft;
-use crate::budget::{self, heap};
+use crate::budget::{self, append, heap};
 use crate::form::Form;
 use crate::names::NameList;
 use crate::recipe::{Owner, Run};
@@ -129,6 +129,8 @@ struct Texts {
     count: u32,
     field: u32,
     opens: bool,
+    /// 0 for all of them. Otherwise it is the next so many tokens of one text, which its slices tile.
+    slice: u16,
 }
 
 /// The values of several owners, one after another.
@@ -166,16 +168,6 @@ impl Batch {
         let mut keys: Vec<_> = self.spans.iter().map(|span| span.key).zip(0..).collect();
         budget::sort(&mut keys).await;
         self.order = keys.into_iter().map(|(_, index)| index).collect();
-    }
-}
-
-/// Appends to the longer of the two, so that a giant batch is not held twice.
-fn append<T: Copy>(items: &mut Vec<T>, mut more: Vec<T>) {
-    if more.len() > items.len() && more.capacity() - more.len() >= items.len() {
-        more.splice(..0, items.iter().copied());
-        *items = more;
-    } else {
-        items.append(&mut more);
     }
 }
 
@@ -279,8 +271,10 @@ impl Tail {
         text.of(&self.chunks[text.chunk as usize])
     }
 
+    /// The longest text, field name, or two labels.
     pub(crate) fn largest_text(&self) -> usize {
-        self.texts.iter().map(|text| text.len as usize).max().unwrap_or(0)
+        let texts = self.texts.iter().map(|text| text.len as usize).max().unwrap_or(0);
+        texts.max(self.fields.longest()).max(self.labels.memory().min(2 * self.labels.longest()))
     }
 
     pub(crate) fn origins(&self) -> usize {

@@ -11,10 +11,10 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use hashbrown::HashTable;
 use tidewrack_spans::otlp::{self, Origin, Span, Value};
-use tidewrack_spans::text::{Abridged, Mode, Number, Reading, Tokenizer, cut, push_string, strings};
+use tidewrack_spans::text::{Abridged, Mode, Number, Reading, Tokenizer, cut, push_string};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::packs::{Kind, Pack, Packs};
+use super::packs::{Kind, PACK, Pack, Packs, Shared, Slice};
 use super::parts::{LONG, cut_json, long_strings, split_head};
 use super::{Batch, Draft, Prepared, SpanEntry, Tail, Text, Texts, Values};
 use crate::budget::{Pace, heap};
@@ -36,8 +36,8 @@ const CROWD: usize = 4096;
 const LONGEST_PIECE: usize = 256 << 10;
 /// No more texts are remembered at once, which bounds the time that their table takes to grow.
 const KNOWN_TEXTS: usize = 900_000;
-/// With more names the tail is full, and what leads to their numbers is not worth keeping.
-const KNOWN_NAMES: u32 = 500_000;
+/// With more memory for names the tail is full, and what leads to their numbers is not worth keeping.
+const KNOWN_NAMES: usize = 32 << 20;
 
 /// The numbers that a tail has given out, by what they stand for. Only its writer needs them.
 #[derive(Debug, Default)]
@@ -81,6 +81,7 @@ struct Preparer<'a> {
     known: Known,
     batch: Batch,
     packs: Packs,
+    shared: Shared,
     skeleton: Skeleton,
     /// The texts of the value in hand.
     texts: Vec<u32>,
@@ -110,6 +111,7 @@ impl Tail {
             known,
             batch: Batch { number: self.batches(), chunk, spans: Vec::with_capacity(spans.len()), ..Batch::default() },
             packs: Packs::default(),
+            shared: Shared::default(),
             apart: Vec::new(),
             is_ambiguous: false,
             reading: Reading::First,
@@ -126,11 +128,13 @@ impl Tail {
                 preparer.add_span(span, origin).await;
             }
         }
-        let Preparer { known, mut batch, .. } = preparer;
+        let Preparer { mut known, mut batch, .. } = preparer;
         batch.chunk.shrink_to_fit();
-        batch.fields = known.fields.list.from(self.fields.len());
         batch.labels = known.labels.list.from(self.labels.len());
-        let known = if known.fields.list.len() > KNOWN_NAMES { Known::default() } else { known };
+        batch.fields = match known.fields.memory() {
+            0..KNOWN_NAMES => known.fields.list.from(self.fields.len()),
+            _ => std::mem::take(&mut known).fields.list.into_from(self.fields.len()),
+        };
         batch.sort().await;
         let mut prepared = Prepared::new(batch, known);
         let draft = prepared.batch.draft(prepared.chunk.clone()).await;
@@ -206,9 +210,10 @@ impl<'a> Preparer<'a> {
                     self.packs.add(field, Kind::Numbers, |pack| Number::Double(double).push_to(pack))
                 }
                 _ if count > CROWD && text.len() <= LONG => self.packs.add(field, Kind::Strings, |pack| {
-                    push_string(pack, text, Reading::First);
-                    if text.contains('\\') && self.tokenizer.is_ambiguous(text, Mode::of_whole(text)) {
-                        push_string(pack, text, Reading::Second);
+                    let mode = Mode::of_whole(text);
+                    push_string(pack, text, mode);
+                    if text.contains('\\') && self.tokenizer.is_ambiguous(text, mode) {
+                        push_string(pack, text, mode.read_as(Reading::Second));
                     }
                 }),
                 Value::Text { at, .. } => {
@@ -220,28 +225,43 @@ impl<'a> Preparer<'a> {
                     None
                 }
             };
-            full.into_iter().for_each(|pack| self.add_pack(pack, out));
-            self.pace.spent(200).await;
+            full.into_iter().for_each(|pack| self.add_pack(pack, count > CROWD, out));
+            self.pace.spent(300).await;
         }
         while let Some(pack) = self.packs.close_one() {
-            self.add_pack(pack, out);
-            self.pace.spent(300).await;
+            self.add_pack(pack, count > CROWD, out);
+            self.pace.spent(500).await;
+        }
+        self.add_shared(out);
+    }
+
+    fn add_pack(&mut self, pack: Pack, is_crowded: bool, out: &mut Values) {
+        if let (((field, Kind::Numbers), numbers), false) = (&pack, is_crowded && pack.1.len() < PACK) {
+            self.texts.clear();
+            self.add_text(numbers, Form::new(Mode::NUMBERS, false, None));
+            return self.end_value(*field, None, out);
+        }
+        self.shared.add(pack, &mut self.tokenizer);
+        if self.shared.text.len() >= PACK {
+            self.add_shared(out);
         }
     }
 
-    fn add_pack(&mut self, ((field, kind), pack): Pack, out: &mut Values) {
-        self.texts.clear();
-        let form = |mode| Form::new(mode, false, None);
-        match (kind, strings(&pack).next(), strings(&pack).nth(1)) {
-            (Kind::Numbers, ..) => self.add_text(&pack, form(Mode::NUMBERS)),
-            (Kind::Strings, Some((only, mode)), None) => self.add_text(only, form(mode)),
-            (Kind::Strings, ..) => {
-                // The blank piece lets a recipe show which values may be packs.
-                self.add_text("", form(Mode::PLAIN));
-                self.add_text(&pack, form(Mode::STRINGS));
-            }
+    fn add_shared(&mut self, out: &mut Values) {
+        let Shared { text, slices } = std::mem::take(&mut self.shared);
+        if slices.is_empty() {
+            return;
         }
-        self.end_value(field, None, out);
+        self.texts.clear();
+        self.add_text("", Form::new(Mode::PLAIN, false, None));
+        self.add_text(&text, Form::new(Mode::STRINGS, false, None));
+        for Slice { field, tokens, is_list } in slices {
+            self.skeleton.value(None);
+            // A blank piece before it lets the recipe show which values may be lists.
+            let blank = Texts { first: self.texts[0], count: 1, field, opens: true, slice: 0 };
+            out.texts.extend(is_list.then_some(blank));
+            out.texts.push(Texts { first: self.texts[1], opens: !is_list, slice: tokens, ..blank });
+        }
     }
 
     /// Adds a value, and its second reading if it has one.
@@ -272,7 +292,7 @@ impl<'a> Preparer<'a> {
     fn end_value(&mut self, field: u32, place: Option<Range<usize>>, out: &mut Values) {
         self.skeleton.value(place);
         for (index, texts) in self.texts.chunk_by(|a, b| a + 1 == *b).enumerate() {
-            out.texts.push(Texts { first: texts[0], count: texts.len() as u32, field, opens: index == 0 });
+            out.texts.push(Texts { first: texts[0], count: texts.len() as u32, field, opens: index == 0, slice: 0 });
         }
     }
 
@@ -444,7 +464,7 @@ impl<'a> Preparer<'a> {
         let end = self.batch.chunk.len();
         for at in (start..end).step_by(SKELETON_PART) {
             let first = self.push_text(at..end.min(at + SKELETON_PART), None);
-            values.texts.push(Texts { first, count: 1, field: SKELETON, opens: true });
+            values.texts.push(Texts { first, count: 1, field: SKELETON, opens: true, slice: 0 });
         }
         values.ends.push(values.texts.len());
     }

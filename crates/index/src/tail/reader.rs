@@ -176,10 +176,18 @@ impl<I: Io> Reader for TailReader<'_, I> {
         Ok(())
     }
 
-    fn decode(&self, _: &Blocks<I>, list: &List, ranges: &[Range<u32>], out: &mut Vec<u32>) -> Result<()> {
+    fn decode(
+        &self,
+        _: &Blocks<I>,
+        list: &List,
+        ranges: &[Range<u32>],
+        out: &mut Vec<u32>,
+        claim: &mut Claim<I>,
+    ) -> Result<()> {
         for range in ranges {
             for (first, terms) in self.tail.stream.terms.parts(list.at.1.max(range.start)..range.end) {
                 if out.len() < list.count as usize {
+                    claim.reserve(out, terms.len().min(list.count as usize - out.len()))?;
                     scan::positions_of(list.at.0, terms, first, list.count as usize, out);
                 }
             }
@@ -283,18 +291,22 @@ impl<I: Io> Reader for TailReader<'_, I> {
     }
 
     async fn pieces(&self, ranges: &[Range<u32>]) -> Result<Pieces<'_, I>> {
-        let mut list: Vec<PieceText> = Vec::new();
-        for piece in ranges.iter().flat_map(|range| self.pieces_in(range)) {
-            if list.last().is_none_or(|last| last.extent.start < piece.start) {
-                let (text, form) = self.tail.text(piece.text);
-                list.push(PieceText {
-                    extent: piece.start..piece.end(),
-                    form: form.unwrap_or_default(),
-                    text: text.into(),
-                });
+        let (mut list, mut claim, mut pace) = (Vec::<PieceText>::new(), Claim::empty(self.io), Pace::default());
+        for range in ranges {
+            for piece in self.pieces_in(range) {
+                pace.spent(50).await;
+                if list.last().is_none_or(|last| last.extent.start < piece.start) {
+                    let (text, form) = self.tail.text(piece.text);
+                    claim.reserve(&mut list, 1)?;
+                    list.push(PieceText {
+                        extent: piece.start..piece.end(),
+                        form: form.unwrap_or_default(),
+                        text: text.into(),
+                    });
+                }
             }
         }
-        Ok(Pieces { claim: Claim::new(self.io, size_of_val(&list[..]))?, list })
+        Ok(Pieces { claim, list })
     }
 
     fn is_costly(&self, range: &Range<u32>) -> bool {

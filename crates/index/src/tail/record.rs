@@ -10,6 +10,7 @@
 //! origin  = service:label  values
 //! span    = trace:16  span:8  parent:8  start:8  digest:16  end-start  status:u8  name:label  origin  size  values
 //! values  = count (kind, first text as a step from the last, number of texts)*
+//!           for a slice of one text, the number is 0 and its tokens follow
 //! kind    = 0 for more of the same value, 1 for skeleton, else 2 + the step from the previous value's field
 //! ```
 //!
@@ -170,7 +171,10 @@ fn write_values(values: &[Texts], out: &mut Vec<u8>) {
     for texts in values {
         put_varint(out, kinds.encode(texts.field, texts.opens));
         put_varint(out, step(next, texts.first));
-        put_varint(out, texts.count);
+        if texts.slice > 0 {
+            out.push(0);
+        }
+        put_varint(out, if texts.slice > 0 { texts.slice.into() } else { texts.count });
         next = texts.first + texts.count;
     }
 }
@@ -179,14 +183,16 @@ fn write_values(values: &[Texts], out: &mut Vec<u8>) {
 fn read_values(bytes: &mut Cursor, fields: u32, texts: u32, values: &mut Values) -> Result<usize> {
     let (mut kinds, mut next) = (Kinds::default(), 0);
     let entries = bytes.count()?;
+    values.texts.reserve(entries);
     for entry in 0..entries {
         let (field, opens) = kinds.decode(bytes.u64()?);
         let (first, count) = (after_step(next, bytes.u32()?), bytes.u32()?);
+        let (count, slice) = if count == 0 { (1, bytes.u32()? as u16) } else { (count, 0) };
         next = first.saturating_add(count);
-        if next > texts || count == 0 || (field >= fields && field != SKELETON) || (entry == 0 && !opens) {
+        if next > texts || (field >= fields && field != SKELETON) || (entry == 0 && !opens) {
             return Err(corrupt("a value has an unknown field or text"));
         }
-        values.texts.push(Texts { first, count, field, opens });
+        values.texts.push(Texts { first, count, field, opens, slice });
     }
     values.ends.push(values.texts.len());
     Ok(entries)

@@ -347,10 +347,17 @@ fn the_packed_values_of_a_crowded_span_match_as_they_would_alone() {
     let values = ["red fox", "", "Red", r"one\ntwo", r#"["a\nb"]"#, "fox", "é,", "\u{1b}[31mend"];
     let filler = (0..5000).map(|_| text("filler", "x"));
     let attributes = filler.chain(values.map(|value| text("list", value))).chain([text("alone", "lone fox")]);
-    let batches = [spans(vec![draft(1, 1, attributes.collect())])];
+    let keys = (0..20_000).map(|key| match key % 3 {
+        0 => attribute(&format!("k{key}"), Value::IntValue([5, -5][key % 2])),
+        _ => text(&format!("k{key}"), ["Grey owl", "grey OWL", "5"][key % 5 % 3]),
+    });
+    let batches = [spans(vec![draft(1, 1, attributes.chain(keys).collect())])];
     let queries = [
         (r#""red fox" @list:two @list:ntwo "a b" é end @alone:"lone fox" @alone:="lone fox""#, 1),
         (r#"@list:="red fox" @list:="" @list:=Red @list:="é," @filler:=x"#, 1),
+        (r#"@k9000:5 @k9003:5 @k9001:"grey owl""#, 1),
+        (r#"@k9010:owl @k9003:=-5 @k9000:=5 @k9001:="grey OWL" @k9002:="5""#, 1),
+        (r#"@k9000:owl OR @k9003:=5 OR @k9003:="5" OR @k9001:="Grey owl" OR "owl grey" OR "owl 5" OR "5 5""#, 0),
         (r#""fox red" OR "red one" OR "x x" OR "two one" OR nb OR @list:lone OR @list:=red OR @filler:=fox"#, 0),
     ];
     let matches = check_everywhere(&batches, queries.map(|(query, _)| Query::parse(query).unwrap()));
