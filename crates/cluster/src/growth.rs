@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use tidewrack_engine::{Charge, Engine, Overloaded, Permit, Share, Work};
+use tidewrack_index::Tail;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-/// A tail takes up to this many times its text, when all of its words are short and distinct.
-const WORST: usize = 12;
 
 /// Held until the tail has been weighed.
 #[expect(dead_code, reason = "they are held to be dropped")]
@@ -32,21 +30,24 @@ impl Growth {
     }
 
     pub fn is_giant(&self, text: usize) -> bool {
-        text * WORST > self.giant_memory()
+        text * Tail::GROWTH > self.giant_memory()
     }
 
     /// Waits for the turn to index so many bytes of a write.
     pub async fn turn(&self, work: &Work, text: usize) -> Result<Turn, Overloaded> {
         match self.is_giant(text) {
             true => work.turn(self.sure_turn(text)).await,
-            false => work.reserve_from(Share::Indexing, text * WORST).await.map(Turn::Reserved),
+            false => work.reserve_from(Share::Indexing, text * Tail::GROWTH).await.map(Turn::Reserved),
         }
     }
 
     /// The same for text that can't be refused. Only a giant one waits.
     pub async fn sure_turn(&self, text: usize) -> Turn {
         let alone = if self.is_giant(text) { self.giant.clone().acquire_owned().await.ok() } else { None };
-        Turn::Charged(self.engine.charge(Share::Indexing, (text * WORST).min(self.engine.shares().largest)), alone)
+        Turn::Charged(
+            self.engine.charge(Share::Indexing, (text * Tail::GROWTH).min(self.engine.shares().largest)),
+            alone,
+        )
     }
 }
 
@@ -67,6 +68,6 @@ mod tests {
         };
         let turns = [(1, 64 << 20), (1, 4 << 20), (2, 1 << 20)].map(all);
         assert_eq!(turns.each_ref().map(Vec::len), [1, 2, 2]);
-        assert_eq!(engine.accounted(), engine.shares().largest + (10 << 20) * WORST);
+        assert_eq!(engine.accounted(), engine.shares().largest + (10 << 20) * Tail::GROWTH);
     }
 }

@@ -33,6 +33,11 @@ impl NameList {
         self.ends.get(id as usize).map_or("", |&end| &self.text[self.start(id)..end])
     }
 
+    /// The length of all names together.
+    pub fn bytes(&self) -> usize {
+        self.text.len()
+    }
+
     pub fn longest(&self) -> usize {
         self.longest
     }
@@ -42,6 +47,9 @@ impl NameList {
     }
 
     pub fn push(&mut self, name: &str) {
+        if self.text.len() > 16 << 20 && self.text.capacity() - self.text.len() < name.len() {
+            self.text.reserve_exact(name.len().max(self.text.len() / 4));
+        }
         self.text.push_str(name);
         self.ends.push(self.text.len());
         self.longest = self.longest.max(name.len());
@@ -84,16 +92,22 @@ impl NameList {
         self.text.capacity() + heap(&self.ends)
     }
 
+    /// The most bytes that [`NameList::write`] takes.
+    pub fn stored_len(&self) -> usize {
+        self.text.len() + self.text.len() / 64 + self.ends.len() + 5
+    }
+
     /// Writes how many names there are, then each after its length.
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.reserve(self.text.len() + 5 * self.ends.len() + 5);
         put_len(out, self.ends.len());
         self.iter().for_each(|name| put_bytes(out, name.as_bytes()));
     }
 
     pub fn read(bytes: &mut Cursor) -> Result<NameList> {
-        let mut names = NameList::default();
-        for _ in 0..bytes.count()? {
+        let (count, mut ahead) = (bytes.count()?, *bytes);
+        let len = (0..count).try_fold(0, |len, _| ahead.bytes().map(|name| len + name.len()))?;
+        let mut names = NameList { text: String::with_capacity(len), ends: Vec::with_capacity(count), longest: 0 };
+        for _ in 0..count {
             names.push(utf8(bytes.bytes()?)?);
         }
         Ok(names)

@@ -21,6 +21,9 @@ const COVERED: (usize, usize) = (1 << 20, 1 << 10);
 /// A later page of traces lists more hits than its request reserved.
 const COVERED_HITS: usize = 30_000;
 
+/// The most that a hit counts for when it is alone, so that any span can be found.
+const LONE_HIT: usize = 24 << 20;
+
 /// Memory for results that are larger than usual.
 pub struct Room<'a> {
     work: &'a Work,
@@ -97,7 +100,8 @@ impl<'a> Gathered<'a> {
 
 pub fn hits_memory(hits: &[(u32, Hit)]) -> usize {
     let own = |hit: &Hit| hit.name.len() + hit.service.len() + snippets_memory(hit.snippets.iter().flatten());
-    size_of_val(hits) + hits.iter().map(|(_, hit)| own(hit)).sum::<usize>()
+    let all: usize = hits.iter().map(|(_, hit)| own(hit)).sum();
+    size_of_val(hits) + if hits.len() == 1 { all.min(LONE_HIT) } else { all }
 }
 
 fn snippets_memory<'a>(snippets: impl Iterator<Item = &'a Snippet>) -> usize {

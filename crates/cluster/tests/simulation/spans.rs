@@ -83,13 +83,10 @@ impl Version {
         Span::new(origin.clone(), body.into()).unwrap()
     }
 
-    /// The same with one more word, of so many bytes.
-    pub fn span_with_ballast(&self, origin: &Arc<Origin>, bytes: usize) -> Span {
-        let (mut body, mut attribute, mut value) = (self.span(origin).body.to_vec(), Vec::new(), Vec::new());
-        field(&mut value, 1, &vec![b'x'; bytes]);
-        field(&mut attribute, 1, b"ballast");
-        field(&mut attribute, 2, &value);
-        field(&mut body, 9, &attribute);
+    /// The same with a name of so many bytes.
+    pub fn span_with_long_name(&self, origin: &Arc<Origin>, bytes: usize) -> Span {
+        let mut body = self.span(origin).body.to_vec();
+        field(&mut body, 5, &vec![b'x'; bytes]);
         Span::new(origin.clone(), body.into()).unwrap()
     }
 }

@@ -123,7 +123,7 @@ impl RowWriter {
             write_grid(&self.grid, out);
             put_bytes(out, &self.traces);
             // A name can be as long as a span, and must not be moved again.
-            out.reserve(self.labels.list.memory() + 2 * self.ids.len());
+            out.reserve(self.labels.list.stored_len() + self.ids.len());
             self.labels.list.write(out);
             out.append(&mut self.ids);
         });

@@ -172,7 +172,8 @@ impl Batch {
 }
 
 impl Tail {
-    /// Adding a batch and indexing it take at most about this many times the length of its spans.
+    /// Adding spans and indexing them take up to this many times their length. Short distinct keys come nearest. What a
+    /// dictionary takes as it doubles comes on top, up to 56 MiB in all, and is known only once the tail is weighed.
     pub const GROWTH: usize = 12;
 
     /// A tail without batches.
@@ -274,7 +275,7 @@ impl Tail {
     /// The longest text, field name, or two labels.
     pub(crate) fn largest_text(&self) -> usize {
         let texts = self.texts.iter().map(|text| text.len as usize).max().unwrap_or(0);
-        texts.max(self.fields.longest()).max(self.labels.memory().min(2 * self.labels.longest()))
+        texts.max(self.fields.longest()).max(self.labels.bytes().min(2 * self.labels.longest()))
     }
 
     pub(crate) fn origins(&self) -> usize {

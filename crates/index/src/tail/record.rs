@@ -69,7 +69,10 @@ impl Batch {
     /// `texts` is its chunk.
     pub(super) async fn draft(&mut self, texts: Bytes) -> Draft {
         let mut pace = Pace::default();
-        let out = &mut Vec::new();
+        // Room for the usual lengths of all numbers, since names can be too long to move again.
+        let entries = self.texts.len() + self.origin_values.texts.len() + self.span_values.texts.len();
+        let names = self.fields.stored_len() + self.labels.stored_len();
+        let out = &mut Vec::with_capacity(names + 6 * entries + 80 * (self.spans.len() + self.services.len()));
         self.fields.write(out);
         self.labels.write(out);
         put_len(out, self.texts.len());

@@ -11,6 +11,7 @@ mod cluster;
 mod commands;
 mod connections;
 mod encryption;
+mod giants;
 mod grpc;
 mod ingest;
 mod logs;

@@ -135,7 +135,7 @@ fn a_long_name_that_every_hit_repeats_is_refused_before_it_fills_memory() {
     let spans = document(&"-".repeat(400_000), (1..=4_000).map(|number| span(1, number, "short")));
     assert_eq!(team.export("application/json", "identity", spans.to_string()).status, 200);
     let reply = Reply::of(team.request(Method::POST, "/v1/search").json(&json!({"limit": 4_000})));
-    assert!([429, 503].contains(&reply.status), "{}", reply.status);
+    assert_eq!((reply.status, reply.text().contains("--memory-limit")), (400, true));
     assert_eq!(team.find(json!({"limit": 2})), [4_000, 3_999]);
     assert_inside_limit(&cluster);
 }
@@ -156,7 +156,7 @@ fn more_marks_than_a_search_sends_at_once_all_apply() {
     assert_inside_limit(&cluster);
 }
 
-/// Such text takes ten times its size to index.
+/// Such text takes many times its size to index.
 #[test]
 fn many_teams_may_send_nothing_but_distinct_words_at_once() {
     let cluster = Cluster::start(&["--nodes", "1"]);

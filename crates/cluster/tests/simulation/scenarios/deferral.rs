@@ -42,8 +42,8 @@ fn a_merge_that_stands_aside_goes_on_when_a_seal_needs_its_memory() {
         let state = || (machine.counter("merges"), machine.metric(UPKEEP_MEMORY) > 0);
         assert_eq!(state(), (0, true), "the merge stands aside with its memory");
 
-        // Sealing takes three times the longest word, which for this one is all of upkeep's memory.
-        let large = vec![span(5).span_with_ballast(&Arc::default(), 48 << 20)];
+        // Sealing takes three times the longest name, which for this one is all of upkeep's memory.
+        let large = vec![span(5).span_with_long_name(&Arc::default(), 48 << 20)];
         let save = async |node: Node, caller: Caller, work| node.ingest(&caller, &work, large, None).await;
         assert_eq!(world.request((1, &machine), Class::Ingest, save).await, Some(Ok(0)));
         let began = world.sim.now();
