@@ -1,4 +1,4 @@
-//! The best hits found so far, and what they say about where better ones can still be.
+//! The best hits found so far.
 
 use std::collections::HashSet;
 
@@ -9,15 +9,14 @@ use tidewrack_spans::SpanKey;
 pub struct Best<T> {
     order: Order,
     limit: usize,
-    after: Option<SpanKey>,
     by_trace: bool,
     hits: Vec<(T, Hit)>,
 }
 
 impl<T> Best<T> {
     pub fn new(search: &Search) -> Self {
-        let Search { order, limit, after, by_trace, .. } = *search;
-        Self { order, limit, after, by_trace, hits: Vec::new() }
+        let Search { order, limit, by_trace, .. } = *search;
+        Self { order, limit, by_trace, hits: Vec::new() }
     }
 
     pub fn add(&mut self, hits: impl IntoIterator<Item = (T, Hit)>) {
@@ -34,23 +33,9 @@ impl<T> Best<T> {
         self.hits.truncate(self.limit);
     }
 
-    /// How many hits the page still lacks.
-    pub fn missing(&self) -> usize {
-        self.limit - self.hits.len()
-    }
-
     /// The last key of a full page, past which no hit will be needed.
     pub fn until(&self) -> Option<SpanKey> {
         self.hits.get(self.limit.checked_sub(1)?).map(|(_, hit)| hit.key)
-    }
-
-    /// Whether a source with this least and greatest start time can change the page.
-    pub fn may_enter(&self, (first, last): (u64, u64)) -> bool {
-        let (least, greatest) = match self.order {
-            Order::Newest => (self.until(), self.after),
-            Order::Oldest => (self.after, self.until()),
-        };
-        least.is_none_or(|key| last >= key.start) && greatest.is_none_or(|key| first <= key.start)
     }
 
     pub fn kept(&self) -> &[(T, Hit)] {

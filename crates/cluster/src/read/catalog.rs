@@ -29,8 +29,9 @@ pub struct Catalog {
     pub segments: Vec<Arc<Sealed>>,
     /// Their indexes by first start, oldest first.
     oldest: Vec<u32>,
-    /// Each directory, with the index of the segment behind each of its columns that still has one.
-    pub listings: Vec<(Arc<Listing>, Vec<Option<u32>>)>,
+    pub listings: Vec<Arc<Listing>>,
+    /// For each segment, the index of the directory that lists it, and its column there.
+    pub columns: Vec<Option<(u32, u32)>>,
     /// The size of all the segments.
     pub stored: u64,
     team: TeamId,
@@ -52,15 +53,18 @@ impl Catalog {
         segments.sort_by_key(|sealed| Reverse(sealed.segment.last_start));
         let mut oldest: Vec<u32> = (0..segments.len() as u32).collect();
         oldest.sort_by_key(|&at| segments[at as usize].segment.first_start);
-        let index: HashMap<u128, u32> = segments.iter().map(|sealed| sealed.id()).zip(0..).collect();
-        let columns = |listing: &Listing| listing.segments.iter().map(|id| index.get(id).copied()).collect();
-        let listings = view.directories.values().map(|listing| (listing.clone(), columns(listing))).collect();
+        let listings: Vec<_> = view.directories.values().cloned().collect();
+        let mut listed = HashMap::new();
+        for (listing, directory) in listings.iter().zip(0..) {
+            listed.extend(listing.segments.iter().zip(0..).map(|(&id, column)| (id, (directory, column))));
+        }
+        let columns = segments.iter().map(|sealed| listed.get(&sealed.id()).copied()).collect();
         let stored: u64 = segments.iter().map(|sealed| sealed.segment.object.len).sum();
         // Powers of two, so that a growing team's segments rarely move.
         let searchers =
             ((segments.len() as u64 / PER_SEARCHER.0 + stored / PER_SEARCHER.1) as usize).next_power_of_two();
         let searchers = searchers.max(FEWEST_SEARCHERS);
-        Self { segments, oldest, listings, stored, team: view.team, searchers, chosen: Mutex::default() }
+        Self { segments, oldest, listings, columns, stored, team: view.team, searchers, chosen: Mutex::default() }
     }
 
     /// The segments' indexes, by how early in `order` their spans can come.

@@ -17,6 +17,7 @@ mod snapshot;
 mod totals;
 mod trace;
 mod warm;
+mod waves;
 
 use std::{
     sync::{Arc, atomic::AtomicUsize},

@@ -1,0 +1,232 @@
+//! Decides which sources a page needs, and how many to search at once. It does no I/O and has no clock.
+//!
+//! Sources are taken in the order of results. Each one that is added to a wave makes another wave less likely, and is
+//! wasted if those before it fill the page. A wave ends where the expected loss from both is least.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use tidewrack_index::Search;
+use tidewrack_spans::Status;
+
+/// What sparing a wave is worth. The unit of cost is one store request, or about 32 KB read.
+const ROUND: f64 = 1_000.0;
+/// The cost up to which segments are searched beside the directory read. They may fill the page, and are evidence if not.
+const BLIND: f64 = 7.0;
+/// A wave that follows a failed one costs at least and at most so many times all before it.
+const GROWTH: (f64, f64) = (2.0, 8.0);
+/// The most cost that is under way at once.
+const BUDGET: f64 = 16_000.0;
+/// Text comes again in later turns of a conversation, so one occurrence is in about this many spans.
+const REPEATS: f64 = 3.0;
+/// A query that the directories find everywhere is taken to occur once in this many spans.
+const DENSEST: f64 = 50.0;
+/// The share of spans that are taken to be errors, or slow. Directories know nothing of that.
+const UNUSUAL: f64 = 0.02;
+/// The promise of the directories counts for so many hits, against those that are then found or not.
+const TRUST: f64 = 1.0;
+/// A few long traces stretch a source over hours. Most of its spans are taken to overlap with only so many others.
+const OVERLAP: usize = 8;
+
+/// A tail or a segment.
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub id: u32,
+    /// The least and the greatest rank that a hit in it can have. A rank is a start time, counted in the order of results.
+    pub edge: u64,
+    pub end: u64,
+    pub spans: u64,
+    /// The length of a segment's distinct text. A tail has none.
+    pub text: Option<u64>,
+    /// A directory that has not answered yet, and the segment's column in it.
+    pub column: Option<(u32, u32)>,
+}
+
+impl Source {
+    /// What searching it costs: 3 with 4 MiB of text, and 30 with 3 GiB.
+    fn cost(&self) -> f64 {
+        self.text.map_or(0.0, |text| 2.0 + (text as f64).sqrt() / 2_048.0)
+    }
+}
+
+/// What to start now, beside all that is under way.
+#[derive(Default)]
+pub struct Step {
+    pub wave: Vec<u32>,
+    pub directories: BTreeSet<u32>,
+    /// Whether the tails have a head start. If none answers at once, call [`Waves::end_head_start`].
+    pub is_head_start: bool,
+}
+
+pub struct Waves {
+    limit: usize,
+    hits_per_occurrence: f64,
+    /// The ranks of the best hits so far, in order.
+    page: Vec<u64>,
+    /// The tails and the segments that have not been asked, by edge.
+    tails: Vec<Source>,
+    unread: Vec<Source>,
+    asked: Vec<Source>,
+    searched: Vec<Source>,
+    /// The cost of all that has been asked.
+    spent: f64,
+    /// How many segments the directories have passed, and how many spans they have ruled out.
+    passed: u64,
+    ruled_out: u64,
+    is_head_start: bool,
+    has_asked_directories: bool,
+}
+
+impl Waves {
+    pub fn new(search: &Search, mut unread: Vec<Source>) -> Self {
+        unread.sort_by_key(|source| source.edge);
+        (OVERLAP..unread.len()).for_each(|at| unread[at - OVERLAP].end = unread[at - OVERLAP].end.min(unread[at].edge));
+        let is_unusual = search.filter.status == Some(Status::Error) || search.filter.min_duration_ns > 0;
+        let repeats = if search.by_trace { 1.0 } else { REPEATS };
+        Self {
+            limit: search.limit,
+            hits_per_occurrence: if is_unusual { REPEATS * UNUSUAL } else { repeats },
+            page: Vec::new(),
+            tails: unread.extract_if(.., |source| source.text.is_none()).collect(),
+            unread,
+            asked: Vec::new(),
+            searched: Vec::new(),
+            spent: 0.0,
+            passed: 0,
+            ruled_out: 0,
+            is_head_start: true,
+            has_asked_directories: false,
+        }
+    }
+
+    /// A wave has answered. `page` has the ranks of the best hits of all waves so far.
+    pub fn landed(&mut self, wave: &[u32], page: Vec<u64>) {
+        let wave = BTreeSet::from_iter(wave);
+        self.searched.extend(self.asked.extract_if(.., |source| wave.contains(&source.id)));
+        self.is_head_start &= !page.is_empty();
+        self.page = page;
+    }
+
+    /// A directory has answered, for each column, whether it may match. One that it leaves out may.
+    pub fn listed(&mut self, directory: u32, passes: &[bool]) {
+        for sources in [&mut self.unread, &mut self.asked, &mut self.searched] {
+            sources.retain_mut(|source| {
+                let Some((_, column)) = source.column.take_if(|(own, _)| *own == directory) else { return true };
+                let passed = passes.get(column as usize) != Some(&false);
+                self.passed += u64::from(passed);
+                self.ruled_out += if passed { 0 } else { source.spans };
+                passed
+            });
+        }
+    }
+
+    pub fn end_head_start(&mut self) {
+        self.is_head_start = false;
+    }
+
+    /// To be called first, and after each event. `None` once nothing can change the page, not even what is under way.
+    pub fn step(&mut self) -> Option<Step> {
+        let (page, limit) = (&self.page, self.limit);
+        for sources in [&mut self.tails, &mut self.unread, &mut self.asked] {
+            sources.retain(|source| page.len() < limit || page.last().is_some_and(|&last| source.edge <= last));
+        }
+        // Tails often hold the whole page, and answer in a small part of one store read. If they are many, a few go
+        // first, so that the rest need to look only at the spans that could still enter it.
+        let first =
+            if self.is_head_start && self.searched.is_empty() { 3 + self.tails.len().isqrt() } else { usize::MAX };
+        let mut wave: Vec<_> = self.tails.drain(..first.min(self.tails.len())).collect();
+        self.asked.extend(&wave);
+        self.is_head_start &= !self.asked.is_empty();
+        let mut directories = BTreeSet::new();
+        if !self.is_head_start {
+            if !std::mem::replace(&mut self.has_asked_directories, true) {
+                directories.extend(self.unread.iter().filter_map(|source| Some(source.column?.0)));
+            }
+            let segments: Vec<_> = self.unread.drain(..self.width()).collect();
+            self.spent += segments.iter().map(Source::cost).sum::<f64>();
+            self.asked.extend(&segments);
+            wave.extend(segments);
+        }
+        let step = Step { wave: wave.iter().map(|it| it.id).collect(), directories, is_head_start: self.is_head_start };
+        (!self.asked.is_empty() || !self.unread.is_empty()).then_some(step)
+    }
+
+    /// How many of the unread segments to ask now.
+    fn width(&self) -> usize {
+        let fruitfulness = self.fruitfulness();
+        let hits = |source: &Source| fruitfulness * self.promise(source);
+        let mut ahead = Ahead::default();
+        ahead.open.extend(self.asked.iter().map(|source| (*source, hits(source))));
+        let under_way: f64 = self.asked.iter().map(Source::cost).sum();
+        // Matches come in clumps, so the last few can be far off, whatever the rate so far.
+        let failed: f64 = self.searched.iter().map(Source::cost).sum();
+        let first = self.unread.first().filter(|_| self.asked.is_empty());
+        let least = first.map_or(0.0, |first| first.cost().max(GROWTH.0 * failed));
+        let most = (ROUND + GROWTH.1 * failed).min(BUDGET) - under_way;
+        let (mut cost, mut waste, mut best) = (0.0, 0.0, (f64::INFINITY, 0));
+        for (width, next) in self.unread.iter().map(Some).chain([None]).enumerate() {
+            // The chance that the next one is needed, if the true rate of hits is spread exponentially.
+            let needed = next.map_or(0.0, |next| {
+                let missing = (self.limit - self.page.partition_point(|&rank| rank < next.edge)) as f64;
+                missing / (missing + ahead.before(next.edge))
+            });
+            let loss = waste + ROUND * needed;
+            if loss <= best.0 || cost <= least {
+                best = (loss, width);
+            }
+            let is_allowed = |next: &&Source| cost < if next.column.is_some() { BLIND - self.spent } else { most };
+            let Some(next) = next.filter(is_allowed) else { break };
+            cost += next.cost();
+            waste += next.cost() * (1.0 - needed);
+            ahead.open.push((*next, hits(next)));
+        }
+        best.1
+    }
+
+    /// About how many spans there are for each match.
+    pub fn spacing(&self) -> u32 {
+        (self.spans_per_occurrence() / self.hits_per_occurrence / self.fruitfulness()) as u32
+    }
+
+    fn spans_per_occurrence(&self) -> f64 {
+        DENSEST + self.ruled_out as f64 / (self.passed + 1) as f64
+    }
+
+    /// The hits that a source should hold, going by the directories. A segment that they pass has an occurrence.
+    fn promise(&self, source: &Source) -> f64 {
+        let is_passed = source.text.is_some() && source.column.is_none();
+        let occurrences = source.spans.max(1) as f64 / self.spans_per_occurrence();
+        self.hits_per_occurrence * occurrences.max(u8::from(is_passed).into())
+    }
+
+    /// The share of their promise that the sources have kept so far.
+    fn fruitfulness(&self) -> f64 {
+        let promised: f64 = self.searched.iter().map(|source| self.promise(source)).sum();
+        ((self.page.len() as f64 + TRUST) / (promised + TRUST)).min(1.0)
+    }
+}
+
+/// The hits that some sources are expected to have, each spread evenly over its ranks.
+#[derive(Default)]
+struct Ahead {
+    open: Vec<(Source, f64)>,
+    /// The rank that was last asked about, the hits before it, and those of them whose sources end before it.
+    rank: u64,
+    hits: f64,
+    closed: f64,
+}
+
+impl Ahead {
+    /// Ranks must not fall from one call to the next.
+    fn before(&mut self, rank: u64) -> f64 {
+        if std::mem::replace(&mut self.rank, rank) != rank {
+            self.closed += self.open.extract_if(.., |(source, _)| source.end < rank).map(|(_, hits)| hits).sum::<f64>();
+            let share =
+                |source: &Source| rank.saturating_sub(source.edge) as f64 / (source.end - source.edge).max(1) as f64;
+            self.hits = self.closed + self.open.iter().map(|(source, hits)| share(source) * hits).sum::<f64>();
+        }
+        self.hits
+    }
+}

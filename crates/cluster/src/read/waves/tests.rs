@@ -1,0 +1,225 @@
+//! A model of a team in which every read takes one round, and any source may be told to hold any hits.
+
+use tidewrack_spans::query::Query;
+
+use super::*;
+use crate::members::mix;
+
+const PAGE: usize = 20;
+/// The spans and the text of a segment with 2 MB of input, and of one with 11 GB.
+const SMALL: (u64, u64) = (40, 1 << 20);
+const LARGE: (u64, u64) = (225_000, 5 << 29);
+/// The ranks that one segment covers.
+const STRETCH: u64 = 1_000_000;
+const COLUMNS: u32 = 700;
+
+/// A source, the ranks of its first hits, and whether its directory passes it.
+struct Modelled {
+    source: Source,
+    hits: Vec<u64>,
+    passes: bool,
+}
+
+#[derive(Default)]
+struct Run {
+    page: Vec<u64>,
+    /// The directories' round included, but not the snippets'.
+    rounds: usize,
+    segments: usize,
+    widest: usize,
+    directories: usize,
+}
+
+fn uniform(seed: u64, draw: u64) -> f64 {
+    (mix(seed, draw) >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// Segments that follow one another in time. Each has `density` occurrences on average, which are in one to seven spans.
+/// The directories pass a share `vain` of those that have none.
+fn team(count: u32, (spans, text): (u64, u64), density: f64, vain: f64, seed: u64) -> Vec<Modelled> {
+    let segment = |id: u32| {
+        let (seed, edge) = (mix(seed, id.into()), u64::from(id) * STRETCH);
+        let (mut hits, mut at) = (Vec::new(), 0.0);
+        while hits.len() < PAGE {
+            let draw = 2 * hits.len() as u64;
+            at -= uniform(seed, draw).ln() / density;
+            if at >= 1.0 {
+                break;
+            }
+            hits.extend(vec![edge + (at * STRETCH as f64) as u64; 1 + mix(seed, draw + 1) as usize % 7]);
+        }
+        let source = Source {
+            id,
+            edge,
+            end: edge + STRETCH,
+            spans,
+            text: Some(text),
+            column: Some((id / COLUMNS, id % COLUMNS)),
+        };
+        Modelled { source, passes: !hits.is_empty() || uniform(seed, u64::MAX) < vain, hits }
+    };
+    (0..count).map(segment).collect()
+}
+
+enum Event {
+    Wave(Vec<u32>),
+    Directory(u32),
+}
+
+/// Searches the team and checks the page. Answers that come in the same round do so in an order drawn from `seed`.
+fn run(team: &[Modelled], seed: u64) -> Run {
+    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    let (mut run, mut events, mut asked) = (Run::default(), Vec::new(), BTreeSet::new());
+    while let Some(step) = waves.step() {
+        assert!(step.wave.iter().all(|&id| asked.insert(id)), "a source was asked twice");
+        let segments = step.wave.iter().filter(|&&id| team[id as usize].source.text.is_some()).count();
+        (run.segments, run.directories) = (run.segments + segments, run.directories + step.directories.len());
+        events.extend(step.directories.into_iter().map(|directory| (run.rounds + 1, Event::Directory(directory))));
+        if !step.wave.is_empty() {
+            events.push((run.rounds + usize::from(segments > 0), Event::Wave(step.wave)));
+        }
+        let width = |(_, event): &(_, Event)| if let Event::Wave(wave) = event { wave.len() } else { 0 };
+        run.widest = run.widest.max(events.iter().map(width).sum());
+        let next =
+            (0..events.len()).min_by_key(|&at| (events[at].0, mix(seed, at as u64))).expect("it waits for nothing");
+        let (round, event) = events.remove(next);
+        run.rounds = round;
+        match event {
+            Event::Wave(wave) => {
+                run.page = first(run.page.iter().chain(wave.iter().flat_map(|&id| &team[id as usize].hits)));
+                waves.landed(&wave, run.page.clone());
+            }
+            Event::Directory(directory) => {
+                let own = team.iter().filter(|it| it.source.column.is_some_and(|(own, _)| own == directory));
+                waves.listed(directory, &own.map(|it| it.passes).collect::<Vec<_>>());
+            }
+        }
+    }
+    assert_eq!(run.page, first(team.iter().flat_map(|it| &it.hits)));
+    run
+}
+
+fn first<'a>(hits: impl Iterator<Item = &'a u64>) -> Vec<u64> {
+    let mut hits: Vec<_> = hits.copied().collect();
+    hits.sort_unstable();
+    hits.truncate(PAGE);
+    hits
+}
+
+/// The mean of the segments that a hundred searches read, and how many of them needed more than one wave after the directories.
+fn sample(count: u32, size: (u64, u64), density: f64, vain: f64) -> (f64, usize) {
+    let runs: Vec<_> = (0..100).map(|seed| run(&team(count, size, density, vain, seed), seed)).collect();
+    let mean = |of: fn(&Run) -> usize| runs.iter().map(of).sum::<usize>() as f64 / 100.0;
+    let (segments, late) = (mean(|run| run.segments), runs.iter().filter(|run| run.rounds > 2).count());
+    let rounds = mean(|run| run.rounds);
+    println!(
+        "{count:4} of {:6} spans, {density:7} in each, {vain} vain: {segments:6.1} read, {rounds:.2} rounds, {late}% late",
+        size.0
+    );
+    (segments, late)
+}
+
+#[test]
+fn a_search_of_large_segments_follows_its_matches_and_not_the_team() {
+    for density in [0.0, 0.001, 0.01, 0.1, 0.5, 2.0, 5.0, 30.0, 10_000.0] {
+        let [few, some, many] = [49, 490, 4_900].map(|count| sample(count, LARGE, density, 0.0002));
+        assert!([few, some, many].iter().all(|&(segments, late)| segments < 25.0 && late <= 5), "{density}");
+        // Until there is a page of matches, more data has more of them to read.
+        assert!(density < 0.1 || some.0 <= 2.5 * few.0 && many.0 <= 1.2 * some.0, "{density}");
+    }
+}
+
+#[test]
+fn one_wave_of_small_segments_is_the_last() {
+    for density in [0.0, 0.001, 0.01, 0.1, 1.0, 10.0] {
+        for count in [300, 3_000] {
+            let (segments, late) = sample(count, SMALL, density, 0.001);
+            assert!(segments < 100.0 && late == 0, "{density}");
+        }
+    }
+}
+
+#[test]
+fn candidates_that_all_disappoint_are_read_in_few_waves_within_the_budget() {
+    for (count, size, rounds, widest) in [(3_000, SMALL, 5, 3_000), (4_900, LARGE, 13, 650)] {
+        // With no hit at all, and with a page that lacks one to the end.
+        for found in [0, PAGE - 1] {
+            let mut team = team(count, size, 0.0, 1.0, 1);
+            team[0].hits = vec![0; found];
+            let run = run(&team, 1);
+            println!("{count} vain, {found} found: {} rounds, {} at once", run.rounds, run.widest);
+            assert_eq!(run.segments, count as usize);
+            assert!(run.rounds <= rounds + 2 * usize::from(found > 0) && run.widest <= widest);
+        }
+    }
+}
+
+#[test]
+fn segments_that_overlap_are_read_together_and_a_few_old_spans_are_no_overlap() {
+    let (mut abreast, mut stretched) = (team(100, LARGE, 10_000.0, 0.0, 1), team(100, LARGE, 10_000.0, 0.0, 1));
+    for it in &mut abreast[..6] {
+        let shift = it.source.edge - u64::from(it.source.id);
+        it.hits.iter_mut().chain([&mut it.source.edge]).for_each(|rank| *rank -= shift);
+        it.source.end = 6 * STRETCH;
+    }
+    let mut waves =
+        Waves::new(&Search::new(Query::And(Vec::new()), PAGE), abreast.iter().map(|it| it.source).collect());
+    assert_eq!(waves.step().unwrap().wave, [0]);
+    waves.listed(0, &[]);
+    assert_eq!(waves.step().unwrap().wave, [1, 2, 3, 4, 5]);
+    stretched.iter_mut().for_each(|it| it.source.end += 200 * STRETCH);
+    assert!((0..10).all(|seed| run(&stretched, seed).segments == 1));
+}
+
+#[test]
+fn tails_that_fill_the_page_leave_the_store_alone() {
+    let mut team = team(100, LARGE, 1_000.0, 0.0, 1);
+    team.iter_mut().take(30).for_each(|tail| (tail.source.text, tail.source.column) = (None, None));
+    let run = run(&team, 1);
+    assert_eq!((run.segments, run.directories, run.widest), (0, 0, 8));
+}
+
+#[test]
+fn slow_tails_hold_up_nothing_after_their_head_start() {
+    let mut sources: Vec<_> = team(100, LARGE, 0.0, 0.0, 1).iter().map(|it| it.source).collect();
+    sources.iter_mut().take(30).for_each(|tail| (tail.text, tail.column, tail.spans) = (None, None, 10));
+    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
+    assert!(waves.step().is_some_and(|step| step.is_head_start && step.directories.is_empty()));
+    waves.end_head_start();
+    let step = waves.step().unwrap();
+    assert_eq!((step.wave, step.directories, step.is_head_start), ((8..=30).collect(), [0].into(), false));
+}
+
+#[test]
+fn a_page_waits_only_for_the_directories_that_it_needs() {
+    let team = team(4_900, LARGE, 1.0, 0.0, 1);
+    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    assert_eq!(waves.step().unwrap().directories.len(), 7);
+    waves.listed(0, &[false, false, true]);
+    let wave = waves.step().unwrap().wave;
+    assert_eq!(wave[0], 2);
+    waves.landed(&wave, vec![2 * STRETCH; PAGE]);
+    assert!(waves.step().is_none());
+}
+
+#[test]
+fn the_page_is_exact_however_sources_overlap_and_answers_come() {
+    for seed in 0..500 {
+        let draw = |at: u64, below: u64| mix(seed, at) % below;
+        let mut team = team(draw(0, 1_500) as u32, SMALL, 0.003 * 3f64.powi(draw(1, 8) as i32), uniform(seed, 2), seed);
+        for (it, at) in team.iter_mut().zip((3..).step_by(2)) {
+            // Coarse ranks make ties, and some sources start long before their hits.
+            it.hits.iter_mut().for_each(|hit| *hit -= *hit % STRETCH);
+            it.source.edge = it.source.edge.saturating_sub([0, 0, 0, 3, 500][draw(at, 5) as usize] * STRETCH);
+            match draw(at + 1, 40) {
+                0 => (it.source.text, it.source.column) = (None, None),
+                1..10 => (it.source.spans, it.source.text) = (LARGE.0, Some(LARGE.1)),
+                _ => {}
+            }
+        }
+        // Columns are numbered anew without the tails.
+        let listed = team.iter_mut().filter_map(|it| it.source.column.as_mut());
+        listed.zip(0..).for_each(|(column, at)| *column = (at % 3, at / 3));
+        run(&team, seed);
+    }
+}
