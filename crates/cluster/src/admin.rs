@@ -33,6 +33,21 @@ fn key_id(hash: &[u8; 32]) -> String {
     hex::encode(&hash[..8])
 }
 
+impl Caller {
+    /// The id of its key, as [`Node::keys`] lists it.
+    pub fn key_id(&self) -> String {
+        key_id(&self.key)
+    }
+}
+
+/// To an operator a team that is unknown, or was deleted a moment ago, is not a matter of keys.
+fn no_such_team(fault: Fault) -> Fault {
+    match fault {
+        Fault::Ledger(Refusal::NoTeam) => Error::NotFound("no team has that name".into()).into(),
+        other => other,
+    }
+}
+
 fn no_such_key() -> Error {
     Error::NotFound("the team has no key with that id".into())
 }
@@ -69,11 +84,22 @@ impl Node {
         }
     }
 
+    /// Deletes a team for good. Its keys stop at once, and the collector then removes its objects.
+    pub async fn delete_team(&self, name: &str) -> Result<()> {
+        let team = self.0.find_team(name).await?;
+        let deleted = self.0.ledgers.propose(self.0.group_of(team), Command::DeleteTeam(team)).await;
+        deleted.map_err(Fault::from)?.map_err(Fault::from)?;
+        Ok(())
+    }
+
     /// Sets how long after its start a span is kept. Copies that have expired stay expired.
     pub async fn set_retention(&self, team: &str, retention: Option<Duration>) -> Result<()> {
         let team = self.0.find_team(team).await?;
         let now = if retention.is_some() { self.0.agreed_now().await? } else { Now { earliest: 0, latest: u64::MAX } };
-        self.0.propose(team, TeamCommand::Retention { retention, now, nonce: self.0.random.number() }).await?;
+        self.0
+            .propose(team, TeamCommand::Retention { retention, now, nonce: self.0.random.number() })
+            .await
+            .map_err(no_such_team)?;
         Ok(())
     }
 
@@ -110,7 +136,10 @@ impl Node {
     /// Revokes a key. No request that starts after this returns is served with it, on any node.
     pub async fn revoke_key(&self, team: &str, id: &str) -> Result<()> {
         let (team, hash, _) = self.0.find_key(team, id).await?;
-        self.0.propose(team, TeamCommand::Keys { add: None, revoke: Some(hash), first: false }).await?;
+        self.0
+            .propose(team, TeamCommand::Keys { add: None, revoke: Some(hash), first: false })
+            .await
+            .map_err(no_such_team)?;
         Ok(())
     }
 
@@ -193,8 +222,7 @@ impl Core {
     async fn find_team(&self, name: &str) -> Outcome<TeamId> {
         match self.query(self.group_of_name(name), Query::Find { name: name.into() }).await {
             Ok(Answer::Find(team)) => Ok(team),
-            Err(Fault::Ledger(Refusal::NoTeam)) => Err(Error::NotFound("no team has that name".into()).into()),
-            other => Err(other.err().unwrap_or_else(Fault::garbled)),
+            other => Err(other.map_or_else(no_such_team, |_| Fault::garbled())),
         }
     }
 
@@ -207,7 +235,9 @@ impl Core {
     async fn add_key(&self, team: TeamId, scope: Scope, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
         let api_key = format!("tw_{team}_{}", hex::encode(self.random.bytes::<24>()));
         let hash = hash(&api_key);
-        self.propose(team, TeamCommand::Keys { add: Some((hash, scope)), revoke, first }).await?;
+        self.propose(team, TeamCommand::Keys { add: Some((hash, scope)), revoke, first })
+            .await
+            .map_err(no_such_team)?;
         Ok(NewKey { id: key_id(&hash), api_key, scope })
     }
 

@@ -195,6 +195,8 @@ pub struct TeamStatus {
     pub segments: u64,
     /// The size of its segments and directories.
     pub stored_bytes: u64,
+    /// The protobuf of all its saved requests, resent spans included.
+    pub ingested_bytes: u64,
     /// Saved protobuf that is not yet sealed.
     pub unsealed_bytes: u64,
     /// Merges that are running or due.

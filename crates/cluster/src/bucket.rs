@@ -33,8 +33,8 @@ use crate::{
 };
 
 const FORMAT: u8 = 2;
-const CHARTER: &str = "charter";
 pub const PLACE: &str = "place";
+pub const CHARTER: &str = "charter";
 pub const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
 /// How long a node that knows its cluster waits for the store before it starts without.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
@@ -59,7 +59,7 @@ pub struct Charter {
     pub id: u64,
     pub groups: u32,
     pub replicas: Option<usize>,
-    /// Derived from the cluster's secret.
+    /// Derived from the cluster's secret. A backup has none: there it is 24 zeros, and a number that tells backups apart.
     proof: [u8; 32],
 }
 
@@ -138,6 +138,17 @@ impl Charter {
         Self::new(id + u64::from(id % NUMBERINGS == self.id % NUMBERINGS), self.groups, self.replicas, secret)
     }
 
+    /// The charter of a backup of this cluster. No node runs on a bucket that has it.
+    pub fn for_backup(&self, random: u64) -> Self {
+        let mut proof = [0; 32];
+        proof[24..].copy_from_slice(&random.to_le_bytes());
+        Self { proof, ..self.clone() }
+    }
+
+    pub fn is_of_backup(&self) -> bool {
+        self.proof.starts_with(&[0; 24])
+    }
+
     pub async fn stored(store: &Store) -> Result<Option<Self>, StoreError> {
         get(store, CHARTER).await
     }
@@ -175,6 +186,9 @@ impl Charter {
             }
             Err(error) => return Err(error.into()),
         };
+        if charter.as_ref().is_some_and(Self::is_of_backup) {
+            return Err(StartError::Mismatch("the bucket holds a backup; run `tidewrack restore` on it first".into()));
+        }
         let charter = charter.filter(|charter| charter.knows(&config.secret)).ok_or_else(|| {
             StartError::Mismatch("the bucket or the data folder belongs to a cluster with another secret".into())
         })?;
@@ -235,7 +249,7 @@ impl Charter {
     /// Whether the bucket is this cluster's. If so, its charter has today's format from then on.
     pub async fn owns(&self, store: &Store) -> Result<bool, StoreError> {
         let Some(bytes) = store.get_named(CHARTER).await? else { return Ok(false) };
-        let owns = decode::<Self>("the bucket's charter", &bytes)?.id == self.id;
+        let owns = decode::<Self>("the bucket's charter", &bytes)? == *self;
         if owns && bytes[0] < FORMAT {
             self.replace_stored(store).await?;
         }

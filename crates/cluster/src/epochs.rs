@@ -22,3 +22,11 @@ pub async fn claim(store: &Store, random: &Random) -> Result<Epoch, StoreError> 
     }
     Err(StoreError::Corrupt("the bucket has no epoch left".into()))
 }
+
+/// Keeps `to` from giving out an epoch that `from` has.
+pub async fn carry_over(from: &Store, to: &Store) -> Result<(), StoreError> {
+    match last(from).await? {
+        0 => Ok(()),
+        last => to.put_named(&format!("{FOLDER}{last}"), bucket::encode(&0_u64)).await,
+    }
+}

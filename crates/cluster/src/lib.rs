@@ -9,6 +9,7 @@
 mod admin;
 mod admission;
 mod api;
+mod backup;
 mod bucket;
 mod clocks;
 mod config;
@@ -35,6 +36,7 @@ mod views;
 mod write;
 
 pub use api::*;
+pub use backup::backup;
 pub use bucket::StartError;
 pub use config::{Config, Host, Roles};
 pub use node::Node;

@@ -5,6 +5,8 @@ use prometheus_client::{
     registry::Registry,
 };
 
+use crate::ledger::root::{Roster, Standing};
+
 #[derive(Default)]
 pub struct Metrics {
     pub saved_spans: Counter,
@@ -21,6 +23,8 @@ pub struct Metrics {
     pub deleted_objects: Counter,
     pub damage_found: Counter,
     pub tail_replays: Counter,
+    pub nodes: Gauge,
+    pub nodes_up: Gauge,
     pub damaged_objects: Gauge,
     pub sick: Gauge,
     pub tail_bytes: Gauge,
@@ -29,6 +33,12 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    pub fn count_nodes(&self, roster: &Roster) {
+        let members = || roster.members.values().filter(|member| member.standing != Standing::Left);
+        self.nodes.set(members().count() as i64);
+        self.nodes_up.set(members().filter(|member| member.up).count() as i64);
+    }
+
     pub fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("tidewrack");
         for (name, help, counter) in [
@@ -49,6 +59,8 @@ impl Metrics {
         ] {
             registry.register(name, help, counter.clone());
         }
+        registry.register("nodes", "The cluster's members, as this node last heard", self.nodes.clone());
+        registry.register("nodes_up", "Those of them that are up", self.nodes_up.clone());
         let about = "Segments that are missing or corrupt, in the groups that this node leads";
         registry.register("damaged_objects", about, self.damaged_objects.clone());
         let about = "1 while this node can't reach the bucket, pass large messages or get CPU time, though others can";

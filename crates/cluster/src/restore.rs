@@ -67,8 +67,9 @@ pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore
     Ok(format!("{report}\nThe bucket is ready. Start the nodes on it with empty data folders."))
 }
 
-fn views(checkpoints: &[Option<Checkpoint>]) -> impl Iterator<Item = &View> {
-    checkpoints.iter().flatten().flat_map(|checkpoint| &checkpoint.teams).map(|(view, _)| view)
+pub(crate) fn views(checkpoints: &[Option<Checkpoint>]) -> impl Iterator<Item = &View> {
+    let teams = checkpoints.iter().flatten().flat_map(|checkpoint| &checkpoint.teams);
+    teams.map(|(view, _)| view).filter(|view| !view.settings.deleted)
 }
 
 /// Those of the objects that are missing or corrupt.
@@ -99,7 +100,7 @@ fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
 }
 
 /// A line for each loss that the damage means. A directory is none, since the nodes make it again.
-fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128>) -> String {
+pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128>) -> String {
     let mut lines = String::new();
     for (group, _) in checkpoints.iter().enumerate().filter(|(_, checkpoint)| checkpoint.is_none()) {
         _ = write!(lines, "\nLedger group {group} has no whole checkpoint, so any teams that it had are lost.");

@@ -33,7 +33,7 @@ pub use memory::Charge;
 pub use page::PAGE;
 pub use read::{Reuse, Suspect};
 pub use shares::{Share, Shares};
-pub use store::{ChecksumMatched, Store, StoreConfig, StoreError, Upload};
+pub use store::{ChecksumMatched, Credentials, Store, StoreConfig, StoreError, Upload};
 pub use work::Work;
 
 /// A hash map that behaves the same in every run, as the simulation requires. Users choose none of its keys.

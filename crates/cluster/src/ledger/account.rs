@@ -87,6 +87,18 @@ impl Account {
         Self { view, deleted, ..Self::default() }
     }
 
+    /// Leaves only the team's number, and retires all its objects.
+    pub fn erase(&mut self) {
+        let (team, version) = (self.view.team, self.view.version + 1);
+        let settings = Arc::new(Settings { deleted: true, ..Settings::default() });
+        let retired = self.view.objects().map(|object| object.id).collect();
+        *self = Self {
+            view: View { team, version, layout: version, settings, ..View::default() },
+            retired,
+            ..Self::default()
+        };
+    }
+
     pub fn change(&mut self, change: Change) {
         self.view.apply(&change);
         if change.marks() > MARKS_KEPT.1 {

@@ -71,7 +71,9 @@ impl Ledger {
         if let Some(checkpoint) = checkpoint.filter(|checkpoint| checkpoint.durable > self.durable) {
             *self = Self { durable: checkpoint.durable, clock: self.clock, ..Self::new(self.group, self.groups) };
             for (view, deleted) in checkpoint.teams {
-                Arc::make_mut(&mut self.names).insert(view.settings.name.clone(), (view.team, 0));
+                if !view.settings.deleted {
+                    Arc::make_mut(&mut self.names).insert(view.settings.name.clone(), (view.team, 0));
+                }
                 self.accounts.insert(view.team, Arc::new(Account::restored(view, deleted)));
             }
         }
@@ -88,7 +90,21 @@ impl Ledger {
 
     /// Each team's view, and how many identities and marks it holds.
     pub fn views(&self) -> impl Iterator<Item = (&View, u64)> {
-        self.accounts.values().map(|account| (&account.view, account.held()))
+        let living = self.accounts.values().filter(|account| !account.view.settings.deleted);
+        living.map(|account| (&account.view, account.held()))
+    }
+
+    /// Whether the bucket may have objects of this group.
+    pub fn has_had_teams(&self) -> bool {
+        !self.accounts.is_empty()
+    }
+
+    fn living(&self, team: TeamId) -> Result<&Account, Refusal> {
+        self.accounts
+            .get(&team)
+            .map(|account| &**account)
+            .filter(|account| !account.view.settings.deleted)
+            .ok_or(Refusal::NoTeam)
     }
 
     /// All that the group holds, in identities or their like.
@@ -110,12 +126,27 @@ impl Ledger {
             let unused = self.accounts.get(&team).is_some_and(|account| account.view.version == 0);
             return if first == nonce || unused { Ok(Done::Id(team.into())) } else { Err(Refusal::Taken) };
         }
+        if self.accounts.values().any(|account| account.view.settings.deleted && account.was_applied(nonce)) {
+            return Err(Refusal::Taken);
+        }
         let last = self.accounts.keys().next_back().copied();
         let team = epoch::next_team(last, (self.group, self.groups), self.epoch).ok_or(Refusal::TooManyTeams)?;
         Arc::make_mut(&mut self.names).insert(name.clone(), (team, nonce));
         self.accounts.insert(team, Arc::new(Account::new(team, name)));
         self.durable += 1;
         Ok(Done::Id(team.into()))
+    }
+
+    fn delete_team(&mut self, team: TeamId) {
+        let Ok(name) = self.living(team).map(|account| account.view.settings.name.clone()) else { return };
+        let creation = Arc::make_mut(&mut self.names).remove(&name);
+        self.edit(team, |account| {
+            account.erase();
+            // So that a late copy of its creation does not make it again.
+            creation.into_iter().for_each(|(_, nonce)| account.remember(nonce));
+        });
+        // Its jobs may still upload.
+        self.abandoned += 1;
     }
 
     fn tick(&mut self, tick: &Tick) {
@@ -155,6 +186,7 @@ impl Ledger {
     }
 
     fn team_command(&mut self, team: TeamId, command: TeamCommand) -> Result<Done, Refusal> {
+        self.living(team)?;
         let (held, deleted) = match command {
             TeamCommand::Stage { spans, .. } if spans > self.allowance => (self.held(), 0),
             TeamCommand::Delete { .. } => (0, self.deleted()),
@@ -206,7 +238,7 @@ impl Ledger {
     /// An extent that this log has not reached is not sealed: a checkpoint may list it once a loss is accepted.
     fn is_sealed(&self, team: TeamId, extent: u64) -> bool {
         let view = self.accounts.get(&team).map(|account| &account.view);
-        view.is_none_or(|view| extent < view.next_id && !view.extents.contains_key(&extent))
+        view.is_none_or(|view| !view.may_issue(extent) && !view.extents.contains_key(&extent))
     }
 
     /// Whether no view lists the object and no job can commit it. That stays true in every later state.
@@ -239,6 +271,7 @@ impl Machine for Ledger {
         match command {
             Command::CreateTeam { name, nonce } => return self.create_team(name, nonce),
             Command::Team(team, command) => return self.team_command(team, command),
+            Command::DeleteTeam(team) => self.delete_team(team),
             Command::Tick(tick) => self.tick(&tick),
             Command::Leap { epoch, checkpoint } if epoch > self.epoch => self.leap(epoch, checkpoint),
             Command::Leap { .. } => {}
@@ -255,7 +288,7 @@ impl Machine for Ledger {
         Ok(match query {
             Query::View { team, since } => account(team)?.view_since(*since),
             Query::Key { team, key } => Answer::Key(account(team)?.check_key(key)?),
-            Query::Advice { team } => Answer::Advice(account(team)?.advice()),
+            Query::Advice { team } => Answer::Advice(self.living(*team)?.advice()),
             Query::Find { name } => Answer::Find(self.names.get(name).ok_or(Refusal::NoTeam)?.0),
             Query::Teams(caps) => Answer::Teams(self.views().map(|(view, _)| status(view, caps)).collect()),
             Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),
@@ -299,6 +332,7 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
         spans: copies.saturating_sub(view.marks.len() as u64),
         segments: view.segments.len() as u64,
         stored_bytes: segments().map(|segment| segment.object.len).chain(directories).sum(),
+        ingested_bytes: view.ingested_bytes,
         unsealed_bytes: contents().map(|content| content.bytes).sum(),
         compactions_pending: (merging + policy::merges(view, caps).len()) as u64,
         upgrade_pending_bytes: view.outdated_bytes(),

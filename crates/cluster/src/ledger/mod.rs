@@ -23,6 +23,7 @@ mod scale;
 #[cfg(test)]
 mod tests;
 
+pub use account::Deleted;
 pub use group::{Checkpoint, Ledger, RETIRED_MS};
 pub use records::*;
 pub use view::*;

@@ -32,6 +32,8 @@ pub enum Command {
     },
     /// Has every team's present segments merged into as few as can be.
     Compact,
+    /// Drops a team's keys, data and name. It goes by number, so a late one spares the name's next team.
+    DeleteTeam(TeamId),
 }
 
 /// A command about one team.

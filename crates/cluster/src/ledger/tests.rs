@@ -392,6 +392,20 @@ fn a_key_is_rotated_once() {
     assert!(team.view().settings.keys.keys().eq([&[1; 32]]));
 }
 
+#[test]
+fn late_commands_neither_revive_a_deleted_team_nor_touch_the_next_of_its_name() {
+    let mut team = Team::new();
+    let create = |nonce| Command::CreateTeam { name: "acme".into(), nonce };
+    team.ledger.apply(Command::DeleteTeam(team.id)).unwrap();
+    assert_eq!(team.ledger.apply(create(1)), Err(Refusal::Taken));
+    let first_key = TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: false };
+    assert_eq!(team.run(first_key), Err(Refusal::NoTeam));
+    assert_eq!(team.ledger.apply(create(2)), Ok(Done::Id(u64::from(team.id) + 1)));
+    team.ledger.apply(Command::DeleteTeam(team.id)).unwrap();
+    assert_eq!(team.view().settings.name, "acme");
+    assert!(team.ledger.is_garbage(object_id(team.id, 1 << 60, 0)));
+}
+
 /// Each life starts from the same state, as after losses that each took all that came before.
 #[test]
 fn no_number_of_a_lost_end_is_given_out_again() {

@@ -154,6 +154,8 @@ pub struct Settings {
     pub compact_through: u64,
     /// Sequence numbers of batches that an operator gave up. The team waits until its marks are repaired.
     pub lost: BTreeSet<u64>,
+    /// The team was deleted. Its view stays, empty, so that its number is not given out again.
+    pub deleted: bool,
 }
 
 /// One team at one position of the ledger. Cloning it is cheap.
@@ -170,6 +172,8 @@ pub struct View {
     pub next_id: u64,
     /// Counts deletions.
     pub deletions: u64,
+    /// The protobuf of all committed requests.
+    pub ingested_bytes: u64,
     pub settings: Arc<Settings>,
     pub extents: BTreeMap<u64, Arc<Extent>>,
     pub jobs: Arc<BTreeMap<u64, Job>>,
@@ -261,6 +265,7 @@ impl View {
     fn commit(&mut self, batches: &[(u64, u32, Content)], marks: &[Mark]) {
         self.sequence += 1;
         for &(extent, batch, content) in batches {
+            self.ingested_bytes += content.bytes;
             let Some(extent) = self.extents.get_mut(&extent).map(Arc::make_mut) else { continue };
             let batch = batch as usize;
             extent.saved.resize(extent.saved.len().max(batch + 1), 0);
@@ -317,10 +322,15 @@ impl View {
         self.purging.iter().filter(|&(_, &number)| number > purged_through).map(|(&trace, _)| trace).collect()
     }
 
+    /// Whether a later extent or job may get this number.
+    pub fn may_issue(&self, number: u64) -> bool {
+        number >= self.next_id && !self.settings.deleted
+    }
+
     /// Whether this view needs the object, or a job that is or may be listed can still commit it.
     pub fn may_need(&self, id: u128) -> bool {
         let (_, job) = super::object_maker(id);
-        job >= self.next_id
+        self.may_issue(job)
             || self.jobs.contains_key(&job)
             || self.segments.contains_key(&id)
             || self.directories.contains_key(&id)

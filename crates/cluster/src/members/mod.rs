@@ -123,6 +123,7 @@ impl Core {
         let mut placement = self.members.placement.lock();
         let mut roster = if placement.roster.version == 0 { Roster::default() } else { placement.roster.clone() };
         roster.absorb(news);
+        self.metrics.count_nodes(&roster);
         *placement = Arc::new(Placement::new(roster, self.charter.replicas));
         drop(placement);
         self.point_at_voters();

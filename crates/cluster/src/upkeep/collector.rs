@@ -132,7 +132,7 @@ impl Collector {
         if self.sweeps.first().is_some_and(|&due| due <= now) || (self.unswept && !due.is_empty()) {
             let waiting: BTreeSet<_> = waiting.into_iter().map(|&(_, id)| id).collect();
             let orphan = |id: &u128| ledger.is_garbage(*id) && !waiting.contains(id);
-            if ledger.views().next().is_some() {
+            if ledger.has_had_teams() {
                 let listed = self.core.engine.store().list();
                 self.delete(listed.try_filter(|id| ready(orphan(id))).try_collect().await?).await?;
             }

@@ -176,7 +176,7 @@ impl Core {
                     *gate.closed_until.lock() = Some(Instant::now() + BACKLOG_PAUSE);
                     return Err(Refusal::Backlog.into());
                 }
-                Err(Fault::Ledger(Refusal::NoKey)) => return Err(self.keys.revoked(caller)),
+                Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam)) => return Err(self.keys.revoked(caller)),
                 outcome => return outcome,
             }
             self.metrics.write_retries.inc();

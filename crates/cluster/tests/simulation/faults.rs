@@ -81,6 +81,8 @@ pub const ALL: &[Fault] = {
         Destroy,
     ]
 };
+/// Those that any cluster comes back from by itself.
+pub const CRASHES: [Fault; 4] = [Fault::Crash, Fault::PowerLossToAll, Fault::Pause, Fault::Partition];
 const MOST_MACHINES: usize = 7;
 
 pub struct Nemesis<'a> {

@@ -8,6 +8,7 @@
 //! A write returns only once its object is known to be whole. Each carries a checksum, and if the store does not say
 //! that it has checked that, the object is read back. See `journal/upload-integrity.md`.
 
+mod credentials;
 mod dial;
 mod named;
 mod ranged;
@@ -19,6 +20,7 @@ mod upload;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub use credentials::Credentials;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, multipart::MultipartStore, path::Path};
 use parking_lot::Mutex;
@@ -29,7 +31,10 @@ use tokio::time::Instant;
 pub use upload::Upload;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::page::{Run, pages_of};
+use crate::{
+    PAGE,
+    page::{Run, STORED_PAGE, pages_of},
+};
 
 /// How often bytes must arrive damaged before it is not put down to the way that they took.
 pub(crate) const MOST_DAMAGED: u32 = 3;
@@ -70,12 +75,16 @@ impl StoreError {
         Self::Unavailable(cause.chars().take_while(|c| !matches!(c, '<' | '{' | '\n')).take(80).collect())
     }
 
-    /// The general client says only "error sending request", and leaves why to its last source.
     fn failed(error: impl std::error::Error) -> Self {
-        let (said, root) = (error.to_string(), std::iter::successors(error.source(), |cause| cause.source()).last());
-        let unsaid = root.map(|root| format!(": {root}")).filter(|root| !said.ends_with(root));
-        Self::Unavailable(format!("the object store failed: {said}{}", unsaid.unwrap_or_default()))
+        Self::Unavailable(format!("the object store failed: {}", with_root_cause(error)))
     }
+}
+
+/// The general client says only "error sending request", and leaves why to its last source.
+fn with_root_cause(error: impl std::error::Error) -> String {
+    let (said, root) = (error.to_string(), std::iter::successors(error.source(), |cause| cause.source()).last());
+    let unsaid = root.map(|root| format!(": {root}")).filter(|root| !said.ends_with(root));
+    said + &unsaid.unwrap_or_default()
 }
 
 /// A backend puts this among the extensions of a put's result if it compared the bytes with their checksum.
@@ -239,6 +248,22 @@ impl Store {
     /// Reads a range of an object of `len` bytes from the store itself, only to see that it is there and undamaged.
     pub async fn check(&self, id: u128, len: u64, range: Range<u64>) -> Result<(), StoreError> {
         self.pages(id, len, &range).try_for_each(|_| std::future::ready(Ok(()))).await
+    }
+
+    /// Copies an object of `len` bytes to another store. `Gone` and `Corrupt` are about this one.
+    pub async fn copy_to(&self, other: &Store, id: u128, len: u64) -> Result<(), StoreError> {
+        let (mut runs, mut upload) = (self.pages(id, len, &(0..len)), Upload::new(other, id));
+        while let Some(run) = runs.try_next().await? {
+            for page in run.chunks(STORED_PAGE) {
+                upload.write(run.slice_ref(&page[..page.len() - (STORED_PAGE - PAGE)])).await?;
+            }
+        }
+        let finished = upload.finish().await;
+        if finished.is_err() {
+            // What arrived may be damaged, and would later pass for a copy.
+            other.delete(&[id]).await?;
+        }
+        finished.map(drop)
     }
 
     /// The verified pages that a range touches, as stored and in order.

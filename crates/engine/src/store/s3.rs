@@ -10,31 +10,26 @@ use bytes::Bytes;
 use http::{Method, header::CONTENT_LENGTH};
 use object_store::{
     ClientOptions, RetryConfig,
-    aws::{AmazonS3Builder, Checksum},
+    aws::{AmazonS3Builder, AwsCredentialProvider, Checksum},
     client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
     multipart::PartId,
     path::Path,
 };
 use reqwest::Url;
-use serde::{Deserialize, Serialize};
 
-use super::{ChecksumMatched, Endpoint, Store, StoreError, ranged, retry::Backoff};
+use super::{ChecksumMatched, Credentials, Endpoint, Store, StoreError, ranged, retry::Backoff};
 
 /// A store that has compared a body with this header repeats it in its reply.
 const CHECKSUM: &str = "x-amz-checksum-crc64nvme";
 
 /// Where the store is, and the keys to it.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct StoreConfig {
     /// Each is `http(s)://host[:port]/bucket[/prefix]`. Objects are spread over them by id, so the list can never
     /// change. Named objects are on the first.
     pub urls: Vec<String>,
-    /// The access key's id. Keys are never looked for anywhere else.
-    pub access_key: String,
-    /// Its secret.
-    pub secret_key: String,
-    /// The token that goes with temporary keys.
-    pub session_token: Option<String>,
+    /// Where the keys come from. They are never looked for anywhere else.
+    pub credentials: Credentials,
     /// The region that requests are signed for.
     pub region: String,
 }
@@ -51,9 +46,9 @@ impl std::fmt::Debug for StoreConfig {
 
 /// Talks to the endpoint itself, whatever proxy the environment names, and leaves timeouts to the caller.
 #[derive(Debug)]
-struct Direct {
-    tls: bool,
-    backoff: Arc<Backoff>,
+pub(super) struct Direct {
+    pub tls: bool,
+    pub backoff: Arc<Backoff>,
 }
 
 impl HttpConnector for Direct {
@@ -107,17 +102,16 @@ pub(super) fn part_was_checked(part: &PartId) -> bool {
 impl Store {
     /// A store on S3 or anything that speaks it. Nothing is sent until it is used.
     pub fn s3(config: &StoreConfig) -> Result<Store, StoreError> {
-        if config.urls.is_empty() || config.access_key.is_empty() || config.secret_key.is_empty() {
-            return Err(StoreError::Unavailable("the object store needs a URL, an access key and a secret key".into()));
+        if config.urls.is_empty() || !config.region.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(StoreError::Unavailable(
+                "the object store needs a URL, and a region in ASCII without spaces".into(),
+            ));
         }
-        let in_headers = [&config.access_key, &config.region].into_iter().chain(&config.session_token);
-        if !in_headers.flat_map(|text| text.bytes()).all(|byte| byte.is_ascii_graphic()) {
-            let cause = "the store's access key, session token and region must be ASCII without spaces";
-            return Err(StoreError::Unavailable(cause.into()));
-        }
+        let keys = config.credentials.provider(&config.region)?;
         make_room_for_sockets();
         let endpoint = |url: &String| {
-            endpoint(config, url).map_err(|cause| StoreError::Unavailable(format!("store URL {url:?}: {cause}")))
+            endpoint(config, url, keys.clone())
+                .map_err(|cause| StoreError::Unavailable(format!("store URL {url:?}: {cause}")))
         };
         Ok(Store { endpoints: config.urls.iter().map(endpoint).collect::<Result<_, _>>()? })
     }
@@ -140,7 +134,11 @@ fn path_style(url: &Url) -> Option<String> {
     is_regional.then(|| format!("{}://{}/{bucket}{}", url.scheme(), &service[1..], url.path().trim_end_matches('/')))
 }
 
-fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::error::Error>> {
+fn endpoint(
+    config: &StoreConfig,
+    url: &str,
+    keys: AwsCredentialProvider,
+) -> Result<Endpoint, Box<dyn std::error::Error>> {
     let url = Url::parse(url)?;
     if let Some(instead) = path_style(&url) {
         return Err(format!("the bucket goes in the path, not in the host: {instead}").into());
@@ -151,21 +149,17 @@ fn endpoint(config: &StoreConfig, url: &str) -> Result<Endpoint, Box<dyn std::er
         return Err("expected http(s)://host[:port]/bucket[/prefix]".into());
     }
     let backoff = Arc::new(Backoff::seeded(RandomState::new().hash_one(())));
-    let mut builder = AmazonS3Builder::new()
+    let builder = AmazonS3Builder::new()
         .with_endpoint(url.origin().ascii_serialization())
         .with_allow_http(true)
         .with_bucket_name(bucket)
         .with_region(&config.region)
-        .with_access_key_id(&config.access_key)
-        .with_secret_access_key(&config.secret_key)
+        .with_credentials(keys)
         // SHA-256 of a large body would hold up a thread that also carries Raft. The signature covers the CRC.
         .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_unsigned_payload(true)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_http_connector(Direct { tls: url.scheme() == "https", backoff: backoff.clone() });
-    if let Some(token) = &config.session_token {
-        builder = builder.with_token(token);
-    }
     let s3 = Arc::new(builder.build()?);
     let prefix = Path::from_url_path(prefix)?;
     let ranged = Some(Arc::new(ranged::Client::new(
@@ -185,13 +179,16 @@ mod tests {
 
     use super::*;
 
+    fn open(urls: Vec<String>) -> Result<Store, StoreError> {
+        Store::s3(&StoreConfig { urls, credentials: Credentials::keys("a", "s"), region: "eu-west-1".into() })
+    }
+
     #[tokio::test]
     async fn a_failure_to_connect_says_why() {
         let unused = tokio::net::TcpSocket::new_v4().unwrap();
         unused.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let urls = vec![format!("http://{}/bucket", unused.local_addr().unwrap())];
-        let (access_key, secret_key, region) = ("a".into(), "s".into(), "eu-west-1".into());
-        let store = Store::s3(&StoreConfig { urls, access_key, secret_key, session_token: None, region }).unwrap();
+        let store = open(urls).unwrap();
         let error = StoreError::failed(store.endpoints[0].objects.list_with_delimiter(None).await.unwrap_err());
         assert!(error.to_string().contains("Connection refused"), "{error}");
     }
@@ -221,19 +218,14 @@ mod tests {
                 tokio::spawn(answer(stream));
             }
         });
-        let (access_key, secret_key, region) = ("a".into(), "s".into(), "eu-west-1".into());
-        let store = Store::s3(&StoreConfig { urls, access_key, secret_key, session_token: None, region }).unwrap();
+        let store = open(urls).unwrap();
         assert_eq!(store.create_named("name", "ours".into()).await, Ok(true));
     }
 
     /// Making a store sends nothing.
     #[test]
     fn a_bucket_in_the_host_is_refused_with_the_url_to_use() {
-        let refusal = |url: &str| {
-            let (access_key, secret_key, region) = ("a".into(), "s".into(), "eu-west-1".into());
-            let config = StoreConfig { urls: vec![url.into()], access_key, secret_key, session_token: None, region };
-            Store::s3(&config).err().map(|error| error.to_string())
-        };
+        let refusal = |url: &str| open(vec![url.into()]).err().map(|error| error.to_string());
         let hosted = refusal("http://my.bucket.s3.eu-west-1.amazonaws.com/traces").unwrap();
         assert!(hosted.ends_with(" http://s3.eu-west-1.amazonaws.com/my.bucket/traces"), "{hosted}");
         assert_eq!(refusal("http://s3.eu-west-1.amazonaws.com/my.bucket/traces"), None);

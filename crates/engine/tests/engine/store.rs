@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
-use tidewrack_engine::{Class, Engine, Limits, Reuse, Store, StoreConfig, StoreError};
+use tidewrack_engine::{Class, Credentials, Engine, Limits, Reuse, Store, StoreConfig, StoreError};
 use tidewrack_store::{Args, Fault, Faults, Server};
 
 use crate::{
@@ -15,8 +15,12 @@ use crate::{
 };
 
 fn config(urls: Vec<String>, secret_key: &str) -> StoreConfig {
-    let (access_key, secret_key, region) = ("tester".into(), secret_key.into(), "us-east-1".into());
-    StoreConfig { urls, access_key, secret_key, session_token: Some("token".into()), region }
+    let (access_key, secret_key, session_token) = ("tester".into(), secret_key.into(), Some("token".into()));
+    StoreConfig {
+        urls,
+        credentials: Credentials::Keys { access_key, secret_key, session_token },
+        region: "us-east-1".into(),
+    }
 }
 
 async fn sorted_ids(store: &Store) -> Vec<u128> {

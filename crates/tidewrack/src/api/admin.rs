@@ -8,6 +8,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Api,
+    audit::{logged, logged_with},
     error::{Error, Result},
     extract::{Admin, InPath, JsonBody},
     types::{
@@ -22,6 +23,7 @@ const MAX_RETENTION_SECONDS: u64 = u64::MAX / 1_000_000_000;
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(list_teams, create_team))
+        .routes(routes!(delete_team))
         .routes(routes!(set_retention))
         .routes(routes!(preview_retention))
         .routes(routes!(list_keys, create_key))
@@ -37,8 +39,20 @@ pub fn routes() -> OpenApiRouter<Api> {
 /// Creates a team with its first key.
 #[utoipa::path(post, path = "/v1/admin/teams", request_body = NewTeam, responses((status = OK, body = CreatedTeam)))]
 async fn create_team(Admin(node): Admin, JsonBody(team): JsonBody<NewTeam>) -> Result<Json<CreatedTeam>> {
-    let key = node.create_team(&team.name).await?;
+    let key = logged_with(format!("create team {:?}", team.name), node.create_team(&team.name), made).await?;
     Ok(Json(CreatedTeam { name: team.name, api_key: key.api_key, key_id: key.id }))
+}
+
+/// Deletes a team for good. Its keys stop at once, its name is free, and its data then leaves storage.
+#[utoipa::path(
+    delete,
+    path = "/v1/admin/teams/{team}",
+    params(("team" = String, Path)),
+    responses((status = OK, body = Done))
+)]
+async fn delete_team(Admin(node): Admin, InPath(team): InPath<String>) -> Result<Json<Done>> {
+    logged(format!("delete team {team:?}"), node.delete_team(&team)).await?;
+    Ok(Json(Done {}))
 }
 
 /// Lists the teams.
@@ -60,7 +74,8 @@ async fn set_retention(
     InPath(team): InPath<String>,
     JsonBody(retention): JsonBody<Retention>,
 ) -> Result<Json<Retention>> {
-    node.set_retention(&team, length(&retention)?).await?;
+    let kept = retention.seconds.map_or("forever".into(), |seconds| format!("{seconds} s"));
+    logged(format!("set retention of team {team:?} to {kept}"), node.set_retention(&team, length(&retention)?)).await?;
     Ok(Json(retention))
 }
 
@@ -115,7 +130,7 @@ async fn create_key(
     InPath(team): InPath<String>,
     JsonBody(key): JsonBody<NewKey>,
 ) -> Result<Json<Key>> {
-    Ok(new_key(node.create_key(&team, key.scope).await?))
+    Ok(new_key(logged_with(format!("create key of team {team:?}"), node.create_key(&team, key.scope), made).await?))
 }
 
 /// Revokes a key, at once and on every node.
@@ -126,7 +141,7 @@ async fn create_key(
     responses((status = OK, body = Done))
 )]
 async fn revoke_key(Admin(node): Admin, InPath((team, id)): InPath<(String, String)>) -> Result<Json<Done>> {
-    node.revoke_key(&team, &id).await?;
+    logged(format!("revoke key {id:?} of team {team:?}"), node.revoke_key(&team, &id)).await?;
     Ok(Json(Done {}))
 }
 
@@ -138,7 +153,7 @@ async fn revoke_key(Admin(node): Admin, InPath((team, id)): InPath<(String, Stri
     responses((status = OK, body = Key))
 )]
 async fn rotate_key(Admin(node): Admin, InPath((team, id)): InPath<(String, String)>) -> Result<Json<Key>> {
-    Ok(new_key(node.rotate_key(&team, &id).await?))
+    Ok(new_key(logged_with(format!("rotate key {id:?} of team {team:?}"), node.rotate_key(&team, &id), made).await?))
 }
 
 /// Reports the nodes, the teams and the backlog.
@@ -157,21 +172,21 @@ async fn status(Admin(node): Admin) -> Result<Json<ClusterReport>> {
 /// Returns once all that was saved before is sealed on object storage.
 #[utoipa::path(post, path = "/v1/admin/flush", responses((status = OK, body = Done)))]
 async fn flush(Admin(node): Admin) -> Result<Json<Done>> {
-    node.flush().await?;
+    logged("flush".into(), node.flush()).await?;
     Ok(Json(Done {}))
 }
 
 /// Starts merging each team's spans into as few segments as the caps allow. `compactions_pending` shows the progress.
 #[utoipa::path(post, path = "/v1/admin/compact", responses((status = OK, body = Done)))]
 async fn compact(Admin(node): Admin) -> Result<Json<Done>> {
-    node.compact().await?;
+    logged("compact".into(), node.compact()).await?;
     Ok(Json(Done {}))
 }
 
 /// Moves a node's work to others, and returns once it can be switched off.
 #[utoipa::path(post, path = "/v1/admin/drain", request_body = Drain, responses((status = OK, body = Done)))]
 async fn drain(Admin(node): Admin, JsonBody(request): JsonBody<Drain>) -> Result<Json<Done>> {
-    node.drain(&request.node).await?;
+    logged(format!("drain node {:?}", request.node), node.drain(&request.node)).await?;
     Ok(Json(Done {}))
 }
 
@@ -183,7 +198,13 @@ async fn drain(Admin(node): Admin, JsonBody(request): JsonBody<Drain>) -> Result
     responses((status = OK, body = LossReport))
 )]
 async fn accept_loss(Admin(node): Admin, JsonBody(request): JsonBody<AcceptLoss>) -> Result<Json<LossReport>> {
-    Ok(Json(LossReport { report: node.accept_loss(request.confirm).await? }))
+    let accept = node.accept_loss(request.confirm);
+    let report = if request.confirm { logged("accept loss".into(), accept).await? } else { accept.await? };
+    Ok(Json(LossReport { report }))
+}
+
+fn made(key: &cluster::NewKey) -> String {
+    format!(", making key {} of scope {}", key.id, format!("{:?}", key.scope).to_lowercase())
 }
 
 fn new_key(key: cluster::NewKey) -> Json<Key> {
@@ -201,6 +222,7 @@ fn team_report(team: TeamStatus) -> TeamReport {
         spans: team.spans,
         segments: team.segments,
         stored_bytes: team.stored_bytes,
+        ingested_bytes: team.ingested_bytes,
         unsealed_bytes: team.unsealed_bytes,
         compactions_pending: team.compactions_pending,
         upgrade_pending_bytes: team.upgrade_pending_bytes,

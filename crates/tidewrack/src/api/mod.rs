@@ -5,6 +5,7 @@
 //! all of its work.
 
 mod admin;
+mod audit;
 mod bouncer;
 mod error;
 mod extract;

@@ -16,7 +16,7 @@ use tidewrack_spans::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    Api,
+    Api, audit,
     error::{Error, Result},
     extract::{InPath, InUrl, Team, parse},
     reply::{self, JSON, PART, PROTOBUF, Parts},
@@ -93,7 +93,8 @@ async fn delete_trace(State(api): State<Api>, headers: HeaderMap, trace: Result<
     let team = Team::authenticate(&api, &headers, Scope::Full).await?;
     let trace = parse(&trace?.0)?;
     let work = team.admit_write().await?;
-    team.node().delete_trace(&team.caller, &work, trace).await?;
+    let action = format!("delete trace {trace} of team number {}, by key {}", team.caller.team, team.caller.key_id());
+    audit::logged(action, team.node().delete_trace(&team.caller, &work, trace)).await?;
     Ok(Json(Done {}))
 }
 

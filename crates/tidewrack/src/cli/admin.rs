@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use reqwest::Method;
 use serde::Serialize;
@@ -24,7 +24,7 @@ pub enum Command {
         #[command(flatten)]
         common: Common,
     },
-    /// Create and list teams, and set their retention
+    /// Create, list and delete teams, and set their retention
     Team {
         #[command(subcommand)]
         command: TeamCommand,
@@ -80,6 +80,13 @@ pub enum TeamCommand {
     Create { name: String },
     /// List the teams
     List,
+    /// Delete a team for good, with its keys and all its spans
+    Delete {
+        name: String,
+        /// Do it. Without this, it only says what would be deleted
+        #[arg(long)]
+        yes: bool,
+    },
     /// Set how long a team's spans are kept after they start. Older ones are deleted
     Retention {
         name: String,
@@ -153,6 +160,15 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
             common.show(&created, |team| new_key(&team.key_id, &team.api_key))
         }
         TeamCommand::List => common.show(&client.get(&["admin", "teams"]).await?, |list: &TeamList| teams(&list.teams)),
+        TeamCommand::Delete { name, yes: false } => {
+            let list: TeamList = client.get(&["admin", "teams"]).await?;
+            let team = list.teams.iter().find(|team| team.name == name).context("no team has that name")?;
+            bail!("this deletes {} and its {} for good; add --yes to do it", line(&name), count(team.spans, "span"))
+        }
+        TeamCommand::Delete { name, yes: true } => {
+            client.send(Method::DELETE, &["admin", "teams", &name], |request| request).await?;
+            common.show(&Done {}, |_| print(&format!("Team {} is deleted.", line(&name))))
+        }
         TeamCommand::Retention { name, keep, yes } => {
             if !yes && keep.seconds.is_some() && terminal::is_attended() {
                 confirm_retention(client, &name, &keep).await?;
@@ -238,13 +254,17 @@ fn teams(teams: &[TeamReport]) -> Result<()> {
             team.name.clone(),
             team.spans.to_string(),
             team.segments.to_string(),
+            ByteSize(team.ingested_bytes).to_string(),
             ByteSize(team.stored_bytes).to_string(),
             ByteSize(team.unsealed_bytes).to_string(),
             team.deletions_pending.to_string(),
             kept_for(team.retention_seconds),
         ]
     };
-    table(["TEAM", "SPANS", "SEGMENTS", "STORED", "UNSEALED", "DELETING", "RETENTION"], teams.iter().map(row))?;
+    table(
+        ["TEAM", "SPANS", "SEGMENTS", "INGESTED", "STORED", "UNSEALED", "DELETING", "RETENTION"],
+        teams.iter().map(row),
+    )?;
     for team in teams.iter().filter(|team| !team.damaged_objects.is_empty()) {
         let warning = format!("{} has missing or corrupt objects: {}", team.name, team.damaged_objects.join(", "));
         print(&terminal::Style::Bad.paint(&warning))?;

@@ -231,6 +231,8 @@ impl Client {
         with: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response> {
         ensure!(!path.iter().any(|part| matches!(*part, "" | "." | "..")), "a name or id can't be empty, . or ..");
+        // The URL would drop tabs and line ends, and so name another team.
+        ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
         let Shared { nodes, next, reached } = &*self.shared;
         let (began, first) = (Instant::now(), next.fetch_add(1, Relaxed));
         let mut tries = 0;

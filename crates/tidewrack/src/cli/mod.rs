@@ -2,7 +2,9 @@
 
 mod admin;
 mod allocator;
+mod backup;
 mod client;
+mod credentials;
 mod demo;
 mod export;
 mod import;
@@ -48,7 +50,9 @@ enum Command {
     DeleteTrace(trace::DeleteArgs),
     #[command(flatten)]
     Admin(admin::Command),
-    /// Ready a bucket for a new cluster, after the old one's disks are gone
+    /// Copy a consistent state of a bucket that is in use to another
+    Backup(backup::Args),
+    /// Ready a bucket or a backup for a new cluster, after the old one's disks are gone
     Restore(restore::Args),
 }
 
@@ -69,7 +73,7 @@ fn run(command: Command) -> Result<()> {
     let threads = match &command {
         // Computing is the pool's. More threads for the sockets would spend their time waking each other.
         Command::Node(args) => args.cores().div_ceil(2),
-        Command::Store(_) | Command::Import(_) | Command::Export(_) => process::cores(),
+        Command::Store(_) | Command::Import(_) | Command::Export(_) | Command::Backup(_) => process::cores(),
         _ => 1,
     };
     process::prepare();
@@ -87,6 +91,7 @@ fn run(command: Command) -> Result<()> {
             Command::Fields(args) => search::fields(args).await,
             Command::DeleteTrace(args) => trace::delete(args).await,
             Command::Admin(command) => admin::run(command).await,
+            Command::Backup(args) => backup::run(args).await,
             Command::Restore(args) => restore::run(args).await,
         }
     });

@@ -10,7 +10,7 @@ use super::{
 };
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = "Stop every node first. It needs TIDEWRACK_SECRET and the AWS_* keys, as a node does.")]
+#[command(after_help = "Stop every node first. It needs TIDEWRACK_SECRET and keys to the bucket, as a node does.")]
 pub struct Args {
     #[command(flatten)]
     bucket: Bucket,

@@ -4,7 +4,9 @@ use std::{env, fs, num::NonZero, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use tidewrack_engine::{Store, StoreConfig};
+use tidewrack_engine::Store;
+
+use super::credentials::Source;
 
 /// The variable that holds the cluster secret.
 pub const SECRET: &str = "TIDEWRACK_SECRET";
@@ -93,33 +95,16 @@ pub struct Bucket {
     /// The bucket, as http(s)://host[:port]/bucket[/prefix]. With several, objects are spread over them
     #[arg(long, env = "TIDEWRACK_STORE_URL", value_name = "URL", value_delimiter = ',', required = true)]
     pub store_url: Vec<String>,
+    /// Where the keys to the bucket come from. A role's are renewed before they expire
+    #[arg(long, value_name = "SOURCE", default_value = "keys")]
+    pub store_credentials: Source,
 }
 
 impl Bucket {
-    /// A client for it. Keys must be given: left to find its own, an S3 client would ask the cloud's metadata service.
+    /// A client for it.
     pub fn open(&self) -> Result<Store> {
-        let [access_key, secret_key, session_token, region, default_region] = STORE_VARIABLES;
-        let in_url = self.store_url.first().and_then(|url| region_in(url));
-        Ok(Store::s3(&StoreConfig {
-            urls: self.store_url.clone(),
-            access_key: required(access_key)?,
-            secret_key: required(secret_key)?,
-            session_token: variable(session_token)?,
-            region: variable(region)?
-                .or(variable(default_region)?)
-                .or(in_url)
-                .unwrap_or_else(|| "us-east-1".to_owned()),
-        })?)
+        self.store_credentials.open(&self.store_url)
     }
-}
-
-/// The region that an Amazon endpoint's name has after `s3`. Requests that are signed for another are refused.
-fn region_in(url: &str) -> Option<String> {
-    let url = reqwest::Url::parse(url).ok()?;
-    let host = url.host_str()?;
-    let labels = host.strip_suffix(".cn").unwrap_or(host).strip_suffix(".amazonaws.com")?.split('.');
-    let mut after = labels.skip_while(|label| !["s3", "s3-fips"].contains(label)).skip(1);
-    after.find(|label| *label != "dualstack").map(String::from)
 }
 
 /// The variable `name`, or else the content of the file that `name_FILE` names.
@@ -172,15 +157,6 @@ mod tests {
             passed_on("--memory-limit 1.5GiB --seal-after 2m").unwrap(),
             "--memory-limit 1610612736 --seal-after 120000ms"
         );
-    }
-
-    #[test]
-    fn an_amazon_endpoint_gives_its_region() {
-        let region = |host: &str| super::region_in(&format!("https://{host}/bucket"));
-        for host in ["s3.eu-west-1", "s3.dualstack.eu-west-1", "bucket.vpce-1a2b.s3.eu-west-1.vpce"] {
-            assert_eq!(region(&format!("{host}.amazonaws.com")).as_deref(), Some("eu-west-1"));
-        }
-        assert_eq!(["s3.amazonaws.com", "s3.example.com"].map(region), [None, None]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The commands, as a user runs them.
 
 mod files;
+mod operations;
 mod running;
 
 use std::{fs, os::unix::fs::PermissionsExt};

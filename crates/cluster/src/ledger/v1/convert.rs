@@ -62,6 +62,7 @@ fn view(old: &old::View) -> View {
         sequence: old.sequence,
         next_id: old.next_id,
         deletions: old.deletions,
+        ingested_bytes: 0,
         settings: Arc::new(settings(&old.settings)),
         extents: old.extents.iter().map(|(&id, old)| (id, Arc::new(extent(old)))).collect(),
         jobs: Arc::default(),
@@ -75,7 +76,17 @@ fn view(old: &old::View) -> View {
 
 fn settings(old: &old::Settings) -> Settings {
     let old::Settings { name, keys, retention, retain_from, horizon, compact_through, lost } = old.clone();
-    Settings { name, keys, retention, retain_from, former_cutoffs: Vec::new(), horizon, compact_through, lost }
+    Settings {
+        name,
+        keys,
+        retention,
+        retain_from,
+        former_cutoffs: Vec::new(),
+        horizon,
+        compact_through,
+        lost,
+        deleted: false,
+    }
 }
 
 /// It is closed, as its writer is gone.

@@ -3,6 +3,7 @@
 //! A test can't ask which node leads or writes, so most try every node in every part.
 
 mod administration;
+mod backups;
 mod caches;
 mod damage;
 mod deadlines;
@@ -19,6 +20,7 @@ mod retention;
 mod sickness;
 mod snapshots;
 mod storage;
+mod teams;
 mod wild;
 mod writes;
 

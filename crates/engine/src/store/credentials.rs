@@ -1,0 +1,194 @@
+//! Where the keys to the store come from. There is no chain of fallbacks: only the source that is named is asked.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use object_store::{
+    CredentialProvider, RetryConfig, StaticCredentialProvider,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential, AwsCredentialProvider},
+};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::{StoreError, s3::Direct};
+
+/// The providers answer from memory until their keys have five minutes left, so asking this often costs nothing.
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Requests wait for so many tries at getting the first keys, and from then on fail until one succeeds.
+const FIRST_TRIES: u32 = 3;
+
+/// A source of keys. All but the first give a role's temporary keys, which are renewed before they expire.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Credentials {
+    /// Keys that never change.
+    Keys {
+        /// The access key's id.
+        access_key: String,
+        /// Its secret.
+        secret_key: String,
+        /// The token that goes with temporary keys.
+        session_token: Option<String>,
+    },
+    /// An EC2 instance's role, by IMDSv2.
+    Instance {
+        /// The metadata service, if it is not at its usual address.
+        endpoint: Option<String>,
+    },
+    /// An ECS task's role.
+    Task {
+        /// The path at the agent's fixed address.
+        relative_uri: String,
+    },
+    /// A pod's role, by EKS Pod Identity.
+    Pod {
+        /// Where the agent serves the keys.
+        url: String,
+        /// Holds the token that the agent wants, and is read at each renewal.
+        token_file: String,
+    },
+    /// A role that STS grants for an OpenID Connect token, as with EKS's roles for service accounts.
+    WebIdentity {
+        /// The role.
+        role_arn: String,
+        /// Holds the token, and is read at each renewal.
+        token_file: String,
+        /// Names the session in AWS's records.
+        session_name: String,
+        /// STS, if it is not the region's own.
+        endpoint: Option<String>,
+    },
+}
+
+impl Credentials {
+    /// Keys that never change, and have no session token.
+    pub fn keys(access_key: &str, secret_key: &str) -> Self {
+        Self::Keys { access_key: access_key.into(), secret_key: secret_key.into(), session_token: None }
+    }
+
+    /// Nothing is sent until keys are first wanted.
+    pub(super) fn provider(&self, region: &str) -> Result<AwsCredentialProvider, StoreError> {
+        let (settings, tls) = match self.clone() {
+            Self::Keys { access_key: key_id, secret_key, session_token: token } => {
+                let keys = AwsCredential { key_id, secret_key, token };
+                check(&keys)?;
+                return Ok(Arc::new(StaticCredentialProvider::new(keys)));
+            }
+            Self::Instance { endpoint } => {
+                let endpoint = endpoint.map(|url| url.trim_end_matches('/').to_owned());
+                let tls = endpoint.as_deref().is_some_and(is_https);
+                (vec![(Key::MetadataEndpoint, endpoint)], tls)
+            }
+            Self::Task { relative_uri } if relative_uri.starts_with('/') => {
+                (vec![(Key::ContainerCredentialsRelativeUri, Some(relative_uri))], false)
+            }
+            Self::Task { .. } => {
+                return Err(StoreError::Unavailable("the task's relative URI must start with /".into()));
+            }
+            Self::Pod { url, token_file } => {
+                let tls = is_https(&url);
+                let url = (Key::ContainerCredentialsFullUri, Some(url));
+                (vec![url, (Key::ContainerAuthorizationTokenFile, Some(token_file))], tls)
+            }
+            Self::WebIdentity { role_arn, token_file, session_name, endpoint } => {
+                let tls = endpoint.as_deref().is_none_or(is_https);
+                if !tls && !endpoint.as_deref().is_some_and(is_loopback) {
+                    return Err(StoreError::Unavailable("the STS endpoint must be https, or on loopback".into()));
+                }
+                let settings = vec![
+                    (Key::RoleArn, Some(role_arn)),
+                    (Key::WebIdentityTokenFile, Some(token_file)),
+                    (Key::RoleSessionName, Some(session_name)),
+                    (Key::StsEndpoint, endpoint),
+                ];
+                (settings, tls)
+            }
+        };
+        // The providers are private to the builder, so it makes a client that is never used. `new` reads no variables.
+        let mut builder = AmazonS3Builder::new()
+            .with_bucket_name("unused")
+            .with_region(region)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_http_connector(Direct { tls, backoff: Arc::default() });
+        for (key, value) in settings.into_iter().filter_map(|(key, value)| Some((key, value?))) {
+            builder = builder.with_config(key, value);
+        }
+        let source = builder.build().map_err(StoreError::failed)?.credentials().clone();
+        Ok(Arc::new(Renewed { source, latest: OnceLock::new() }))
+    }
+}
+
+fn is_https(url: &str) -> bool {
+    reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "https")
+}
+
+fn is_loopback(url: &str) -> bool {
+    let address = |url: reqwest::Url| url.host_str()?.trim_matches(['[', ']']).parse::<std::net::IpAddr>().ok();
+    reqwest::Url::parse(url).ok().and_then(address).is_some_and(|address| address.is_loopback())
+}
+
+/// The id and the token go into headers as they are.
+fn check(keys: &AwsCredential) -> Result<(), StoreError> {
+    let printable =
+        [&keys.key_id].into_iter().chain(&keys.token).flat_map(|text| text.bytes()).all(|byte| byte.is_ascii_graphic());
+    let cause = match (keys.key_id.is_empty() || keys.secret_key.is_empty(), printable) {
+        (true, _) => "the object store needs an access key and a secret key",
+        (_, false) => "the store's access key and session token must be ASCII without spaces",
+        _ => return Ok(()),
+    };
+    Err(StoreError::Unavailable(cause.into()))
+}
+
+/// The newest keys, or why there have never been any. `None` during the first tries.
+type Latest = Option<Result<Arc<AwsCredential>, StoreError>>;
+
+/// Renews keys in the background. Left to itself a provider makes every request wait for a renewal, and fail with it,
+/// though the old keys are good for minutes yet.
+#[derive(Debug)]
+struct Renewed {
+    source: AwsCredentialProvider,
+    latest: OnceLock<watch::Receiver<Latest>>,
+}
+
+#[async_trait::async_trait]
+impl CredentialProvider for Renewed {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let start = || {
+            let (sender, receiver) = watch::channel(None);
+            tokio::spawn(renew(self.source.clone(), sender));
+            receiver
+        };
+        let mut latest = self.latest.get_or_init(start).clone();
+        let keys = latest.wait_for(Option::is_some).await.ok().and_then(|latest| latest.clone());
+        let keys = keys.unwrap_or_else(|| Err(StoreError::stopping()));
+        keys.map_err(|error| object_store::Error::Unauthenticated { path: "the bucket".into(), source: error.into() })
+    }
+}
+
+async fn renew(source: AwsCredentialProvider, latest: watch::Sender<Latest>) {
+    let mut failures = 0_u32;
+    while !latest.is_closed() {
+        let keys = match timeout(PATIENCE, source.get_credential()).await {
+            Ok(Ok(keys)) => check(&keys).map(|()| keys).map_err(|error| error.to_string()),
+            Ok(Err(error)) => Err(super::with_root_cause(error)),
+            Err(_) => Err("their source does not answer".into()),
+        };
+        let keys = keys.map_err(|cause| StoreError::Unavailable(format!("can't get the role's keys: {cause}")));
+        match (&keys, failures) {
+            (Err(error), 0) => tracing::warn!(%error, "keys to the object store will be asked for again"),
+            (Ok(_), 1..) => tracing::info!("got the role's keys"),
+            _ => {}
+        }
+        failures = if keys.is_ok() { 0 } else { failures.saturating_add(1) };
+        if keys.is_ok() || (failures >= FIRST_TRIES && !matches!(*latest.borrow(), Some(Ok(_)))) {
+            latest.send_replace(Some(keys));
+        }
+        sleep(RENEW_EVERY).await;
+    }
+}

@@ -1,0 +1,32 @@
+//! One log line for each administrative change and deletion, on the node that took the request.
+//!
+//! Callers write users' text with `{:?}`, which escapes it, and never a key's secret.
+
+use scopeguard::{ScopeGuard, guard};
+use tidewrack_cluster::{Error, Result};
+
+/// Makes a change, and logs what came of it.
+pub async fn logged<T>(action: String, change: impl Future<Output = Result<T>>) -> Result<T> {
+    logged_with(action, change, |_| String::new()).await
+}
+
+/// The same for a change that makes something, which `made` names.
+pub async fn logged_with<T>(
+    action: String,
+    change: impl Future<Output = Result<T>>,
+    made: impl FnOnce(&T) -> String,
+) -> Result<T> {
+    // The request is dropped if its client hangs up, and the change may be made all the same.
+    let action = guard(action, |action| tracing::warn!(target: "audit", outcome = "unknown", "{action}"));
+    let outcome = change.await;
+    let action = ScopeGuard::into_inner(action);
+    match &outcome {
+        Ok(done) => tracing::info!(target: "audit", outcome = "done", "{action}{}", made(done)),
+        Err(error) => {
+            let outcome =
+                if matches!(error, Error::Unavailable(_) | Error::Overloaded(_)) { "unknown" } else { "refused" };
+            tracing::warn!(target: "audit", outcome, cause = ?error.to_string(), "{action}");
+        }
+    }
+    outcome
+}
