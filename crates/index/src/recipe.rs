@@ -24,10 +24,10 @@
 
 use std::ops::Range;
 
-use crate::Result;
-use crate::budget::Pace;
+use crate::budget::{Claim, Pace};
 use crate::codec::{Cursor, after_step, corrupt, put_len, put_varint, step};
 use crate::term::MAX_POSITIONS;
+use crate::{Io, Result};
 
 /// The field of the runs that hold a skeleton. They come last in a recipe.
 pub(crate) const SKELETON: u32 = u32::MAX;
@@ -129,21 +129,38 @@ pub(crate) fn write_recipe(runs: &[Run], out: &mut Vec<u8>) {
     }
 }
 
-/// Replaces the content of `runs`.
-pub(crate) fn read_recipe(bytes: &[u8], runs: &mut Vec<Run>) -> Result<()> {
-    let mut bytes = Cursor(bytes);
-    let (mut kinds, mut end) = (Kinds::default(), 0);
-    runs.clear();
-    while !bytes.is_empty() {
+pub(crate) fn read_recipe(bytes: &[u8]) -> impl Iterator<Item = Result<Run>> {
+    let (mut bytes, mut kinds, mut end) = (Cursor(bytes), Kinds::default(), 0);
+    let mut read = move |bytes: &mut Cursor| {
         let (field, opens) = kinds.decode(bytes.u64()?);
         let (start, len) = (after_step(end, bytes.u32()?), bytes.u32()?);
         end = start.saturating_add(len);
         if end >= MAX_POSITIONS {
             return Err(corrupt("a run is too long"));
         }
-        runs.push(Run { start, len, field, opens });
+        Ok(Run { start, len, field, opens })
+    };
+    std::iter::from_fn(move || (!bytes.is_empty()).then(|| read(&mut bytes)))
+}
+
+/// Calls `each` with the parts of what is stored as one, which in format 1 is a whole recipe. `claim` covers `runs`.
+pub(crate) fn read_parts(
+    bytes: &[u8],
+    runs: &mut Vec<Run>,
+    claim: &mut Claim<impl Io>,
+    mut each: impl FnMut(&[Run]) -> Result<()>,
+) -> Result<()> {
+    runs.clear();
+    for run in read_recipe(bytes) {
+        let run = run?;
+        if run.opens && runs.len() >= PART_RUNS {
+            each(runs)?;
+            runs.clear();
+        }
+        claim.reserve(runs, 1)?;
+        runs.push(run);
     }
-    Ok(())
+    each(runs)
 }
 
 /// The positions of consecutive tokens of a value, with its blank pieces as empty ranges.

@@ -145,7 +145,8 @@ impl<'a, I: Io> RecipeFeed<'a, I> {
             self.pace.spent(5 * self.raw.len()).await;
         }
         let mut rest = Cursor(&self.raw[self.used..]);
-        read_recipe(rest.bytes()?, &mut self.runs)?;
+        self.runs.clear();
+        read_recipe(rest.bytes()?).try_for_each(|run| run.map(|run| self.runs.push(run)))?;
         self.used = self.raw.len() - rest.0.len();
         Ok((&self.runs, !self.goes_on))
     }

@@ -13,7 +13,7 @@ use super::terms::decode_term;
 use super::{RowBlock, SegmentReader, StoredPiece, Table, TextBlock};
 use crate::budget::Claim;
 use crate::codec::{Cursor, corrupt, decompress, first_frame, utf8};
-use crate::recipe::{Owner, Run, read_recipe};
+use crate::recipe::{Owner, Run, read_parts};
 use crate::row::Row;
 use crate::search::{
     Bits, Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader, recipes_in_rows,
@@ -90,18 +90,22 @@ impl<I: Io> SegmentReader<'_, I> {
         let (mut wanted, mut first) = (wanted, 0);
         let open = |block, frame: &Bytes| {
             let raw_len = index.raw_len(block)?;
-            claim.cover(13 * raw_len)?;
             raw.clear();
+            claim.reserve(&mut raw, raw_len)?;
             decompress(frame, raw_len, &mut raw)?;
             let (mut recipes, mut number, mut nanos) = (Cursor(&raw), index.key(block), 2 * raw_len);
             while !recipes.is_empty() && !wanted.is_empty() {
                 let recipe = recipes.bytes()?;
                 let (now, later) = wanted.split_at(wanted.iter().take_while(|wanted| wanted.0 == number).count());
                 if !now.is_empty() {
-                    read_recipe(recipe, &mut runs)?;
-                    now.iter().try_for_each(|&(_, at)| each(at, first, &runs))?;
-                    nanos += 40 * now.len() * runs.len();
-                    (wanted, first) = if goes_on(block) { (wanted, first + runs.len()) } else { (later, 0) };
+                    read_parts(recipe, &mut runs, &mut claim, |runs| {
+                        now.iter().try_for_each(|&(_, at)| each(at, first, runs))?;
+                        (first, nanos) = (first + runs.len(), nanos + 40 * now.len() * runs.len());
+                        Ok(())
+                    })?;
+                    if !goes_on(block) {
+                        (wanted, first) = (later, 0);
+                    }
                 }
                 number = number.wrapping_add(1);
             }

@@ -15,6 +15,7 @@ type Make = fn(&mut Rng, usize) -> Shape;
 pub const SHAPES: &[(&str, Make)] = &[
     ("distinct integers", distinct_integers),
     ("equal integers", equal_integers),
+    ("doubles", doubles),
     ("distinct strings", distinct_strings),
     ("booleans", booleans),
     ("objects", objects),
@@ -119,6 +120,11 @@ fn distinct_integers(rng: &mut Rng, len: usize) -> Shape {
 
 fn equal_integers(_: &mut Rng, len: usize) -> Shape {
     one_attribute(&array(len, |_| integer(7)).0, [("7", 1), ("\"7 7\"", 0), ("\"7 7 7 7 7 7 7 7\"", 0)])
+}
+
+fn doubles(_: &mut Rng, len: usize) -> Shape {
+    let (list, count) = array(len, |at| [&[4 << 3 | 1][..], &(at as f64 + 0.5).to_le_bytes()].concat());
+    one_attribute(&list, [(format!("@list:={}.5", count - 1), 1), (format!("@list:={count}.5"), 0)])
 }
 
 fn distinct_strings(rng: &mut Rng, len: usize) -> Shape {
