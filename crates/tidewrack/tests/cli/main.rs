@@ -1,5 +1,6 @@
 //! The commands, as a user runs them.
 
+mod export;
 mod files;
 mod operations;
 mod running;

@@ -1,0 +1,107 @@
+//! `export` when traces are many, vanish, or arrive cut short.
+
+use std::{
+    io::{self, BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    process::Output,
+};
+
+use serde_json::Value;
+
+use crate::{
+    TRACE, request,
+    running::{Cluster, fails, succeeds, tidewrack},
+};
+
+fn id(trace: u64) -> String {
+    format!("{trace:032x}")
+}
+
+/// A cluster with one span in each of so many traces, of which the last is the newest.
+fn with_traces(count: u64) -> Cluster {
+    let cluster = Cluster::new("1");
+    let line = |trace| format!("{}\n", request(trace, "step", "heron")).replace(TRACE, &id(trace));
+    cluster.write("all.jsonl", String::from_iter((1..=count).map(line)));
+    succeeds(cluster.run(&["import", "all.jsonl"]));
+    cluster
+}
+
+fn ids(exported: &str) -> Vec<Value> {
+    let read = |line| serde_json::from_str::<Value>(line).expect("a whole line");
+    exported
+        .lines()
+        .map(|line| read(line)["resourceSpans"][0]["scopeSpans"][0]["spans"][0]["traceId"].clone())
+        .collect()
+}
+
+/// Exports through a relay, which asks `cuts` about each request's first line before passing it on.
+fn export_through(cluster: &Cluster, mut cuts: impl FnMut(&str) -> bool + Send) -> io::Result<Output> {
+    let key = succeeds(cluster.run(&["key", "create", "default"]));
+    let (relay, node) =
+        (TcpListener::bind("127.0.0.1:0")?, cluster.described["nodes"][0]["url"].as_str().expect("a URL"));
+    let address = relay.local_addr()?;
+    let serve = || -> io::Result<()> {
+        loop {
+            let (mut client, mut head) = (BufReader::new(relay.accept()?.0), String::new());
+            while !head.ends_with("\r\n\r\n") {
+                if client.read_line(&mut head)? == 0 {
+                    return Ok(());
+                }
+            }
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            let (cut, mut reply) = (cuts(head.lines().next().unwrap_or_default()), Vec::new());
+            let mut node = TcpStream::connect(node.trim_start_matches("http://"))?;
+            node.write_all(head.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes())?;
+            io::copy(&mut client.by_ref().take(length.unwrap_or(0)), &mut node)?;
+            node.read_to_end(&mut reply)?;
+            client.get_mut().write_all(&reply[..reply.len() - if cut { 50 } else { 0 }])?;
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(serve);
+        let url = format!("http://{address}");
+        let output =
+            tidewrack().args(["export", "heron", "--concurrency", "1", "--url", &url, "--key", key.trim()]).output();
+        // A connection with no request ends the relay.
+        TcpStream::connect(address)?;
+        output
+    })
+}
+
+#[test]
+fn a_trace_that_breaks_off_is_read_again_and_never_written_in_part() {
+    let (cluster, mut tries) = (with_traces(3), 0);
+    let twice = |line: &str| {
+        tries += usize::from(line.contains(&id(2)));
+        line.contains(&id(2)) && tries <= 2
+    };
+    assert_eq!(ids(&succeeds(export_through(&cluster, twice).unwrap())), [3, 2, 1].map(id));
+    assert_eq!(tries, 3);
+
+    let output = export_through(&cluster, |line| line.contains(&id(2))).unwrap();
+    assert_eq!(ids(std::str::from_utf8(&output.stdout).unwrap()), [id(3)]);
+    assert!(fails(output).contains(&format!("stopped after 1 trace: the trace {} broke off", id(2))));
+}
+
+#[test]
+fn a_trace_that_is_deleted_after_the_search_is_named_and_left_out() {
+    let cluster = with_traces(3);
+    let delete = |line: &str| {
+        if line.contains(&id(2)) {
+            succeeds(cluster.run(&["delete-trace", &id(2), "--yes"]));
+        }
+        false
+    };
+    let output = export_through(&cluster, delete).unwrap();
+    let notes = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(notes.contains(&format!("{} is gone", id(2))) && notes.contains("Exported 2 traces"), "{notes}");
+    assert_eq!(ids(&succeeds(output)), [3, 1].map(id));
+}
+
+#[test]
+fn more_traces_than_a_page_holds_are_all_written_in_order() {
+    let cluster = with_traces(10_003);
+    assert!(
+        ids(&succeeds(cluster.run(&["export", "heron", "-n", "10002"]))) == Vec::from_iter((2..=10_003).rev().map(id))
+    );
+}
