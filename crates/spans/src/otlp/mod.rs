@@ -8,6 +8,7 @@
 //! relies on that form, and stays free of panics if it is given something else.
 
 mod check;
+mod input;
 mod json;
 mod log;
 mod losses;
@@ -20,6 +21,7 @@ mod wire;
 
 use std::borrow::Cow;
 
+pub use input::SPARE_BYTES;
 pub use json::{JsonReader, JsonWriter, json_to_protobuf, read_json, write_json};
 pub use losses::Losses;
 pub use request::{Parser, Request, count_spans, encode, parse, parse_as};

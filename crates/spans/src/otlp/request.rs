@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::{
     Invalid, Losses, MAX_REQUEST_BYTES, MAX_SPAN_BYTES, Origin, Signal, Span,
     check::check,
+    input::Input,
     log,
     repair::repair,
     schema::Message,
@@ -82,10 +83,11 @@ pub fn parse_as(signal: Signal, protobuf: Bytes) -> Result<Request, Invalid> {
 /// Reads a request in short steps, so that its caller can share the CPU and account for memory in between.
 pub struct Parser {
     signal: Signal,
-    /// What is left of the request, of its current ResourceSpans, and of that one's current ScopeSpans.
-    groups: Bytes,
-    scopes: Bytes,
-    spans: Bytes,
+    input: Input,
+    /// The bytes that are left of the current ScopeSpans, after those of its ResourceSpans, and after those of the request.
+    spans: usize,
+    scopes: usize,
+    groups: usize,
     resource: Usable<Bytes>,
     origin: Usable<Arc<Origin>>,
     request: Request,
@@ -104,9 +106,10 @@ impl Parser {
         }
         Ok(Parser {
             signal,
-            groups: protobuf,
-            scopes: Bytes::new(),
-            spans: Bytes::new(),
+            input: Input::new(signal, protobuf),
+            spans: 0,
+            scopes: 0,
+            groups: size,
             resource: Ok(Bytes::new()),
             origin: Ok(Arc::default()),
             request: Request::default(),
@@ -123,29 +126,36 @@ impl Parser {
 
     /// Reads about a megabyte, or one larger span. Returns the request once it is all read.
     pub fn step(&mut self) -> Result<Option<Request>, Invalid> {
+        let mut input = std::mem::take(&mut self.input);
+        let is_read = self.read(&mut input);
+        self.input = input;
+        Ok(is_read?.then(|| std::mem::take(&mut self.request)))
+    }
+
+    fn read(&mut self, input: &mut Input) -> Result<bool, Invalid> {
         let mut work = 0;
         while work < STEP_BYTES {
             work += MESSAGE_COST;
-            if let Some(body) = take_child(&mut self.spans, CHILDREN)? {
-                work += body.len();
-                self.span(body)?;
-            } else if let Some(scope) = take_child(&mut self.scopes, CHILDREN)? {
-                work += self.scope(scope)?;
-            } else if let Some(group) = take_child(&mut self.groups, GROUPS)? {
-                self.resource = self.header(Message::ResourceSpans, &group)?;
+            if let Some(len) = enter_child(input, &mut self.spans, CHILDREN)? {
+                work += len;
+                self.span(input, len)?;
+            } else if let Some(len) = enter_child(input, &mut self.scopes, CHILDREN)? {
+                work += self.scope(input, len)?;
+            } else if let Some(len) = enter_child(input, &mut self.groups, GROUPS)? {
+                self.resource = self.header(Message::ResourceSpans, input, len)?;
                 work += self.resource.as_ref().map_or(0, Bytes::len);
-                self.scopes = group;
+                self.scopes = len;
             } else {
-                return Ok(Some(std::mem::take(&mut self.request)));
+                return Ok(true);
             }
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// Returns how many bytes it read.
-    fn scope(&mut self, scope_spans: Bytes) -> Result<usize, Invalid> {
-        let scope = self.header(Message::ScopeSpans, &scope_spans)?;
-        self.spans = scope_spans;
+    fn scope(&mut self, input: &Input, len: usize) -> Result<usize, Invalid> {
+        let scope = self.header(Message::ScopeSpans, input, len)?;
+        self.spans = len;
         let (resource, scope) = match (self.resource.clone(), scope) {
             (Ok(resource), Ok(scope)) => (resource, scope),
             (Err(flaw), _) | (_, Err(flaw)) => {
@@ -161,17 +171,16 @@ impl Parser {
         Ok(work)
     }
 
-    fn span(&mut self, body: Bytes) -> Result<(), Invalid> {
-        let message = if self.signal == Signal::Logs { Message::LogRecord } else { Message::Span };
-        let span = self.normal(message, body)?.and_then(|mut body| {
-            let origin = self.origin.clone()?;
-            if self.signal == Signal::Logs {
-                let span = log::as_span(&body, &origin).map_err(Flaw::Ids)?;
-                self.allocated += span.capacity();
-                body = within_limit(message, span.into())?;
-            }
-            Span::checked(origin, body).map_err(Flaw::Ids)
-        });
+    /// Takes the next `len` bytes, which are a span or a log record.
+    fn span(&mut self, input: &mut Input, len: usize) -> Result<(), Invalid> {
+        let span = if self.signal == Signal::Logs {
+            self.log_record(input, len)?
+        } else {
+            let body = self.normal(Message::Span, input, len)?;
+            input.advance(len);
+            body
+        };
+        let span = span.and_then(|body| Span::checked(self.origin.clone()?, body).map_err(Flaw::Ids));
         match span {
             Ok(span) => {
                 self.allocated += size_of::<Span>();
@@ -182,8 +191,19 @@ impl Parser {
         Ok(())
     }
 
+    fn log_record(&mut self, input: &mut Input, len: usize) -> Result<Usable<Bytes>, Invalid> {
+        let span = self.repaired(Message::LogRecord, &input[..len])?.and_then(|repaired| {
+            let origin = self.origin.as_ref().map_err(|&flaw| flaw)?;
+            log::as_span(repaired.as_deref().unwrap_or(&input[..len]), origin).map_err(Flaw::Ids)
+        });
+        input.advance(len);
+        let span = span.and_then(|span| within_limit(Message::LogRecord, span));
+        Ok(span.map(|span| input.store(span, &mut self.allocated)))
+    }
+
     /// A message without its children, in normal form.
-    fn header(&mut self, message: Message, bytes: &Bytes) -> Result<Usable<Bytes>, Invalid> {
+    fn header(&mut self, message: Message, input: &Input, whole: usize) -> Result<Usable<Bytes>, Invalid> {
+        let bytes = &input[..whole];
         let (mut fields, mut len, mut leading) = (Fields(bytes), 0, None);
         while let Some(field) = fields.try_next()? {
             match field.number {
@@ -195,21 +215,32 @@ impl Parser {
             return Ok(Err(Flaw::TooLarge(subject(message))));
         }
         if leading.is_none_or(|leading| leading == len) {
-            return self.normal(message, bytes.slice(..len));
+            return self.normal(message, input, len);
         }
         let mut copy = Vec::with_capacity(len);
         Fields(bytes).filter(|field| field.number != CHILDREN).for_each(|field| copy.extend_from_slice(field.raw));
         self.allocated += len;
-        self.normal(message, copy.into())
+        self.normal(message, &Input::Sliced(copy.into()), len)
     }
 
-    /// A message in normal form.
-    fn normal(&mut self, message: Message, bytes: Bytes) -> Result<Usable<Bytes>, Invalid> {
+    /// The message in the next `len` bytes, in normal form.
+    fn normal(&mut self, message: Message, input: &Input, len: usize) -> Result<Usable<Bytes>, Invalid> {
+        Ok(self.repaired(message, &input[..len])?.map(|repaired| match repaired {
+            None => input.keep(len, &mut self.allocated),
+            Some(repaired) => {
+                self.allocated += repaired.capacity();
+                repaired.into()
+            }
+        }))
+    }
+
+    /// A message's normal form, unless it has that already.
+    fn repaired(&mut self, message: Message, bytes: &[u8]) -> Result<Usable<Option<Vec<u8>>>, Invalid> {
         let too_large = Ok(Err(Flaw::TooLarge(subject(message))));
         if bytes.len() > MAX_SPAN_BYTES {
             return too_large;
         }
-        let report = match check(message, &bytes) {
+        let report = match check(message, bytes) {
             // Its length says where the next one starts, so the damage ends with it.
             Err(Invalid::Protobuf(problem)) => return Ok(Err(Flaw::Broken(subject(message), problem))),
             report => report?,
@@ -219,15 +250,13 @@ impl Parser {
         }
         self.expand(report.expansion)?;
         if !report.needs_repair {
-            return Ok(Ok(bytes));
+            return Ok(Ok(None));
         }
         self.size += report.growth;
         if self.size > MAX_REQUEST_BYTES {
             return Err(Invalid::TooLarge);
         }
-        let repaired = repair(message, &bytes, report.growth);
-        self.allocated += repaired.capacity();
-        Ok(within_limit(message, repaired.into()))
+        Ok(within_limit(message, repair(message, bytes, report.growth)).map(Some))
     }
 
     fn expand(&mut self, bytes: u64) -> Result<(), Invalid> {
@@ -236,7 +265,7 @@ impl Parser {
     }
 }
 
-fn within_limit(message: Message, bytes: Bytes) -> Usable<Bytes> {
+fn within_limit(message: Message, bytes: Vec<u8>) -> Usable<Vec<u8>> {
     if bytes.len() <= MAX_SPAN_BYTES { Ok(bytes) } else { Err(Flaw::TooLarge(subject(message))) }
 }
 
@@ -262,13 +291,13 @@ fn next_child<'a>(fields: &mut Fields<'a>, number: u32) -> Result<Option<&'a [u8
     Ok(None)
 }
 
-/// Splits the next child off `rest`.
-fn take_child(rest: &mut Bytes, number: u32) -> Result<Option<Bytes>, Invalid> {
-    let mut fields = Fields(rest);
-    let child = next_child(&mut fields, number)?.map(|child| rest.slice_ref(child));
-    let used = rest.len() - fields.0.len();
-    bytes::Buf::advance(rest, used);
-    Ok(child)
+/// Moves to the start of the next child within `left` bytes, and returns its length. `left` no longer includes the child.
+fn enter_child(input: &mut Input, left: &mut usize, number: u32) -> Result<Option<usize>, Invalid> {
+    let mut fields = Fields(&input[..*left]);
+    let len = next_child(&mut fields, number)?.map(<[u8]>::len);
+    let after = fields.0.len();
+    input.advance(std::mem::replace(left, after) - after - len.unwrap_or(0));
+    Ok(len)
 }
 
 /// Writes spans as an ExportTraceServiceRequest, in which neighbours share their resource and scope. Several outputs,

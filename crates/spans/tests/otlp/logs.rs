@@ -100,3 +100,24 @@ fn a_record_without_a_trace_is_rejected() {
     assert_eq!((request.spans.len(), request.losses.rejected), (1, 3));
     assert_eq!(request.losses.cause.as_deref(), Some("a log record names no trace"));
 }
+
+#[test]
+fn spans_take_the_place_of_their_records() {
+    let sized = |len: usize| LogRecord { body: Some(AnyValue { value: Some(text(&"x".repeat(len))) }), ..record() };
+    let records =
+        Vec::from_iter((0..300).map(|number| sized(if number == 0 { 2 << 20 } else { number * 7_919 % 20_000 })));
+    let scope = |log_records: &[LogRecord]| ScopeLogs { log_records: log_records.into(), ..Default::default() };
+    let group = |records: &[LogRecord]| ResourceLogs {
+        scope_logs: records.chunks(30).map(scope).collect(),
+        schema_url: "after the records".into(),
+        resource: None,
+    };
+    let mut protobuf =
+        ExportLogsServiceRequest { resource_logs: records.chunks(100).map(group).collect() }.encode_to_vec();
+    protobuf.reserve(otlp::SPARE_BYTES);
+    let (len, mut parser) = (protobuf.len(), otlp::Parser::new(Signal::Logs, protobuf.into()).unwrap());
+    let request = std::iter::repeat_with(|| parser.step().unwrap()).flatten().next().unwrap();
+    let each_alone = records.into_iter().flat_map(|record| read("after the records", vec![record]).spans);
+    assert!(request.spans == Vec::from_iter(each_alone));
+    assert!(parser.memory() < len / 10, "{} bytes beside {len}", parser.memory());
+}

@@ -56,6 +56,30 @@ fn of_many_requests_of_256_mib_at_least_one_is_saved_and_the_rest_may_retry() {
 }
 
 #[test]
+fn a_request_of_256_mib_of_log_records_is_saved() {
+    use opentelemetry_proto::tonic::{collector::logs::v1 as collector, common::v1::AnyValue, logs::v1 as logs};
+    let cluster = node();
+    for (records, encoding) in [(4, "identity"), (4, "zstd"), (4, "gzip"), (4_096, "identity")] {
+        let record = |number: usize| logs::LogRecord {
+            trace_id: (number as u128).to_be_bytes().into(),
+            body: Some(AnyValue { value: Some(BytesValue(vec![number as u8; (256 << 20) / records - 100])) }),
+            ..Default::default()
+        };
+        let scope_logs =
+            vec![logs::ScopeLogs { log_records: (1..=records).map(record).collect(), ..Default::default() }];
+        let resource_logs = vec![logs::ResourceLogs { scope_logs, ..Default::default() }];
+        let body =
+            Bytes::from(compress(encoding, &collector::ExportLogsServiceRequest { resource_logs }.encode_to_vec()));
+        let team = cluster.team();
+        let reply = team.call(Method::POST, "/v1/logs", |request| {
+            request.header("content-type", PROTOBUF).header("content-encoding", encoding).body(body.clone())
+        });
+        assert_eq!((reply.status, team.count("")), (200, records as u64), "{encoding}: {}", reply.text());
+    }
+    assert_inside_limit(&cluster);
+}
+
+#[test]
 fn compression_bombs_are_refused() {
     let cluster = node();
     let team = cluster.team();

@@ -6,7 +6,7 @@ use axum::body::BodyDataStream;
 use bytes::Bytes;
 use futures::StreamExt;
 use tidewrack_engine::{Permit, Work};
-use tidewrack_spans::otlp::{Invalid, MAX_REQUEST_BYTES};
+use tidewrack_spans::otlp::{Invalid, MAX_REQUEST_BYTES, SPARE_BYTES, Signal};
 use tokio::time::{Instant, timeout_at};
 
 use super::Format;
@@ -46,8 +46,9 @@ pub async fn receive(
     work: &Work,
 ) -> Result<(Vec<u8>, Permit)> {
     let mut hold = work.reserve(format.estimate(declared.unwrap_or(GUESSED_BYTES))).await?;
+    let spare = if format.signal == Signal::Logs { SPARE_BYTES } else { 0 };
     // Capacity that is never written to takes no memory, so only the length counts.
-    let mut body = Vec::with_capacity(declared.unwrap_or(GUESSED_BYTES));
+    let mut body = Vec::with_capacity(declared.unwrap_or(GUESSED_BYTES) + spare);
     let (start, mut part, mut lapsed) = (Instant::now(), first, false);
     loop {
         let len = check_len((body.len() + part.len()) as u64, format)?;
