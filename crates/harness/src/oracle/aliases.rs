@@ -15,6 +15,13 @@ static KEYS: LazyLock<BTreeMap<&str, Vec<&str>>> = LazyLock::new(|| {
     section.lines().take_while(|line| !line.starts_with('#')).filter_map(row).collect()
 });
 
+/// For `@tool`: each further key, with the query that a span must match for that key to count.
+pub fn mixed_keys() -> impl Iterator<Item = (&'static str, &'static str)> {
+    let (_, table) = MANUAL.split_once("| fields | in a span that matches |").expect("the manual has that table");
+    let rows = table.lines().take_while(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(" | `"));
+    rows.flat_map(|(keys, query)| keys.split('`').skip(1).step_by(2).map(|key| (key, query.trim_end_matches("` |"))))
+}
+
 /// Whether `@name:` looks in `field`.
 pub fn selects(name: &str, field: &str) -> bool {
     let covers = |key: &&str| {
@@ -26,6 +33,7 @@ pub fn selects(name: &str, field: &str) -> bool {
 
 #[test]
 fn an_alias_selects_its_own_name_its_keys_and_what_is_below_them() {
+    assert_eq!(mixed_keys().nth(2), Some(("output.value", "@openinference.span.kind:tool")));
     assert!(KEYS.keys().eq(&["input", "model", "output", "session", "tool"]));
     let fields = ["tool", "tool.name", "gen_ai.completion.3.tool_calls.0.name", "tool.names", "gen_ai.completion"];
     assert_eq!(fields.map(|field| selects("tool", field)), [true, true, true, false, false]);

@@ -139,6 +139,10 @@ fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::
         let mut readings: Vec<Query> = readings.map(leaf).collect();
         readings.dedup();
         ensure!(!readings.is_empty(), "nothing to search for in {typed:?}");
+        for (key, condition) in super::aliases::mixed_keys().filter(|_| field.as_deref() == Some("tool")) {
+            let operand = &rest[..rest.len() - after.len()];
+            readings.push(Query::parse(&format!("@{key}:{operand} NOT NOT {condition}"), index)?);
+        }
         lexemes.push(Lexeme::Operand(Query::Or(readings)));
     }
 }

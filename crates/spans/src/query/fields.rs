@@ -24,6 +24,8 @@ const ALIASES: [(&str, &[&str]); 5] = [
             "langfuse.trace.input",
             "pydantic_ai.all_messages",
             "tool_arguments",
+            "body.content",
+            "body.tool_calls",
         ],
     ),
     (
@@ -43,6 +45,7 @@ const ALIASES: [(&str, &[&str]); 5] = [
             "langfuse.trace.output",
             "final_result",
             "tool_response",
+            "body.message",
         ],
     ),
     (
@@ -60,6 +63,13 @@ const ALIASES: [(&str, &[&str]); 5] = [
             "ai.toolCall.result",
             "tool_arguments",
             "tool_response",
+            "gen_ai.output.messages.parts.name",
+            "gen_ai.output.messages.parts.arguments",
+            "body.message.tool_calls.function",
+            "llm.function_call",
+            "llm.output_messages.*.message.function_call_name",
+            "llm.output_messages.*.message.function_call_arguments_json",
+            "ai.response.toolCalls",
         ],
     ),
     (
@@ -87,31 +97,42 @@ const ALIASES: [(&str, &[&str]); 5] = [
 
 /// What `@name:` selects: the field of that name and, if it is an alias, that alias's keys.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Fields(String);
+pub struct Fields {
+    name: String,
+    /// The very fields of an alias that has no name of its own.
+    keys: Vec<String>,
+}
 
 impl Fields {
     /// The fields that `@name:` selects.
     pub fn new(name: &str) -> Fields {
-        Fields(name.to_owned())
+        Fields { name: name.to_owned(), keys: Vec::new() }
+    }
+
+    /// An alias for these keys, which goes by the first of them.
+    pub(super) fn of_keys(keys: &[&str]) -> Fields {
+        Fields { name: keys[0].to_owned(), keys: keys.iter().map(|&key| key.to_owned()).collect() }
     }
 
     /// The name as typed, without `@` and `:`.
     pub fn name(&self) -> &str {
-        &self.0
+        &self.name
     }
 
     /// Whether it selects more than the field of its own name.
     pub fn is_alias(&self) -> bool {
-        !self.keys().is_empty()
+        !self.keys.is_empty() || !self.listed().is_empty()
     }
 
     /// Whether it selects `field`.
     pub fn contains(&self, field: &str) -> bool {
-        field == self.0 || self.keys().iter().any(|key| covers(key, field))
+        field == self.name
+            || self.keys.iter().any(|key| key == field)
+            || self.listed().iter().any(|key| covers(key, field))
     }
 
-    fn keys(&self) -> &'static [&'static str] {
-        ALIASES.iter().find(|(alias, _)| *alias == self.0).map_or(&[], |(_, keys)| keys)
+    fn listed(&self) -> &'static [&'static str] {
+        ALIASES.iter().find(|(alias, _)| *alias == self.name).map_or(&[], |(_, keys)| keys)
     }
 }
 
@@ -119,10 +140,10 @@ impl Fields {
 impl fmt::Display for Fields {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("@")?;
-        if !self.0.is_empty() && super::lex::bare_name(&self.0) == self.0 {
-            f.write_str(&self.0)?;
+        if !self.name.is_empty() && super::lex::bare_name(&self.name) == self.name {
+            f.write_str(&self.name)?;
         } else {
-            super::write_quoted(f, &self.0)?;
+            super::write_quoted(f, &self.name)?;
         }
         f.write_str(":")
     }

@@ -5,6 +5,7 @@ mod fields;
 mod foreign;
 mod lex;
 mod parse;
+mod tools;
 
 use std::fmt;
 

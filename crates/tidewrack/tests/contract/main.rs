@@ -22,4 +22,5 @@ mod outage;
 mod release;
 mod search;
 mod spans;
+mod tools;
 mod traces;
