@@ -34,6 +34,8 @@ pub enum Load {
     Trace(TraceReads),
     /// A request that has to be rejected with this status, if it is not refused.
     Bad(Call, u16),
+    /// A request whose reply is read to its end, and not kept.
+    Any(Call),
 }
 
 impl Load {
@@ -45,6 +47,7 @@ impl Load {
             Load::Exports(exports) => exports.attempt(client, node, number).await,
             Load::Turns(turns) => return turns.attempt(client, node, number).await,
             Load::Trace(reads) => reads.attempt(client, node).await,
+            Load::Any(call) => receive(client, node, call, &AtomicU64::new(0)).await.map(drop),
             Load::Bad(call, expected) => match client.call_at(node, call).await {
                 Err(Failure::Rejected { status, .. }) if status == *expected => Ok(()),
                 result => result.and(Err(wrong("a bad request succeeded"))),
@@ -63,7 +66,7 @@ impl Load {
     pub fn exports(&self) -> Option<&Exports> {
         match self {
             Load::Exports(exports) | Load::Turns(Turns { exports, .. }) => Some(exports),
-            Load::Searches(_) | Load::Trace(_) | Load::Bad(..) => None,
+            Load::Searches(_) | Load::Trace(_) | Load::Bad(..) | Load::Any(_) => None,
         }
     }
 
@@ -73,7 +76,7 @@ impl Load {
             Load::Searches(searches) => searches.verify(bench),
             Load::Exports(exports) => exports.verify(&bench.cluster.client, 0).await,
             Load::Turns(turns) => turns.exports.verify(&bench.cluster.client, turns.finds.len() as u64).await,
-            Load::Trace(_) | Load::Bad(..) => Ok(()),
+            Load::Trace(_) | Load::Bad(..) | Load::Any(_) => Ok(()),
         }
     }
 }
@@ -213,13 +216,18 @@ impl TraceReads {
     }
 
     async fn attempt(&self, client: &Client, node: usize) -> Result<(), Failure> {
-        let (mut body, mut size) = (client.open_at(node, &self.call).await?, 0);
-        while let Some(frame) = body.frame().await {
-            let len =
-                frame.map_err(|error| Failure::Broken(error.to_string()))?.data_ref().map_or(0, Bytes::len) as u64;
-            self.received.fetch_add(len, Relaxed);
-            size += len;
-        }
+        let size = receive(client, node, &self.call, &self.received).await?;
         if size == self.size { Ok(()) } else { Err(wrong(format!("a trace of {} bytes came as {size}", self.size))) }
     }
+}
+
+/// Reads a reply and returns its length, which is added to `received` as it comes.
+async fn receive(client: &Client, node: usize, call: &Call, received: &AtomicU64) -> Result<u64, Failure> {
+    let (mut body, mut size) = (client.open_at(node, call).await?, 0);
+    while let Some(frame) = body.frame().await {
+        let len = frame.map_err(|error| Failure::Broken(error.to_string()))?.data_ref().map_or(0, Bytes::len) as u64;
+        received.fetch_add(len, Relaxed);
+        size += len;
+    }
+    Ok(size)
 }

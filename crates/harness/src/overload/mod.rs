@@ -2,7 +2,9 @@
 
 mod drive;
 mod loads;
+mod oddities;
 mod scenarios;
+pub mod shapes;
 mod trials;
 mod watch;
 mod writers;
@@ -65,6 +67,18 @@ pub enum Scenario {
     Unavailable,
     /// 900 teams write at once.
     Teams,
+    /// A team of a million attribute keys floods with queries of 1,000 terms in a field, and with lists of its fields.
+    ManyKeys,
+    /// A team of 10 million spans, a few of them with no start time, floods with small requests that have such a span.
+    UnsetTimes,
+    /// One in 10,000 of a team's spans is dated 2100. It goes on writing, also while the store is down.
+    FutureTimes,
+    /// A span of 60 MB that is one array is saved, searched and read.
+    GiantArray,
+    /// The same for four spans of 64 MB in which nearly every word is new.
+    DistinctWords,
+    /// One team sends spans of 20 MB of random ids and searches after each, while another team writes.
+    RandomIds,
 }
 
 impl Scenario {

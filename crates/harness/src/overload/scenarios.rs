@@ -15,12 +15,13 @@ use tokio::net::TcpStream;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
 
-use super::Scenario;
 use super::drive::Pace;
 use super::loads::{Exports, Load, Searches, TraceReads, Turns};
+use super::shapes::Oddity;
 use super::trials::Stage;
 use super::watch::peak_during;
 use super::writers::Writers;
+use super::{Scenario, oddities};
 use crate::client::{Call, Export, Failure, PATIENCE, Search};
 use crate::commands::{exact::require_same, ingest::lone_span};
 use crate::feed::{self, Shape};
@@ -64,6 +65,12 @@ pub async fn run(stage: &Stage<'_>, scenario: Scenario) -> anyhow::Result<()> {
         Scenario::Bombs => bombs(stage).await,
         Scenario::Outage => outage(stage).await,
         Scenario::Unavailable => unavailable(stage).await,
+        Scenario::ManyKeys => oddities::many_keys(stage).await,
+        Scenario::UnsetTimes => oddities::unset_times(stage).await,
+        Scenario::FutureTimes => oddities::future_times(stage).await,
+        Scenario::GiantArray => oddities::giants(stage, Oddity::Array, (1, 60_000_000)).await,
+        Scenario::DistinctWords => oddities::giants(stage, Oddity::Words, (4, 64_000_000)).await,
+        Scenario::RandomIds => oddities::random_ids(stage).await,
         Scenario::Teams => {
             let writers = Writers::start(stage, 900, 30_000_000).await?;
             stage.beside(async { Ok(()) }).await?;
@@ -113,7 +120,7 @@ async fn exports(stage: &Stage<'_>, requests: u64, (spans, text): (u64, usize)) 
     Ok(Exports::new(stage.new_team().await?, batches))
 }
 
-async fn fresh_spans(stage: &Stage<'_>, requests: u64, shape: (u64, usize)) -> anyhow::Result<Load> {
+pub(super) async fn fresh_spans(stage: &Stage<'_>, requests: u64, shape: (u64, usize)) -> anyhow::Result<Load> {
     exports(stage, requests, shape).await.map(Load::Exports)
 }
 
@@ -214,7 +221,7 @@ async fn crowd(stage: &Stage<'_>, asks: Vec<Ask>) -> anyhow::Result<()> {
 }
 
 /// Changes the faults of the cluster's own test store.
-async fn set_faults(stage: &Stage<'_>, faults: serde_json::Value) -> anyhow::Result<()> {
+pub(super) async fn set_faults(stage: &Stage<'_>, faults: serde_json::Value) -> anyhow::Result<()> {
     let call = Call { method: Method::PUT, headers: Vec::new(), ..Call::post("/_faults", "", &faults) };
     let store = stage.bench.cluster.store_client()?.context("this scenario needs the cluster's own test store")?;
     Ok(store.call_at(0, &call).await.map(drop)?)
@@ -275,7 +282,7 @@ async fn deaf(stage: &Stage<'_>) -> anyhow::Result<()> {
     stage.beside(abandon(stage, calls.iter().cycle().take(1000).cloned().collect())).await
 }
 
-async fn at_once(stage: &Stage<'_>, load: impl Into<Arc<Load>>, width: usize) -> anyhow::Result<()> {
+pub(super) async fn at_once(stage: &Stage<'_>, load: impl Into<Arc<Load>>, width: usize) -> anyhow::Result<()> {
     let load = load.into();
     let tally = stage.beside(stage.drive(&load, Pace { rate: None, width }, stage.period())).await?;
     println!("  {width} at a time: {tally}");
