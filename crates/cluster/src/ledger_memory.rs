@@ -18,7 +18,8 @@ const COPIES: u64 = 3;
 const LEAST_SHARE: u64 = 8;
 /// A request is a mass of spans if it has more than this part of the share.
 const MASS: u64 = 3;
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// What the ledgers have grown by is charged this much later at most. Their budgets bound it meanwhile.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl Node {
     /// Refuses a mass of spans while the ledgers are past their share. Parsing it would take as much memory again.
@@ -52,6 +53,7 @@ pub async fn make_room(core: Arc<Core>) {
     let charge = core.engine.charge(Share::Ledger, 0);
     loop {
         sleep(LOOK_EVERY).await;
-        charge.set((core.held_in(0..core.charter.groups) * HELD_BYTES * COPIES) as usize);
+        let logs: usize = (0..core.charter.groups).map(|group| core.ledgers.log_memory(group)).sum();
+        charge.set((core.held_in(0..core.charter.groups) * HELD_BYTES * COPIES) as usize + logs);
     }
 }

@@ -12,7 +12,7 @@ use std::{
 use futures::FutureExt;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tidewrack_engine::Engine;
+use tidewrack_engine::{Engine, Share};
 use tidewrack_mesh::{Addr, Disk, Journal, Network, raft::Groups};
 use tokio::{sync::watch, task::JoinSet};
 
@@ -75,7 +75,8 @@ impl Node {
     /// Starts a node, without waiting for its peers.
     pub async fn start(config: Config, host: Host) -> Result<Self, StartError> {
         let Host { disk, network, engine, seed, wall_clock } = host;
-        let random = Random::new(&seed);
+        let (random, memory) = (Random::new(&seed), engine.clone());
+        network.set_meter(Box::new(move |bytes| Box::new(memory.charge(Share::Calls, bytes))));
         members::check_seeds(&config, &network, None).await?;
         let establish = Charter::establish(&config, engine.store(), &disk, &random);
         let (charter, ()) = futures::try_join!(establish, Charter::check_endpoints(engine.store()))?;

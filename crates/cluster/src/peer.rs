@@ -128,16 +128,21 @@ fn unframe<T: DeserializeOwned>(message: &Bytes) -> Outcome<(T, Bytes)> {
 }
 
 impl Core {
+    /// Counts the memory of a long message for as long as any part of it is kept.
+    pub fn counted(&self, message: Bytes) -> Bytes {
+        if message.len() > SHORT_REPLY {
+            self.engine.charge(Share::Calls, message.len()).cover(message)
+        } else {
+            message
+        }
+    }
+
     pub fn serve<C: Call>(self: &Arc<Self>) {
         let core = Arc::downgrade(self);
         let handler = move |message: Bytes| {
             let core = core.upgrade();
             let served = async move {
                 let core = core.ok_or_else(|| Fault::elsewhere("the node has stopped"))?;
-                // The network bounds these for each service. The journal may keep one after its call has ended.
-                let is_long = message.len() > SMALL_MESSAGE;
-                let message =
-                    if is_long { core.engine.charge(Share::Calls, message.len()).cover(message) } else { message };
                 let (call, payload) = unframe::<C>(&message)?;
                 drop(message);
                 call.serve(core, payload).await
@@ -167,9 +172,11 @@ impl Core {
         let offer = self.network.call_for_offer(to, C::SERVICE.number(self.charter.id), lane, message).await?;
         // What is longer still is one span, which is not copied.
         let decoded = offer.len.max((DECODED * offer.len).min(self.engine.shares().search));
-        let _step = if offer.len > SHORT_REPLY { Some(work.reserve_step(decoded).await?) } else { None };
+        let step = if offer.len > SHORT_REPLY { Some(work.reserve_step(decoded).await?) } else { None };
         work.moving(offer.len);
-        outcome_of::<C>(&offer.reply.await?)
+        let reply = offer.reply.await?;
+        step.iter().for_each(|_| work.keep_results(reply.len()));
+        outcome_of::<C>(&reply)
     }
 
     pub async fn call<C: Call>(&self, to: &Addr, call: &C) -> Outcome<C::Reply> {

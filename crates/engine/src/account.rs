@@ -16,6 +16,7 @@ use tokio::{
 };
 
 use crate::{
+    Charge,
     deadline::{Deadline, WAIT_LIMIT, earned_by},
     fair::{Class, Flow},
 };
@@ -122,6 +123,8 @@ pub(crate) struct Account {
     tally: Mutex<Tally>,
     /// Signals that waits on other nodes were added.
     delayed: Notify,
+    /// For the largest results that it has put together.
+    pub results: Mutex<Option<Charge>>,
 }
 
 impl Account {
@@ -129,7 +132,15 @@ impl Account {
         let (local, outside, pieces, stalled_since, forgiven) = Default::default();
         let deadline = Deadline::new(class, Instant::now());
         let tally = Mutex::new(Tally { local, deadline, outside, pieces, stalled_since, forgiven });
-        Arc::new(Self { class, team, number: number.into(), attained: 0.into(), tally, delayed: Notify::new() })
+        Arc::new(Self {
+            class,
+            team,
+            number: number.into(),
+            attained: 0.into(),
+            tally,
+            delayed: Notify::new(),
+            results: Mutex::default(),
+        })
     }
 
     pub fn flow(&self) -> Flow {
@@ -236,6 +247,7 @@ impl Account {
     /// Goes on as a request that has just arrived, and has this number.
     pub fn renew(&self, number: u64) {
         self.number.store(number, Relaxed);
+        drop(self.results.lock().take());
         self.forget_service();
         let mut tally = self.tally.lock();
         (tally.forgiven, tally.deadline) = (tally.queued(), Deadline::new(self.class, Instant::now()));

@@ -28,7 +28,7 @@ pub enum Share {
     Tails,
     /// The ledger and what is cached of it.
     Ledger,
-    /// Large requests from other nodes.
+    /// Long requests from other nodes, and log records on their way to them.
     Calls,
 }
 

@@ -81,6 +81,14 @@ impl Work {
         if self.class() == Class::Ingest { self.leaving_time(permit).await? } else { permit.await }
     }
 
+    /// Charges for results that outlive the reservation they were made in, until the request ends or is
+    /// [delivered](Self::delivered). They replace or take in its earlier ones, so only the largest count.
+    pub fn keep_results(&self, bytes: usize) {
+        let mut results = self.account.results.lock();
+        let charge = results.get_or_insert_with(|| self.engine.charge(self.class().into(), 0));
+        charge.set(bytes.max(charge.bytes()));
+    }
+
     /// Reserves memory for one step, which must wait for no other memory and for no client while it holds this. It
     /// comes from a share of its own, so a request may hold a [reservation](Self::reserve) while its steps take their
     /// turns, here or on other nodes. Upkeep has only its one share.

@@ -94,6 +94,7 @@ impl<'a> Gathered<'a> {
     }
 
     pub fn finish(self) -> Told {
+        self.room.permit.iter().for_each(|permit| self.room.work.keep_results(permit.bytes()));
         Told { hits: self.best.map(Best::into_hits).unwrap_or_default(), ..self.told }
     }
 }

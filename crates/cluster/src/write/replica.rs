@@ -134,10 +134,10 @@ impl Replicating {
 impl Core {
     /// Puts a record on its way. An extent's records must come here in order.
     pub(super) fn replicate(self: &Arc<Self>, own: Arc<Own>, batch: u32, record: Bytes) -> Replicating {
-        let (receipt, receipts) = mpsc::channel(own.holders.len());
+        let ((receipt, receipts), record) = (mpsc::channel(own.holders.len()), self.counted(record));
         let parcel =
             |holder| Parcel { own: own.clone(), holder, batch, record: record.clone(), receipt: receipt.clone() };
-        let message = courier::message(&[parcel(0)], true);
+        let message = self.counted(courier::message(&[parcel(0)], true));
         for (at, holder) in own.holders.iter().enumerate() {
             // A record that overtook one would wait for it in the holder's journal, and its company with it.
             if record.len() <= LARGE_RECORD && holder.alone.load(Ordering::Acquire) == 0 && holder.node != self.me {

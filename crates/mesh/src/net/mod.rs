@@ -105,6 +105,9 @@ impl NetError {
 /// Answers the calls to one service. Each call runs as a task of its own.
 pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
+/// Is told the length of a long request before it arrives. What it returns is kept for as long as the request's bytes.
+pub type Meter = Box<dyn Fn(usize) -> Box<dyn Send> + Send + Sync>;
+
 /// A longer reply stays with its sender until the caller asks for it.
 pub const SHORT_REPLY: usize = 64 << 10;
 
@@ -132,6 +135,9 @@ pub trait Network: Send + Sync {
     /// The requests that a service is working on take a bounded amount of memory on each lane. Others wait, and are
     /// refused after two seconds. So what a handler waits for should be another service, or on another lane.
     fn serve(&self, service: u16, handler: Handler);
+
+    /// Has the memory of requests counted. Only the first meter counts, and a simulated network needs none.
+    fn set_meter(&self, _: Meter) {}
 
     /// Calls a service. A call to this node itself runs the handler directly.
     ///

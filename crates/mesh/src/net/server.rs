@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use super::frame::{FrameReader, Header, Kind, MAX_BODY, Outbox, Partial, ReadHal
 use super::handshake::Credentials;
 use super::link::MAX_CALLS;
 use super::peer::IDLE;
-use super::{Addr, Handler, Lane, NetError, SHORT_REPLY};
+use super::{Addr, Handler, Lane, Meter, NetError, SHORT_REPLY};
 
 /// Requests up to this size have room of their own, so that they never wait for a huge one.
 const SMALL_REQUEST: usize = 2 << 20;
@@ -44,6 +44,7 @@ const MAX_HANDSHAKES: usize = 1_024;
 pub(super) struct Services {
     pub local: Addr,
     pub withdrawn: watch::Sender<bool>,
+    pub meter: OnceLock<Meter>,
     by_number: RwLock<HashMap<u16, Arc<Service>>>,
 }
 
@@ -55,7 +56,7 @@ pub(super) struct Service {
 
 impl Services {
     pub fn new(local: Addr) -> Services {
-        Services { local, withdrawn: Default::default(), by_number: RwLock::default() }
+        Services { local, meter: OnceLock::new(), withdrawn: Default::default(), by_number: RwLock::default() }
     }
 
     pub fn add(&self, number: u16, handler: Handler) {
@@ -125,7 +126,17 @@ enum Stage {
 struct Request {
     service: Arc<Service>,
     room: OwnedSemaphorePermit,
+    metered: Option<Box<dyn Send>>,
     body: Partial,
+}
+
+/// A request's bytes, and what counts them.
+struct Metered(Bytes, #[expect(dead_code, reason = "it is held to be dropped")] Box<dyn Send>);
+
+impl AsRef<[u8]> for Metered {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 impl Stage {
@@ -230,7 +241,9 @@ impl Connection {
             _ => space.clone().try_acquire_many_owned(needed).ok(),
         };
         if let Some(room) = room {
-            return Some(Request { service, room, body: Partial::new(header.body_len) });
+            let meter = self.services.meter.get().filter(|_| header.body_len > SHORT_REPLY);
+            let metered = meter.map(|meter| meter(header.body_len));
+            return Some(Request { service, room, metered, body: Partial::new(header.body_len) });
         }
         if calls.len() >= MAX_CALLS {
             self.refuse(header.call, &NetError::overloaded(&self.services.local));
@@ -255,8 +268,12 @@ impl Connection {
         }
     }
 
-    async fn answer(self: Arc<Self>, call: u64, Request { service, room, body }: Request) {
-        let reply = AssertUnwindSafe(async { (service.handler)(body.finish()).await }).catch_unwind().await;
+    async fn answer(self: Arc<Self>, call: u64, Request { service, room, metered, body }: Request) {
+        let body = match metered {
+            Some(metered) => Bytes::from_owner(Metered(body.finish(), metered)),
+            None => body.finish(),
+        };
+        let reply = AssertUnwindSafe(async { (service.handler)(body).await }).catch_unwind().await;
         drop(room);
         let mut calls = self.calls.lock();
         if calls.remove(&call).is_some() {

@@ -17,7 +17,7 @@ use super::link::Ticket;
 use super::peer::{Peer, probe};
 use super::server::{self, Services};
 use super::turns::Turns;
-use super::{Addr, Handler, Lane, MAX_BODY, NetError, Network, Offer};
+use super::{Addr, Handler, Lane, MAX_BODY, Meter, NetError, Network, Offer};
 
 /// When a large cluster starts, every node dials the seeds at once.
 const BACKLOG: u32 = 4_096;
@@ -129,6 +129,10 @@ impl Network for TcpNetwork {
 
     fn serve(&self, service: u16, handler: Handler) {
         self.shared.services.add(service, handler);
+    }
+
+    fn set_meter(&self, meter: Meter) {
+        _ = self.shared.services.meter.set(meter);
     }
 
     fn call(&self, to: &Addr, service: u16, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>> {

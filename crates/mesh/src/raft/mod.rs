@@ -183,6 +183,11 @@ impl<M: Machine> Groups<M> {
         self.running(group).ok().map(|running| running.state.read(M::clone))
     }
 
+    /// About how much memory this node's copy of the group's log takes.
+    pub fn log_memory(&self, group: u32) -> usize {
+        self.running(group).map_or(0, |running| running.log_memory())
+    }
+
     /// The voters as this member knows them, sorted. During a change they are the old and the new together.
     pub fn voters(&self, group: u32) -> Option<Vec<Addr>> {
         self.running(group).ok().map(|running| running.voters())

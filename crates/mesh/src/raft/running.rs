@@ -121,6 +121,10 @@ impl<M: Machine> Running<M> {
         look(&self.raft.metrics().borrow_watched())
     }
 
+    pub fn log_memory(&self) -> usize {
+        self.store.read(|held| held.log.weight())
+    }
+
     /// The voters; in the middle of a change, both the old and the new.
     pub fn voters(&self) -> Vec<Addr> {
         let voters: Vec<Addr> = self.raft.voter_ids().collect();

@@ -69,7 +69,11 @@ pub async fn decompress(
             hold.ensure(work, fixed + STEP, fixed).await?;
         }
         match done {
-            true if keeping => return Ok((output, Some(decoder.input().take()))),
+            true if keeping => {
+                // Room that was never written to may still be resident, from the allocator's earlier use of it.
+                output.shrink_to(len + (1 << 20));
+                return Ok((output, Some(decoder.input().take())));
+            }
             true => break,
             false => pause().await,
         }
