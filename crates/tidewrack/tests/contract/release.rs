@@ -4,7 +4,10 @@
 //! If this fails, users' data no longer opens. `TIDEWRACK_WRITE_SAMPLES=<folder>` has today's code make a new sample.
 
 use std::{
+    collections::BTreeMap,
     fs,
+    io::Write,
+    net::TcpListener,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -68,7 +71,7 @@ fn copy_of(sample: &Path) -> TempDir {
 fn a_cluster_of_the_first_release_resumes() {
     let mut sample = committed_sample();
     if let Some(folder) = std::env::var_os("TIDEWRACK_WRITE_SAMPLES") {
-        sample = Path::new(&folder).join("cluster-v1");
+        sample = Path::new(&folder).join("cluster");
         make(&sample);
     }
     let dir = copy_of(&sample);
@@ -80,6 +83,9 @@ fn a_cluster_of_the_first_release_resumes() {
         let queries = ["", "\"sealed café\"", "\"at last\"", "你好", "running OR deleted"];
         assert_eq!(queries.map(|q| team.count(q)), [3, 1, 1, 1, 0]);
     };
+    check();
+    let left = || cluster.admin().get("/v1/admin/status").ok()["upgrade_pending_bytes"].clone();
+    eventually("the end of the rewriting", || (left() == 0).then_some(()));
     check();
     team.save(first_request());
     cluster.fresh_and_sealed(check);
@@ -106,4 +112,26 @@ fn the_folder_of_a_later_release_is_refused_and_left_alone() {
         assert!(up.status.code() == Some(1) && said.contains(cause), "{said}");
         assert_eq!(fs::read(dir.path().join(file)).unwrap(), content);
     }
+}
+
+#[test]
+fn a_node_does_not_start_beside_a_seed_of_the_first_release() {
+    let (cluster, seed) = (Cluster::start(&OPTIONS), TcpListener::bind("127.0.0.1:0").unwrap());
+    cluster.kill(0);
+    let mut argv: Vec<String> = serde_json::from_value(cluster.node(0)["argv"].clone()).unwrap();
+    let seeds = argv.iter().position(|argument| argument == "--seeds").unwrap();
+    argv[seeds + 1] = seed.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut stream in seed.incoming().flatten() {
+            _ = stream.write_all(&[&b"tidewrk\x01"[..], &[0; 33]].concat());
+        }
+    });
+    let env: BTreeMap<String, String> = serde_json::from_value(cluster.node(0)["env"].clone()).unwrap();
+    // The killed node may hold its folder and its ports for a moment.
+    eventually("the refusal", || {
+        let node = Command::new("timeout").arg("90").args(&argv).envs(&env).output().unwrap();
+        let said = String::from_utf8(node.stderr).unwrap();
+        assert_eq!(node.status.code(), Some(1), "{said}");
+        said.contains("protocol 1, not 2; stop every node").then_some(())
+    });
 }
