@@ -40,4 +40,4 @@ async def investigate(url: str, key: str, marker: str, mode: str) -> None:
         assert field in (await call(client, "list_fields"))[DATA]["fields"]
         assert (await call(client, "read_value", **ids, field=field))["next_offset"] > 0
         assert (await call(client, "read_value", **ids, field=field, find=marker))[DATA]["text"] == marker
-        assert "time*" in (await call(client, "search", q="time*"))["error"]["message"]
+        assert "ti*me" in (await call(client, "search", q="ti*me"))["error"]["message"]

@@ -107,7 +107,11 @@ pub struct SearchRequest {
 impl SearchRequest {
     /// Whether it can't stop at the first few hits, and so belongs at the engine's door for scans.
     pub fn is_scan(&self) -> bool {
-        self.count || self.count_by != CountBy::default() || self.by_trace || self.limit > 200
+        self.count
+            || self.count_by != CountBy::default()
+            || self.by_trace
+            || self.limit > 200
+            || !self.query.trace_conditions().is_empty()
     }
 }
 

@@ -256,6 +256,18 @@ impl<'a> Drawer<'a> {
         Ok(None)
     }
 
+    /// One to fourteen tokens of some value, of which the last is cut short, perhaps in a field.
+    fn prefix(&self, field: &str, rng: &mut Rng) -> anyhow::Result<Option<String>> {
+        let tokens = spaced(&self.excerpt(rng)?.1);
+        let tokens: Vec<&str> = tokens.split_whitespace().collect();
+        let fits = |run: &&[&str]| run.iter().all(|token| token.is_ascii()) && run[run.len() - 1].len() >= 3;
+        let runs: Vec<&[&str]> = tokens.windows(*rng.pick(&[1, 1, 2, 3, 8, 14])).filter(fits).collect();
+        let Some(run) = runs.get(rng.below(runs.len().max(1))) else { return Ok(None) };
+        let (word, cut) = (run.join("_"), rng.below(run[run.len() - 1].len() - 2));
+        let field = if rng.chance(0.3) { format!("@{}:", quote(field)) } else { String::new() };
+        Ok(Some(format!("{field}{}*", &word[..word.len() - cut])))
+    }
+
     /// A search that uses the API's other options too. It always asks for a count.
     pub fn varied(&self, rng: &mut Rng) -> anyhow::Result<Search> {
         let kind = *rng.pick(&Kind::ALL);
@@ -263,7 +275,7 @@ impl<'a> Drawer<'a> {
         let trace = self.spans.any_trace(rng)?;
         let hit = hit_of(rng.pick(&trace));
         let nameable = kind != Kind::Boolean && !field.contains(|c: char| c.is_whitespace() || "\"():".contains(c));
-        let mut search = Search::new(match rng.below(18) {
+        let mut search = Search::new(match rng.below(27) {
             0 | 1 if nameable => format!("@{field}:{query}"),
             2 if nameable => format!("{query} NOT @{field}:{query}"),
             3 => format!("NOT ({query})"),
@@ -275,6 +287,23 @@ impl<'a> Drawer<'a> {
             12 => format!("{} OR ({query}) NOT {}", equality(rng.pick(&trace), rng), equality(rng.pick(&trace), rng)),
             13 if kind != Kind::Boolean && !query.contains(['“', '”']) => {
                 format!("@{}:“{}”", quote(&field), query.trim_matches('"'))
+            }
+            14 | 15 => self.prefix(&field, rng)?.unwrap_or(query),
+            16 => comparison(&trace, rng),
+            17 => format!("({query}) {} NOT {}", comparison(&trace, rng), comparison(&trace, rng)),
+            18..23 => {
+                let other = match rng.below(4) {
+                    0 => equality(rng.pick(&trace), rng),
+                    1 => comparison(&trace, rng),
+                    _ => self.draw(*rng.pick(&Kind::ALL), rng)?.0,
+                };
+                match rng.below(6) {
+                    0 => format!("TRACE({query})"),
+                    1 => format!("({query}) NOT TRACE({other})"),
+                    2 => format!("TRACE({query}) TRACE({other}) OR @name:={}", quote(&hit.name)),
+                    3 => format!("({other}) TRACE({query})"),
+                    _ => format!("({query}) TRACE({other})"),
+                }
             }
             _ => query,
         });
@@ -314,6 +343,20 @@ fn equality(record: &Record, rng: &mut Rng) -> String {
         equalities.push(format!("@{}:={value}", quote(field)));
     });
     rng.pick(&equalities).clone()
+}
+
+/// A comparison with one of a trace's numbers, or with one near it.
+fn comparison(trace: &[Record], rng: &mut Rng) -> String {
+    let mut numbers = vec![("name".to_owned(), "0".to_owned())];
+    for record in trace.iter().take(50) {
+        typed_values(record, |field, _, number| match number {
+            Some(Number::Int(int)) => numbers.push((field.into(), format!("{int}{}", rng.pick(&["", "", ".0", ".5"])))),
+            Some(Number::Double(double)) if double.is_finite() => numbers.push((field.into(), format!("{double:?}"))),
+            _ => {}
+        });
+    }
+    let (field, number) = rng.pick(&numbers);
+    format!("@{}:{}{number}", quote(field), rng.pick(&["<", "<=", ">", ">="]))
 }
 
 fn absent(rng: &mut Rng) -> String {

@@ -178,7 +178,7 @@ impl Run {
     }
 
     fn queries(&self, count: usize) -> Vec<(&'static str, Vec<Query>)> {
-        let phrase = |tokens: &[String]| Query::Phrase(Phrase { fields: None, tokens: tokens.to_vec() });
+        let phrase = |tokens: &[String]| Query::Phrase(Phrase::new(None, tokens.to_vec()));
         let commonest = |len: usize| {
             let mut counts: BTreeMap<&[String], usize> = BTreeMap::new();
             self.samples

@@ -3,13 +3,10 @@
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
-use crate::search::{self, Gate};
+use crate::search::{self, Gate, Reader};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
 use crate::{Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Visible, Written};
-
-/// Looking a trace up in a segment costs about as much as checking so many rows.
-const ROWS_PER_LOOK_UP: usize = 16;
 
 /// Something that holds spans.
 #[derive(Debug, Clone, Copy)]
@@ -90,9 +87,11 @@ impl Source<'_> {
     /// A deleted trace is in few segments, and the others can then be counted without a look at each row.
     async fn may_hold_deleted(&self, io: &impl Io, Visible { deleted, .. }: &Visible) -> Result<bool> {
         match self {
-            Source::Segment(segment) if (1..=segment.spans as usize / ROWS_PER_LOOK_UP).contains(&deleted.len()) => {
-                Ok(!SegmentReader::open(io, segment).await?.trace_blocks(deleted).await?.is_empty())
-            }
+            Source::Segment(segment) if !deleted.is_empty() => Ok(SegmentReader::open(io, segment)
+                .await?
+                .rows_near(deleted)
+                .await?
+                .is_none_or(|rows| !rows.is_empty())),
             _ => Ok(!deleted.is_empty()),
         }
     }

@@ -12,6 +12,7 @@
 
 use std::ops::Range;
 
+use tidewrack_spans::query::Phrase;
 use tidewrack_spans::text::Token;
 
 use crate::Result;
@@ -92,6 +93,52 @@ impl Term {
     pub fn digest(&self) -> u32 {
         Keys::digest(Token::starting(&self.bytes, self.len.into()))
     }
+}
+
+/// The tokens whose bytes lie in a range. Either its ends are short, or it is all that start with some bytes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct TermRange {
+    tokens: Range<Vec<u8>>,
+    /// Where their terms end.
+    end: Vec<u8>,
+}
+
+impl TermRange {
+    pub fn new(tokens: Range<Vec<u8>>) -> TermRange {
+        let end =
+            if tokens.start.len() > KEPT_PREFIX { past(&tokens.start[..KEPT_PREFIX]) } else { tokens.end.clone() };
+        TermRange { tokens, end }
+    }
+
+    /// What a phrase's last token may be, if it is a prefix.
+    pub fn of_prefix(phrase: &Phrase) -> Option<TermRange> {
+        let prefix = phrase.tokens.last().filter(|_| phrase.is_prefix)?.as_bytes();
+        Some(TermRange::new(prefix.to_vec()..past(prefix)))
+    }
+
+    /// A range that holds all their terms.
+    pub fn terms(&self) -> Range<&[u8]> {
+        &self.tokens.start[..]..&self.end[..]
+    }
+
+    #[inline]
+    pub fn has_token(&self, token: &[u8]) -> bool {
+        (&self.tokens.start[..]..&self.tokens.end[..]).contains(&token)
+    }
+
+    /// `None` if the term was shortened, and keeps too little to tell.
+    #[inline]
+    pub fn has_term(&self, term: &[u8]) -> Option<bool> {
+        let is_cut = self.tokens.start.len() > KEPT_PREFIX && term.get(KEPT_PREFIX) == Some(&SHORTENED);
+        (!is_cut || !self.tokens.start.starts_with(&term[..KEPT_PREFIX])).then(|| self.has_token(term))
+    }
+}
+
+/// The least bytes after all that start with some of UTF-8.
+fn past(prefix: &[u8]) -> Vec<u8> {
+    let mut past = prefix.to_vec();
+    past.last_mut().into_iter().for_each(|last| *last += 1);
+    past
 }
 
 /// What stands in the stream between a piece and the one before it.

@@ -1,6 +1,7 @@
 //! The query language: what it accepts, what it refuses, and that no input breaks it.
 
 use tidewrack_spans::query::{Fields, Query, QueryError};
+use tidewrack_spans::text::Number;
 
 fn understood(text: &str) -> String {
     Query::parse(text).map_or_else(|error| format!("error: {error}"), |query| query.to_string())
@@ -31,6 +32,9 @@ fn queries_parse_as_documented() {
         r#"@m:="GPT \"4\" \n" @m:=“a b” @n:=-5.0 @p:=a* @e:="""#,
         r#"@m:="GPT \"4\" \\n" AND @m:="a b" AND @n:=-5.0 AND @p:=a* AND @e:="""#,
     );
+    check(r#"Time* sql/Compil* (@f:a.b.ßs*) a\nbcd*"#, "time* AND sql_compil* AND @f:a_b_sss* AND (a_nbcd* OR a_bcd*)");
+    check(r#"@n:>500 @n:<=0.25 @n:>="-5" @n:<1E3"#, "@n:>500 AND @n:<=0.25 AND @n:>=-5 AND @n:<1E3");
+    check("a TRACE(b OR c)NOT TRACE((d)) xTRACE(e)", "a AND TRACE(b OR c) AND NOT TRACE(d) AND xtrace AND e");
     check("@html:<div> <b> /usr/bin/ [x] TRACE (a)", r#"@html:div AND b AND "usr bin" AND x AND trace AND a"#);
 }
 
@@ -44,18 +48,20 @@ fn queries_that_would_mislead_are_refused_with_their_cause() {
     check("a)", "closing bracket");
     ["a AND", "OR a", "NOT", "()", "a AND OR b"].iter().for_each(|text| check(text, "dangling operator"));
     ["\"\"", "a ::", "@f:\"?\""].iter().for_each(|text| check(text, "nothing to search for"));
-    ["time*", "@f:*"].iter().for_each(|text| check(text, "wildcards"));
+    ["a*b", "*time", "time**", "time*(a)"].iter().for_each(|text| check(text, "only wildcard"));
+    ["ab*", "*", "@f:*", "time.*", "time.ab*", "字字字*"].iter().for_each(|text| check(text, "a star needs 3"));
+    ["@n:>a", "@n:<1.", "@n:>=\"\"", "@n:<+1"].iter().for_each(|text| check(text, "only a number"));
     ["foo~2", "foo~", "(foo~)", "\"a b\"~3"].iter().for_each(|text| check(text, "fuzzy"));
     ["-foo", "!foo", "a - b"].iter().for_each(|text| check(text, "use NOT"));
     ["status:error", "code:500", "a.b:\"c\"", "a:(b)"].iter().for_each(|text| check(text, "use @field:word"));
     ["@f:", "@f: a", "@f:(a)", "@f:@g:a"].iter().for_each(|text| check(text, "right after its colon"));
-    ["@n:>500", "@n:<=0.25", "@n:>\"5\"", "@n:==5", "@n:>=", "@n:=<5"]
-        .iter()
-        .for_each(|text| check(text, "only sign is ="));
-    [">5", "<=-1", "@n>500", "(@n=5)"].iter().for_each(|text| check(text, "@field:=500"));
-    ["[1 TO 5]", "@n:{a TO b}"].iter().for_each(|text| check(text, "no ranges"));
+    ["@n:==5", "@n:>=", "@n:=<5"].iter().for_each(|text| check(text, "the signs are"));
+    [">5", "<=-1", "@n>500", "(@n=5)"].iter().for_each(|text| check(text, "@field:>500"));
+    ["[1 TO 5]", "@n:{a TO b}"].iter().for_each(|text| check(text, "a range is written"));
     ["/a[0-9]+/", "@f:/a|b/", r"(/\d/)"].iter().for_each(|text| check(text, "no regular expressions"));
-    check("a TRACE(b)", "TRACE(...) is not supported");
+    check("TRACE(a OR NOT TRACE(b))", "TRACE inside TRACE");
+    check("TRACE()", "empty brackets");
+    check("TRACE(a", "unclosed bracket");
 }
 
 #[test]
@@ -71,8 +77,8 @@ fn limits_hold_exactly() {
 }
 
 #[test]
-fn snippets_come_only_from_phrases_outside_not() {
-    let query = Query::parse("a (b OR NOT c) NOT NOT d").unwrap();
+fn snippets_come_only_from_phrases_outside_not_and_trace() {
+    let query = Query::parse("a (b OR NOT c) NOT NOT d TRACE(e)").unwrap();
     assert_eq!(Vec::from_iter(query.positive_phrases().iter().map(ToString::to_string)), ["a", "b"]);
     assert_eq!(query.phrases().len(), 4);
 }
@@ -126,6 +132,9 @@ fn random_queries_are_refused_or_mean_what_their_echo_says() {
         "=",
         ">",
         "@f:=",
+        "@f:<",
+        "TRACE(",
+        "word*",
         "@\"a:b\":",
     ];
     let mut rng = fastrand::Rng::with_seed(1);
@@ -135,8 +144,42 @@ fn random_queries_are_refused_or_mean_what_their_echo_says() {
         if let Ok(query) = Query::parse(&text) {
             accepted += 1;
             assert!(query.phrases().iter().all(|phrase| !phrase.tokens.is_empty()), "{text:?}");
-            assert_eq!(Query::parse(&query.to_string()), Ok(query), "{text:?}");
+            match Query::parse(&query.to_string()) {
+                // With its escapes decoded, a prefix can be shorter than one that may be typed.
+                Err(QueryError::ShortPrefix(_)) => assert!(text.contains('\\'), "{text:?}"),
+                echoed => assert_eq!(echoed, Ok(query), "{text:?}"),
+            }
         }
     }
     assert!(accepted > 20_000, "{accepted}");
+}
+
+#[test]
+fn numbers_compare_exactly_beyond_what_a_double_or_an_integer_holds() {
+    let huge = format!("1{}", "0".repeat(400));
+    // Each value, and a number just below it, an equal one and one just above it.
+    let cases = [
+        (Number::Int(500), ["499.99", "5e2", "501"]),
+        (Number::Double(-0.0), ["-5e-324", "0", "5e-324"]),
+        (Number::Int((1 << 53) + 1), ["9007199254740993.0", "9007199254740993", "9007199254740994"]),
+        (Number::Int(i64::MIN), ["-9223372036854775809", "-9223372036854775808.0", "-9223372036854775807"]),
+        (Number::Double(1e19), ["9999999999999999999", "10000000000000000000", "10000000000000000001"]),
+        (Number::Double(f64::MAX), ["1e308", "1.7976931348623157e308", &huge]),
+    ];
+    let holds = |value: Number, sign: &str, number: &str| match Query::parse(&format!("@n:{sign}{number}")) {
+        Ok(Query::Compares(comparison)) => value.is_within(&comparison.keys()),
+        other => panic!("{other:?}"),
+    };
+    for (value, numbers) in cases {
+        let answers = [">", ">=", "<", "<="].map(|sign| numbers.map(|number| u8::from(holds(value, sign, number))));
+        assert_eq!(answers, [[1, 0, 0], [1, 1, 0], [0, 0, 1], [0, 1, 1]], "{value:?}");
+    }
+    assert!(holds(Number::Double(f64::INFINITY), ">", &huge) && !holds(Number::Double(f64::NAN), "<", &huge));
+}
+
+#[test]
+fn an_and_is_spread_over_the_trace_but_for_its_first_part_and_its_exclusions() {
+    let across = |text| Query::parse(text).unwrap().across_spans().map(|query| query.to_string());
+    assert_eq!(across("NOT a b (c OR d) TRACE(e)").unwrap(), "NOT a AND b AND TRACE(c OR d) AND TRACE(e)");
+    assert_eq!(["a", "a OR b", "a NOT b", "a TRACE(b)", ""].map(across), [const { None }; 5]);
 }

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     cursor::{Cursor, Signer},
+    matches::Matches,
     plan::Plan,
     searcher::Operation,
     snapshot::Snapshot,
@@ -86,17 +87,17 @@ impl Core {
 
 impl Snapshot {
     async fn reply(&self, search: &Search, request: &SearchRequest) -> Outcome<SearchReply> {
-        let plan = Plan::new(self, search.clone());
+        let is_counted = search.count || request.count_by != CountBy::default();
+        let matches = Matches::new(self, search, is_counted).await?;
         let hits = async {
-            let hits = plan.page().await?;
+            let hits = matches.page().await?;
             if search.snippets {
                 return self.with_snippets(&search.query, hits).await;
             }
             Ok(hits.into_iter().map(|(_, hit)| (hit, Vec::new())).collect())
         };
-        let is_counted = search.count || request.count_by != CountBy::default();
         let counts = async {
-            if is_counted { self.totals(&plan, search, &request.count_by).await } else { Ok(Totals::default()) }
+            if is_counted { self.totals(&matches, search, &request.count_by).await } else { Ok(Totals::default()) }
         };
         let (hits, counts, unknown_fields) = futures::try_join!(hits, counts, self.unknown_fields(&search.query))?;
         Ok(SearchReply {

@@ -6,6 +6,7 @@ mod catalog;
 mod coordinator;
 mod cursor;
 mod gathered;
+mod matches;
 mod owners;
 mod pace;
 mod plan;

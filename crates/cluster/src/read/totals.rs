@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use tidewrack_index::{Breakdown, Counts, Search};
 use tidewrack_spans::{Status, TraceId};
 
-use super::{gathered::Room, plan::Plan, snapshot::Snapshot};
+use super::{gathered::Room, matches::Matches, snapshot::Snapshot};
 use crate::{Commonest, CountBy, Error, Totals, fault::Outcome};
 
 const MAX_BUCKETS: usize = 10_000;
@@ -18,7 +18,7 @@ impl Snapshot {
         self.core.engine.shares().search / 10
     }
 
-    pub(super) async fn totals(&self, plan: &Plan<'_>, search: &Search, by: &CountBy) -> Outcome<Totals> {
+    pub(super) async fn totals(&self, matches: &Matches<'_>, search: &Search, by: &CountBy) -> Outcome<Totals> {
         let mut next = Breakdown {
             interval: by.interval,
             service: by.service.then(String::new),
@@ -35,7 +35,7 @@ impl Snapshot {
                 room: self.room_for_keys() / unbounded.into_iter().filter(|&is_asked| is_asked).count().max(1),
                 ..next
             });
-            let (spans, facets) = plan.tally(asked).await?;
+            let (spans, facets) = matches.tally(asked).await?;
             let ((time, more_time), (status, _)) = (facets.time.into_page(), facets.status.into_page());
             if time.len() > MAX_BUCKETS || more_time.is_some() {
                 let cause = "the histogram has over 10,000 buckets; make histogram_interval_ms longer";

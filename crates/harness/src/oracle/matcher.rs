@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use anyhow::Context;
 
-use super::query::{Equality, Leaf, Phrase, Query};
+use super::query::{Comparison, Leaf, Phrase, Query};
 use super::text::{readings, spaced, spaced_into, typed_values};
 use crate::client::Snippet;
 use crate::otlp::Record;
@@ -16,25 +16,31 @@ const SNIPPET_BYTES: usize = 16 << 10;
 /// A list of queries, compiled.
 pub struct Matcher {
     queries: Vec<Query>,
-    /// These two are the leaves, each with its index.
+    /// These three are the leaves, each with its index.
     phrases: Vec<(usize, Phrase)>,
-    equalities: Vec<(usize, Equality)>,
+    comparisons: Vec<(usize, Comparison)>,
+    traces: Vec<(usize, Query)>,
     automaton: AhoCorasick,
 }
 
 impl Matcher {
     /// Compiles the queries.
     pub fn new<'a>(queries: impl IntoIterator<Item = &'a str>) -> anyhow::Result<Matcher> {
-        let (mut phrases, mut equalities, mut known) = (Vec::new(), Vec::new(), HashMap::new());
+        let (mut phrases, mut comparisons, mut traces, mut known) =
+            (Vec::new(), Vec::new(), Vec::new(), HashMap::new());
         let mut index = |leaf: Leaf| {
-            let next = phrases.len() + equalities.len();
+            let next = phrases.len() + comparisons.len() + traces.len();
             match leaf {
                 Leaf::Phrase(phrase) => *known.entry(phrase.clone()).or_insert_with(|| {
                     phrases.push((next, phrase));
                     next
                 }),
-                Leaf::Equality(equality) => {
-                    equalities.push((next, equality));
+                Leaf::Comparison(comparison) => {
+                    comparisons.push((next, comparison));
+                    next
+                }
+                Leaf::Trace(query) => {
+                    traces.push((next, query));
                     next
                 }
             }
@@ -47,12 +53,13 @@ impl Matcher {
             .kind(Some(if small { AhoCorasickKind::DFA } else { AhoCorasickKind::ContiguousNFA }))
             .prefilter(false)
             .build(phrases.iter().map(|(_, phrase)| &phrase.spaced))?;
-        Ok(Matcher { queries, phrases, equalities, automaton })
+        Ok(Matcher { queries, phrases, comparisons, traces, automaton })
     }
 
-    /// Which leaves match a span.
+    /// Which leaves match a span, apart from those about its trace.
     pub fn leaves_in(&self, record: &Record) -> Vec<bool> {
-        let (mut found, mut tokens) = (vec![false; self.phrases.len() + self.equalities.len()], Vec::new());
+        let (mut found, mut tokens) =
+            (vec![false; self.phrases.len() + self.comparisons.len() + self.traces.len()], Vec::new());
         typed_values(record, |field, text, number| {
             for reading in readings(text.unwrap_or_default()) {
                 spaced_into(&reading, &mut tokens);
@@ -61,21 +68,29 @@ impl Matcher {
                     found[*index] |= phrase.looks_in(field);
                 }
             }
-            for (index, equality) in &self.equalities {
-                found[*index] |= equality.accepts(field, text, number);
+            for (index, comparison) in &self.comparisons {
+                found[*index] |= comparison.accepts(field, text, number);
             }
         });
         found
     }
 
-    /// Which queries match a span that holds the `found` leaves, in ascending order.
-    pub fn queries_matching(&self, found: &[bool]) -> Vec<u32> {
+    /// Which queries match each span of one whole trace, given their leaves.
+    pub fn in_trace(&self, mut spans: Vec<Vec<bool>>) -> Vec<Vec<u32>> {
+        for (index, query) in &self.traces {
+            let is_met = spans.iter().any(|found| query.matches(found));
+            spans.iter_mut().for_each(|found| found[*index] = is_met);
+        }
+        spans.iter().map(|found| self.queries_matching(found)).collect()
+    }
+
+    fn queries_matching(&self, found: &[bool]) -> Vec<u32> {
         (0..self.queries.len() as u32).filter(|&index| self.queries[index as usize].matches(found)).collect()
     }
 
-    /// Which queries match a span, in ascending order.
+    /// Which queries match a span that is alone in its trace, in ascending order.
     pub fn matches(&self, record: &Record) -> Vec<u32> {
-        self.queries_matching(&self.leaves_in(record))
+        self.in_trace(vec![self.leaves_in(record)]).remove(0)
     }
 
     /// Checks a hit's snippets. `text` is each reading of the span's values as (field, spaced tokens).
@@ -133,6 +148,8 @@ fn is_cut_match(shown: &str, phrase: &str) -> bool {
 fn match_chars(text: &str, phrase: &str) -> usize {
     let cuts: Vec<usize> = text.char_indices().map(|(at, _)| at).chain([text.len()]).collect();
     let end = cuts.partition_point(|&end| !spaced(&text[..end]).contains(phrase)).min(cuts.len() - 1);
+    // A prefix matches to the end of its token.
+    let more = text[cuts[end]..].chars().take_while(|c| !phrase.ends_with(' ') && c.is_alphanumeric()).count();
     let starts = cuts[..end].partition_point(|&start| spaced(&text[start..cuts[end]]).contains(phrase));
-    end + 1 - starts
+    end + 1 - starts + more
 }

@@ -2,7 +2,8 @@
 //!
 //! Answers are collected first and judged afterwards, so that one pass over a team's spans serves all its searches
 //! and the scan never competes with the cluster for CPU. Spans acknowledged before a search was sent must count in
-//! it, spans sent after its answer must not, and any request in between may count, but only as a whole.
+//! it, spans sent after its answer must not, and any request in between may count, but only as a whole. `TRACE(...)` is
+//! judged by all the spans of a trace, so it is not for searches that run beside requests.
 
 mod aliases;
 mod judge;
@@ -123,10 +124,19 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
         }
         let request = history.live.partition_point(|sent| sent.ends.end <= end);
         let request = history.live.get(request).filter(|sent| sent.ends.contains(&end)).map(|_| request);
-        Row { key, hit, request, matches: matcher.queries_matching(&found), wrong_snippets }
+        (Row { key, hit, request, matches: Vec::new(), wrong_snippets }, found)
+    };
+    let rows_of = |index| {
+        let mut spans = history.spans.map_trace(index, row);
+        spans.sort_by_key(|(row, _)| row.key.1);
+        for trace in spans.chunk_by_mut(|a, b| a.0.key.1 == b.0.key.1) {
+            let matches = matcher.in_trace(trace.iter_mut().map(|(_, found)| std::mem::take(found)).collect());
+            trace.iter_mut().zip(matches).for_each(|((row, _), matches)| row.matches = matches);
+        }
+        spans.into_iter().map(|(row, _)| row)
     };
     let traces = (0..history.spans.traces()).into_par_iter().with_max_len(4);
-    let mut rows: Vec<Row> = traces.flat_map_iter(|index| history.spans.map_trace(index, row)).collect();
+    let mut rows: Vec<Row> = traces.flat_map_iter(rows_of).collect();
     rows.par_sort_unstable_by_key(|row| row.key);
     Ok(answers.par_iter().enumerate().map(|(index, answer)| judge::judge(&rows, history, index, answer)).collect())
 }

@@ -1,5 +1,7 @@
 //! The query language. It reads valid queries; which ones the API must refuse is not the oracle's concern.
 
+use std::cmp::Ordering;
+
 use anyhow::{Context, bail, ensure};
 
 use super::text::{Number, spaced, split_at_quote, unescaped};
@@ -9,7 +11,7 @@ use super::text::{Number, spaced, split_at_quote, unescaped};
 pub struct Phrase {
     /// The value's field or an alias of it, if that matters.
     pub field: Option<String>,
-    /// The tokens, each between spaces.
+    /// The tokens, each between spaces. A prefix lacks the last space.
     pub spaced: String,
 }
 
@@ -22,29 +24,54 @@ impl Phrase {
 
 /// What a whole value must be.
 #[derive(Debug, Clone, PartialEq)]
-pub struct Equality {
+pub struct Comparison {
     /// The value's field or an alias of it.
     field: String,
-    text: String,
-    /// A number that will do as well.
+    /// A text that will do.
+    text: Option<String>,
+    /// A number, and how another must compare with it to do.
     number: Option<Number>,
+    orders: &'static [Ordering],
 }
 
-impl Equality {
+const SIGNS: [(&str, &[Ordering]); 5] = [
+    (">=", &[Ordering::Greater, Ordering::Equal]),
+    ("<=", &[Ordering::Less, Ordering::Equal]),
+    (">", &[Ordering::Greater]),
+    ("<", &[Ordering::Less]),
+    ("=", &[Ordering::Equal]),
+];
+
+impl Comparison {
+    /// The comparison that a text starts with after its field, and what follows.
+    fn split<'a>(field: &str, text: &'a str) -> Option<(Comparison, &'a str)> {
+        let (sign, orders) = SIGNS.into_iter().find(|(sign, _)| text.starts_with(sign))?;
+        let (typed, is_quoted, after) = split_operand(&text[sign.len()..])?;
+        let (text, number) = match (sign, is_quoted) {
+            ("=", true) => (Some(unquoted(typed)), None),
+            ("=", false) => (Some(typed.to_owned()), parse_number(typed)),
+            _ => (None, Some(parse_number(typed)?)),
+        };
+        Some((Comparison { field: field.to_owned(), text, number, orders }, after))
+    }
+
     /// Whether a value satisfies it.
     pub fn accepts(&self, field: &str, text: Option<&str>, number: Option<Number>) -> bool {
-        (text == Some(&self.text) || number.is_some() && number == self.number)
+        let order = number.zip(self.number).and_then(|(own, typed)| own.partial_cmp(&typed));
+        (text.is_some() && text == self.text.as_deref() || order.is_some_and(|order| self.orders.contains(&order)))
             && super::aliases::selects(&self.field, field)
     }
 }
 
-/// A condition on one value.
+/// A condition on one value, or on the trace.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Leaf {
     /// It holds a phrase.
     Phrase(Phrase),
     /// It is some text or number.
-    Equality(Equality),
+    Comparison(Comparison),
+    /// Some span of the trace matches a query.
+    Trace(Query),
 }
 
 /// A parsed query. Its leaves are indexes into a list of them.
@@ -116,6 +143,11 @@ fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::
         if text.is_empty() {
             return Ok(lexemes);
         }
+        if let Some(after) = text.strip_prefix("TRACE(") {
+            lexemes.push(Lexeme::Operator("TRACE("));
+            text = after;
+            continue;
+        }
         let (bare, after) = text.split_at(text.find(ends_word).unwrap_or(text.len()).max(1));
         if ["(", ")", "AND", "OR", "NOT"].contains(&bare) {
             lexemes.push(Lexeme::Operator(bare));
@@ -123,19 +155,18 @@ fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::
             continue;
         }
         let (field, rest) = split_field(text).map_or((None, text), |(field, rest)| (Some(field), rest));
-        if let Some((field, (typed, is_quoted, after))) =
-            field.clone().zip(rest.strip_prefix('=').and_then(split_operand))
-        {
-            let (whole, number) =
-                if is_quoted { (unquoted(typed), None) } else { (typed.to_owned(), parse_number(typed)) };
-            lexemes.push(Lexeme::Operand(Query::Leaf(index(Leaf::Equality(Equality { field, text: whole, number })))));
+        if let Some((comparison, after)) = field.as_ref().and_then(|field| Comparison::split(field, rest)) {
+            lexemes.push(Lexeme::Operand(Query::Leaf(index(Leaf::Comparison(comparison)))));
             text = after;
             continue;
         }
-        let (typed, _, after) = split_operand(rest).context("unclosed quote")?;
+        let (typed, is_quoted, after) = split_operand(rest).context("unclosed quote")?;
         text = after;
         let readings = [spaced(typed), spaced(&unescaped(typed))].into_iter().filter(|reading| reading != " ");
-        let leaf = |spaced| Query::Leaf(index(Leaf::Phrase(Phrase { field: field.clone(), spaced })));
+        let leaf = |mut spaced: String| {
+            spaced.truncate(spaced.len() - usize::from(!is_quoted && typed.ends_with('*')));
+            Query::Leaf(index(Leaf::Phrase(Phrase { field: field.clone(), spaced })))
+        };
         let mut readings: Vec<Query> = readings.map(leaf).collect();
         readings.dedup();
         ensure!(!readings.is_empty(), "nothing to search for in {typed:?}");
@@ -147,8 +178,8 @@ fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::
     }
 }
 
-/// The lexemes still to be read, last first.
-struct Parser<'a>(Vec<Lexeme<'a>>);
+/// The lexemes still to be read, last first, and what gives a leaf its index.
+struct Parser<'a>(Vec<Lexeme<'a>>, &'a mut dyn FnMut(Leaf) -> usize);
 
 impl Parser<'_> {
     fn take(&mut self, operator: &str) -> bool {
@@ -159,10 +190,10 @@ impl Parser<'_> {
         match self.0.pop() {
             Some(Lexeme::Operand(query)) => Ok(query),
             Some(Lexeme::Operator("NOT")) => Ok(Query::Not(Box::new(self.one()?))),
-            Some(Lexeme::Operator("(")) => {
+            Some(Lexeme::Operator(bracket @ ("(" | "TRACE("))) => {
                 let inner = self.either()?;
                 ensure!(self.take(")"), "unclosed bracket");
-                Ok(inner)
+                Ok(if bracket == "(" { inner } else { Query::Leaf(self.1(Leaf::Trace(inner))) })
             }
             other => bail!("expected a word or phrase, not {other:?}"),
         }
@@ -188,7 +219,7 @@ impl Parser<'_> {
 impl Query {
     /// Parses a query. `index` gives each leaf its index.
     pub fn parse(text: &str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::Result<Query> {
-        let mut parser = Parser(lex(text, index)?);
+        let mut parser = Parser(lex(text, index)?, index);
         parser.0.reverse();
         let query = if parser.0.is_empty() { Query::And(Vec::new()) } else { parser.either()? };
         ensure!(parser.0.is_empty(), "closing bracket without an opening one");

@@ -1,6 +1,6 @@
 //! Checks the oracle itself against a second implementation of matching, written in Python.
 //!
-//! That file must define `parse(query)`, `searchable(span, resource)` and `matches(parsed, searchable)`.
+//! That file must define `parse(query)`, `searchable(span, resource)` and `matches(parsed, searchable, trace)`.
 
 use std::path::Path;
 use std::process::Command;
@@ -17,7 +17,11 @@ pub const VARIABLE: &str = "TIDEWRACK_REFERENCE";
 /// Fails unless the oracle and the reference agree on every query and span. Returns the number of matches.
 pub fn compare(reference: &Path, queries: &[&str], spans: &[Record]) -> anyhow::Result<usize> {
     let matcher = Matcher::new(queries.iter().copied())?;
-    let compare_part = |spans: &[Record]| {
+    let mut spans = spans.to_vec();
+    spans.sort_by(|a, b| a.span.trace_id.cmp(&b.span.trace_id));
+    let traces: Vec<&[Record]> = spans.chunk_by(|a, b| a.span.trace_id == b.span.trace_id).collect();
+    let compare_part = |traces: &[&[Record]]| {
+        let spans = &traces.concat();
         let folder = tempfile::tempdir()?;
         let (queries_path, spans_path) = (folder.path().join("queries"), folder.path().join("spans"));
         let mut line = Vec::new();
@@ -31,8 +35,10 @@ pub fn compare(reference: &Path, queries: &[&str], spans: &[Record]) -> anyhow::
         let answers = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Vec<u32>>();
         let answers = answers.collect::<Result<Vec<_>, _>>()?;
         ensure!(answers.len() == spans.len(), "the reference answered for {} of {} spans", answers.len(), spans.len());
-        for (record, theirs) in spans.iter().zip(&answers) {
-            let ours = matcher.matches(record);
+        let ours = traces
+            .iter()
+            .flat_map(|trace| matcher.in_trace(trace.iter().map(|span| matcher.leaves_in(span)).collect()));
+        for ((record, theirs), ours) in spans.iter().zip(&answers).zip(ours) {
             if let Some(&query) = ours.iter().chain(theirs).find(|query| ours.contains(query) != theirs.contains(query))
             {
                 let (text, hit) = (queries[query as usize], hit_of(record));
@@ -41,5 +47,5 @@ pub fn compare(reference: &Path, queries: &[&str], spans: &[Record]) -> anyhow::
         }
         Ok(answers.iter().map(Vec::len).sum::<usize>())
     };
-    spans.par_chunks(spans.len().div_ceil(4 * rayon::current_num_threads()).max(200)).map(compare_part).sum()
+    traces.par_chunks(traces.len().div_ceil(4 * rayon::current_num_threads()).max(1)).map(compare_part).sum()
 }

@@ -62,6 +62,12 @@ const CASES: &[(&str, &str, bool)] = &[
     ("a b", "c OR a NOT d", true),
     ("a b", "(c OR a) NOT b", false),
     ("a b", "NOT NOT a AND b", true),
+    ("sql/Compiler timeouts", "time* sql/compil* @out:timeouts*", true),
+    ("sqlite/compiler overtime", r#"time* OR sql/compil* OR "over*" OR @name:over*"#, false),
+    ("x", r#"@code:<0 @code:>=-500 @code:<=-5e2 @code:>"-500.5" @"cost:usd":>1"#, true),
+    ("5", r#"@out:>1 OR @code:>-500 OR @code:<-500 OR @"cost:usd":<2"#, false),
+    ("a b", "TRACE(a b) NOT TRACE(c) TRACE(NOT c)", true),
+    ("a b", "a TRACE(c)", false),
     ("or", "or", true),
     ("", "", true),
 ];

@@ -1,6 +1,7 @@
 //! From a span to its values, and from a value to its tokens.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 
 use caseless::Caseless;
 use unicode_general_category::get_general_category;
@@ -21,12 +22,19 @@ pub enum Number {
 
 impl PartialEq for Number {
     fn eq(&self, other: &Number) -> bool {
+        self.partial_cmp(other) == Some(Ordering::Equal)
+    }
+}
+
+impl PartialOrd for Number {
+    fn partial_cmp(&self, other: &Number) -> Option<Ordering> {
         match (*self, *other) {
-            (Number::Int(a), Number::Int(b)) => a == b,
-            (Number::Double(a), Number::Double(b)) => a == b,
-            (Number::Int(int), Number::Double(double)) | (Number::Double(double), Number::Int(int)) => {
-                int as f64 == double && double as i128 == int
+            (Number::Int(a), Number::Int(b)) => Some(a.cmp(&b)),
+            (Number::Double(a), Number::Double(b)) => a.partial_cmp(&b),
+            (Number::Int(int), Number::Double(double)) => {
+                Some((int as f64).partial_cmp(&double)?.then(int.cmp(&(double as i128))))
             }
+            (Number::Double(_), Number::Int(_)) => other.partial_cmp(self).map(Ordering::reverse),
         }
     }
 }

@@ -2,7 +2,11 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use tidewrack_spans::{TraceId, query::Query, text::Token};
+use tidewrack_spans::{
+    TraceId,
+    query::{Fields, Phrase, Query, Traces},
+    text::Token,
+};
 
 use super::{
     KEYS_PER_ROUND, LONG, SHORT_RUNS,
@@ -15,6 +19,9 @@ const KEYS_PER_PHRASE: usize = 6;
 const KEYS_PER_QUERY: usize = 16;
 /// How many of a phrase's words are looked up as well, for columns that lack runs.
 const WORDS_PER_PHRASE: usize = 2;
+
+/// With more traces than this, looking for them in each segment is cheaper.
+const TRACES: usize = 64;
 
 /// A longer phrase is a pasted passage, which has rare words and needs no long runs.
 const SHORT_PHRASE: usize = 16;
@@ -42,7 +49,17 @@ impl Plan {
     fn of(query: &Query, negated: bool, budget: usize, with_words: bool) -> Plan {
         match (query, negated) {
             // That a segment holds a phrase says nothing of its spans without it.
-            (Query::Phrase(_) | Query::Equals(_) | Query::HasField(_), true) => Plan::ANYTHING,
+            (Query::Phrase(_) | Query::Equals(_) | Query::Compares(_) | Query::HasField(_), true) => Plan::ANYTHING,
+            (Query::InTraces(Traces::Among(traces)), false) if traces.len() <= TRACES => {
+                Plan::Any(traces.iter().map(|&trace| Plan::Has(Key::trace(trace))).collect())
+            }
+            (Query::Trace(_) | Query::InTraces(_), _) => Plan::ANYTHING,
+            // Keys are hashes, which know nothing of a token's start or a number's size.
+            (Query::Compares(comparison), false) => Plan::field(&comparison.fields),
+            (Query::Phrase(phrase), false) if phrase.is_prefix => match phrase.whole_tokens() {
+                [] => phrase.fields.as_ref().map_or(Plan::ANYTHING, Plan::field),
+                whole => Plan::of(&Query::Phrase(Phrase::new(None, whole.to_vec())), false, budget, with_words),
+            },
             (Query::Phrase(phrase), false) => {
                 let digests: Vec<u32> =
                     phrase.tokens.iter().map(|token| key::digest(Token::new(token.as_bytes()))).collect();
@@ -69,6 +86,10 @@ impl Plan {
                 if plans.contains(&Plan::ANYTHING) { Plan::ANYTHING } else { Plan::Any(plans) }
             }
         }
+    }
+
+    fn field(fields: &Fields) -> Plan {
+        if fields.is_alias() { Plan::ANYTHING } else { Plan::Has(Key::field(fields.name())) }
     }
 
     /// A segment that holds the run either lists it, or doesn't count all its words as common.

@@ -125,6 +125,7 @@ impl Content {
                 self.values.iter().any(|value| value.windows(tokens.len()).any(|window| window == tokens))
             }
             Query::Equals(equality) => self.matches(&equality.implied()),
+            Query::Compares(_) | Query::Trace(_) | Query::InTraces(_) => unreachable!("none is drawn here"),
             Query::HasField(name) => *name == field(self.number),
             Query::Not(inner) => !self.matches(inner),
             Query::And(parts) => parts.iter().all(|part| self.matches(part)),
@@ -142,7 +143,7 @@ fn field(number: u8) -> String {
 }
 
 fn phrase(tokens: &[String]) -> Query {
-    Query::Phrase(Phrase { fields: None, tokens: tokens.to_vec() })
+    Query::Phrase(Phrase::new(None, tokens.to_vec()))
 }
 
 fn random(seed: u64, index: u64) -> u64 {

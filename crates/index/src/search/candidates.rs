@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::plan::PhrasePlan;
 use super::probes::Probe;
 use super::schedule::{FEW_CANDIDATES, Schedule, candidate_bytes};
-use super::{Blocks, Evidence, Reader};
+use super::{Blocks, Evidence, Reader, union};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::Run;
@@ -187,7 +187,7 @@ pub(super) async fn load_early<'a, R: Reader>(
     let early = probes.filter(|(_, early)| **early);
     let wanted: Vec<_> = early.map(|(probe, _)| (&probe.list, shifted(ranges, probe.shift))).collect();
     let mut blocks = Blocks::new(reader.io());
-    reader.load(&wanted, &mut blocks).await?;
+    union::load(reader, wanted, &mut blocks).await?;
     Ok(blocks)
 }
 
@@ -231,7 +231,7 @@ pub(super) async fn find<R: Reader>(
             wanted.extend(sieve.unread.iter().map(|probe| (&probe.list, shifted(&near, probe.shift))));
         }
         let mut blocks = blocks.share(reader.io());
-        reader.load(&wanted, &mut blocks).await?;
+        union::load(reader, wanted, &mut blocks).await?;
         for sieve in &mut late {
             for probe in std::mem::take(&mut sieve.unread) {
                 sieve.probe(reader, &blocks, probe, &mut pace).await?;
@@ -274,7 +274,7 @@ impl<'a> Sieve<'a> {
         let window = phrase.probes.iter().filter(|probe| probe.in_window).map(|probe| (probe.shift, &probe.list));
         for ranges in groups(shifted(&reader.narrow(window, ranges), lead.shift), stride as u32) {
             let known = anchors.len();
-            reader.decode(blocks, &lead.list, &ranges, anchors, claim)?;
+            lead.list.decode(reader, blocks, &ranges, anchors, claim)?;
             claim.grow((candidate_bytes(phrase) - size_of::<u32>()) * (anchors.len() - known))?;
             pace.spent(2000 * ranges.len() + 4 * (anchors.len() - known)).await;
         }
@@ -296,7 +296,7 @@ impl<'a> Sieve<'a> {
             let rest = &self.anchors[done..found.len().min(done + STEP)];
             let reach = 4 * STEP as u64 * u64::from(reader.positions()) / u64::from(probe.list.count);
             let step = &rest[..rest.partition_point(|&anchor| u64::from(anchor - rest[0]) <= reach)];
-            reader.probe(blocks, &probe.list, step, probe.shift, &mut found[done..done + step.len()])?;
+            probe.list.probe(reader, blocks, step, probe.shift, &mut found[done..done + step.len()])?;
             done += step.len();
             pace.spent(2000 + 5 * step.len()).await;
             if done < found.len() {

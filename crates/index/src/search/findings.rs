@@ -8,7 +8,7 @@ use super::plan::{Leaf, PhrasePlan, Plan, Truth};
 use super::reach::reach;
 use super::schedule::{FEW_CANDIDATES, Schedule};
 use super::snippets::surroundings;
-use super::{Blocks, Check, Effort, Gate, Reader, verify};
+use super::{Blocks, Check, Effort, Gate, Reader, union, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
@@ -195,7 +195,11 @@ impl<'a, I: Io> Findings<'a, I> {
             match leaf {
                 Leaf::Phrase(phrase) => findings.leaves[index].shown = phrase.shown,
                 Leaf::Set(_) => findings.make_room(index)?,
-                Leaf::Text(_) | Leaf::Double(_) | Leaf::Field(_) => {
+                Leaf::Rows(rows) => {
+                    findings.make_room(index)?;
+                    findings.leaves[index].sure.add(rows, &findings.rows);
+                }
+                Leaf::Text(_) | Leaf::Number(_) | Leaf::Field(_) => {
                     findings.make_room(index)?;
                     findings.leaves[index].maybe = Bits::of_ranges(std::slice::from_ref(&(0..slots)), &(0..slots));
                 }
@@ -307,7 +311,7 @@ impl<'a, I: Io> Findings<'a, I> {
         owners.maybe.0.fill(0);
         let around = |&anchor: &u32| anchor.saturating_sub(phrase.before)..anchor.saturating_add(phrase.after + 1);
         let checks: Vec<_> = whole.iter().map(|anchor| Check { positions: around(anchor), offset: 0 }).collect();
-        let spelled = reader.spells(&phrase.terms, &checks).await?;
+        let spelled = union::spells(reader, &phrase.terms, phrase.last.as_ref(), &checks).await?;
 
         let mut candidates = Candidates { whole: Vec::new(), partial, proof: Proof::Whole };
         for (anchor, spelled) in whole.into_iter().zip(spelled) {

@@ -16,6 +16,7 @@ mod fetch;
 mod fields;
 mod findings;
 mod gate;
+mod lookups;
 mod plan;
 mod probes;
 mod reach;
@@ -23,9 +24,11 @@ mod reader;
 mod schedule;
 mod selection;
 mod snippets;
+mod union;
 mod unlisted;
 mod verify;
 mod walk;
+mod whole;
 
 use std::ops::Range;
 
@@ -35,11 +38,13 @@ pub(crate) use self::fetch::spans;
 pub(crate) use self::fields::fields;
 pub(crate) use self::findings::{Evidence, Findings};
 pub(crate) use self::gate::Gate;
+use self::lookups::Lookups;
 use self::plan::{Guards, Plan};
 pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader, recipes_in_rows};
 use self::schedule::Schedule;
 use self::selection::Selections;
 pub(crate) use self::snippets::{MARGIN, snippets};
+pub(crate) use self::union::Union;
 use self::walk::Walk;
 use crate::budget::Claim;
 use crate::{Found, Order, Result, Search};
@@ -50,8 +55,9 @@ const MOST_UNSURE: usize = 64;
 pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>) -> Result<Found> {
     let (mut guards, mut claim) = (Guards::Cheap, Claim::empty(reader.io()));
     let selections = Selections::new(reader, &search.query, &mut claim).await?;
+    let lookups = Lookups::new(reader, &search.query, gate, &selections).await?;
     loop {
-        match follow(reader, search, gate, &Plan::new(reader, search, &selections, guards)).await? {
+        match follow(reader, search, gate, &Plan::new(reader, search, (&selections, &lookups), guards)).await? {
             Some(found) => return with_snippets(reader, search, found).await,
             None => guards = Guards::Strong,
         }
@@ -73,7 +79,7 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     if plan.plenty() == 0 {
         return Ok(Some(Found::default()));
     }
-    let mut scope = reader.scope(gate).await?;
+    let mut scope = plan.narrow(reader.scope(gate).await?, reader.rows());
     let mut walk = Walk::new(reader, search, gate, plan);
     let every_row = walk.needs_every_row();
     let mut size = if every_row { u64::MAX } else { first_wave(reader, search, plan, &scope) };

@@ -1,15 +1,20 @@
 //! A query, bound to one source's terms and fields.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use foldhash::HashMap;
-use tidewrack_spans::query::{Equality, Phrase, Query};
+use tidewrack_spans::query::{Comparison, Equality, Fields, Phrase, Query};
 
 use super::equality::TextPlan;
+use super::findings::Possible;
+use super::lookups::Lookups;
 use super::probes::{self, Lists, PASSAGE_WINDOW, Probe, SHORT_PHRASE, rarest_window};
 use super::selection::{Selection, Selections};
-use super::unlisted::DoublePlan;
-use super::{Effort, List, Reader, schedule};
+use super::unlisted::NumberPlan;
+use super::{Bits, Effort, List, Reader, schedule};
 use crate::Search;
-use crate::term::Term;
+use crate::term::{Term, TermRange};
 
 /// The most positions that a word of a cheap guard has.
 const CHEAP_GUARD: u32 = 32 << 10;
@@ -44,10 +49,12 @@ enum Node {
 pub(super) enum Leaf {
     Phrase(PhrasePlan),
     Text(TextPlan),
-    Double(DoublePlan),
+    Number(NumberPlan),
     Field(u32),
     /// A phrase whose rows the source has as a set, with this number.
     Set(u32),
+    /// The rows of some traces.
+    Rows(Arc<Bits>),
 }
 
 /// A phrase is found by its *window*: the rarest stretch of it that is short enough to be whole in the stream
@@ -55,6 +62,8 @@ pub(super) enum Leaf {
 #[derive(Debug, Clone)]
 pub(super) struct PhrasePlan {
     pub terms: Vec<Term>,
+    /// What stands for the last of them, if that is a union.
+    pub last: Option<List>,
     /// How many of its tokens stand before the anchor.
     pub before: u32,
     /// How many stand after it.
@@ -75,7 +84,8 @@ impl PhrasePlan {
         let (anchor, probes) = probes::choose(lists, context as usize + 1)?;
         let (before, after) = (anchor as u32, (lists.len() - 1 - anchor) as u32);
         let terms = lists.iter().map(|lists| lists.word.term).collect();
-        Some(PhrasePlan { terms, before, after, context, probes, fields: None, shown: None })
+        let last = lists.last().map(|lists| &lists.word).filter(|list| list.union.is_some()).cloned();
+        Some(PhrasePlan { terms, last, before, after, context, probes, fields: None, shown: None })
     }
 
     /// Whether all of it is in the stream wherever it occurs.
@@ -105,9 +115,10 @@ pub(super) struct Truth {
     pub possible: u64,
 }
 
-struct Planner<'a, R> {
+struct Planner<'a, 'l, R: Reader> {
     reader: &'a R,
     fields: &'a Selections<'a>,
+    lookups: &'a Lookups<'l, R::Io>,
     shown: Vec<&'a Phrase>,
     leaves: Vec<Leaf>,
     /// A phrase that comes twice, and is shown both times or neither, is looked for once.
@@ -117,11 +128,17 @@ struct Planner<'a, R> {
 }
 
 impl Plan {
-    pub fn new(reader: &impl Reader, search: &Search, fields: &Selections, guards: Guards) -> Plan {
+    pub fn new<R: Reader>(
+        reader: &R,
+        search: &Search,
+        (fields, lookups): (&Selections, &Lookups<R::Io>),
+        guards: Guards,
+    ) -> Plan {
         let shown = if search.limit > 0 { search.query.positive_phrases() } else { Vec::new() };
         let mut planner = Planner {
             reader,
             fields,
+            lookups,
             shown,
             leaves: Vec::new(),
             known: HashMap::default(),
@@ -199,11 +216,27 @@ impl Plan {
                     let times = [32, 2].get(phrase.probes.len() - 1).filter(|_| phrase.fields.is_none());
                     u64::from(phrase.probes[0].list.count) * times.unwrap_or(&1)
                 }
-                Leaf::Text(_) | Leaf::Double(_) | Leaf::Field(_) | Leaf::Set(_) => ANY,
+                Leaf::Text(_) | Leaf::Number(_) | Leaf::Field(_) | Leaf::Set(_) | Leaf::Rows(_) => ANY,
             },
             Node::And(parts) => parts.iter().map(|part| self.plenty_of(part)).min().unwrap_or(ANY),
             Node::Or(parts) => parts.iter().map(|part| self.plenty_of(part)).sum(),
         }
+    }
+
+    /// The part of a scope that its sets of traces leave, in a source of so many rows.
+    pub fn narrow(&self, scope: Vec<Range<u32>>, rows: u32) -> Vec<Range<u32>> {
+        if !self.leaves.iter().any(|leaf| matches!(leaf, Leaf::Rows(_))) {
+            return scope;
+        }
+        let mut all = Bits::of_ranges(&scope, &(0..rows));
+        for (index, word) in all.0.iter_mut().enumerate() {
+            let truth = self.evaluate(&|leaf| match &self.leaves[leaf] {
+                Leaf::Rows(rows) => Truth { sure: rows.word(index), possible: rows.word(index) },
+                _ => Truth { sure: 0, possible: u64::MAX },
+            });
+            *word &= truth.possible;
+        }
+        Possible { first: 0, all, sure: Bits::default() }.ranges()
     }
 
     /// The truth of the query, from that of its leaves.
@@ -233,7 +266,7 @@ impl Node {
     }
 }
 
-impl<R: Reader> Planner<'_, R> {
+impl<R: Reader> Planner<'_, '_, R> {
     fn node(&mut self, query: &Query) -> Node {
         match query {
             Query::Not(inner) => Node::Not(Box::new(self.node(inner))),
@@ -241,6 +274,11 @@ impl<R: Reader> Planner<'_, R> {
             Query::Or(parts) => Node::Or(parts.iter().map(|part| self.node(part)).collect()),
             Query::Phrase(phrase) => self.phrase(phrase).unwrap_or(Node::Never),
             Query::Equals(equality) => self.equality(equality),
+            Query::Compares(comparison) => self.comparison(comparison),
+            Query::InTraces(traces) => {
+                self.lookups.rows(traces).map_or(Node::Never, |rows| self.leaf(Leaf::Rows(rows)))
+            }
+            Query::Trace(_) => unreachable!("the lookups refuse it"),
             Query::HasField(name) => self.fields.named(name).map_or(Node::Never, |field| self.leaf(Leaf::Field(field))),
         }
     }
@@ -260,12 +298,29 @@ impl<R: Reader> Planner<'_, R> {
             ]))
         });
         let number = equality.phrase_of_number().and_then(|phrase| self.phrase(&phrase));
-        let unlisted = equality.unlisted_double().and_then(|(double, phrase)| {
-            let marked = self.phrase(&phrase)?;
-            let plan = DoublePlan { fields: equality.fields.clone(), double, marker: self.leaves.len() - 1 };
-            Some(Node::And(vec![marked, self.leaf(Leaf::Double(plan))]))
-        });
+        let unlisted =
+            equality.unlisted_double().and_then(|(keys, phrase)| self.unlisted(&equality.fields, keys, &phrase));
         Node::Or([text, number, unlisted].into_iter().flatten().collect())
+    }
+
+    fn comparison(&mut self, comparison: &Comparison) -> Node {
+        let (fields, keys) = (&comparison.fields, comparison.keys());
+        if !self.reader.lists_numbers() {
+            return self.leaf(Leaf::Number(NumberPlan { fields: fields.clone(), keys, marker: None }));
+        }
+        let listed = self.lookups.union(&TermRange::new(keys.clone())).and_then(|list| {
+            let plan = PhrasePlan::new(&Lists::of(&[list], |_| None), self.reader.context())?;
+            let fields = Some(self.fields.of(fields)).filter(|fields| !fields.is_empty())?;
+            Some(self.leaf(Leaf::Phrase(PhrasePlan { fields: Some(fields), ..plan })))
+        });
+        Node::Or(listed.into_iter().chain(self.unlisted(fields, keys, &comparison.unlisted())).collect())
+    }
+
+    /// The doubles without terms, in the owners that hold the `marker`.
+    fn unlisted(&mut self, fields: &Fields, keys: Range<Vec<u8>>, marker: &Phrase) -> Option<Node> {
+        let Node::Leaf(marker) = self.phrase(marker)? else { unreachable!("one token is one leaf") };
+        let plan = NumberPlan { fields: fields.clone(), keys, marker: Some(marker) };
+        Some(Node::And(vec![Node::Leaf(marker), self.leaf(Leaf::Number(plan))]))
     }
 
     /// `None` if it cannot match.
@@ -285,11 +340,14 @@ impl<R: Reader> Planner<'_, R> {
             return None;
         }
         let list = |token: &String| self.reader.list(Term::of_token(token.as_bytes()));
-        let words: Vec<List> = phrase.tokens.iter().map(list).collect::<Option<_>>()?;
-        if let Some(set) = self.reader.set(&words).filter(|_| shown.is_none() && fields.is_none()) {
+        let last = TermRange::of_prefix(phrase).map(|range| self.lookups.union(&range));
+        let words: Vec<List> = phrase.whole_tokens().iter().map(list).chain(last).collect::<Option<_>>()?;
+        let is_plain = shown.is_none() && fields.is_none() && !phrase.is_prefix;
+        if let Some(set) = is_plain.then(|| self.reader.set(&words)).flatten() {
             return Some(self.leaf(Leaf::Set(set)));
         }
-        let (lists, context) = (Lists::of(&words, |words| self.reader.gram(words)), self.reader.context());
+        let gram = |words: &[List]| words.iter().all(|list| list.union.is_none()).then(|| self.reader.gram(words))?;
+        let (lists, context) = (Lists::of(&words, gram), self.reader.context());
         let plan = PhrasePlan { fields, shown, ..PhrasePlan::new(&lists, context)? };
         let anchor = plan.before as usize;
         let whole = self.leaf(Leaf::Phrase(plan));

@@ -2,18 +2,20 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use tidewrack_spans::TraceId;
 use tidewrack_spans::text::{Mode, Tokenizer, strings};
 
-use super::{Bits, Findings, Gate, Judge};
+use super::{Bits, Findings, Gate, Judge, Union};
 use crate::budget::Claim;
 use crate::codec::{corrupt, utf8};
 use crate::form::Form;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
-use crate::term::{CONTEXT, Term};
+use crate::term::{CONTEXT, Term, TermRange};
 use crate::{Io, Result};
 
 /// The positions of one term, not yet read.
@@ -26,6 +28,8 @@ pub(crate) struct List {
     pub at: (u32, u32),
     /// False if other terms may stand at some of them.
     pub is_exact: bool,
+    /// Set if it stands for many terms. The source then knows nothing of it.
+    pub union: Option<Arc<Union>>,
 }
 
 /// The blocks of postings that a search has read.
@@ -55,6 +59,13 @@ impl<'a, I: Io> Blocks<'a, I> {
 pub(crate) struct Check {
     pub positions: Range<u32>,
     pub offset: u32,
+}
+
+impl Check {
+    /// Where it looks for one of the phrase's tokens, if it does.
+    pub fn position_of(&self, token: u32) -> Option<u32> {
+        self.positions.clone().nth(token.checked_sub(self.offset)? as usize)
+    }
 }
 
 pub(crate) struct PieceText<'a> {
@@ -123,6 +134,16 @@ pub(crate) trait Reader: Sync {
         CONTEXT as u32
     }
 
+    /// Whether numbers have terms that sort.
+    fn lists_numbers(&self) -> bool {
+        true
+    }
+
+    /// Rows among which are all of some sorted traces, if that is cheaper to find out than to look at every row.
+    fn rows_near(&self, _traces: &[TraceId]) -> impl Future<Output = Result<Option<Vec<Range<u32>>>>> + Send {
+        async { Ok(None) }
+    }
+
     /// Rows among which are all that the search needs.
     fn scope(&self, gate: &Gate) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
 
@@ -134,6 +155,9 @@ pub(crate) trait Reader: Sync {
 
     /// `None` if the term is known to be absent.
     fn list(&self, term: Term) -> Option<List>;
+
+    /// What it has of a range of terms, in no order. That is added to `claim`.
+    fn union(&self, range: &TermRange, claim: &mut Claim<'_, Self::Io>) -> impl Future<Output = Result<Union>> + Send;
 
     /// The positions at which the terms of some lists have just followed each other, if the source has a list of them.
     fn gram(&self, _words: &[List]) -> Option<List> {

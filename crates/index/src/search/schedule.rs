@@ -106,7 +106,7 @@ mod tests {
     /// A phrase of words with lists of these lengths.
     fn phrase(counts: &[u32]) -> PhrasePlan {
         let list = |&count: &u32| Lists {
-            word: List { term: Term::of_token(b"word"), count, at: (count, count), is_exact: true },
+            word: List { term: Term::of_token(b"word"), count, at: (count, count), is_exact: true, union: None },
             grams: Default::default(),
         };
         PhrasePlan::new(&counts.iter().map(list).collect::<Vec<_>>(), 3).unwrap()

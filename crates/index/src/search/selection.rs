@@ -72,6 +72,8 @@ impl<'q> Selections<'q> {
         match query {
             Query::Phrase(phrase) => phrase.fields.iter().for_each(|fields| self.note_fields(fields)),
             Query::Equals(equality) => self.note_fields(&equality.fields),
+            Query::Compares(comparison) => self.note_fields(&comparison.fields),
+            Query::Trace(_) | Query::InTraces(_) => {}
             Query::HasField(name) => _ = self.exact.insert(name, None),
             Query::Not(inner) => self.note(inner),
             Query::And(parts) | Query::Or(parts) => parts.iter().for_each(|part| self.note(part)),

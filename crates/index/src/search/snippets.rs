@@ -137,7 +137,7 @@ async fn names<R: Reader>(reader: &R, fields: Vec<u32>, claim: &mut Claim<'_, R:
 }
 
 fn cut(decoded: &str, is_numbers: bool, phrase: &Phrase) -> Option<String> {
-    let cut = |value| snippet(value, &phrase.tokens);
+    let cut = |value| snippet(value, phrase);
     if is_numbers { Number::integers(decoded).find_map(cut) } else { cut(decoded) }
 }
 

@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use super::candidates::Proof;
 use super::equality::{Suspects, TextPlan};
 use super::plan::{Leaf, PhrasePlan, Plan};
-use super::unlisted::Arrays;
-use super::{Blocks, Check, Findings, Judge, Reader};
+use super::whole::Whole;
+use super::{Blocks, Check, Findings, Judge, List, Reader, union};
 use crate::Result;
 use crate::budget::{Claim, Pace};
 use crate::recipe::{Owner, Path, Run, SKELETON};
@@ -37,8 +37,8 @@ struct Round {
     known: HashMap<Check, usize>,
     /// For a leaf that compares whole values, these are the checks.
     values: Suspects,
-    /// And these for one that looks for a double.
-    arrays: Arrays,
+    /// And these for one that looks for a number without a term.
+    whole: Whole,
     attempts: Vec<Attempt>,
     /// Owners that have no candidates beyond these attempts.
     exhausted: Vec<usize>,
@@ -111,8 +111,8 @@ impl Round {
         }
     }
 
-    fn try_double(&mut self, index: usize, owner: Owner, first: usize, runs: &[Run]) {
-        let checks = vec![self.arrays.add(owner, first == 0, runs)];
+    fn try_number(&mut self, index: usize, owner: Owner, first: usize, runs: &[Run]) {
+        let checks = vec![self.whole.add(owner, first == 0, runs)];
         self.attempts.extend((first == 0).then_some(Attempt { owner: index, checks, last: 0, run: 0 }));
     }
 
@@ -157,11 +157,11 @@ pub(super) async fn settle<R: Reader>(
                     Leaf::Text(text) => {
                         round.try_text(owner, owners[owner], runs, text, (CHEAP_TRIES * tries.0, CHEAP_TRIES * tries.1))
                     }
-                    Leaf::Set(_) => {}
-                    Leaf::Double(double) => {
-                        let marked = &leaves[double.marker];
-                        if marked.sure.has(slots[owner]) || marked.maybe.has(slots[owner]) {
-                            round.try_double(owner, owners[owner], first, runs);
+                    Leaf::Set(_) | Leaf::Rows(_) => {}
+                    Leaf::Number(number) => {
+                        let marked = number.marker.map(|marker| &leaves[marker]);
+                        if marked.is_none_or(|marked| marked.sure.has(slots[owner]) || marked.maybe.has(slots[owner])) {
+                            round.try_number(owner, owners[owner], first, runs);
                         }
                     }
                     Leaf::Phrase(phrase) => {
@@ -202,47 +202,49 @@ async fn answer<R: Reader>(
     postings: &Blocks<'_, R::Io>,
     leaf: &Leaf,
     proof: Proof,
-    Round { checks, values, arrays, .. }: &Round,
+    Round { checks, values, whole, .. }: &Round,
 ) -> Result<Vec<bool>> {
     match leaf {
         Leaf::Phrase(phrase) if !checks.is_empty() && proof == Proof::Postings => {
-            probe(reader, postings, phrase, checks).await
+            let lists = phrase.probes.iter().map(|probe| (&probe.list, phrase.before.wrapping_add_signed(probe.shift)));
+            probe(reader, postings, lists.collect(), checks).await
         }
-        Leaf::Phrase(phrase) if !checks.is_empty() => reader.spells(&phrase.terms, checks).await,
+        Leaf::Phrase(phrase) if !checks.is_empty() => {
+            union::spells(reader, &phrase.terms, phrase.last.as_ref(), checks).await
+        }
         Leaf::Text(text) => values.compare(reader, text).await,
-        Leaf::Double(double) => arrays.search(reader, double).await,
+        Leaf::Number(number) => number.search(reader, whole).await,
         _ => Ok(Vec::new()),
     }
 }
 
-/// Answers checks from the phrase's lists. The search has just read them, so that costs no round, and text would.
-async fn probe<R: Reader>(
+/// Answers checks from lists, each given with its token's place in the phrase. If the search has just read them, that costs
+/// no round, and text would.
+pub(super) async fn probe<R: Reader>(
     reader: &R,
     postings: &Blocks<'_, R::Io>,
-    phrase: &PhrasePlan,
+    lists: Vec<(&List, u32)>,
     checks: &[Check],
 ) -> Result<Vec<bool>> {
     let (mut wanted, mut asked) = (Vec::new(), Vec::new());
-    for probe in &phrase.probes {
-        let offset = phrase.before.wrapping_add_signed(probe.shift);
-        let position = |check: &Check| check.positions.clone().nth(offset.checked_sub(check.offset)? as usize);
+    for &(list, token) in &lists {
         let mut places: Vec<(u32, usize)> =
-            checks.iter().zip(0..).filter_map(|(check, at)| Some((position(check)?, at))).collect();
+            checks.iter().zip(0..).filter_map(|(check, at)| Some((check.position_of(token)?, at))).collect();
         places.sort_unstable();
         let mut ranges = places.iter().map(|&(position, _)| position..position + 1).collect();
         coalesce(&mut ranges, 0);
-        wanted.push((&probe.list, ranges));
+        wanted.push((list, ranges));
         asked.push(places);
     }
     let mut blocks = postings.share(reader.io());
-    reader.load(&wanted, &mut blocks).await?;
+    union::load(reader, wanted, &mut blocks).await?;
     let (mut spelled, mut pace) = (vec![true; checks.len()], Pace::default());
-    for (probe, places) in phrase.probes.iter().zip(asked) {
+    for ((list, _), places) in lists.into_iter().zip(asked) {
         // Each position may need a chunk of its own decoded.
         for places in places.chunks(128) {
             let positions: Vec<u32> = places.iter().map(|&(position, _)| position).collect();
             let mut found = vec![false; places.len()];
-            reader.probe(&blocks, &probe.list, &positions, 0, &mut found)?;
+            list.probe(reader, &blocks, &positions, 0, &mut found)?;
             places.iter().zip(found).for_each(|(&(_, check), found)| spelled[check] &= found);
             pace.spent(2000 * places.len()).await;
         }

@@ -35,6 +35,7 @@ mod stretch;
 mod terms;
 mod text;
 mod traces;
+mod union;
 mod writer;
 
 use std::ops::Range;

@@ -16,13 +16,16 @@ use crate::codec::{Cursor, corrupt, decompress, first_frame, utf8};
 use crate::recipe::{Owner, Run, read_parts};
 use crate::row::Row;
 use crate::search::{
-    Bits, Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader, recipes_in_rows,
+    Bits, Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader, Union, recipes_in_rows,
 };
-use crate::term::{CONTEXT, Term, coalesce};
+use crate::term::{CONTEXT, Term, TermRange, coalesce};
 use crate::{Io, Result};
 
 /// The most bytes of holders that are gone through in one step, counted once for each phrase.
 const JUDGED_BYTES: usize = 1 << 20;
+
+/// Looking a trace up costs about as much as checking so many rows.
+const ROWS_PER_LOOK_UP: usize = 16;
 
 impl<I: Io> SegmentReader<'_, I> {
     /// The rows of some blocks, as ranges.
@@ -218,6 +221,18 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.visit_field_blocks(numbers, each).await
     }
 
+    fn lists_numbers(&self) -> bool {
+        self.footer.version > 1
+    }
+
+    async fn rows_near(&self, traces: &[TraceId]) -> Result<Option<Vec<Range<u32>>>> {
+        if traces.len() > (self.rows() as usize / ROWS_PER_LOOK_UP).max(1) {
+            return Ok(None);
+        }
+        let _claim = Claim::new(self.io, 4 * size_of_val(traces))?;
+        Ok(Some(self.rows_of(self.trace_blocks(traces).await?.into_iter())))
+    }
+
     async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {
         let in_time = self.row_blocks(&gate.times);
         let Some(trace) = gate.filter.trace else {
@@ -256,6 +271,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
 
     fn list(&self, term: Term) -> Option<List> {
         self.footer.list(term)
+    }
+
+    async fn union(&self, range: &TermRange, claim: &mut Claim<'_, I>) -> Result<Union> {
+        self.read_union(range, claim).await
     }
 
     fn gram(&self, words: &[List]) -> Option<List> {

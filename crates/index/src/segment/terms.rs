@@ -261,7 +261,13 @@ impl Footer {
             .map_or(0, |(last, first)| last.end.saturating_sub(first.start));
         // A position takes one or two bytes.
         let count = if is_listed { 2 * len / 3 } else { hidden };
-        Some(List { term, count: count.clamp(1, u32::MAX.into()) as u32, at: (first, last), is_exact: true })
+        Some(List {
+            term,
+            count: count.clamp(1, u32::MAX.into()) as u32,
+            at: (first, last),
+            is_exact: true,
+            union: None,
+        })
     }
 
     /// The key and length of each block but the grams'. A long list's blocks all have its term as their key.

@@ -21,6 +21,7 @@ mod record;
 mod scan;
 mod sketch;
 mod terms;
+mod union;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -65,6 +66,8 @@ pub struct Tail {
     known: Mutex<Known>,
     unindexed: VecDeque<Unindexed>,
     pub(crate) stream: Stream,
+    /// Whether it has a batch from a log record of format 1.
+    is_outdated: bool,
 }
 
 /// A batch that is ready for [`Tail::add`].
@@ -212,6 +215,7 @@ impl Tail {
     pub async fn replay(&mut self, record: &[u8]) -> Result<()> {
         let mut batch = self.read_record(record).await?;
         batch.sort().await;
+        self.is_outdated |= record.first() == Some(&1);
         let known = std::mem::take(self.known.get_mut());
         self.add(Prepared::new(batch, known));
         Ok(())

@@ -10,8 +10,8 @@ use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::{Owner, Run, parts_of};
 use crate::row::Row;
-use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceText, Pieces, Reader};
-use crate::term::{CONTEXT, Term};
+use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceText, Pieces, Reader, Union};
+use crate::term::{CONTEXT, Term, TermRange};
 use crate::{Error, Io, Result};
 
 /// A run of positions shares one bit in the filter that spares most runs a binary search.
@@ -141,6 +141,10 @@ impl<I: Io> Reader for TailReader<'_, I> {
         Ok(())
     }
 
+    fn lists_numbers(&self) -> bool {
+        !self.tail.is_outdated
+    }
+
     async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {
         let (order, spans) = (&self.tail.stream.order, &self.tail.spans);
         let mut first = order.partition_point(|&span| spans[span as usize].key.start < *gate.times.start());
@@ -163,11 +167,22 @@ impl<I: Io> Reader for TailReader<'_, I> {
 
     fn list(&self, term: Term) -> Option<List> {
         let known = self.tail.stream.dictionary.find(&term)?;
-        Some(List { term, count: known.count, at: (known.id, known.first_position), is_exact: !is_spilled(known.id) })
+        Some(List {
+            term,
+            count: known.count,
+            at: (known.id, known.first_position),
+            is_exact: !is_spilled(known.id),
+            union: None,
+        })
+    }
+
+    async fn union(&self, range: &TermRange, claim: &mut Claim<'_, I>) -> Result<Union> {
+        self.tail.union(range, claim).await
     }
 
     fn narrow<'l>(&self, window: impl Iterator<Item = (i32, &'l List)>, anchors: &[Range<u32>]) -> Vec<Range<u32>> {
-        let mut window: Vec<_> = window.map(|(shift, list)| (shift, list.at.0)).collect();
+        let ids = window.map(|(shift, list)| list.union.is_none().then_some((shift, list.at.0)));
+        let Some(mut window) = ids.collect::<Option<Vec<_>>>() else { return anchors.to_vec() };
         window.sort_unstable();
         self.tail.stream.sketch.narrow(&window.into_iter().map(|(_, id)| id).collect::<Vec<_>>(), anchors)
     }

@@ -10,7 +10,7 @@ use tidewrack_index::{
 };
 use tidewrack_index::{merge, merge_memory_within, seal};
 use tidewrack_spans::otlp::Span;
-use tidewrack_spans::query::{Equality, Fields, Phrase, Query};
+use tidewrack_spans::query::{Comparison, Equality, Fields, Phrase, Query, Traces};
 use tidewrack_spans::text::cut;
 use tidewrack_spans::{SpanKey, Status};
 
@@ -85,12 +85,36 @@ impl Case {
         Equality { fields: Fields::new(field), text, is_quoted: self.rng().bool() }
     }
 
+    /// A prefix, a comparison or a set of traces.
+    fn range(&mut self) -> Query {
+        let fields = Fields::new(["input", "tags", FIELDS[2], FIELDS[1]][self.rng().usize(..4)]);
+        let mut traces = Vec::from_iter((0..self.rng().usize(..4)).map(|_| self.any_copy().span.key.trace));
+        traces.sort();
+        match self.rng().u8(..10) {
+            0 => Query::InTraces(Traces::Between(traces.first().copied().unwrap_or_default(), traces.get(1).copied())),
+            1 | 2 => Query::InTraces(Traces::Among(traces.into())),
+            3..6 => {
+                let number = (f64::from(self.rng().i8(-18..18)) / 2.0).to_string();
+                Query::Compares(Comparison { fields, is_above: self.rng().bool(), or_equal: self.rng().bool(), number })
+            }
+            _ => {
+                let mut tokens = self.tokens();
+                let last = tokens.last_mut().unwrap();
+                last.truncate(last.ceil_char_boundary(self.author.rng.usize(1..=last.len())));
+                Query::Phrase(Phrase { fields: self.sometimes(|_| fields), tokens, is_prefix: true })
+            }
+        }
+    }
+
     fn query(&mut self, depth: u8) -> Query {
+        if self.rng().u8(..5) == 0 {
+            return self.range();
+        }
         match self.rng().u8(..if depth == 0 { 14 } else { 20 }) {
             0 => Query::HasField(["note", "rare.3", "blob", "service.name"][self.rng().usize(..4)].into()),
             1..=3 => {
                 let fields = Some(Fields::new(["input", "name", FIELDS[2], FIELDS[1]][self.rng().usize(..4)]));
-                Query::Phrase(Phrase { fields, tokens: self.tokens() })
+                Query::Phrase(Phrase::new(fields, self.tokens()))
             }
             4 | 5 => Query::Equals(self.equality()),
             14 | 15 => Query::Not(Box::new(self.query(depth - 1))),
@@ -542,7 +566,24 @@ fn any_element_of_a_vector_is_found_though_few_have_terms() {
     ];
     let queries = ["@v:=0.25", "@v:=4", "@v:=499.75", "@v:=700", "@v:=1000", "NOT @v:=100", "@v:=100.1", "@v:=\"700\""];
     assert_eq!(check_everywhere(&batches, queries.map(|query| Query::parse(query).unwrap())), [1, 1, 2, 2, 1, 2, 0, 0]);
+    let queries = ["@v:>749.5", "@v:>749.75", "@v:<250 NOT @v:<=0", "@w:>=499.75", "@v:>1124.75"];
+    assert_eq!(check_everywhere(&batches, queries.map(|query| Query::parse(query).unwrap())), [2, 1, 0, 1, 0]);
     let (tail, _) = tail_of(&Shelf::default(), &batches);
     let sent: usize = batches.iter().flatten().map(|span| span.body.len() + span.origin.resource.len()).sum();
     assert!(tail.text_bytes() < sent + sent / 20, "{} of {sent}", tail.text_bytes());
+}
+
+#[test]
+fn a_prefix_is_told_from_long_tokens_that_start_alike_and_from_long_lists() {
+    let id = |end: &str| format!("id {}{end}{}", "7".repeat(20), "z".repeat(30));
+    let words = |each: &str| Vec::from_iter((0..30_000).map(|at| format!("{each} n{at}"))).join(" ");
+    let values =
+        [id("a"), id("ab"), id("b"), words("common") + " last commons", words("commoner"), "last comma".into()];
+    let batches =
+        Vec::from_iter((1..).zip(values).map(|(at, value)| spans(vec![draft(at, at, vec![text("note", value)])])));
+    let sevens = "7".repeat(20);
+    let ids = ["", "a", "ab", "az", "c", &format!("b{}", "z".repeat(30))].map(|end| format!("id_{sevens}{end}*"));
+    let words = ["comm*", "common*", "commone*", "commons*", "last_common*", "n29998_commoner_n299*", "n7_comma*"];
+    let queries = ids.iter().map(String::as_str).chain(words).map(|query| Query::parse(query).unwrap());
+    assert_eq!(check_everywhere(&batches, queries), [3, 2, 1, 1, 0, 1, 3, 2, 1, 1, 1, 1, 0]);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use prost::Message;
 use tidewrack_index::{Breakdown, Facets, Hit, Keep, Mark, Order, Search, Snippet, Source, Visible};
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Span, Value};
-use tidewrack_spans::query::{Equality, Phrase, Query};
+use tidewrack_spans::query::{Comparison, Equality, Phrase, Query};
 use tidewrack_spans::text::{Mode, Reading, Tokenizer};
 
 use crate::shelf::Shelf;
@@ -43,13 +43,19 @@ fn spaced(text: &str, mode: Mode) -> String {
 }
 
 fn needle(phrase: &Phrase) -> String {
-    format!(" {} ", phrase.tokens.join(" "))
+    format!(" {}{}", phrase.tokens.join(" "), if phrase.is_prefix { "" } else { " " })
 }
 
 impl Text {
     fn equals(&self, Equality { fields, text, is_quoted }: &Equality) -> bool {
         let number = text.parse().ok().filter(|_| !is_quoted && text.ends_with(|last: char| last.is_ascii_digit()));
         fields.contains(&self.field) && (self.sent.as_ref() == Some(text) || number.is_some() && number == self.number)
+    }
+
+    fn compares(&self, Comparison { fields, is_above, or_equal, number }: &Comparison) -> bool {
+        let typed: f64 = number.parse().unwrap();
+        let holds = |own: f64| *or_equal && own == typed || if *is_above { own > typed } else { own < typed };
+        fields.contains(&self.field) && self.number.is_some_and(holds)
     }
 
     /// A backslash that ends a piece is shown, although in a second reading it escapes the quote after it.
@@ -123,6 +129,9 @@ impl Copy {
                 true
             }
             Query::Equals(equality) => self.values.iter().any(|value| value.equals(equality)),
+            Query::Compares(comparison) => self.values.iter().any(|value| value.compares(comparison)),
+            Query::InTraces(traces) => traces.contains(&self.span.key.trace),
+            Query::Trace(_) => unreachable!("a source is never asked that"),
             Query::HasField(field) => self.values.iter().any(|value| value.field == *field),
             Query::Not(inner) => !self.matches(inner),
             Query::And(parts) => parts.iter().all(|part| self.matches(part)),
@@ -257,7 +266,7 @@ pub fn check_fields(shelf: &Shelf, source: Source, copies: &[Copy], visible: &Vi
 }
 
 pub fn phrase<T: ToString>(tokens: impl IntoIterator<Item = T>) -> Query {
-    Query::Phrase(Phrase { fields: None, tokens: tokens.into_iter().map(|token| token.to_string()).collect() })
+    Query::Phrase(Phrase::new(None, tokens.into_iter().map(|token| token.to_string()).collect()))
 }
 
 pub fn everything() -> Visible {

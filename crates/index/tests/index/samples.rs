@@ -65,6 +65,18 @@ fn check_answers(shelf: &Shelf, source: Source, copies: &[Copy], snapshot: u64, 
         )
     });
     assert_eq!(found.collect::<Vec<_>>(), matches);
+    // Its numbers have no terms that sort.
+    for query in
+        ["@tokens:<0", "NOT @tokens:>=-42", "@tokens:>-42", "line_299_the_caf*", &format!("ok_{}*", "f".repeat(40))]
+    {
+        check(
+            shelf,
+            source,
+            copies,
+            &Search { count: true, ..Search::new(Query::parse(query).unwrap(), 10) },
+            &visible,
+        );
+    }
     check_fields(shelf, source, copies, &visible);
 }
 

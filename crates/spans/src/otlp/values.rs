@@ -6,6 +6,7 @@ use super::{
     MAX_NESTING,
     wire::{BYTES, Fields, child, offset, text},
 };
+use crate::text::Number;
 
 /// A value that searches can match. Bytes are only stored, so they never appear.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -28,6 +29,15 @@ pub enum Value<'a> {
 }
 
 impl<'a> Value<'a> {
+    /// The integer or double.
+    pub fn number(self) -> Option<Number> {
+        match self {
+            Value::Int(int) => Some(Number::Int(int)),
+            Value::Double(double) => Some(Number::Double(double)),
+            _ => None,
+        }
+    }
+
     /// The string, or else the value as OTLP JSON spells it.
     pub fn to_text(self) -> Cow<'a, str> {
         match self {

@@ -1,6 +1,7 @@
 //! The condition on a whole value, `@field:=text`.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -38,10 +39,10 @@ impl Equality {
         self.phrase(Tokenizer::new().words(&self.text, Mode::NUMBERS))
     }
 
-    /// The double that it equals, and the phrase that a span holds if that may be among its [`Number::UNLISTED`] ones.
-    pub fn unlisted_double(&self) -> Option<(f64, Phrase)> {
-        let double = Key::parse(&self.text).filter(|_| !self.is_quoted)?.double()?;
-        Some((double, self.phrase(vec![Number::UNLISTED.to_owned()])?))
+    /// The [keys](super::Comparison::keys) of the double that it equals, and the phrase that a span holds if that may be among its [`Number::UNLISTED`] ones.
+    pub fn unlisted_double(&self) -> Option<(Range<Vec<u8>>, Phrase)> {
+        let key = Key::parse(&self.text).filter(|key| !self.is_quoted && key.double().is_some())?;
+        Some((key.alone(), self.phrase(vec![Number::UNLISTED.to_owned()])?))
     }
 
     /// A query of phrases alone that every match satisfies.
@@ -52,7 +53,7 @@ impl Equality {
     }
 
     fn phrase(&self, tokens: Vec<String>) -> Option<Phrase> {
-        (!tokens.is_empty()).then(|| Phrase { fields: Some(self.fields.clone()), tokens })
+        (!tokens.is_empty()).then(|| Phrase::new(Some(self.fields.clone()), tokens))
     }
 }
 

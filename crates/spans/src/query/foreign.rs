@@ -6,18 +6,15 @@ use regex::RegexSet;
 
 /// What a word starts with, and the advice for it. `␣` stands for white space, and `\w` for a letter, digit or `_`.
 const FORMS: [(&str, &str); 10] = [
-    (r#"[^␣"()]*\*"#, "there are no wildcards: list the words with OR"),
+    (r#"[^␣"()]*\*[^␣)]"#, "the only wildcard is a star at the end of a word, as in time*"),
     (r#"[^␣"()]*~([0-9␣)]|$)"#, "there is no fuzzy or proximity search"),
     (r"-([^0-9]|$)|!", "use NOT to exclude a word"),
     (r"status:[^␣:/)]", "use @field:word to search one field, or the status filter for a span's status"),
     (r"service:[^␣:/)]", "use @field:word to search one field, as in @service.name:checkout"),
     (r"[A-Za-z_][A-Za-z0-9_.]*:[^␣:/)]", "use @field:word to search one field"),
     (r#"@[^␣"():]+:"#, "a field needs one word or phrase right after its colon"),
-    (
-        r"[<>]=?-?[0-9]|@[A-Za-z_][A-Za-z0-9_.]*[<>=]+-?[0-9.]+([␣)]|$)",
-        "only equality is supported, written @field:=500",
-    ),
-    (r"[\[{][^␣]+[␣]+TO[␣]", "there are no ranges: list the values, as in @field:=1 OR @field:=2"),
+    (r"[<>]=?-?[0-9]|@[A-Za-z_][A-Za-z0-9_.]*[<>=]+-?[0-9.]+([␣)]|$)", "a comparison is written @field:>500"),
+    (r"[\[{][^␣]+[␣]+TO[␣]", "a range is written @field:>=1 @field:<=5"),
     (r"/[^␣]*(\[\w-\w|\\[dws]|\.\+|[|^$])[^␣]*/([␣)]|$)", "there are no regular expressions: list the words with OR"),
 ];
 

@@ -1,19 +1,21 @@
 //! Splits a query into brackets, operators and conditions.
 
-use super::{Equality, Fields, MAX_BYTES, MAX_TOKENS, Phrase, Query, QueryError, foreign};
-use crate::text::{Mode, Tokenizer, unescape};
+use super::{Comparison, Equality, Fields, MAX_BYTES, MAX_TOKENS, MIN_PREFIX, Phrase, Query, QueryError, foreign};
+use crate::text::{Key, Mode, Tokenizer, unescape};
 
+const OPEN_TRACE: &str = "TRACE(";
 const CURLY_OPENING: [char; 3] = ['“', '”', '„'];
 const CURLY_CLOSING: [char; 2] = ['“', '”'];
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Lexeme {
     Open,
+    OpenTrace,
     Close,
     And,
     Or,
     Not,
-    /// An equality, or a word or phrase: one reading, or either of two.
+    /// An equality, a comparison, or a word or phrase: one reading, or either of two.
     Text(Query),
 }
 
@@ -44,6 +46,7 @@ impl Lexer<'_> {
         self.rest = self.rest.trim_start_matches(is_space);
         let bare = match self.rest.bytes().next()? {
             b'(' | b')' => &self.rest[..1],
+            _ if self.rest.starts_with(OPEN_TRACE) => OPEN_TRACE,
             _ => word(self.rest),
         };
         let lexeme = match bare {
@@ -52,7 +55,7 @@ impl Lexer<'_> {
             "AND" => Lexeme::And,
             "OR" => Lexeme::Or,
             "NOT" => Lexeme::Not,
-            _ if self.rest.starts_with("TRACE(") => return Some(Err(QueryError::AcrossSpans)),
+            OPEN_TRACE => Lexeme::OpenTrace,
             _ => return Some(self.condition().map(Lexeme::Text)),
         };
         self.rest = &self.rest[bare.len()..];
@@ -72,7 +75,7 @@ impl Lexer<'_> {
         self.rest = operand.rest;
         let lexeme = &whole[..whole.len() - self.rest.len()];
         let (query, tokens) = match (fields, sign) {
-            (Some(fields), Some(sign)) => (equality(fields, sign, &operand, lexeme)?, 1),
+            (Some(fields), Some(sign)) => (signed(fields, sign, &operand, lexeme)?, 1),
             (fields, _) => self.phrases(fields, &operand, lexeme)?,
         };
         self.tokens += tokens;
@@ -94,16 +97,29 @@ impl Lexer<'_> {
         let mut readings = Vec::from([typed, &unescape(typed)].map(|text| self.tokenizer.words(text, Mode::PLAIN)));
         readings.retain(|tokens| !tokens.is_empty());
         readings.dedup();
+        let stem = typed.strip_suffix('*').filter(|_| word_onward.is_some());
+        if let Some(stem) = stem {
+            let last = &stem[stem.char_indices().next_back().map_or(0, |(at, _)| at)..];
+            let letters = readings.first().and_then(|tokens| tokens.last()).map_or(0, |token| token.chars().count());
+            if letters < MIN_PREFIX || self.tokenizer.words(last, Mode::PLAIN).is_empty() {
+                return Err(QueryError::ShortPrefix(lexeme.to_owned()));
+            }
+        }
         let count = readings.first().ok_or_else(|| QueryError::NoToken(lexeme.to_owned()))?.len();
-        let phrase = |tokens| Query::Phrase(Phrase { fields: fields.clone(), tokens });
+        let phrase = |tokens| Query::Phrase(Phrase { fields: fields.clone(), tokens, is_prefix: stem.is_some() });
         Ok((super::parse::group(readings.into_iter().map(phrase).collect(), Query::Or), count))
     }
 }
 
-fn equality(fields: Fields, sign: &str, operand: &Operand, lexeme: &str) -> Result<Query, QueryError> {
+fn signed(fields: Fields, sign: &str, operand: &Operand, lexeme: &str) -> Result<Query, QueryError> {
     let is_quoted = operand.word_onward.is_none();
-    if sign != "=" || !is_quoted && operand.typed.starts_with(['<', '>', '=']) {
+    if !is_quoted && operand.typed.starts_with(['<', '>', '=']) {
         return Err(QueryError::UnknownSign(lexeme.to_owned()));
+    }
+    if sign != "=" {
+        Key::nearest(operand.typed).ok_or_else(|| QueryError::NotANumber(lexeme.to_owned()))?;
+        let (is_above, or_equal) = (sign.starts_with('>'), sign.ends_with('='));
+        return Ok(Query::Compares(Comparison { fields, is_above, or_equal, number: operand.typed.to_owned() }));
     }
     let text = if is_quoted { unquoted(operand.typed) } else { operand.typed.to_owned() };
     Ok(Query::Equals(Equality { fields, text, is_quoted }))

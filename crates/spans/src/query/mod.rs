@@ -1,17 +1,21 @@
 //! The query language, which `docs/query-language.md` describes.
 
+mod comparison;
 mod equality;
 mod fields;
 mod foreign;
 mod lex;
 mod parse;
 mod tools;
+mod traces;
 
 use std::fmt;
 
+pub use comparison::Comparison;
 pub use equality::Equality;
 pub use fields::Fields;
 use serde::{Deserialize, Serialize};
+pub use traces::Traces;
 
 /// The longest query, in bytes.
 pub const MAX_BYTES: usize = 16 * 1024;
@@ -19,6 +23,8 @@ pub const MAX_BYTES: usize = 16 * 1024;
 pub const MAX_TOKENS: usize = 1024;
 /// How deep brackets and `NOT` may nest.
 pub const MAX_DEPTH: usize = 64;
+/// The fewest characters of the token before a star.
+pub const MIN_PREFIX: usize = 3;
 
 /// A condition on a span's values.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,6 +33,12 @@ pub enum Query {
     Phrase(Phrase),
     /// Some value, as a whole, is equal to a text or number.
     Equals(Equality),
+    /// Some number is above or below another.
+    Compares(Comparison),
+    /// Some span of its trace matches the query, which has no such condition itself.
+    Trace(Box<Query>),
+    /// Its trace is one of these. There is no syntax for it.
+    InTraces(Traces),
     /// The span has a value of this field. There is no syntax for it.
     HasField(String),
     /// The query does not match.
@@ -44,6 +56,20 @@ pub struct Phrase {
     pub fields: Option<Fields>,
     /// Case-folded tokens, at least one.
     pub tokens: Vec<String>,
+    /// Whether the value's last token need only start with the phrase's.
+    pub is_prefix: bool,
+}
+
+impl Phrase {
+    /// A phrase of whole tokens.
+    pub fn new(fields: Option<Fields>, tokens: Vec<String>) -> Phrase {
+        Phrase { fields, tokens, is_prefix: false }
+    }
+
+    /// The tokens that are matched whole.
+    pub fn whole_tokens(&self) -> &[String] {
+        &self.tokens[..self.tokens.len().saturating_sub(self.is_prefix.into())]
+    }
 }
 
 /// Why a query was refused.
@@ -73,12 +99,20 @@ pub enum QueryError {
     /// A word or phrase is all separators.
     #[error("nothing to search for in {0}: it has no token (letters or digits)")]
     NoToken(String),
-    /// A field is followed by a sign other than one `=`.
-    #[error("{0}: the only sign is =, as in @tokens:=500 or @model:=\"gpt-4o\"; quote text that starts with a sign")]
+    /// A field is followed by several signs.
+    #[error("{0}: the signs are =, <, <=, > and >=, as in @tokens:>500; quote text that starts with a sign")]
     UnknownSign(String),
-    /// `TRACE(` is reserved.
-    #[error("TRACE(...) is not supported: search for its query first, then for the rest with the trace_id filter")]
-    AcrossSpans,
+    /// Something other than a number is compared.
+    #[error("{0}: only a number can follow < or >, as in @tokens:>500; write @field:\"text\" to search for text")]
+    NotANumber(String),
+    /// Too little stands before a star.
+    #[error(
+        "{0}: a star needs {MIN_PREFIX} letters or digits right before it, as in time*; or quote it to search for its words"
+    )]
+    ShortPrefix(String),
+    /// `TRACE(` stands inside another.
+    #[error("TRACE inside TRACE: put them side by side, as in TRACE(a) TRACE(b)")]
+    NestedTrace,
     /// A word means something in another query language, and would silently mean something else here.
     #[error("{word}: {advice}; quote it to search for it as text")]
     ForeignSyntax {
@@ -95,37 +129,51 @@ impl Query {
         parse::parse(lex::lex(text)?)
     }
 
-    /// The phrases outside any `NOT`, which are the ones that snippets show.
+    /// The phrases outside any `NOT` or `TRACE`, which are the ones that snippets show.
     pub fn positive_phrases(&self) -> Vec<&Phrase> {
         let mut found = Vec::new();
         self.collect(false, &mut found);
         found
     }
 
-    /// Every phrase, from left to right.
+    /// Every phrase outside any `TRACE`, from left to right.
     pub fn phrases(&self) -> Vec<&Phrase> {
         let mut found = Vec::new();
         self.collect(true, &mut found);
         found
     }
 
-    /// The fields that its phrases and equalities name, from left to right.
+    /// The fields that it names, from left to right.
     pub fn fields(&self) -> Vec<&Fields> {
-        match self {
+        let named = self.leaves().flat_map(|leaf| match leaf {
             Query::Phrase(phrase) => phrase.fields.iter().collect(),
-            Query::Equals(equality) => vec![&equality.fields],
-            Query::HasField(_) => Vec::new(),
-            Query::Not(inner) => inner.fields(),
-            Query::And(parts) | Query::Or(parts) => parts.iter().flat_map(Query::fields).collect(),
-        }
+            Query::Equals(Equality { fields, .. }) | Query::Compares(Comparison { fields, .. }) => vec![fields],
+            Query::Trace(inner) => inner.fields(),
+            _ => Vec::new(),
+        });
+        named.collect()
+    }
+
+    /// What `NOT`, `AND` and `OR` join in it, from left to right.
+    pub fn leaves(&self) -> impl Iterator<Item = &Query> {
+        let mut open = vec![self];
+        std::iter::from_fn(move || {
+            loop {
+                match open.pop()? {
+                    Query::Not(inner) => open.push(inner),
+                    Query::And(parts) | Query::Or(parts) => open.extend(parts.iter().rev()),
+                    leaf => return Some(leaf),
+                }
+            }
+        })
     }
 
     fn collect<'a>(&'a self, negated_too: bool, found: &mut Vec<&'a Phrase>) {
         match self {
             Query::Phrase(phrase) => found.push(phrase),
             Query::Not(inner) if negated_too => inner.collect(negated_too, found),
-            Query::Not(_) | Query::Equals(_) | Query::HasField(_) => {}
             Query::And(parts) | Query::Or(parts) => parts.iter().for_each(|part| part.collect(negated_too, found)),
+            _ => {}
         }
     }
 
@@ -143,6 +191,9 @@ impl fmt::Display for Query {
         let (parts, operator) = match self {
             Query::Phrase(phrase) => return write!(f, "{phrase}"),
             Query::Equals(equality) => return write!(f, "{equality}"),
+            Query::Compares(comparison) => return write!(f, "{comparison}"),
+            Query::Trace(inner) => return write!(f, "TRACE({inner})"),
+            Query::InTraces(traces) => return write!(f, "{traces:?}"),
             Query::HasField(field) => return write!(f, "@{field}:*"),
             Query::Not(inner) => return f.write_str("NOT ").and_then(|()| inner.write_operand(f)),
             Query::And(parts) => (parts, " AND "),
@@ -162,6 +213,7 @@ impl fmt::Display for Phrase {
             write!(f, "{fields}")?;
         }
         match self.tokens.as_slice() {
+            tokens if self.is_prefix => write!(f, "{}*", tokens.join("_")),
             [term] => f.write_str(term),
             tokens => write!(f, "\"{}\"", tokens.join(" ")),
         }

@@ -33,7 +33,7 @@ fn either(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
 fn both(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
     let mut parts = vec![one(rest, depth)?];
     while rest.next_if_eq(&Lexeme::And).is_some()
-        || matches!(rest.peek(), Some(Lexeme::Text(_) | Lexeme::Not | Lexeme::Open))
+        || matches!(rest.peek(), Some(Lexeme::Text(_) | Lexeme::Not | Lexeme::Open | Lexeme::OpenTrace))
     {
         parts.push(one(rest, depth)?);
     }
@@ -47,13 +47,19 @@ fn one(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
     match rest.next() {
         Some(Lexeme::Text(query)) => Ok(super::tools::widen(query)),
         Some(Lexeme::Not) => Ok(Query::Not(Box::new(one(rest, depth + 1)?))),
-        Some(Lexeme::Open) => {
-            let inner = either(rest, depth + 1)?;
-            rest.next_if_eq(&Lexeme::Close).map(|_| inner).ok_or(QueryError::UnclosedBracket)
-        }
+        Some(Lexeme::Open) => bracketed(rest, depth + 1),
+        Some(Lexeme::OpenTrace) => match bracketed(rest, depth + 1)? {
+            inner if inner.trace_conditions().is_empty() => Ok(Query::Trace(Box::new(inner))),
+            _ => Err(QueryError::NestedTrace),
+        },
         Some(Lexeme::Close) => Err(QueryError::MissingOperand(")")),
         Some(Lexeme::And) => Err(QueryError::MissingOperand("AND")),
         Some(Lexeme::Or) => Err(QueryError::MissingOperand("OR")),
         None => Err(QueryError::MissingOperand("the end")),
     }
+}
+
+fn bracketed(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
+    let inner = either(rest, depth)?;
+    rest.next_if_eq(&Lexeme::Close).map(|_| inner).ok_or(QueryError::UnclosedBracket)
 }

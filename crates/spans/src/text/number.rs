@@ -13,7 +13,9 @@
 //! A long array of doubles, such as an embedding, would be all distinct tokens that no one looks up. So the entry `#` alone
 //! stands for its later elements, and a search that meets it reads the span.
 
+use std::cmp::Ordering;
 use std::fmt::Write;
+use std::ops::Range;
 
 use super::Token;
 
@@ -57,6 +59,22 @@ impl Number {
         }
     }
 
+    /// Whether its token is within some [keys](crate::query::Comparison::keys).
+    pub fn is_within(self, keys: &Range<Vec<u8>>) -> bool {
+        let key = match self {
+            Number::Int(int) => Key::of_int(int),
+            Number::Double(double) if double.is_nan() => return false,
+            Number::Double(double) => Key::new(double, 0),
+        };
+        (&keys.start[..]..&keys.end[..]).contains(&&key.bytes[..key.len])
+    }
+
+    /// The numbers of such a piece, with `None` for those that are unlisted. A zero has lost its sign.
+    pub fn of_piece(piece: &str) -> impl Iterator<Item = Option<Number>> {
+        let double = |entry: &str| Key::stored(entry)?.double().map(Number::Double);
+        piece.split_ascii_whitespace().map(move |entry| entry.parse().ok().map(Number::Int).or_else(|| double(entry)))
+    }
+
     /// The integers of such a piece, in decimal.
     pub fn integers(piece: &str) -> impl Iterator<Item = &str> {
         piece.split_ascii_whitespace().filter(|entry| !entry.starts_with(MARK))
@@ -84,17 +102,42 @@ impl Key {
     /// The key of a number as JSON writes it, but for leading zeros. An integer is never rounded, so
     /// one that no value can equal has none.
     pub fn parse(text: &str) -> Option<Key> {
+        Key::nearest(text).filter(|(_, side)| side.is_eq()).map(|(key, _)| key)
+    }
+
+    /// The key of the nearest number that a value can be, and how the text compares with that.
+    pub fn nearest(text: &str) -> Option<(Key, Ordering)> {
         let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
         let unsigned = text.strip_prefix('-').unwrap_or(text);
         let mantissa = unsigned.split(['e', 'E']).next()?;
         let nearest: f64 = text.parse().ok().filter(|_| mantissa.split('.').all(is_digits))?;
         if !is_digits(unsigned) {
-            return Some(Key::new(nearest, 0));
+            return Some((Key::new(nearest, 0), Ordering::Equal));
         }
         if let Ok(int) = text.parse() {
-            return Some(Key::of_int(int));
+            return Some((Key::of_int(int), Ordering::Equal));
         }
-        (format!("{:.0}", nearest.abs()) == unsigned.trim_start_matches('0')).then(|| Key::new(nearest, 0))
+        let (typed, rounded) = (unsigned.trim_start_matches('0'), format!("{:.0}", nearest.abs()));
+        let side =
+            if nearest.is_finite() { (typed.len(), typed).cmp(&(rounded.len(), &rounded)) } else { Ordering::Less };
+        Some((Key::new(nearest, 0), if nearest < 0.0 { side.reverse() } else { side }))
+    }
+
+    fn stored(token: &str) -> Option<Key> {
+        let digits = token.strip_prefix(MARK)?.as_bytes();
+        let mut key = Key { bytes: [b'0'; KEY_BYTES], len: token.len() };
+        key.bytes.get_mut(..token.len())?.copy_from_slice(token.as_bytes());
+        (!digits.is_empty() && digits.iter().all(|byte| (b'0'..b'0' + 64).contains(byte))).then_some(key)
+    }
+
+    /// The range of bytes that holds this key and no other.
+    pub fn alone(&self) -> Range<Vec<u8>> {
+        self.as_str().into()..[self.as_str(), "!"].concat().into()
+    }
+
+    /// The range of bytes that holds every key, and no other token.
+    pub fn all() -> Range<Vec<u8>> {
+        vec![MARK as u8, b'!']..vec![MARK as u8 + 1]
     }
 
     /// The double that has this key, if there is one.

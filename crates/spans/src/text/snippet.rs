@@ -4,20 +4,21 @@ use std::ops::{ControlFlow, Range};
 
 use super::split::Splitter;
 use super::unicode::NFC;
+use crate::query::Phrase;
 
 const MAX_CHARS: usize = 400;
 /// A snippet gives up this many bytes at each edge, at most, to start and end with a whole word.
 const TRIM: usize = 24;
 
-/// The part of `decoded` around the first match of the phrase `tokens`: at most 400 characters, unless the match
+/// The part of `decoded` around the first match of a phrase: at most 400 characters, unless the match
 /// alone is longer. `None` if the phrase is empty or does not occur.
-pub fn snippet(decoded: &str, tokens: &[String]) -> Option<String> {
-    let found = first_match(decoded, tokens)?;
+pub fn snippet(decoded: &str, phrase: &Phrase) -> Option<String> {
+    let found = first_match(decoded, phrase)?;
     let matched = &decoded[found.clone()];
     let length = matched.chars().count();
     if length > MAX_CHARS && !NFC.is_normalized(matched) {
         // Places are exact only in normalised text, and the match itself may be short.
-        return snippet(&NFC.normalize(matched), tokens);
+        return snippet(&NFC.normalize(matched), phrase);
     }
     let (before, after) = (&decoded[..found.start], &decoded[found.end..]);
     let spare = MAX_CHARS.saturating_sub(length);
@@ -36,16 +37,20 @@ pub fn snippet(decoded: &str, tokens: &[String]) -> Option<String> {
 }
 
 /// Where `phrase` first occurs in decoded text. Where the text is not in NFC, the range may be wider than the match.
-pub fn first_match(text: &str, phrase: &[String]) -> Option<Range<usize>> {
+pub fn first_match(text: &str, phrase: &Phrase) -> Option<Range<usize>> {
+    let (whole, phrase) = (phrase.whole_tokens().len(), &phrase.tokens);
     // Knuth-Morris-Pratt over tokens, since both the text and the phrase may be long and periodic.
     if phrase.is_empty() {
         return None;
     }
+    let fits = |at: usize, token: &[u8]| {
+        if at < whole { token == phrase[at].as_bytes() } else { token.starts_with(phrase[at].as_bytes()) }
+    };
     let advance = |fallback: &[usize], mut matched: usize, token: &[u8]| {
-        while matched > 0 && phrase[matched].as_bytes() != token {
+        while matched > 0 && !fits(matched, token) {
             matched = fallback[matched - 1];
         }
-        matched + usize::from(phrase[matched].as_bytes() == token)
+        matched + usize::from(fits(matched, token))
     };
     let mut fallback = vec![0; phrase.len()];
     for i in 1..phrase.len() {

@@ -5,7 +5,8 @@ mod model;
 
 use std::collections::BTreeSet;
 
-use tidewrack_spans::text::{Mode, Reading, Tokenizer, cut, snippet, token_hash};
+use tidewrack_spans::query::Phrase;
+use tidewrack_spans::text::{Mode, Reading, Tokenizer, cut, first_match, snippet, token_hash};
 
 fn pieces(value: &str) -> Vec<(&str, Mode)> {
     let mut found = Vec::new();
@@ -186,7 +187,7 @@ fn a_snippet_is_a_short_part_of_the_text_that_holds_the_phrase() {
         let mut rng = fastrand::Rng::with_seed(seed);
         let from = rng.usize(..tokens.len().max(1));
         let phrase = &tokens[from..tokens.len().min(from + rng.usize(1..5))];
-        let Some(found) = snippet(&text, phrase) else {
+        let Some(found) = snippet(&text, &Phrase::new(None, phrase.to_vec())) else {
             assert!(phrase.is_empty(), "seed {seed}");
             continue;
         };
@@ -200,12 +201,15 @@ fn a_snippet_is_a_short_part_of_the_text_that_holds_the_phrase() {
 
 #[test]
 fn a_snippet_centres_on_the_first_match_and_keeps_a_long_one_whole() {
-    let phrase = |text: &str| Vec::from_iter(text.split(' ').map(str::to_owned));
+    let phrase = |text: &str| Phrase::new(None, text.split(' ').map(str::to_owned).collect());
     let text = format!("{}a a a B{} a a b", "word ".repeat(200), " 字".repeat(400));
     let found = snippet(&text, &phrase("a a b")).unwrap();
     assert!(found.starts_with("word ") && found.ends_with('字') && (190..200).contains(&found.find("a a B").unwrap()));
     assert_eq!(snippet(&text, &phrase(&["word"; 150].join(" "))).unwrap(), ["word"; 150].join(" "));
     assert_eq!(snippet(&text, &phrase("b word")), None);
+    let prefix = |text| Phrase { is_prefix: true, ..phrase(text) };
+    assert_eq!(first_match("wo words wo wo Words", &prefix("wo wo wo")), Some(9..20));
+    assert_eq!(first_match("words words", &prefix("wo wo")), None);
 }
 
 #[test]

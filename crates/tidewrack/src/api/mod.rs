@@ -10,6 +10,7 @@ mod bouncer;
 mod error;
 mod extract;
 mod health;
+mod hints;
 mod ingest;
 mod mcp;
 mod openapi;

@@ -16,6 +16,7 @@ use super::{
     Api,
     error::{Error, Result},
     extract::{JsonBody, Team, parse},
+    hints::hint,
     reply::{self, JSON, Parts},
     types::{Bucket, Count, Counts, Dimension, FieldList, Hit, Search, SearchResults, SearchStats, Snippet},
 };
@@ -38,7 +39,7 @@ async fn search(team: Team, JsonBody(search): JsonBody<Search>) -> Result<Respon
     let (work, results) = run(&team, search).await?;
     let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 48);
     let buckets = results.histogram.as_ref().map_or(0, Vec::len);
-    let size = hits_size(&results.hits) + counted.sum::<usize>() + 64 * buckets + results.query.len();
+    let size = hits_size(&results.hits) + counted.sum::<usize>() + 64 * buckets + 4 * results.query.len();
     reply::encode(&work, size, results).await.map(reply::json)
 }
 
@@ -88,7 +89,13 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     // Planning and merging are most of a cheap search, so they too take turns on the pool, and the door sees them.
     let (team, inner) = (team.clone(), work.clone());
     let answer = async move {
-        Result::Ok(results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived))
+        let to_hint = (search.hint == Some(true) && search.cursor.is_none()).then(|| request.clone());
+        let mut results = results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived);
+        if let Some(request) = to_hint {
+            let has_hits = !results.hits.is_empty() || results.total.map_or(request.limit == 0, |total| total > 0);
+            results.hint = Box::pin(hint(&team, &inner, request, has_hits)).await;
+        }
+        Result::Ok(results)
     };
     // The search's own check would need a turn on the pool first.
     let results = work.within(work.run(answer)).await.map_err(tidewrack_cluster::Error::from)??;
@@ -172,6 +179,7 @@ fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant)
         next_cursor: reply.next_cursor,
         query,
         unknown_fields: reply.unknown_fields,
+        hint: None,
         histogram,
         counts: by,
         stats: SearchStats {

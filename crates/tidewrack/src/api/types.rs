@@ -51,7 +51,7 @@ pub struct ErrorBody {
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Search {
-    /// Words, "quoted phrases", AND, OR, NOT, brackets, @field:word and @field:=value. Empty matches every span.
+    /// Words, "quoted phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number and TRACE(query). Empty matches every span.
     pub q: Option<String>,
     /// The most hits to return, up to 10,000. The default is 20.
     pub limit: Option<usize>,
@@ -85,6 +85,8 @@ pub struct Search {
     /// Counts matching spans by each of these.
     #[schema(inline)]
     pub count_by: Option<Vec<Dimension>>,
+    /// Whether to look for the search that was probably meant, which can take a second one.
+    pub hint: Option<bool>,
 }
 
 /// What one hit stands for.
@@ -121,6 +123,9 @@ pub struct SearchResults {
     pub query: String,
     /// Fields that the query names and that none of the team's spans has.
     pub unknown_fields: Vec<String>,
+    /// A search that was probably meant and that finds something, if `hint` was true.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hint: Option<Hint>,
     /// The buckets that are not empty, oldest first, if `histogram_interval_ms` was given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub histogram: Option<Vec<Bucket>>,
@@ -129,6 +134,17 @@ pub struct SearchResults {
     pub counts: BTreeMap<Dimension, Counts>,
     /// What the search cost.
     pub stats: SearchStats,
+}
+
+/// Another search to try.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Hint {
+    /// Why, for people.
+    pub message: String,
+    /// Its query.
+    pub q: String,
+    /// Its trace, if the query was that trace's id.
+    pub trace_id: Option<String>,
 }
 
 /// A span without its attributes.

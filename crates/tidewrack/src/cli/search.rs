@@ -54,7 +54,7 @@ pub struct Args {
 /// Which spans match.
 #[derive(Debug, clap::Args)]
 pub struct Filters {
-    /// Words, "phrases", AND, OR, NOT, brackets, @field:word and @field:=value. Empty matches every span
+    /// Words, "phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number and TRACE(query). Empty matches every span
     query: Vec<String>,
     /// Only spans that started within this time, such as 90m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "start")]
@@ -97,6 +97,7 @@ pub async fn run(args: Args) -> Result<()> {
         count: Some(args.count || args.limit == 0),
         snippets: Some(!args.no_snippets),
         group_by: args.by_trace.then_some(GroupBy::Trace),
+        hint: Some(true),
         count_by: Some(args.count_by),
         histogram_interval_ms: args.histogram.map(|interval| interval.as_millis().try_into()).transpose()?,
         ..args.filters.search()
@@ -151,7 +152,7 @@ fn instant(unix_nanos: &str) -> String {
 /// The snippet on one line, trimmed to the surroundings of its first match.
 fn highlight(text: &str, query: &Query) -> String {
     let text = Vec::from_iter(text.split_whitespace()).join(" ");
-    let places = query.positive_phrases().into_iter().filter_map(|phrase| first_match(&text, &phrase.tokens));
+    let places = query.positive_phrases().into_iter().filter_map(|phrase| first_match(&text, phrase));
     let Some(found) = places.min_by_key(|place| place.start) else { return line(&text) };
     let (before, after) = (&text[..found.start], &text[found.end..]);
     let before =
@@ -179,6 +180,7 @@ fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
         print("")?;
     }
     note_unknown_fields(page);
+    page.hint.iter().for_each(|hint| note(&line(&hint.message)));
     let found = match (page.total, &page.next_cursor) {
         (Some(total), _) => format!("{shown} of {}", count(total, noun)),
         (None, Some(_)) => format!("The first {}", count(shown as u64, noun)),

@@ -125,7 +125,7 @@ fn spans_are_shown_without_their_control_characters_and_exported_whole() {
     assert!(histogram.split_whitespace().take(4).eq(["SPANS", "FROM", "2", "2023-11-14T22:00:00.000Z"]), "{histogram}");
     assert!(histogram.contains("\n0 of 2 spans"), "{histogram}");
     assert_eq!(cluster.json(&["search", "@output:\"b c\""])["hits"][0]["name"], "root");
-    assert!(fails(cluster.run(&["search", "time*"])).contains("wildcards"));
+    assert!(fails(cluster.run(&["search", "ti*me"])).contains("wildcard"));
     assert!(succeeds(cluster.run(&["fields"])).contains("output.value\n"));
 
     let exported = cluster.json(&["trace", TRACE]);

@@ -19,6 +19,7 @@ mod matching;
 mod mcp;
 mod memory;
 mod outage;
+mod questions;
 mod release;
 mod search;
 mod spans;

@@ -48,7 +48,7 @@ fn an_equality_wants_the_whole_value_or_an_equal_number() {
         assert_eq!(hits[0]["snippets"], json!([{"field": "a:b", "text": large.to_string()}]));
         assert_eq!([r#"@status.message:="""#, "@service.name:=Agent"].map(|q| team.count(q)), [7, 0]);
     });
-    team.post("/v1/search", json!({"q": r#"@"a:b":>500"#})).refused(400, "@tokens:=500");
+    team.post("/v1/search", json!({"q": r#"@"a:b":==500"#})).refused(400, "the signs are");
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub fn call_once(client: &Client, tool: &str, arguments: &Value) -> Value {
     reply
 }
 
-fn call(client: &Client, tool: &str, arguments: Value) -> Value {
+pub fn call(client: &Client, tool: &str, arguments: Value) -> Value {
     eventually(tool, || {
         Some(call_once(client, tool, &arguments)).filter(|reply| reply["error"]["retry_after_ms"].is_null())
     })
@@ -115,7 +115,7 @@ fn counts_stay_exact_when_they_are_cut() {
 fn a_mistake_is_a_tool_error_that_names_it() {
     let team = SHARED.team();
     for (tool, arguments, words) in [
-        ("search", json!({"q": "time*"}), "time*"),
+        ("search", json!({"q": "ti*me"}), "ti*me"),
         ("search", json!({"query": "x"}), "query"),
         ("count", json!({"max_bytes": 1_000_000}), "max_bytes"),
         ("outline", json!({"trace_id": trace_id(1)}), "no such trace"),

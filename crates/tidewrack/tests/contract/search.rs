@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::{client::*, cluster::SHARED};
 
-fn all_pages(team: &Client, mut search: Value, mut between: impl FnMut()) -> Vec<Value> {
+pub fn all_pages(team: &Client, mut search: Value, mut between: impl FnMut()) -> Vec<Value> {
     let mut hits = Vec::new();
     loop {
         let page = team.search(search.clone());
@@ -103,7 +103,7 @@ fn wrong_searches_are_refused_with_their_cause() {
         (json!({"q": "\"open"}), "quote"),
         (json!({"q": "(open"}), "bracket"),
         (json!({"q": "a OR"}), "operator"),
-        (json!({"q": "time*"}), "time*"),
+        (json!({"q": "ti*me"}), "ti*me"),
         (json!({"q": "status:error"}), "status:error"),
         (json!({"q": "x".repeat((16 << 10) + 1)}), "16"),
         (json!({"q": "x".repeat(1 << 20)}), "16 KiB"),

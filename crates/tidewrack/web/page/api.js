@@ -23,6 +23,7 @@ import { savedKey } from "./key.js";
  * @property {string | null} next_cursor
  * @property {string} query
  * @property {string[]} unknown_fields
+ * @property {{message: string, q: string, trace_id: string | null}} [hint]
  * @property {Bucket[]} [histogram]
  * @property {Record<string, Counts>} [counts]
  * @property {{took_ms: number}} stats

@@ -15,36 +15,37 @@ const MAX_MARKS = 500;
 const QUOTED = '"(?:\\\\.|[^"\\\\])*"';
 /** A bracket; or perhaps a field and a sign, and then a word or phrase. */
 const LEXEME = new RegExp(`[()]|(?:@(?:${QUOTED}|[^:]+):([<>=]*))?(${QUOTED}|[^\\s()]+)`, "gs");
-const TOKEN = new RegExp(`${IN_TOKEN}+`, "gv");
+const TOKEN = new RegExp(`${IN_TOKEN}+\\*?`, "gv");
 
 /**
- * The phrases outside any NOT, from a query as the node echoes it.
+ * The phrases outside any NOT or TRACE, from a query as the node echoes it. A prefix keeps its star.
  * @param {string} query
  */
 function positivePhrases(query) {
   const phrases = [];
-  /** For each open bracket, whether it is under a NOT. */
+  /** For each open bracket, whether it is under a NOT or a TRACE. */
   const negated = [false];
   let afterNot = false;
   for (const [lexeme, sign, text = ""] of query.matchAll(LEXEME)) {
     const excluded = afterNot || negated.at(-1) === true;
-    afterNot = lexeme === "NOT";
+    afterNot = lexeme === "NOT" || lexeme === "TRACE";
     if (lexeme === "(") negated.push(excluded);
     else if (lexeme === ")") negated.pop();
-    else if (!excluded && !sign && !/^(AND|OR|NOT)$/.test(lexeme)) phrases.push(text.match(TOKEN) ?? []);
+    else if (!excluded && !sign && !/^(AND|OR|NOT|TRACE)$/.test(lexeme)) phrases.push(text.match(TOKEN) ?? []);
   }
   return phrases.filter((tokens) => tokens.length > 0);
 }
 
 /**
- * Tokens hold only letters, digits and marks, so they need no escaping.
+ * Tokens hold only letters, digits, marks and a last star, so they need no escaping.
  * @param {string[]} tokens
  */
 function pattern(tokens) {
   const spaced = tokens.map((token) => !STANDS_ALONE.test(token));
   const gap = (/** @type {number} */ i) => (i === 0 ? "" : `[^${IN_TOKEN}]${spaced[i - 1] && spaced[i] ? "+" : "*"}`);
   const body = tokens.map((token, i) => gap(i) + token.replaceAll("ss", "(?:ss|ß)").replaceAll("i", "[iİ]")).join("");
-  return (spaced[0] ? `(?<!${IN_WORD})` : "") + body + (spaced.at(-1) ? `(?!${IN_WORD})` : "");
+  const whole = body.replace(/\*$/, `${IN_WORD}*`);
+  return (spaced[0] ? `(?<!${IN_WORD})` : "") + whole + (spaced.at(-1) ? `(?!${IN_WORD})` : "");
 }
 
 /**

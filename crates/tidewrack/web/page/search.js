@@ -26,7 +26,7 @@ export function searchResults(route, signal) {
   const fill = async () => {
     const request = requestOf(route);
     const lastMatch = findLast(request, signal);
-    const first = await search({ ...request, limit: PAGE }, signal);
+    const first = await search({ ...request, limit: PAGE, hint: true }, signal);
     const total = make("strong", {}, first.hits.length ? "Counting…" : "No spans");
     summary.replaceChildren(...describe(route, first, total));
     const phrases = highlighter(first.query);
@@ -102,9 +102,11 @@ function describe(route, results, total) {
     const clear = { className: "chip", href: linkTo({ start: "", end: "" }, route), title: "Remove this limit" };
     parts.push(make("a", clear, `${instant(route.start)} to ${instant(route.end)} ×`));
   }
-  const id = route.q.trim();
-  if (/^[0-9a-f]{32}$/i.test(id))
-    parts.push(make("a", { href: linkTo({ q: "", trace: id }, route) }, "Open as a trace id"));
+  if (results.hint) {
+    const { q, trace_id } = results.hint;
+    const label = trace_id ? "Open as a trace id" : `Its parts meet in a trace: search for ${clip(q)}`;
+    parts.push(make("a", { href: linkTo({ q, trace: trace_id ?? "" }, route) }, label));
+  }
   parts.push(...results.unknown_fields.map((field) => span("error", `No span has the field ${clip(field)}.`)));
   if (!results.hits.length && route.q.trim()) parts.push(...advice(route));
   return [...parts, span("faint", `${results.stats.took_ms} ms`)];

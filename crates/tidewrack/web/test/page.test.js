@@ -42,9 +42,9 @@ pageTest("hits come in pages, and a bad query says why", async (page, open) => {
   await page.getByLabel("One hit for each").selectOption("");
   await page.getByRole("button", { name: "Show more" }).click();
   await page.locator(".hit").nth(59).waitFor();
-  await page.getByLabel("Query").fill("time*");
+  await page.getByLabel("Query").fill("ti*me");
   await page.keyboard.press("Enter");
-  assert.match((await texts(page, "main .error")).join(), /wildcards/);
+  assert.match((await texts(page, "main .error")).join(), /wildcard/);
 });
 
 pageTest("a shared link opens the same span as a conversation", async (page, open) => {

@@ -143,3 +143,11 @@ pageTest("the page says when the cluster has no majority, and goes on by itself"
   await page.locator(".facet").first().waitFor();
   assert.equal(await page.locator("#trouble").textContent(), "");
 });
+
+pageTest("words that meet only in a trace lead to TRACE, and a prefix marks its whole word", async (page, open) => {
+  await demo.send([span(20, 1, 0, "avocets whimbrel"), span(20, 2, 0, "sanderling whimbrel")]);
+  await open("#q=avoc* (sanderling whimbrel)");
+  await page.getByText("search for avoc* AND TRACE(sanderling AND whimbrel)").click();
+  await counted(page, "1 span");
+  assert.deepEqual(await texts(page, ".hit mark"), ["avocets"]);
+});

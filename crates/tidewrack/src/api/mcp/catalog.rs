@@ -21,8 +21,9 @@ const SYNTAX: &str = "\
 Query syntax: words match whole words, in any case; \"a quoted phrase\" matches words in order inside one value; \
 punctuation only separates words. Combine with AND (the default), OR, NOT and brackets. @field:word and \
 @field:\"a phrase\" look in one field; @input, @output, @tool, @model and @session cover the usual keys of common \
-instrumentations. @field:=\"text\" and @field:=500 want the whole value to be just that. \
-There are no wildcards. Put pasted text in quotes, with \\\" for a quote inside.";
+instrumentations. @field:=\"text\" and @field:=500 want the whole value to be just that; @field:>500, >=, < and <= compare \
+numbers. time* matches words that start so. All parts must hold in one span, except that TRACE(query) may hold in any span \
+of the same trace: send_money TRACE(\"ignore previous\"). Put pasted text in quotes, with \\\" for a quote inside.";
 
 const FILTERS: [&str; 8] = ["q", "start", "end", "trace_id", "span_id", "status", "min_duration_ms", "group_by"];
 

@@ -88,7 +88,8 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
         limit = limit.min(room / SMALLEST_HIT);
     }
     loop {
-        let (_, mut results) = search::run(team, Search { limit: Some(limit), ..search.clone() }).await?;
+        let (_, mut results) =
+            search::run(team, Search { limit: Some(limit), hint: Some(true), ..search.clone() }).await?;
         // A cursor leads on from the end of its page, so a page that doesn't fit is asked for again, shorter.
         if let Some(fewer) = too_many(&mut results.hits, room) {
             limit = fewer;
@@ -102,7 +103,8 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
 }
 
 async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
-    let (_, mut results) = search::run(team, Search { limit: Some(0), count: Some(true), ..search }).await?;
+    let (_, mut results) =
+        search::run(team, Search { limit: Some(0), count: Some(true), hint: Some(true), ..search }).await?;
     let buckets = json_len(&results.histogram);
     if buckets > room - 300 {
         return Err(Error::invalid("the histogram doesn't fit max_bytes; make histogram_interval_ms longer"));
@@ -128,6 +130,10 @@ fn about(results: &mut SearchResults) -> Value {
     let mut about = json!({"query": results.query});
     if let Some(total) = results.total {
         about["total"] = json!(total);
+    }
+    if let Some(hint) = &mut results.hint {
+        clip(&mut hint.message, 300);
+        about["hint"] = json!(hint.message);
     }
     if !results.unknown_fields.is_empty() {
         let mut names = results.unknown_fields.join(", ");

@@ -1,0 +1,91 @@
+//! What a query's prefixes, comparisons and sets of traces are in one source. That takes reads, so it comes before planning.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tidewrack_spans::query::{Fields, Query, Traces};
+
+use super::selection::Selections;
+use super::{Bits, Gate, List, Reader, union};
+use crate::budget::{Claim, Pace};
+use crate::row::Row;
+use crate::term::TermRange;
+use crate::{Error, Io, Result};
+
+/// How many ranges of terms are read in one round.
+const RANGES: usize = 8;
+/// How many rows are read in one round.
+const ROWS: usize = 1 << 15;
+
+pub(super) struct Lookups<'a, I: Io> {
+    unions: Vec<(TermRange, Option<List>)>,
+    rows: Vec<(&'a Traces, Arc<Bits>)>,
+    claims: Vec<Claim<'a, I>>,
+}
+
+impl<'a, I: Io> Lookups<'a, I> {
+    pub async fn new<R: Reader<Io = I>>(
+        reader: &'a R,
+        query: &'a Query,
+        gate: &Gate<'_>,
+        selections: &Selections<'_>,
+    ) -> Result<Self> {
+        let mut lookups = Lookups { unions: Vec::new(), rows: Vec::new(), claims: Vec::new() };
+        let (mut ranges, is_here) = (Vec::new(), |fields: &Fields| !selections.of(fields).is_empty());
+        for leaf in query.leaves() {
+            let range = match leaf {
+                Query::Phrase(phrase) if phrase.fields.as_ref().is_none_or(is_here) => TermRange::of_prefix(phrase),
+                Query::Compares(comparison) if is_here(&comparison.fields) => Some(TermRange::new(comparison.keys())),
+                Query::InTraces(traces) => {
+                    lookups.claims.push(Claim::new(reader.io(), reader.rows() as usize / 8)?);
+                    lookups.rows.push((traces, Arc::new(rows_of(reader, gate, traces).await?)));
+                    None
+                }
+                Query::Trace(_) => return Err(Error::Unavailable("one source can't answer for whole traces".into())),
+                _ => None,
+            };
+            ranges.extend(range.filter(|range| !ranges.contains(range)));
+        }
+        for ranges in ranges.chunks(RANGES) {
+            let numbered = ranges.iter().zip(lookups.unions.len() as u32..);
+            let lists = Vec::from_iter(numbered.map(|(range, number)| union::list(reader, range, number)));
+            for (range, (list, claim)) in ranges.iter().zip(try_join_all(lists).await?) {
+                lookups.unions.push((range.clone(), list));
+                lookups.claims.push(claim);
+            }
+        }
+        Ok(lookups)
+    }
+
+    /// The list of a prefix or comparison of the query, unless it is empty.
+    pub fn union(&self, range: &TermRange) -> Option<List> {
+        self.unions.iter().find(|(known, _)| known == range)?.1.clone()
+    }
+
+    /// The rows of a set of the query, unless there are none in the search's scope.
+    pub fn rows(&self, traces: &Traces) -> Option<Arc<Bits>> {
+        let (_, rows) = self.rows.iter().find(|(known, _)| std::ptr::eq(*known, traces))?;
+        (rows.count() > 0).then(|| rows.clone())
+    }
+}
+
+async fn rows_of(reader: &impl Reader, gate: &Gate<'_>, traces: &Traces) -> Result<Bits> {
+    let all: Range<u32> = 0..reader.rows();
+    let mut wanted = Bits::of_ranges(&reader.scope(gate).await?, &all);
+    if let Traces::Among(traces) = traces
+        && let Some(near) = reader.rows_near(traces).await?
+    {
+        wanted.0.iter_mut().zip(Bits::of_ranges(&near, &all).0).for_each(|(wanted, near)| *wanted &= near);
+    }
+    let _claim = Claim::new(reader.io(), all.len() / 4 + 8 * ROWS.min(all.len()))?;
+    let (mut wanted, mut found, mut pace) = (wanted.from(0), Bits::with_size(all.end), Pace::default());
+    while let rows = Vec::from_iter(wanted.by_ref().take(ROWS))
+        && !rows.is_empty()
+    {
+        let note = |number, row: &Row| _ = traces.contains(&row.key.trace) && found.insert(number);
+        reader.visit_rows(&rows, note).await?;
+        pace.spent(100 * rows.len()).await;
+    }
+    Ok(found)
+}

@@ -1,0 +1,84 @@
+//! Conditions on a span's trace. No source can answer `TRACE(...)`, because a trace may lie in many. So a search first
+//! finds out which traces match, and puts them in its place.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Query;
+use crate::TraceId;
+
+/// A set of traces.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Traces {
+    /// These, which are sorted.
+    Among(Arc<[TraceId]>),
+    /// Those from one id on, and before another if there is one.
+    Between(TraceId, Option<TraceId>),
+}
+
+impl Traces {
+    /// Whether the trace is one of them.
+    pub fn contains(&self, trace: &TraceId) -> bool {
+        match self {
+            Traces::Among(traces) => traces.binary_search(trace).is_ok(),
+            Traces::Between(first, end) => trace >= first && end.is_none_or(|end| *trace < end),
+        }
+    }
+}
+
+impl Query {
+    /// The distinct queries inside its `TRACE(...)`s, from left to right.
+    pub fn trace_conditions(&self) -> Vec<&Query> {
+        let mut found = Vec::new();
+        for leaf in self.leaves() {
+            if let Query::Trace(inner) = leaf
+                && !found.contains(&&**inner)
+            {
+                found.push(&**inner);
+            }
+        }
+        found
+    }
+
+    /// The query with each `TRACE(...)` replaced by its traces, as far as `known` has them.
+    pub fn with_traces(&self, known: &impl Fn(&Query) -> Option<Traces>) -> Query {
+        self.replace_traces(false, &|inner, _| known(inner).map(Query::InTraces))
+    }
+
+    /// The query with the one inside each `TRACE(...)` changed.
+    pub fn map_conditions(&self, change: &impl Fn(&Query) -> Query) -> Query {
+        self.replace_traces(false, &|inner, _| Some(Query::Trace(Box::new(change(inner)))))
+    }
+
+    /// A query without `TRACE(...)` that every match satisfies.
+    pub fn within_spans(&self) -> Query {
+        self.replace_traces(false, &|_, is_negated| {
+            Some(if is_negated { Query::Or(Vec::new()) } else { Query::And(Vec::new()) })
+        })
+    }
+
+    /// For an `AND`, the query that asks for its first part in a span, and for the others anywhere in that span's trace.
+    pub fn across_spans(&self) -> Option<Query> {
+        let Query::And(parts) = self else { return None };
+        let (mut across, mut has_first) = (Vec::new(), false);
+        for part in parts {
+            let stays = matches!(part, Query::Not(_))
+                || !part.trace_conditions().is_empty()
+                || !std::mem::replace(&mut has_first, true);
+            across.push(if stays { part.clone() } else { Query::Trace(Box::new(part.clone())) });
+        }
+        (across != *parts).then_some(Query::And(across))
+    }
+
+    fn replace_traces(&self, is_negated: bool, by: &impl Fn(&Query, bool) -> Option<Query>) -> Query {
+        let each = |parts: &[Query]| parts.iter().map(|part| part.replace_traces(is_negated, by)).collect();
+        match self {
+            Query::Trace(inner) => by(inner, is_negated).unwrap_or_else(|| self.clone()),
+            Query::Not(inner) => Query::Not(Box::new(inner.replace_traces(!is_negated, by))),
+            Query::And(parts) => Query::And(each(parts)),
+            Query::Or(parts) => Query::Or(each(parts)),
+            _ => self.clone(),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Prefixes, comparisons and conditions on the trace, as a client sees them.
+
+use serde_json::{Value, json};
+
+use crate::{client::*, cluster::SHARED, mcp::call, search::all_pages};
+
+#[test]
+fn a_prefix_finds_longer_words_and_a_comparison_only_numbers() {
+    let team = SHARED.team();
+    let tokens = [json!({"intValue": 500}), json!({"doubleValue": 500.5}), json!({"stringValue": "900"})];
+    let counted = |(value, number)| with(span(1, number, ""), json!({"attributes": [{"key": "n", "value": value}]}));
+    team.save(tokens.into_iter().zip(1..).map(counted));
+    team.save([span(1, 4, "to US133000000121212121212"), span(1, 5, "to US133000000221212121212")]);
+    SHARED.fresh_and_sealed(|| {
+        let find = |q: &str| team.find(json!({"q": q, "order": "oldest"}));
+        assert_eq!([find("@n:>=500"), find("us133*"), find("@n:500 OR 900*")], [[1, 2], [4, 5], [1, 3]]);
+        assert_eq!([find("@n:>500"), find("@n:<500.25"), find("to/US1330000001*")], [[2], [1], [4]]);
+        let hits = &team.search(json!({"q": "US1330000001*"}))["hits"];
+        assert_eq!(hits[0]["snippets"], json!([{"field": "output.value", "text": "to US133000000121212121212"}]));
+    });
+}
+
+#[test]
+fn a_condition_on_the_trace_reaches_across_sources_and_past_the_filters() {
+    let team = SHARED.team();
+    team.save([span(1, 1, "ignore previous"), span(2, 2, "hello"), span(3, 3, "ignore previous")]);
+    SHARED.admin().post("/v1/admin/flush", json!({})).ok();
+    team.save([span(1, 4, "send_money"), span(2, 5, "send_money"), span(3, 6, "send_money twice")]);
+    let q = r#"send_money TRACE("ignore previous")"#;
+    SHARED.fresh_and_sealed(|| {
+        assert_eq!(team.find(json!({"q": q, "start": "4000000000"})), [6, 4]);
+        assert_eq!(team.find(json!({"q": r#"send_money NOT TRACE("ignore previous")"#})), [5]);
+        assert_eq!(team.find(json!({"q": "TRACE(ignore) TRACE(twice) OR hello"})), [6, 3, 2]);
+        assert_eq!([q, "TRACE(ignore twice)", "TRACE(NOT hello)"].map(|q| team.count(q)), [2, 0, 6]);
+        let hits = &team.search(json!({"q": "TRACE(twice) OR hello"}))["hits"];
+        assert_eq!([0, 1, 2].map(|at| hits[at]["snippets"].as_array().unwrap().len()), [0, 0, 1]);
+    });
+    // Later pages judge traces by the first page's snapshot too.
+    let pages = all_pages(&team, json!({"q": q, "limit": 1}), || team.save([span(2, 7, "ignore previous")]));
+    assert_eq!(numbers(&pages.into()), [6, 4]);
+    assert_eq!(team.search(json!({"q": "TRACE(@nosuch:>1)"}))["unknown_fields"], json!(["nosuch"]));
+}
+
+#[test]
+fn common_conditions_are_exact_for_pages_and_counts_and_in_parts() {
+    const TRACES: u64 = 14_000;
+    let team = SHARED.team();
+    // Each trace has an early span and a late one. Only old traces are both `left` and `far`.
+    let early = |trace| format!("{} {}", ["even", "odd"][trace as usize % 2], if trace < 5000 { "far" } else { "" });
+    let late = |trace| if !(10..=9000).contains(&trace) { "left" } else { "right" };
+    team.save((1..=TRACES).map(|trace| span(trace, trace, &early(trace))));
+    team.save((1..=TRACES).map(|trace| span(trace, TRACES + trace, late(trace))));
+    // So many conditions leave each too little memory for all its traces.
+    let absent = String::from_iter((0..150).map(|word| format!(" NOT TRACE(absent{word})")));
+    let cases: [(String, &dyn Fn(u64) -> bool); 4] = [
+        ("left TRACE(odd)".into(), &|trace| late(trace) == "left" && trace % 2 == 1),
+        ("left TRACE(far)".into(), &|trace| trace < 10),
+        ("right TRACE(far) NOT TRACE(odd)".into(), &|trace| (10..5000).contains(&trace) && trace % 2 == 0),
+        (format!("right NOT TRACE(odd){absent}"), &|trace| late(trace) == "right" && trace % 2 == 0),
+    ];
+    SHARED.fresh_and_sealed(|| {
+        for (q, matches) in &cases {
+            let expected = Vec::from_iter((1..=TRACES).rev().filter(|&trace| matches(trace)).map(|n| TRACES + n));
+            let first = team.search(json!({"q": q, "limit": 5}));
+            let second = team.search(json!({"q": q, "limit": 3, "cursor": first["next_cursor"]}));
+            assert_eq!([numbers(&first["hits"]), numbers(&second["hits"])].concat(), expected[..8], "{q}");
+            let all = team.search(json!({"q": q, "limit": 10_000, "count": true, "count_by": ["name"]}));
+            assert!(numbers(&all["hits"]) == expected, "{q}");
+            assert_eq!([&all["total"], &all["counts"]["name"]["values"][0]["count"]], [expected.len(); 2], "{q}");
+        }
+    });
+}
+
+#[test]
+fn a_hint_names_a_search_that_finds_something() {
+    let team = SHARED.team();
+    team.save([span(0xab, 1, "injection"), span(0xab, 2, "payment"), span(0xcd, 3, "refund")]);
+    let hint = |q: &str| team.search(json!({"q": q, "hint": true}))["hint"].clone();
+    assert_eq!(hint("payment injection")["q"], "payment AND TRACE(injection)");
+    assert_eq!(hint(&trace_id(0xab).to_uppercase())["trace_id"], trace_id(0xab));
+    assert_eq!(["payment refund", "payment step", &trace_id(0xef)].map(hint), [const { Value::Null }; 3]);
+    assert_eq!(team.search(json!({"q": "payment injection"})).get("hint"), None);
+    let told = call(&team, "count", json!({"q": "payment injection"}));
+    assert!(told["hint"].as_str().unwrap().contains("payment AND TRACE(injection)"), "{told}");
+}
