@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
+use tidewrack_engine::StoreError;
 use tidewrack_mesh::{Addr, Lane, NetError, Network};
 use tokio::time::timeout;
 
@@ -59,7 +60,12 @@ impl Core {
         if self.disk.read(FORMED, 0..1).await.is_ok() {
             return Ok(());
         }
-        if store.get_named(&formed).await?.is_none() {
+        let is_formed = match store.get_named(&formed).await {
+            // It says all by being there, even if it arrived damaged.
+            Err(StoreError::Corrupt(_)) => true,
+            record => record?.is_some(),
+        };
+        if !is_formed {
             if !self.config.seeds.contains(&self.me) {
                 return Err(Fault::unavailable("waiting for the seeds to found the cluster"));
             }

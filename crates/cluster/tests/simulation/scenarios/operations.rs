@@ -155,6 +155,21 @@ fn no_damage_to_its_copy_of_the_charter_misleads_a_node() {
 }
 
 #[test]
+fn a_node_joins_though_the_record_of_the_founding_is_damaged() {
+    use futures::TryStreamExt;
+    use object_store::{ObjectStore, ObjectStoreExt};
+
+    play(3, calm(), async |world| {
+        let all: Vec<_> = world.bucket.objects().list(None).try_collect().await.unwrap();
+        let formed = all.iter().find(|object| object.location.as_ref().ends_with("formed")).unwrap();
+        world.bucket.objects().put(&formed.location, "damaged".into()).await.unwrap();
+        world.add_machine();
+        world.start_all().await;
+        assert_eq!(world.admin("the status is known", async |node| node.status().await).await.nodes.len(), 4);
+    });
+}
+
+#[test]
 fn the_override_keeps_what_was_flushed_and_what_the_survivor_holds() {
     play_every_cast(calm(), async |world, [survivor, first, second]| {
         world.seal_each([1]).await;
