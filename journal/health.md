@@ -30,7 +30,7 @@ messages, a forced resignation and a shorter limit on stuck connections. Instead
 everything that handles a dead node takes over. It does so only on the word of a peer whose own large messages pass, so two nodes always remain.
 
 Its tests use a new connection each time, since the usual ones may be stuck. The first run with `--peer-tls` showed all three nodes stalled
-for the whole fault: the default TLS key share is larger than a packet, so not even a small test could connect. Probes now offer X25519 alone.
+for the whole fault: the default key share makes the first message of TLS larger than a packet, so not even a small test could connect. Probes now offer X25519 alone.
 
 **A slow disk** needed nothing. With fsyncs of 0.8-1.2 s on any one of three simulated nodes, the slowest request through the others took
 440-455 ms, as it had before, because Raft and the extents both wait only for the quickest majority.
