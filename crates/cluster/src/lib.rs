@@ -6,44 +6,27 @@
 //!
 //! Time comes from Tokio's clock and everything else from [`Host`], so the whole crate runs in a seeded simulation.
 
-mod admin;
-mod admission;
 mod api;
-mod backup;
+mod base;
 mod bucket;
-mod clocks;
-mod config;
-mod delegate;
-mod epochs;
-mod fault;
-mod growth;
-mod headcount;
 mod ledger;
-mod ledger_memory;
+mod ledger_client;
 mod members;
-mod metrics;
 mod node;
-mod objects;
-mod peer;
-mod random;
 mod read;
-mod rescue;
-mod restore;
-mod sweeper;
 mod tails;
 mod upkeep;
 mod views;
 mod write;
 
 pub use api::*;
-pub use backup::backup;
-pub use bucket::StartError;
-pub use config::{Config, Host, Roles};
-pub use node::Node;
 #[doc(hidden)]
-pub use peer::Service;
+pub use base::peer::Service;
+pub use bucket::StartError;
+pub use bucket::backup::backup;
+pub use bucket::restore::{Restore, restore};
+pub use node::Node;
 pub use read::TraceReader;
-pub use restore::{Restore, restore};
 pub use write::Packed;
 
 /// The engine of the smallest node, with no threads and an empty store.

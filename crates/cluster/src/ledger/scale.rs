@@ -7,8 +7,8 @@ use tidewrack_mesh::raft::Machine;
 use super::*;
 use crate::{
     bucket,
-    read::Catalog,
     upkeep::policy::{self, Caps},
+    views::Catalog,
 };
 
 /// Counts the bytes of an object.

@@ -13,10 +13,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Placement, steward::SILENCE};
 use crate::{
-    fault::Outcome,
+    base::{
+        fault::Outcome,
+        peer::{Call, Service},
+    },
     ledger::root::{Profile, Roster},
     node::Core,
-    peer::{Call, Service},
 };
 
 pub const BEAT: Duration = Duration::from_secs(1);

@@ -10,8 +10,8 @@ use tokio::time::timeout;
 
 use crate::{
     Config, StartError,
+    base::fault::{Fault, Outcome},
     bucket::{self, Charter},
-    fault::{Fault, Outcome},
     ledger::{Ledger, Query, root::Roster},
     node::Core,
 };
@@ -87,7 +87,7 @@ impl Core {
         }
         let restored =
             (0..groups).map(async |group| bucket::get(store, &self.charter.name(&format!("restored/{group}"))).await);
-        let epoch = crate::epochs::last(store).await?;
+        let epoch = crate::bucket::epochs::last(store).await?;
         for (group, checkpoint) in (0..).zip(futures::future::try_join_all(restored).await?) {
             self.ledgers.found(group, &founders, Ledger::restored(group, groups, epoch, checkpoint));
         }

@@ -23,11 +23,13 @@ use tokio::{
 };
 
 use crate::{
+    base::{
+        fault::{Fault, Outcome},
+        peer::{Call, Service, frame},
+    },
     bucket,
-    fault::{Fault, Outcome},
     ledger::root::Standing,
     node::Core,
-    peer::{Call, Service, frame},
 };
 
 /// The bucket is pinged once it has answered nothing for this long.

@@ -1,6 +1,7 @@
 //! Who is in the cluster, and which of them does what.
 
 mod beat;
+pub mod clocks;
 mod founding;
 mod health;
 mod lag;
@@ -20,7 +21,7 @@ pub use readiness::left_of;
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
-use crate::{Config, bucket::Charter, fault::Outcome, ledger::root::Roster, node::Core};
+use crate::{Config, base::fault::Outcome, bucket::Charter, ledger::root::Roster, node::Core};
 
 /// The node's picture of the cluster.
 pub struct Members {

@@ -10,7 +10,7 @@ use tidewrack_mesh::Addr;
 use tokio::time::sleep;
 
 use crate::{
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     ledger::{Answer, Held, Query, TeamCommand},
     node::Core,
     tails::stream,

@@ -13,9 +13,11 @@ use tokio::time::sleep;
 
 use super::beat::BEAT;
 use crate::{
-    fault::Outcome,
+    base::{
+        fault::Outcome,
+        peer::{Call, Service},
+    },
     node::Core,
-    peer::{Call, Service},
 };
 
 /// Asks a node for the voters that it knows a group to have. The root group is numbered last.

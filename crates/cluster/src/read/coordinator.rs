@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Caller, CountBy, FieldCursor, Node, Result, SearchReply, SearchRequest, Totals,
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     node::Core,
 };
 

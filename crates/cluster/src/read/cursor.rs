@@ -53,7 +53,7 @@ mod tests {
     use tidewrack_spans::query::Query;
 
     use super::*;
-    use crate::random::Random;
+    use crate::base::random::Random;
 
     fn signer(team: TeamId, query: &str) -> Signer {
         let request = SearchRequest {

@@ -14,7 +14,7 @@ use super::{
     best::Best,
     searcher::{Operation, Told},
 };
-use crate::{Error, fault::Outcome};
+use crate::{Error, base::fault::Outcome};
 
 /// What a request's place at the door, and its reservation for each hit of its page, cover.
 const COVERED: (usize, usize) = (1 << 20, 1 << 10);
@@ -131,7 +131,7 @@ mod tests {
     use tidewrack_spans::otlp::Origin;
 
     use super::*;
-    use crate::{fault::Fault, test_engine as engine};
+    use crate::{base::fault::Fault, test_engine as engine};
 
     #[tokio::test]
     async fn the_origins_of_spans_count_once_each() {

@@ -22,7 +22,7 @@ use super::{
     plan::Plan,
     snapshot::Snapshot,
 };
-use crate::fault::Outcome;
+use crate::base::fault::Outcome;
 
 /// How many traces each side is asked for, in turn.
 const FEW: [usize; 2] = [64, 4096];

@@ -2,12 +2,10 @@
 //! holders search exactly those, and keep no state but caches.
 
 mod best;
-mod catalog;
 mod coordinator;
 mod cursor;
 mod gathered;
 mod matches;
-mod owners;
 mod pace;
 mod plan;
 mod recent;
@@ -25,7 +23,6 @@ use std::{
     time::Duration,
 };
 
-pub use catalog::Catalog;
 use recent::Recent;
 use tokio::sync::Semaphore;
 pub use trace::TraceReader;

@@ -13,7 +13,7 @@ use super::{
     snapshot::Snapshot,
     waves::{Source, Waves},
 };
-use crate::{
+use crate::base::{
     fault::{Fault, Outcome},
     objects::{USUAL_MEMORY, metered},
 };

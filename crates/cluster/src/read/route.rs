@@ -14,12 +14,14 @@ use tokio::time::Instant;
 
 use crate::{
     Caller, Node, Result, SearchReply, SearchRequest,
-    delegate::Delegation,
-    fault::{Fault, Outcome},
-    headcount::{Counted, Headcount},
+    base::{
+        delegate::Delegation,
+        fault::{Fault, Outcome},
+        headcount::{Counted, Headcount},
+        peer::{Call, Reserved, Service},
+    },
     ledger::TeamId,
     node::Core,
-    peer::{Call, Reserved, Service},
 };
 
 /// The coordinators of a team that is not busy, and of any team's scans, whose cost is with the searchers.

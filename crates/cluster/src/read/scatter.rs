@@ -19,7 +19,7 @@ use super::{
     warm::is_large,
 };
 use crate::{
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     members::Placement,
 };
 

@@ -20,12 +20,14 @@ use tidewrack_spans::{
 
 use super::{gathered::Gathered, pace::Pace, warm::is_large};
 use crate::{
-    delegate::Delegation,
-    fault::{Fault, Outcome},
+    base::{
+        delegate::Delegation,
+        fault::{Fault, Outcome},
+        objects::{Reader, USUAL_MEMORY, metered},
+        peer::{Call, Reserved, Service},
+    },
     ledger::TeamId,
     node::Core,
-    objects::{Reader, USUAL_MEMORY, metered},
-    peer::{Call, Reserved, Service},
 };
 
 /// Sources that one request has under way on one node. The engine's budgets decide how many of them really run.

@@ -9,16 +9,15 @@ use tokio::time::sleep;
 
 use super::{
     MARKS,
-    owners::Searchers,
     searcher::{Operation, Question, Stored, Target},
 };
 use crate::{
     Caller, Error,
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     ledger::{Bounds, Extent, Refusal},
     members::Placement,
     node::Core,
-    views::Current,
+    views::{Current, Searchers},
 };
 
 /// Planning again stops after this long, unless the team's layout keeps changing.

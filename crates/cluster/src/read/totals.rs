@@ -7,7 +7,7 @@ use tidewrack_index::{Breakdown, Counts, Search};
 use tidewrack_spans::{Status, TraceId};
 
 use super::{gathered::Room, matches::Matches, snapshot::Snapshot};
-use crate::{Commonest, CountBy, Error, Totals, fault::Outcome};
+use crate::{Commonest, CountBy, Error, Totals, base::fault::Outcome};
 
 const MAX_BUCKETS: usize = 10_000;
 const MAX_COUNTED_VALUES: usize = 1_000;

@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
 use crate::{
     Caller, Node, Result, TraceChunk,
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
 };
 
 /// Spans that are located at a time.

@@ -21,12 +21,15 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Catalog, recent::Recent, snapshot::Snapshot};
+use super::{recent::Recent, snapshot::Snapshot};
 use crate::{
-    fault::Outcome,
+    base::{
+        fault::Outcome,
+        peer::{Call, Service},
+    },
     ledger::{TeamId, object_maker},
     node::Core,
-    peer::{Call, Service},
+    views::Catalog,
 };
 
 const QUEUE: usize = 50_000;

@@ -16,9 +16,11 @@ use tokio::time::{Instant, sleep};
 
 use super::credit::Credit;
 use crate::{
-    fault::Outcome,
+    base::{
+        fault::Outcome,
+        peer::{Call, Service},
+    },
     node::Core,
-    peer::{Call, Service},
 };
 
 const ROUND: Duration = Duration::from_millis(100);

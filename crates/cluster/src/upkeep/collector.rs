@@ -18,11 +18,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    base::{
+        fault::{Fault, Outcome},
+        peer::{Call, Service},
+    },
     bucket,
-    fault::{Fault, Outcome},
     ledger::{Ledger, RETIRED_MS, TeamCommand, TeamId, object_maker},
     node::Core,
-    peer::{Call, Service},
 };
 
 const ROUND: Duration = Duration::from_secs(5);

@@ -10,7 +10,7 @@ use tidewrack_engine::{StoreError, Suspect};
 use tokio::time::sleep;
 
 use crate::{
-    fault::Outcome,
+    base::fault::Outcome,
     ledger::{TeamCommand, TeamId, object_maker},
     node::Core,
 };

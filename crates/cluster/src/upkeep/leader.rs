@@ -12,7 +12,7 @@ use crate::{
     ledger::{Command, Tick, View},
     members::{Placement, mix},
     node::Core,
-    read::Catalog,
+    views::Catalog,
 };
 
 const TICK: Duration = Duration::from_secs(1);

@@ -13,6 +13,7 @@ mod planner;
 pub mod policy;
 mod purge;
 mod suspects;
+pub mod sweeper;
 mod worker;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -28,10 +29,9 @@ pub use worker::Assign;
 
 use crate::{
     Config,
-    headcount::Headcount,
+    base::{headcount::Headcount, objects::UPLOAD_MEMORY},
     ledger::{Inputs, TeamId},
     node::Core,
-    objects::UPLOAD_MEMORY,
 };
 
 /// Upkeep's state on one node.

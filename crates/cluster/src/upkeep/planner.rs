@@ -15,7 +15,7 @@ use super::{
     worker::{Assign, Running},
 };
 use crate::{
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     ledger::{Extent, Inputs, Job, TeamCommand, TeamId, View},
     members::Placement,
     node::Core,

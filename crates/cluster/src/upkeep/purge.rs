@@ -19,10 +19,12 @@ use super::{
     suspects::{Step, Suspects},
 };
 use crate::{
-    fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        objects::{USUAL_MEMORY, metered},
+    },
     ledger::{Inputs, TeamCommand, TeamId, View},
     node::Core,
-    objects::{USUAL_MEMORY, metered},
     write::sealed_copies,
 };
 

@@ -11,11 +11,13 @@ use tokio::time::{Instant, sleep};
 use super::{deferral::Deferring, policy::live_columns};
 use crate::{
     Error,
-    fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        objects::{UPLOAD_MEMORY, Uploader, metered},
+        peer::{Call, Service},
+    },
     ledger::{Bounds, Inputs, Job, Listing, Outputs, Refusal, TeamCommand, TeamId, View},
     node::Core,
-    objects::{UPLOAD_MEMORY, Uploader, metered},
-    peer::{Call, Service},
     tails::{InUse, stream},
 };
 
@@ -307,7 +309,7 @@ impl Taken {
         &self,
         memory: usize,
         stored: u64,
-        merge: impl Fn(Arc<crate::objects::Reader>) -> F,
+        merge: impl Fn(Arc<crate::base::objects::Reader>) -> F,
     ) -> Outcome<T>
     where
         T: Send + 'static,

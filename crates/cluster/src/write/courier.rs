@@ -22,9 +22,11 @@ use super::{
     replica::Append,
 };
 use crate::{
-    fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        peer::frame,
+    },
     node::Core,
-    peer::frame,
     tails::stream,
 };
 

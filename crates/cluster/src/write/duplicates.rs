@@ -23,14 +23,16 @@ use super::{
     fingerprints::{Cached, Fingerprints, cost},
 };
 use crate::{
-    fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        objects::{Reader, USUAL_MEMORY, metered},
+    },
     ledger::{
         Advice, Copy, Sealed, TeamId, Version, View,
         epoch::{self, Epoch},
         object_maker,
     },
     node::Core,
-    objects::{Reader, USUAL_MEMORY, metered},
 };
 
 /// Fingerprints get this part of the memory for tails, on top of it.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::courier::Courier;
 use crate::{
-    fault::Outcome,
+    base::fault::Outcome,
     ledger::{TeamCommand, TeamId},
     node::Core,
     tails::{Held, stream},

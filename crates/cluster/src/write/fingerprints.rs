@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewrack_engine::Charge;
 use tidewrack_index::{self as index, Io, Object, Reuse};
 
-use crate::objects::Reader;
+use crate::base::objects::Reader;
 
 /// What a block takes beside its bytes.
 const BLOCK_COST: usize = 128;

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Caller, Error, Node, Result,
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     ledger::{Advice, Answer, Done, Part, Query, Refusal, TeamCommand, TeamId},
     members::Placement,
     node::Core,

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::{
     Error,
-    fault::Outcome,
+    base::fault::Outcome,
     ledger::{TeamCommand, TeamId},
     node::Core,
 };

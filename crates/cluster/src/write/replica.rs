@@ -20,11 +20,13 @@ use super::{
     extent::Own,
 };
 use crate::{
-    fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        peer::{Call, Service},
+    },
     ledger::{Answer, Query},
     members::Placement,
     node::Core,
-    peer::{Call, Service},
     tails::{stream, team_of},
 };
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidewrack_engine::{LAST_TURN, Overloaded, Past, Work};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Caller, Node, headcount::Headcount, ledger::TeamId};
+use crate::{Caller, Node, base::headcount::Headcount, ledger::TeamId};
 
 /// An upload that has not passed the door by then is refused, which leaves it time to be saved within five seconds.
 pub const PATIENCE: Duration = Duration::from_millis(2_500);

@@ -8,7 +8,7 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::{self, Span};
 
 use super::split::{self, PART_BYTES};
-use crate::fault::{Fault, Outcome};
+use crate::base::fault::{Fault, Outcome};
 
 /// Long enough to reach the same history in a part's previous span.
 const WINDOW_LOG: u32 = 22;

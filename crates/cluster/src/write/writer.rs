@@ -21,12 +21,14 @@ use super::{
     wire::{self, Form, Packed},
 };
 use crate::{
-    delegate::Delegation,
-    fault::{Fault, Outcome},
-    growth::Turn,
+    base::{
+        delegate::Delegation,
+        fault::{Fault, Outcome},
+        peer::{Call, Service, frame},
+    },
     ledger::{Advice, Part, TeamId, Version},
     node::Core,
-    peer::{Call, Service, frame},
+    tails::Turn,
 };
 
 /// A step on fewer bytes takes less than the hop to the CPU pool.

@@ -1,5 +1,8 @@
 //! The node's copies of teams' views, and the read barrier that makes one current.
 
+mod catalog;
+mod owners;
+
 use std::{
     collections::BTreeMap,
     sync::{
@@ -9,14 +12,15 @@ use std::{
     time::Duration,
 };
 
+pub use catalog::Catalog;
+pub use owners::Searchers;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     ledger::{Answer, Query, TeamId, View},
     node::Core,
-    read::Catalog,
 };
 
 /// Leaves time to refuse within five seconds.

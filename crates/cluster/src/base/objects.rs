@@ -8,9 +8,9 @@ use tidewrack_engine::{self as engine, Permit, StoreError, Upload, Work};
 use tidewrack_index::{self as index, Io, Object, Output, Reuse};
 use tokio::task::JoinSet;
 
+use super::fault::Outcome;
 use crate::{
     Error,
-    fault::Outcome,
     ledger::{TeamId, object_id},
 };
 

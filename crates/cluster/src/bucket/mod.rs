@@ -17,6 +17,10 @@
 //! The charter's version stands for the whole cluster's. A node refuses to start on a later one, and a running node
 //! stops changing the bucket. So a release must raise it, in both places, before it stores anything in a new format.
 
+pub mod backup;
+pub mod epochs;
+pub mod restore;
+
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -27,9 +31,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Config,
+    base::{peer::NUMBERINGS, random::Random},
     ledger::{Checkpoint, v1},
-    peer::NUMBERINGS,
-    random::Random,
 };
 
 const FORMAT: u8 = 2;

@@ -12,8 +12,8 @@ use tidewrack_engine::{Permit, Share, Work};
 use tidewrack_mesh::{Addr, Lane, SHORT_REPLY};
 use tokio::time::Instant;
 
+use super::fault::{Fault, Outcome};
 use crate::{
-    fault::{Fault, Outcome},
     ledger::{Answer, Command, Done, Query, TeamCommand, TeamId},
     node::Core,
 };

@@ -6,11 +6,11 @@ use parking_lot::Mutex;
 use tidewrack_engine::{Class, Overloaded, Past, Work};
 use tokio::time::Instant;
 
+use super::Core;
 use crate::{
     Caller, Error, Node, Scope,
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     ledger::{Answer, Query, Refusal, TeamId},
-    node::Core,
     views::Current,
 };
 

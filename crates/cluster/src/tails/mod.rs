@@ -3,6 +3,8 @@
 //! The writer builds a tail as it goes. Any holder can build it again from its journal, so apart from the open ones
 //! tails are a cache, and are dropped when memory is short.
 
+mod growth;
+
 use std::{
     collections::BTreeMap,
     ops::Deref,
@@ -13,6 +15,8 @@ use std::{
     time::Duration,
 };
 
+use growth::Growth;
+pub use growth::Turn;
 use parking_lot::Mutex;
 use scopeguard::{ScopeGuard, guard};
 use tidewrack_engine::{Charge, Class, Engine, Overloaded, Share, Work};
@@ -23,8 +27,7 @@ use tokio::{
 };
 
 use crate::{
-    fault::{Fault, Outcome},
-    growth::{Growth, Turn},
+    base::fault::{Fault, Outcome},
     ledger::TeamId,
     node::Core,
 };

@@ -12,11 +12,11 @@ use tidewrack_engine::{Past, Work};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{
+use super::{
     fault::Outcome,
-    node::Core,
     peer::{Call, Service},
 };
+use crate::node::Core;
 
 /// Deadlines are compared from so long before the last that both ends knew, and so often. That is time for news to
 /// pass from a searcher through a coordinator, and from one writer to another that waits for its turn.

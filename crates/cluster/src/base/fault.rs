@@ -96,7 +96,7 @@ impl From<JournalError> for Fault {
 
 impl From<StoreError> for Fault {
     fn from(cause: StoreError) -> Self {
-        crate::objects::index_error(cause).into()
+        crate::base::objects::index_error(cause).into()
     }
 }
 

@@ -7,15 +7,18 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 
+use super::Core;
 use crate::{
-    Node, Result, epochs,
-    fault::Outcome,
+    Node, Result,
+    base::{
+        fault::Outcome,
+        peer::{Call, Service},
+    },
+    bucket::epochs,
     ledger::{
         Command, Held, Ledger, TeamCommand,
         root::{RootCommand, Standing},
     },
-    node::Core,
-    peer::{Call, Service},
     tails::stream,
     write::Holds,
 };

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewrack_index::Order;
 use tokio::time::Instant;
 
-use super::owners::Searchers;
+use super::Searchers;
 use crate::{
     ledger::{Listing, Sealed, TeamId, View},
     members::Placement,

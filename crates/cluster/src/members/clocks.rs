@@ -9,13 +9,15 @@ use tidewrack_mesh::{Addr, Lane};
 use tokio::time::timeout;
 
 use crate::{
-    fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        peer::{Call, Service},
+    },
     ledger::{
         retention::{Now, SKEW},
         root::Standing,
     },
     node::Core,
-    peer::{Call, Service},
 };
 
 /// How many nodes are asked, and for how long.

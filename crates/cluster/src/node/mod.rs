@@ -1,5 +1,9 @@
 //! A node: the parts that it is made of, and its start and stop.
 
+mod admin;
+pub mod admission;
+mod rescue;
+
 use std::{
     panic::AssertUnwindSafe,
     sync::{
@@ -9,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use admission::KnownKeys;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -18,14 +23,15 @@ use tokio::{sync::watch, task::JoinSet};
 
 use crate::{
     Config, Host, StartError,
-    admission::KnownKeys,
+    base::{
+        delegate::{Delegated, Extend},
+        metrics::Metrics,
+        peer::Service,
+        random::Random,
+    },
     bucket::Charter,
-    delegate::{Delegated, Extend},
     ledger::{Ledger, root::Roster},
     members::{self, Members},
-    metrics::Metrics,
-    peer::Service,
-    random::Random,
     read::{self, Reading},
     tails::Tails,
     upkeep::{self, Upkeep},
@@ -126,14 +132,14 @@ impl Node {
             journal,
         });
         core.serve::<Extend>();
-        core.serve::<crate::clocks::ReadClock>();
-        core.serve::<crate::rescue::AcceptLoss>();
+        core.serve::<crate::members::clocks::ReadClock>();
+        core.serve::<crate::node::rescue::AcceptLoss>();
         members::start(&core);
         write::start(&core);
         read::start(&core);
         upkeep::start(&core);
-        core.keep_running(crate::ledger_memory::make_room(core.clone()));
-        core.keep_running(crate::sweeper::sweep(core.clone()));
+        core.keep_running(crate::ledger_client::memory::make_room(core.clone()));
+        core.keep_running(crate::upkeep::sweeper::sweep(core.clone()));
         Ok(Self(core))
     }
 

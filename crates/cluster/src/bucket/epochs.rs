@@ -2,7 +2,7 @@
 
 use tidewrack_engine::{Store, StoreError};
 
-use crate::{bucket, ledger::epoch::Epoch, random::Random};
+use crate::{base::random::Random, bucket, ledger::epoch::Epoch};
 
 const FOLDER: &str = "epochs/";
 

@@ -1,13 +1,14 @@
 //! The requests, replies and errors of [`Node`](crate::Node)'s public methods.
 
+mod config;
+
 use std::time::Duration;
 
+pub use config::{Config, Host, Roles};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Late, Overloaded, Past, Permit, Stats};
 use tidewrack_index::{Filter, Hit, Order, Snippet};
 use tidewrack_spans::{Status, otlp::Span, query::Query};
-
-use crate::Roles;
 
 /// Why a request was not served.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -6,11 +6,12 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::Object;
 
+use super::Charter;
 use crate::{
     StartError,
-    bucket::{self, Charter},
+    base::random::Random,
+    bucket,
     ledger::{Change, Checkpoint, Swap, View},
-    random::Random,
 };
 
 const CHECKS_AT_ONCE: usize = 32;
@@ -53,7 +54,7 @@ pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore
     }
     let random = Random::new(&seed);
     let new = old.successor(random.number(), secret);
-    crate::epochs::claim(store, &random).await?;
+    crate::bucket::epochs::claim(store, &random).await?;
     for (group, checkpoint) in (0..).zip(&checkpoints) {
         let Some(checkpoint) = checkpoint else { continue };
         let bytes = bucket::encode(checkpoint);

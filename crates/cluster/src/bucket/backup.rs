@@ -17,11 +17,13 @@ use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::Object;
 use tokio::time::sleep;
 
-use crate::{
-    StartError,
-    bucket::{self, Charter},
-    ledger::{Checkpoint, Deleted, TeamId, View},
+use super::{
+    Charter,
     restore::{losses, views},
+};
+use crate::{
+    StartError, bucket,
+    ledger::{Checkpoint, Deleted, TeamId, View},
 };
 
 const COPIES_AT_ONCE: usize = 16;
@@ -49,7 +51,7 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
              Put those objects back, or add --without-damaged to replace it with one that lacks them."
         )));
     }
-    crate::epochs::carry_over(from, to).await?;
+    crate::bucket::epochs::carry_over(from, to).await?;
     for (group, checkpoint) in (0..).zip(checkpoints.iter().flatten()) {
         replace_checkpoint(to, &charter, group, checkpoint).await?;
     }

@@ -10,17 +10,16 @@ use tidewrack_spans::TraceId;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::{Core, admission::hash};
 use crate::{
     Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest,
-    admission::hash,
-    fault::{Fault, Outcome},
+    base::fault::{Fault, Outcome},
     ledger::{
         Answer, Command, Done, Held, Query, Refusal, TeamCommand, TeamId,
         retention::{Now, cutoff},
         root::{RootCommand, Standing},
     },
     members::left_of,
-    node::Core,
     upkeep::{Assign, Checkpointed},
 };
 

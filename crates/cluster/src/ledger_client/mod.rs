@@ -1,0 +1,3 @@
+//! A node's access to the ledger.
+
+pub mod memory;
