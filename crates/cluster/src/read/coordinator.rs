@@ -114,7 +114,7 @@ impl Snapshot {
 
     /// Fetches the snippets that the hits didn't come with.
     async fn with_snippets(&self, query: &Query, hits: Vec<(u32, Hit)>) -> Outcome<Vec<(Hit, Vec<Snippet>)>> {
-        let lacking: Vec<_> = hits.iter().filter(|(_, hit)| hit.snippets.is_none()).cloned().collect();
+        let lacking: Vec<_> = hits.iter().filter(|(_, hit)| hit.snippets.is_none()).collect();
         let told = self.scatter_hits(Operation::Snippets(query.clone()), &lacking).await?;
         let mut by_source: BTreeMap<_, _> =
             told.snippets.into_iter().map(|(source, each)| (source, each.into_iter())).collect();

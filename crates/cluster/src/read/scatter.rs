@@ -53,7 +53,7 @@ impl Snapshot {
     }
 
     /// Asks about hits, each of the source that found it. A source's places keep the order of its hits.
-    pub async fn scatter_hits(&self, operation: Operation, hits: &[(u32, Hit)]) -> Outcome<Told> {
+    pub async fn scatter_hits(&self, operation: Operation, hits: &[&(u32, Hit)]) -> Outcome<Told> {
         let mut by_source = BTreeMap::<u32, Vec<&Hit>>::new();
         hits.iter().for_each(|(source, hit)| by_source.entry(*source).or_default().push(hit));
         let targets = by_source.into_iter().map(|(source, hits)| self.target(source, &hits)).collect();

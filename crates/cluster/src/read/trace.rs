@@ -125,7 +125,7 @@ impl TraceReader {
 }
 
 async fn fetch(snapshot: Arc<Snapshot>, hits: Vec<(u32, Hit)>, permit: Permit) -> Outcome<TraceChunk> {
-    let mut spans = snapshot.scatter_hits(Operation::Spans, &hits).await?.spans;
+    let mut spans = snapshot.scatter_hits(Operation::Spans, &Vec::from_iter(&hits)).await?.spans;
     spans.sort_unstable_by_key(|span| span.key);
     let complete = spans.iter().map(|span| span.key).eq(hits.iter().map(|(_, hit)| hit.key));
     if complete { Ok(TraceChunk { spans, permit }) } else { Err(Fault::garbled()) }
