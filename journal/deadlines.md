@@ -1,12 +1,43 @@
 # A refusal within five seconds
 
 The contract gives a request that lacks a majority or its data a 503 within 5 s, whatever its size. But a count over a large
-team, or an upload of 256 MiB, may have more than 5 s of real work, so one deadline for all won't do. Such requests get a far
-deadline, and each wait on the way has to keep the promise by itself. The waits each had a limit, and the limits added up.
+team, or an upload of 256 MiB, may have more than 5 s of real work.
+
+## One deadline that work moves
+
+Release 0.1.0 gave such requests a far deadline from their size, and had each wait on the way keep the promise by itself. That took
+limits of 4.9, 4.7, 4.5, 4.4, 3.3 and 2.8 s in several files, and three helpers that watched for a failure beside the request. A team of
+15 MiB was already refused after 5.7 s, and one of 54 TB would have had ten days.
+
+| Option | Verdict |
+|---|---|
+| Two fixed deadlines, for scans and for the rest | A count of a small team would be refused late, and a top-20 that must rebuild a giant tail never answered |
+| A deadline from an estimate of the cost | The cost depends on the query, the text, the caches and the load. A low estimate refuses for good, and a high one breaks the promise |
+| Any sign of life restarts a timer | A loop that retries shows life too, and a small request that computes for a millisecond at 4.4 s would run to 7.4 |
+| **Work earns time, up to 3 s ahead and up to a limit** | Chosen. A request needs 0.3 s of CPU, or 470 reads, before it gains anything |
+
+The first three were passed over by reasoning, and not built.
+
+Most of a request's work is on other nodes, and the caller has to learn of it. Trusting a callee for as long as it answers pings would
+lose the promise when only its reply is held up. Cutting calls into pieces that each return in time fails for one giant span. So the two
+ends compare deadlines while those are near, which a call that ends within 2.5 s never does. They exchange ages and not the time left,
+or every delay on the way would lengthen both.
+
+I first let a part's deadline count as earned even when it was the usual one, so that a few reads after a comparison put a small
+request past 5 s. Seeds 83 and 450 of the simulation found that.
+
+Whether a scan fits its 60 s is estimated from its own pace. That needs sources to finish steadily, and the pool served a request's 512
+tasks in turn, so costly ones would all have finished at the end. It now serves the oldest first.
+
+The price: a part that finds its writer's tails full waits 1.9 s before it tries another writer, where it waited 0.7.
+
+## Before that
+
+The rest of this page is about release 0.1.0, whose separate limits are gone. The scenarios remain.
 
 Real processes here ran on six cores of a shared machine, with the store at 30-100 ms and 0.5% failures. Each figure is one run.
 
-## Sums that passed 5 s
+### Sums that passed 5 s
 
 Each is now a scenario of the simulation. The times are simulated, with the fix switched off.
 
@@ -30,7 +61,7 @@ The first two were passed over by reasoning, and not built. Past 4.9 s a refusal
 What is left: a request that first needs the store after 4.5 s is refused 3 s after that. So is one that meets a single silent
 object after 3.5 s while the endpoint answers for others. A missing or corrupt object is reported at once.
 
-## Late refusals in a flood of uploads
+### Late refusals in a flood of uploads
 
 `overload --only tiny-spans --size 200MB --seconds 8 --memory-limit 4GiB --nodes-apart`, on nodes of one core, had a p99 of 5.4 s for
 its refusals. That was exactly the deadline: 4.4 s, and a second for 10,000 spans. Uploads were kept for 2.5 s and let in when the

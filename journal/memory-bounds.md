@@ -73,6 +73,37 @@ queued for a finished tail fails that test too, and two such tails were in memor
 
 The last row is still over its limit. A span is never split, so its tail (670 MiB) and its seal must fit together.
 
+## One tree
+
+After all that, memory still had many owners: the engine's four budgets, the tails, turns to index, inflated parts, marks, fingerprints,
+the network's rooms, the ledger's overdraft and the API's waiters. Their limits added up to well over the node's, nothing knew the sum, and
+replies between nodes had none.
+
+| Option | Verdict |
+|---|---|
+| Fixed shares that add up to the limit | At 1 GiB a request of 256 MiB, a step on a span of 64 MiB and its seal don't fit side by side, so each would be refused on an idle node |
+| One pool for all | Gateways could take it all and then wait for writers, and nothing would be left to seal with |
+| **Shares under a root, each with a floor** | Chosen. What lets work in asks the root. What finishes work has its whole share as its floor, so nothing waits in a circle |
+
+The first two were not built. The sum can pass the root by the floors that are unused, and by what is charged without asking. So this is
+no proof of the limit: it makes new work stop while the node is full, and the floods check the rest.
+
+For replies, a limit on their size would have refused good answers, and not reading the socket would stall the other calls on it. So a reply
+over 64 KiB is offered first, as requests already were, at the price of one round trip.
+
+`tests/reservations` compares the heap of three nodes with their reservations at every allocation. With spans of 5 MB it found these outside:
+
+| | seen | now |
+|---|---|---|
+| A request between nodes, until its last byte had come; a log record on its way | 12.6 MiB | charged from the first frame |
+| The unused room in a buffer of decompressed spans | about 16 MiB more | given back |
+| Hits with giant names, once they had been gathered | 8.9 MiB | charged until the request ends |
+| Raft logs | 17 MiB | charged |
+| A copy of those hits, made to ask for snippets | 48 MiB with spans of 30 MB | not made |
+
+I took the Raft logs for a leak in sealing, since they appeared as a seal ended. They had been there since an earlier test, hidden by the
+ledger's own charge, which is three times its size.
+
 ## The soak
 
 The first soak grew from 152 to 173 MiB in 22 minutes. That was the Raft logs: each group's was folded only at 4 MiB, which a

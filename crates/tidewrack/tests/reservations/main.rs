@@ -25,9 +25,9 @@ use tokio::time::{sleep, timeout};
 
 use nodes::{ADMIN_TOKEN, Nodes};
 
-/// What three nodes may have without a reservation, whatever the size: about 6 MiB when idle, and reads on their way
-/// from the store, which have a bound of their own.
-const UNRESERVED: usize = 20 << 20;
+/// What three nodes may have without a reservation, whatever the size: about 6 MiB when idle, reads on their way from
+/// the store, and the unused room in a small upload's buffer.
+const UNRESERVED: usize = 24 << 20;
 /// What a span takes in three ledgers, which are charged only a moment after they have grown.
 const IN_LEDGERS: usize = 3 * 110;
 /// A slice is half a millisecond, but one span is parsed or listed in one step, which takes a third of this at the larger size.
