@@ -67,11 +67,12 @@ fn play_with_many_segments(scenario: impl AsyncFnOnce(&World)) {
 #[test]
 fn a_scan_that_makes_progress_on_other_nodes_outlasts_the_usual_deadline() {
     play_with_many_segments(async |world| {
-        // Its slowest searcher is not always its coordinator.
-        for via in world.machines() {
+        for (at, via) in world.machines().into_iter().enumerate() {
             world.restart_all().await;
             wait(2_000).await;
-            let _taken = world.take_step_memory(usize::MAX).await;
+            // The coordinator is soon done with its own part, and earns nothing after that.
+            let mut taken = world.take_step_memory(usize::MAX).await;
+            drop(taken.remove(at));
             world.bucket.set_weather(380..400, 0.0);
             let (total, took) = world.count_via(&via).await;
             assert!(total == Ok(SEGMENTS) && took > seconds(8), "{total:?} after {took:?}");
