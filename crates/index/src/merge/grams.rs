@@ -28,7 +28,7 @@ const SLOT_TRIES: u32 = 1000;
 /// Positions are handled this many at a time.
 const RUN: usize = 256;
 /// A list's memory grows by an eighth, and at least by this much.
-const LEAST_GROWTH: usize = 16;
+const LEAST_GROWTH: usize = 64;
 
 /// The most memory that the lists of a stream of this length may fill, and after them its sets.
 pub(super) fn budget(positions: u64) -> usize {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use super::tables::Rest;
 use crate::budget::Pace;
 use crate::codec::{compress, corrupt};
+use crate::prefetch::prefetch;
 use crate::segment::{HolderWriter, SegmentWriter};
 use crate::term::Term;
 use crate::{Output, Result};
@@ -30,27 +31,29 @@ const LEVEL: i32 = 1;
 
 /// The memory that it needs apart from the sets, for a stream of this length, and holders of this one.
 pub(super) fn memory(positions: u64, rows: usize, holders: usize) -> usize {
-    (positions as usize / 64 + 1) * (size_of::<u64>() + size_of::<u32>()) + 16 * rows + mask_room(rows, holders)
+    (positions as usize / 32 + 1) * size_of::<Cell>() + 16 * rows + mask_room(rows, holders)
 }
 
 fn mask_room(rows: usize, holders: usize) -> usize {
     MASK_ROOM * holders + 2 * size_of::<Mask>() * rows
 }
 
-/// Numbers the stretches.
-struct Cuts {
-    /// A bit for each position at which one starts.
-    starts: Vec<u64>,
-    /// How many start before each word of those.
-    before: Vec<u32>,
+/// Of 32 positions, a bit for each at which a stretch starts, and how many start before them.
+#[derive(Clone, Copy, Default)]
+struct Cell {
+    starts: u32,
+    before: u32,
 }
+
+/// Numbers the stretches.
+struct Cuts(Vec<Cell>);
 
 impl Cuts {
     #[inline(always)]
     fn stretch(&self, position: u32) -> usize {
         // Only damaged inputs have positions past the end.
-        let word = (position as usize / 64).min(self.starts.len() - 1);
-        (self.before[word] + (self.starts[word] << (63 - position % 64)).count_ones()) as usize
+        let Cell { starts, before } = self.0[(position as usize / 32).min(self.0.len() - 1)];
+        (before + (starts << (31 - position % 32)).count_ones()) as usize
     }
 }
 
@@ -82,25 +85,24 @@ impl<'a> SetBuilder<'a> {
         room: usize,
     ) -> Result<Option<SetBuilder<'a>>> {
         let (holders, origins) = (&rest.holders, &rest.origins[..]);
-        let (mut starts, mut pace) = (vec![0u64; positions as usize / 64 + 1], Pace::default());
+        let (mut cells, mut pace) = (vec![Cell::default(); positions as usize / 32 + 1], Pace::default());
         for entry in holders.entries() {
             let entry = entry?;
             if entry.end() > positions {
                 return Err(corrupt("a run is outside the text"));
             }
-            [entry.start, entry.end()].into_iter().for_each(|cut| starts[cut as usize / 64] |= 1 << (cut % 64));
+            [entry.start, entry.end()].into_iter().for_each(|cut| cells[cut as usize / 32].starts |= 1 << (cut % 32));
             pace.spent(20).await;
         }
-        let (mut before, mut cuts) = (Vec::with_capacity(starts.len()), 0);
-        for words in starts.chunks(1 << 16) {
-            before.extend(words.iter().map(|word| {
-                cuts += word.count_ones();
-                cuts - word.count_ones()
-            }));
-            pace.spent(2 * words.len()).await;
+        let mut cuts = 0;
+        for cells in cells.chunks_mut(1 << 16) {
+            for cell in &mut *cells {
+                (cell.before, cuts) = (cuts, cuts + cell.starts.count_ones());
+            }
+            pace.spent(2 * cells.len()).await;
         }
         let owners = origins.len() + rest.origin_rows.len();
-        let (stretches, cuts) = (cuts as usize + 1, Cuts { starts, before });
+        let (stretches, cuts) = (cuts as usize + 1, Cuts(cells));
         if (stretches + owners) * size_of::<Mask>() > mask_room(origins.len(), holders_len) {
             return Ok(None);
         }
@@ -219,7 +221,16 @@ fn unseen(last: &mut Range<usize>, run: Range<usize>) -> (Range<usize>, bool) {
 }
 
 fn mark(cuts: &Cuts, positions: &[u32], term: usize, stretches: &mut [Mask]) {
-    positions.iter().for_each(|&position| stretches[cuts.stretch(position)][term / 64] |= 1 << (term % 64));
+    // Nearly every position misses the CPU's cache twice, so many are fetched before any is used.
+    let mut found = [0; 256];
+    for positions in positions.chunks(found.len()) {
+        positions.iter().for_each(|&position| prefetch(&cuts.0, position as usize / 32));
+        for (stretch, &position) in found.iter_mut().zip(positions) {
+            *stretch = cuts.stretch(position);
+            prefetch(stretches, *stretch);
+        }
+        found[..positions.len()].iter().for_each(|&stretch| stretches[stretch][term / 64] |= 1 << (term % 64));
+    }
 }
 
 #[inline(always)]
