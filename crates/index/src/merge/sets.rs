@@ -57,6 +57,12 @@ impl Cuts {
     }
 }
 
+struct Set {
+    term: Term,
+    rows: u32,
+    block: Box<[u8]>,
+}
+
 pub(super) struct SetBuilder<'a> {
     holders: &'a HolderWriter,
     /// The origin of each row.
@@ -70,7 +76,7 @@ pub(super) struct SetBuilder<'a> {
     term: Term,
     held: Vec<u32>,
     least: usize,
-    sets: Vec<(Term, Box<[u8]>)>,
+    sets: Vec<Set>,
     /// How many more bytes of sets it may hold.
     room: usize,
 }
@@ -190,8 +196,9 @@ impl<'a> SetBuilder<'a> {
             for (term, bitmap) in terms.iter().zip(bitmaps.chunks_exact(set_len)) {
                 block.clear();
                 compress(bitmap, LEVEL, &mut block);
-                if let Some(room) = self.room.checked_sub(block.len() + 2 * size_of::<(Term, Box<[u8]>)>()) {
-                    self.sets.push((*term, block[..].into()));
+                if let Some(room) = self.room.checked_sub(block.len() + 2 * size_of::<Set>()) {
+                    let rows = bitmap.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word).count_ones()).sum();
+                    self.sets.push(Set { term: *term, rows, block: block[..].into() });
                     self.room = room;
                 }
                 pace.spent(1000 + 5 * set_len).await;
@@ -205,8 +212,8 @@ impl<'a> SetBuilder<'a> {
     /// Writes the table.
     pub async fn finish(mut self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
         self.end_batch().await?;
-        for (term, block) in self.sets {
-            writer.tables.add_set(&term, &block);
+        for Set { term, rows, block } in self.sets {
+            writer.tables.add_set(&term, rows, &block);
             writer.spent(100 + block.len() / 4).await?;
         }
         Ok(())

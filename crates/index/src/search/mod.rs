@@ -79,6 +79,11 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     if plan.plenty() == 0 {
         return Ok(Some(Found::default()));
     }
+    if let Some(set) = plan.only_set().filter(|_| search.count && search.limit == 0 && search.facets.is_none())
+        && reader.settled(gate).first() == Some(&(0..reader.rows()))
+    {
+        return Ok(Some(Found { total: reader.set_len(set), ..Found::default() }));
+    }
     let mut scope = plan.narrow(reader.scope(gate).await?, reader.rows());
     let mut walk = Walk::new(reader, search, gate, plan);
     let every_row = walk.needs_every_row();

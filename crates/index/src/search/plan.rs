@@ -163,6 +163,17 @@ impl Plan {
         })
     }
 
+    /// The set that is its whole answer, if there is one.
+    pub fn only_set(&self) -> Option<u32> {
+        let mut node = &self.root;
+        while let Node::And(parts) | Node::Or(parts) = node
+            && let [only] = &parts[..]
+        {
+            node = only;
+        }
+        self.sets().find(|(leaf, _)| matches!(node, Node::Leaf(only) if only == leaf)).map(|(_, set)| set)
+    }
+
     /// About how many positions are read to answer it for all rows.
     pub fn positions(&self) -> u64 {
         self.phrases().map(|(_, phrase)| phrase.positions()).sum()

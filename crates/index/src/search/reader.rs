@@ -169,6 +169,11 @@ pub(crate) trait Reader: Sync {
         None
     }
 
+    /// How many rows such a set has.
+    fn set_len(&self, _set: u32) -> u64 {
+        0
+    }
+
     /// Reads such sets in one round, and adds them to `claim`.
     fn sets(&self, _sets: &[u32], _claim: &mut Claim<'_, Self::Io>) -> impl Future<Output = Result<Vec<Bits>>> + Send {
         async { Ok(Vec::new()) }

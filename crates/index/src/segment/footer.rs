@@ -16,7 +16,7 @@
 //! | traces | first trace hash | | |
 //! | holders | first position | first row that holds a run | last such row |
 //! | fields | first number | uncompressed length | |
-//! | sets | length of its term | end of its term among the keys | |
+//! | sets | length of its term | end of its term among the keys | its number of rows |
 //!
 //! Format 1 has no table of sets.
 

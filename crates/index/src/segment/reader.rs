@@ -285,6 +285,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.find_set(words)
     }
 
+    fn set_len(&self, set: u32) -> u64 {
+        self.footer.index(Table::Sets).second_extra(set)
+    }
+
     async fn sets(&self, sets: &[u32], claim: &mut Claim<'_, I>) -> Result<Vec<Bits>> {
         self.read_sets(sets, claim).await
     }

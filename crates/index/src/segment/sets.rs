@@ -5,7 +5,7 @@
 //! ```
 //!
 //! A set is what a term's list and the holders would give together, so a search that needs no snippet of the term reads
-//! neither. Any term may be without one.
+//! neither. Any term may be without one. The footer has the size of each, so counting one term takes no read at all.
 
 use super::grid::partition_point;
 use super::{SegmentReader, Table, Tables};
@@ -17,10 +17,10 @@ use crate::{Io, Result};
 
 impl Tables {
     /// Adds a set that is compressed already. Sets come in order of term, after all the terms' lists.
-    pub fn add_set(&mut self, term: &Term, block: &[u8]) {
+    pub fn add_set(&mut self, term: &Term, rows: u32, block: &[u8]) {
         self.term_keys.extend_from_slice(term.as_bytes());
         let key = (term.as_bytes().len() as u32, self.term_keys.len() as u64);
-        self.add(Table::Sets, key.0, [key.1, 0], |out| out.extend_from_slice(block));
+        self.add(Table::Sets, key.0, [key.1, rows.into()], |out| out.extend_from_slice(block));
     }
 }
 

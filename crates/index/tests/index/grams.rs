@@ -150,6 +150,10 @@ fn booleans_of_frequent_terms_are_counted_exactly_from_sets_alone() {
             check(&shelf, Source::Segment(&segment), &copies, &search, &everything());
         }
 
+        let alone = Search { count: true, ..Search::new(phrase(["w1", "w1"]), 0) };
+        shelf.cache_only(Some((segment.object, segment.hottest())));
+        assert_eq!(shelf.measure(Source::Segment(&segment).search(&shelf, &alone, &everything())).1.requests, 0);
+
         // Without the holders, only sets can give this answer.
         let sizes = shelf.run(segment.table_sizes(&shelf)).unwrap();
         let len = |wanted: &[&str]| {
