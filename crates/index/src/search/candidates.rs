@@ -321,6 +321,10 @@ impl<'a> Sieve<'a> {
     fn is_few(&self) -> bool {
         /// About how many tokens a run has.
         const RUN: usize = 256;
+        // Without a snippet to show, lists take no more reads than text, and need no recipes.
+        if self.phrase.shown.is_none() && self.phrase.is_probed_whole() {
+            return self.anchors.is_empty();
+        }
         // A partial match counts only if a run ends before the token that disagrees.
         let odds = |&(before, after): &(u16, u16)| RUN.min(usize::from(before.min(after)) + 1);
         let odds: usize =

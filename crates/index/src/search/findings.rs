@@ -300,11 +300,10 @@ impl<'a, I: Io> Findings<'a, I> {
     ) -> Result<()> {
         let owners = &mut self.leaves[leaf];
         let whole = owners.candidates.whole.len();
-        if owners.candidates.proof != Proof::Partial
-            || whole == 0
-            || owners.unsure() < 64 + 2 * whole
-            || (whole > 64 && !every_row)
-        {
+        // A count reads the text of a few anyway. A page needs only some of it, and would wait a round more.
+        let (are_few, are_shared) = (whole <= 64, owners.unsure() >= 64 + 2 * whole);
+        let is_worth = if every_row { are_shared || (are_few && owners.unsure() > 0) } else { are_shared && are_few };
+        if owners.candidates.proof != Proof::Partial || whole == 0 || !is_worth {
             return Ok(());
         }
         let Candidates { whole, partial, .. } = std::mem::take(&mut owners.candidates);

@@ -46,6 +46,7 @@ pub(crate) use self::fields::{FieldWriter, read_names};
 pub(crate) use self::footer::Table;
 pub(crate) use self::holders::HolderWriter;
 pub use self::identity::Fingerprint;
+use self::open::SMALL_TABLES;
 pub(crate) use self::open::SegmentReader;
 pub(crate) use self::recipes::RecipeWriter;
 pub(crate) use self::rows::{RowBlock, RowWriter};
@@ -118,7 +119,8 @@ impl Segment {
 
     /// The end of those, which it prefetches anyway. A top 20 takes no more rounds with these than with all.
     pub fn hottest(&self) -> Range<u64> {
-        self.object.len.saturating_sub(self.layout.hottest_len)..self.object.len
+        let Layout { hot_len, hottest_len, .. } = self.layout;
+        self.object.len.saturating_sub(if hot_len <= SMALL_TABLES { hot_len } else { hottest_len })..self.object.len
     }
 
     /// The stored length of each table that it has, in their order in the object, and last of the footer.

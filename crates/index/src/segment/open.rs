@@ -14,7 +14,7 @@ use crate::codec::corrupt;
 use crate::{Io, Result, Reuse};
 
 /// Tables up to this long are read with the footer. That saves a cold search two rounds, and costs a warm one a copy.
-const SMALL_TABLES: u64 = 96 << 10;
+pub(super) const SMALL_TABLES: u64 = 96 << 10;
 /// The same for the names of fields alone.
 const SMALL_FIELDS: u32 = 16 << 10;
 /// The most that one round of a visit reads, unless a single block is longer.
