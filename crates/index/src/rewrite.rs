@@ -63,11 +63,15 @@ pub(crate) async fn rewrite<R: Reader>(
         claim: Claim::empty(reader.io()),
         written: Written { applied, ..Written::default() },
     };
-    let (mut rest, mut ready) = (&copies[..], (Vec::new(), Claim::empty(reader.io())));
+    let (mut rest, mut ready) = (&copies[..], (Vec::<(Copy, Span)>::new(), Claim::empty(reader.io())));
     let mut largest = None;
     while !rest.is_empty() || !ready.0.is_empty() {
+        if ready.0.iter().any(|(copy, _)| copy.size as usize > room / READS) {
+            // A giant span is not read beside another, nor held while it is sealed.
+            builder.add(std::mem::replace(&mut ready, (Vec::new(), Claim::empty(reader.io()))), out).await?;
+        }
         let (next, ()) =
-            futures::try_join!(read_some(reader, rest, room / READS, &mut largest), builder.add(ready.0, out))?;
+            futures::try_join!(read_some(reader, rest, room / READS, &mut largest), builder.add(ready, out))?;
         (rest, ready) = (&rest[next.0.len()..], next);
     }
     builder.seal(out).await?;
@@ -150,7 +154,12 @@ struct Builder<'a, I: Io> {
 }
 
 impl<I: Io> Builder<'_, I> {
-    async fn add(&mut self, mut spans: Vec<(Copy, Span)>, out: &mut impl Output) -> Result<()> {
+    async fn add(
+        &mut self,
+        (mut spans, claim): (Vec<(Copy, Span)>, Claim<'_, I>),
+        out: &mut impl Output,
+    ) -> Result<()> {
+        let mut claim = Some(claim);
         // They are taken from the end.
         spans.sort_by_key(|(copy, _)| std::cmp::Reverse(copy.saved));
         while let Some(saved) = spans.last().map(|(copy, _)| copy.saved) {
@@ -163,7 +172,7 @@ impl<I: Io> Builder<'_, I> {
                 batch.push(span);
             }
             let (prepared, _) = self.tail.prepare(&batch).await;
-            drop(batch);
+            drop((batch, claim.take_if(|_| spans.is_empty())));
             self.tail.add(prepared);
             self.saved.push(saved);
             self.tail.index().await;

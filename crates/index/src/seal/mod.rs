@@ -38,16 +38,17 @@ pub fn seal_memory(tail: &Tail) -> usize {
     let stream = &tail.stream;
     let positions = stream.terms.len() + (CONTEXT + 1) * stream.pieces.len();
     let tokens = keys_at_most(tail, tail.spans());
-    // The lists of positions are gone before the filter's runs are collected, but not before its terms are.
+    // The lists of positions, the holders and the filter's runs come one after another, and its terms are there all along.
     let spilled = stream.dictionary.spilled();
     let lists = 4 * positions.saturating_sub(spilled.terms) + spill::memory(spilled, positions);
-    keys_memory(tokens).max(lists + 8 * stream.dictionary.len() + Keys::least_memory(0))
+    // Runs with one start are in memory together: those of one value in many fields.
+    let holders = 12 * stream.runs() + 96 * stream.runs().saturating_sub(stream.slices).min(tail.fields.len() as usize);
+    keys_memory(tokens).max(lists.max(holders) + 8 * stream.dictionary.len() + Keys::least_memory(0))
         + Tables::memory(2 * tail.text_bytes() as u64)
         + HolderWriter::MEMORY
         + 3 * tail.largest_text()
         + 36 * stream.dictionary.len()
         + 32 * stream.pieces.len()
-        + 12 * stream.runs()
         + (68 + RowWriter::ROW_MEMORY) * tail.spans()
         + 12 * tail.fields.len() as usize
 }

@@ -77,6 +77,8 @@ pub(crate) struct Stream {
     other_pieces: HashMap<(u32, TermIds), u32>,
     pub(super) origins: Recipes,
     pub(super) spans: Recipes,
+    /// How many of their runs are slices.
+    pub slices: usize,
     /// The spans in order of key.
     pub order: Vec<u32>,
 }
@@ -292,6 +294,7 @@ impl Tail {
             // Each entry makes a run at least, and doubling up to millions of them would leave as many unused.
             runs.reserve(values.texts.len() - batch.entry);
             run.push_to(runs);
+            stream.slices += usize::from(slice > 0);
             nanos += 20;
             batch.text += 1;
             if batch.text == count {
