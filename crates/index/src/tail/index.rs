@@ -16,6 +16,8 @@ use crate::term::CONTEXT;
 pub(crate) type TermIds = [u32; CONTEXT];
 
 const NO_PIECE: u32 = u32::MAX;
+/// A seal finds the first piece of every run, and a binary search of them all would be most of its time.
+const STRIDE: usize = 32;
 /// About how long a step of indexing takes, in nanoseconds.
 const STEP: usize = 1_500_000;
 
@@ -72,6 +74,8 @@ pub(crate) struct Stream {
     pub(super) sketch: Sketch,
     /// In order of position.
     pub pieces: Vec<Piece>,
+    /// For every [`STRIDE`]th position, the piece that takes it, or else the next.
+    pieces_by_position: Vec<u32>,
     /// Each text's first piece. Most texts have no other.
     first_pieces: Vec<u32>,
     other_pieces: HashMap<(u32, TermIds), u32>,
@@ -89,6 +93,7 @@ impl Stream {
             + self.terms.memory()
             + self.sketch.memory()
             + heap(&self.pieces)
+            + heap(&self.pieces_by_position)
             + heap(&self.first_pieces)
             + self.other_pieces.capacity() * (size_of::<((u32, TermIds), u32)>() + 1)
             + [&self.origins, &self.spans].iter().map(|list| heap(&list.runs) + heap(&list.ends)).sum::<usize>()
@@ -103,7 +108,8 @@ impl Stream {
     /// The number of the piece that takes a position, or else of the next.
     #[inline]
     pub fn piece_at(&self, position: u32) -> usize {
-        self.pieces.partition_point(|piece| piece.end() <= position)
+        let near = self.pieces_by_position.get(position as usize / STRIDE).map_or(self.pieces.len(), |&at| at as usize);
+        near + self.pieces[near..].iter().take_while(|piece| piece.end() <= position).count()
     }
 
     fn recipes(&mut self, kind: usize) -> &mut Recipes {
@@ -191,6 +197,7 @@ impl Stream {
             _ => _ = self.other_pieces.insert((text, before), number),
         }
         self.pieces.push(piece);
+        self.pieces_by_position.resize((piece.end() as usize).div_ceil(STRIDE), number);
         piece
     }
 }
