@@ -147,10 +147,9 @@ impl Core {
         self: &Arc<Self>,
         part: &Work,
         advice: &Advice,
-        spans: &[(SpanKey, Version)],
+        keys: Arc<[SpanKey]>,
     ) -> Outcome<Checked> {
         let (team, past) = (part.team(), Past::aged(part.arrived().elapsed()));
-        let keys: Arc<[SpanKey]> = spans.iter().map(|(key, _)| *key).collect();
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
         let (checkers, work) = (&self.writing.checkers, &self.engine.work(team, Class::Search).inherit(past));
         if let Some(checker) = checkers.for_write(team).filter(|checker| checker.through >= advice.floor) {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Past, Share, Stats, Work};
 use tidewrack_mesh::Addr;
-use tidewrack_spans::otlp::Span;
+use tidewrack_spans::{SpanKey, otlp::Span};
 use tokio::{
     sync::{OwnedMutexGuard, oneshot},
     time::Instant,
@@ -72,6 +72,8 @@ pub struct Stages {
 struct Appended {
     extent: u64,
     batch: u32,
+    /// In key order.
+    spans: Vec<(SpanKey, Version)>,
     stages: Stages,
 }
 
@@ -137,16 +139,13 @@ impl Core {
         self.writing.balance.wrote(write.team, write.bytes);
         let (shared, began) = (spans.clone(), Instant::now());
         let check = async {
-            let identities = cpu_if(write.bytes > SMALL_PART || spans.len() > 256, work, async move {
-                let version = |span: &Span| Version { end: span.end, digest: span.digest().to_le_bytes() };
-                let mut identities: Vec<_> = shared.iter().map(|span| (span.key, version(span))).collect();
-                identities.sort_unstable_by_key(|(key, _)| *key);
-                identities
+            let keys = cpu_if(spans.len() > 256, work, async move {
+                let mut keys: Vec<_> = shared.iter().map(|span| span.key).collect();
+                keys.sort_unstable();
+                keys.into()
             });
-            let identities = identities.await;
-            let checked =
-                self.members.health.needing_bucket(self.find_sealed(work, &write.advice, &identities)).await?;
-            Outcome::Ok((identities, checked, began.elapsed()))
+            let checking = self.find_sealed(work, &write.advice, keys.await);
+            Outcome::Ok((self.members.health.needing_bucket(checking).await?, began.elapsed()))
         };
         let append = async {
             // An extent that fails takes no more parts, so the second try is on a new one.
@@ -157,7 +156,7 @@ impl Core {
             self.members.lag.note(write.bytes, began.elapsed());
             outcome
         };
-        let (Appended { extent, batch, stages }, (spans, (checked_through, checked_in, sealed), checking)) =
+        let (Appended { extent, batch, spans, stages }, ((checked_through, checked_in, sealed), checking)) =
             futures::try_join!(append, check).map_err(|fault| match fault {
                 Fault::Moved(cause) => Fault::Elsewhere(cause),
                 other => other,
@@ -207,6 +206,7 @@ impl Core {
             let large = spans.iter().map(|span| span.body.len()).sum::<usize>() > LARGE_PART;
             let (prepared, draft) = tail.read().await.prepare(&spans).await;
             drop(spans);
+            let spans = prepared.identities().map(|(key, end, digest)| (key, Version { end, digest })).collect();
             let batch = {
                 let mut tail = tail.write().await;
                 tail.add(prepared);
@@ -226,9 +226,9 @@ impl Core {
                 index.await;
                 replicating
             };
-            (batch, cut, replicating)
+            (batch, spans, cut, replicating)
         });
-        let (batch, cut, replicating) = added.await;
+        let (batch, spans, cut, replicating) = added.await;
         let (indexing, tail) = (cut.elapsed(), held.tail.read().await);
         self.weigh(&held, &tail);
         if self.is_full(&own, &tail) {
@@ -244,6 +244,6 @@ impl Core {
         }
         let stages =
             Stages { cutting: cut - began, indexing, replicating: cut.elapsed() - indexing, ..Stages::default() };
-        done.send(outcome.map(|()| Appended { extent: own.id, batch, stages })).ok();
+        done.send(outcome.map(|()| Appended { extent: own.id, batch, spans, stages })).ok();
     }
 }

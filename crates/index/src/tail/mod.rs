@@ -83,6 +83,12 @@ impl Prepared {
     fn new(mut batch: Batch, known: Known) -> Prepared {
         Prepared { chunk: std::mem::take(&mut batch.chunk).into(), batch, known }
     }
+
+    /// The key, end time and [digest](Span::digest) of each span, in order of key.
+    pub fn identities(&self) -> impl Iterator<Item = (SpanKey, u64, [u8; 16])> {
+        let spans = self.batch.order.iter().map(|&at| &self.batch.spans[at as usize]);
+        spans.map(|span| (span.key, span.end, span.digest))
+    }
 }
 
 /// What a batch adds to a tail. Its numbers go on from those of the tail.
