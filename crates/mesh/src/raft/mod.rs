@@ -9,7 +9,7 @@
 //! | `survey`, `fence`, `recovery` | when a starting member may vote again, and the override for a lost majority |
 //! | `running`, `reconfigure` | commands, queries, compaction and changes of voters |
 //! | `log`, `format`, `store`, `state` | storage |
-//! | `wire`, `peer`, `serve`, `route` | messages, and finding the leader |
+//! | `wire`, `peer`, `quorum`, `serve`, `route` | messages, and finding the leader |
 
 mod fence;
 mod format;
@@ -17,6 +17,7 @@ mod log;
 mod member;
 mod node;
 mod peer;
+mod quorum;
 mod reconfigure;
 mod recovery;
 mod route;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
-use futures::stream::{BoxStream, Stream, StreamExt};
+use futures::stream::{BoxStream, Stream, StreamExt, unfold};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use super::log::weight;
+use super::quorum::Quorum;
 use super::state::{Snapshot, SnapshotFile};
 use super::store::Store;
 use super::types::{Types, Vote};
@@ -33,13 +35,15 @@ const INSTALL_LIMIT: Duration = Duration::from_secs(300);
 /// The followers that answer this leader but say that they can't call it, and since when.
 pub type Complaints = Arc<Mutex<BTreeMap<Addr, Instant>>>;
 
-pub struct Peers(pub Link, pub Store, pub Complaints);
+pub struct Peers(pub Link, pub Store, pub Complaints, pub Arc<Quorum>);
 
 impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, to: Addr, (): &()) -> Peer {
-        Peer { link: self.0.clone(), store: self.1.clone(), complaints: self.2.clone(), to, failed: false }
+        let Self(link, store, complaints, quorum) = self;
+        let (link, store, complaints, quorum) = (link.clone(), store.clone(), complaints.clone(), quorum.clone());
+        Peer { link, store, complaints, quorum, to, failed: false, may_rest: Arc::default() }
     }
 }
 
@@ -47,7 +51,10 @@ pub struct Peer {
     link: Link,
     store: Store,
     complaints: Complaints,
+    quorum: Arc<Quorum>,
     to: Addr,
+    /// Its last answer was not needed, and it is not catching up.
+    may_rest: Arc<AtomicBool>,
     /// The last call failed.
     failed: bool,
 }
@@ -75,7 +82,15 @@ impl RaftNetworkV2<Types> for Peer {
     async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Rpc<AppendResult<Types>> {
         let light = request.entries.iter().map(weight).sum::<usize>() <= CONTROL_WEIGHT;
         let lane = if light { Lane::Control } else { Lane::Call };
+        let has_entries = !request.entries.is_empty();
         let reply = self.call::<(Appended, bool)>(lane, CALL_LIMIT, Request::Append(request)).await;
+        match &reply {
+            Ok((Appended::Matched(Some(last)), _)) if has_entries => {
+                self.may_rest.store(self.quorum.confirm(&self.to, last.index) && light, Ordering::Relaxed);
+            }
+            Ok((Appended::Matched(_), _)) => {}
+            _ => self.quorum.forget(&self.to),
+        }
         if matches!(reply, Ok((_, true))) {
             self.complaints.lock().entry(self.to.clone()).or_insert_with(Instant::now);
         } else {
@@ -90,9 +105,18 @@ impl RaftNetworkV2<Types> for Peer {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
+        self.may_rest.store(false, Ordering::Relaxed);
         let mut first = true;
         let needed = requests.filter(move |request| ready(std::mem::take(&mut first) || !request.entries.is_empty()));
-        stream_append_sequential(self, needed, option)
+        // A request is made when it is asked for, so after a rest it has all the entries that were added meanwhile.
+        let paced =
+            unfold((needed, self.quorum.clone(), self.may_rest.clone()), async |(mut needed, quorum, may_rest)| {
+                if may_rest.swap(false, Ordering::Relaxed) {
+                    quorum.rest().await;
+                }
+                Some((needed.next().await?, (needed, quorum, may_rest)))
+            });
+        stream_append_sequential(self, paced.boxed(), option)
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {

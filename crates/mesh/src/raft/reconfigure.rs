@@ -32,6 +32,7 @@ fn keeps_up(metrics: &Metrics, node: &Addr, index: Option<u64>) -> bool {
 
 impl<M: Machine> Running<M> {
     pub async fn reconfigure(&self, voters: BTreeSet<Addr>) -> Result<(), Refusal> {
+        let _urgent = self.quorum.urge();
         let _turn = self.reconfiguring.lock().await;
         if voters.is_empty() {
             return refuse("a group needs a voter");
@@ -100,6 +101,7 @@ impl<M: Machine> Running<M> {
 
     /// Does nothing unless `to` can take over at once, since the group serves nobody while it waits.
     pub async fn hand_over(&self, to: &Addr) {
+        let _urgent = self.quorum.urge();
         let committed = self.metrics(|metrics| metrics.cluster_committed.index());
         let began = Instant::now();
         if to == self.link.me() || !self.is_leading() || !self.voters().contains(to) {

@@ -15,6 +15,7 @@ use super::Machine;
 use super::log::weight;
 use super::node::Node;
 use super::peer::{Complaints, Peers};
+use super::quorum::Quorum;
 use super::route::Route;
 use super::state::State;
 use super::store::Store;
@@ -50,6 +51,7 @@ pub struct Running<M: Machine> {
     /// Held while the voters are changed.
     pub reconfiguring: tokio::sync::Mutex<()>,
     pub complaints: Complaints,
+    pub quorum: Arc<Quorum>,
     store: Store,
     log_bytes: usize,
     /// The end of the log that recovery left.
@@ -88,8 +90,8 @@ fn config() -> io::Result<Arc<Config>> {
 impl<M: Machine> Running<M> {
     pub async fn start(node: &Node<M>, link: &Link, store: &Store) -> io::Result<Arc<Running<M>>> {
         let state = State::new(store.clone(), node.room.clone());
-        let complaints = Complaints::default();
-        let peers = Peers(link.clone(), store.clone(), complaints.clone());
+        let (complaints, quorum) = (Complaints::default(), Arc::<Quorum>::default());
+        let peers = Peers(link.clone(), store.clone(), complaints.clone(), quorum.clone());
         let raft = {
             let _room = node.room.lock().await;
             Raft::new(link.me().clone(), config()?, peers, store.clone(), state.clone()).await
@@ -103,6 +105,7 @@ impl<M: Machine> Running<M> {
             link: link.clone(),
             reconfiguring: Default::default(),
             complaints,
+            quorum,
             store: store.clone(),
             log_bytes: node.log_bytes,
             recovered: store.read(|held| held.last().index()),
@@ -167,7 +170,7 @@ impl<M: Machine> Running<M> {
             let departures = self.started.elapsed().as_millis() as u64 / interval;
             sleep_until(self.started + Duration::from_millis((departures + 1) * interval)).await;
         }
-        match self.raft.client_write(Command::new(&command, super::format::VERSION)).await {
+        match self.quorum.commit(self.raft.client_write(Command::new(&command, super::format::VERSION))).await {
             Ok(written) => Ok(written.data),
             Err(error) if error.forward_to_leader().is_some() => refuse("it no longer leads a majority"),
             Err(error) => Err(error.into()),
@@ -203,6 +206,7 @@ impl<M: Machine> Running<M> {
                 sleep_until(epoch + Duration::from_millis((beats + 1) * HEARTBEAT_MS)).await;
                 if self.raft.is_leader() {
                     self.raft.trigger().heartbeat().await?;
+                    self.quorum.set_voters(self.voters());
                     self.yield_if_uncallable().await;
                 } else {
                     self.complaints.lock().clear();

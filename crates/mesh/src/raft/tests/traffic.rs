@@ -1,6 +1,10 @@
 //! What a group sends.
 
-use super::cluster::{Cluster, GROUP, pass_ms};
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use super::cluster::{Cluster, GROUP, addr, pass_ms};
+use crate::raft::quorum::{OVERDUE, REST};
 use crate::raft::wire::Request;
 use crate::sim::{Sim, Verdict};
 
@@ -8,7 +12,7 @@ use crate::sim::{Sim, Verdict};
 fn a_command_costs_each_follower_one_call() {
     Sim::run(1, async |sim| {
         let cluster = Cluster::found(sim.clone(), 3, 3).await;
-        let (leader, (calls, made)) = (cluster.leader().await, std::sync::mpsc::channel());
+        let (leader, (calls, made)) = (cluster.leader().await, channel());
         cluster.intercept(move |seen| {
             if matches!(seen.request, Request::Append(_)) && !seen.is_reply {
                 calls.send(()).unwrap();
@@ -25,4 +29,60 @@ fn a_command_costs_each_follower_one_call() {
         pass_ms(150).await;
         assert!((0..3).all(|node| cluster.groups(node).local(GROUP).unwrap().numbers.len() == 50));
     });
+}
+
+/// Commits 200 commands, a few milliseconds apart. Returns the longest that one took.
+async fn commit_steadily(cluster: &Cluster, leader: usize, first: u64) -> Duration {
+    let mut longest = Duration::ZERO;
+    for number in first..first + 200 {
+        let began = cluster.sim.now();
+        cluster.add(leader, number).await.unwrap();
+        longest = longest.max(cluster.sim.now() - began);
+        pass_ms(3).await;
+    }
+    longest
+}
+
+/// A group whose disks are quick, its leader, and the followers that are sent entries from now on, call by call.
+async fn watched(sim: &Sim, voters: usize) -> (Cluster, usize, Receiver<usize>) {
+    let cluster = Cluster::found(sim.clone(), voters, voters).await;
+    (0..voters).for_each(|node| sim.disk(&addr(node)).set_sync_ms(1..2));
+    let (leader, (calls, made)) = (cluster.leader().await, channel());
+    pass_ms(200).await;
+    cluster.intercept(move |seen| {
+        if matches!(seen.request, Request::Append(append) if !append.entries.is_empty()) && !seen.is_reply {
+            calls.send(seen.to).unwrap();
+        }
+        Verdict::Pass
+    });
+    (cluster, leader, made)
+}
+
+#[test]
+fn only_a_majority_gets_each_command_at_once() {
+    for voters in [3, 5] {
+        Sim::run(1, async |sim| {
+            let (cluster, leader, made) = watched(&sim, voters).await;
+            commit_steadily(&cluster, leader, 0).await;
+            let (calls, needed) = (made.try_iter().count(), 200 * (voters / 2));
+            assert!(calls < needed + needed / 4, "{voters} voters took {calls} calls");
+            pass_ms(250).await;
+            assert!((0..voters).all(|node| cluster.groups(node).local(GROUP).unwrap().numbers.len() == 200));
+        });
+    }
+}
+
+#[test]
+fn a_resting_follower_soon_stands_in_for_a_frozen_one() {
+    for seed in 0..10 {
+        Sim::run(seed, async |sim| {
+            let (cluster, leader, made) = watched(&sim, 3).await;
+            let usual = commit_steadily(&cluster, leader, 0).await;
+            let called: Vec<_> = made.try_iter().collect();
+            let busiest = (0..3).max_by_key(|node| called.iter().rev().take(9).filter(|to| *to == node).count());
+            sim.pause(&addr(busiest.unwrap()));
+            let longest = commit_steadily(&cluster, leader, 200).await;
+            assert!(longest <= 2 * usual + OVERDUE && longest < REST / 3, "{longest:?} against {usual:?}");
+        });
+    }
 }

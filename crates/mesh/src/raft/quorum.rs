@@ -1,0 +1,80 @@
+//! Lets the followers that a majority can do without take their entries in batches.
+//!
+//! A call costs both nodes far more than its entries do, and the follower an fsync. So a follower whose answer came too
+//! late to count rests, and then gets all that was added meanwhile. Those that are furthest on never rest, so the quickest
+//! carry the commits, and nobody rests while a command is overdue. It only delays calls, so safety can't depend on it.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::Addr;
+
+/// The longest that a follower rests.
+pub const REST: Duration = Duration::from_millis(100);
+/// A command that has taken this long may be waiting for a follower that has failed.
+pub const OVERDUE: Duration = Duration::from_millis(8);
+
+/// What a leader's streams of entries know of each other.
+#[derive(Default)]
+pub struct Quorum {
+    /// The last index that each follower confirmed.
+    confirmed: Mutex<BTreeMap<Addr, u64>>,
+    /// As of the last heartbeat. Until the first, nobody rests.
+    voters: Mutex<Vec<Addr>>,
+    /// How many callers need every follower.
+    urgent: watch::Sender<usize>,
+}
+
+/// No follower rests until this is dropped.
+pub struct Urgent<'a>(&'a Quorum);
+
+impl Drop for Urgent<'_> {
+    fn drop(&mut self) {
+        self.0.urgent.send_modify(|urgent| *urgent -= 1);
+    }
+}
+
+impl Quorum {
+    pub fn set_voters(&self, voters: Vec<Addr>) {
+        *self.voters.lock() = voters;
+    }
+
+    /// Notes that a follower holds the log through `index`. Returns whether a majority did without it.
+    pub fn confirm(&self, follower: &Addr, index: u64) -> bool {
+        let (voters, mut confirmed) = (self.voters.lock(), self.confirmed.lock());
+        confirmed.retain(|other, _| other != follower && voters.contains(other));
+        let ahead = confirmed.values().filter(|&&other| other >= index).count();
+        confirmed.insert(follower.clone(), index);
+        // The leader is one of the majority. A newcomer is being waited for.
+        ahead >= voters.len() / 2 && voters.contains(follower)
+    }
+
+    /// Forgets what a follower confirmed, as its log or the leader's may be cut back before its next stream.
+    pub fn forget(&self, follower: &Addr) {
+        self.confirmed.lock().remove(follower);
+    }
+
+    pub async fn rest(&self) {
+        _ = timeout(REST, self.urgent.subscribe().wait_for(|&urgent| urgent > 0)).await;
+    }
+
+    pub fn urge(&self) -> Urgent<'_> {
+        self.urgent.send_modify(|urgent| *urgent += 1);
+        Urgent(self)
+    }
+
+    /// Waits for a command to commit, with the help of every follower once it is overdue.
+    pub async fn commit<T>(&self, command: impl Future<Output = T>) -> T {
+        let mut command = pin!(command);
+        if let Ok(outcome) = timeout(OVERDUE, &mut command).await {
+            return outcome;
+        }
+        let _urgent = self.urge();
+        command.await
+    }
+}
