@@ -10,6 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewrack_mesh::Addr;
 use tokio::{
@@ -74,6 +75,14 @@ impl Parcel {
         &self.own.holders[self.holder]
     }
 
+    fn stream(&self) -> u128 {
+        stream(self.own.team, self.own.id)
+    }
+
+    async fn save_here(&self, core: &Core) -> Outcome<()> {
+        Ok(core.journal.append(self.stream(), self.batch, self.record.clone()).await?)
+    }
+
     fn is_lost(&self) -> bool {
         self.holder().lost.load(Ordering::Relaxed)
     }
@@ -114,8 +123,8 @@ impl Courier {
         }
     }
 
-    /// Sends a record in a call of its own, which is `message`, beside whatever else is under way.
-    pub async fn send_alone(&self, core: &Core, parcel: Parcel, message: Bytes) {
+    /// Sends a record in a call of its own, beside whatever else is under way. This node's journal needs no `message`.
+    pub async fn send_alone(&self, core: &Core, parcel: Parcel, message: Option<Bytes>) {
         let Some(parcel) = self.accept(parcel) else { return };
         // It may follow a record that is still here.
         self.hurry();
@@ -147,7 +156,7 @@ impl Courier {
             }
             let (began, message) = (Instant::now(), message(&parcels, false));
             self.state.lock().calling_since = Some(began);
-            let answered = self.deliver(&core, parcels, message).await;
+            let answered = self.deliver(&core, parcels, Some(message)).await;
             let mut state = self.state.lock();
             if !answered {
                 // Those that queued meanwhile would only wait as long again.
@@ -182,14 +191,19 @@ impl Courier {
     }
 
     /// Returns whether the holder answered.
-    async fn deliver(&self, core: &Core, parcels: Vec<Parcel>, message: Bytes) -> bool {
+    async fn deliver(&self, core: &Core, parcels: Vec<Parcel>, message: Option<Bytes>) -> bool {
         let patience = PATIENCE + Duration::from_secs((self.state.lock().owed / SLOWEST) as u64);
-        let reply = timeout(patience, core.send::<Append>(&self.node, message)).await;
-        let reply = reply.unwrap_or_else(|_| Err(self.left_behind()));
+        let saving = async {
+            match message {
+                Some(message) => Ok(core.send::<Append>(&self.node, message).await?.0),
+                None => Ok(join_all(parcels.iter().map(|parcel| parcel.save_here(core))).await),
+            }
+        };
+        let reply = timeout(patience, saving).await.unwrap_or_else(|_| Err(self.left_behind()));
         self.state.lock().owed -= parcels.iter().map(|parcel| parcel.record.len()).sum::<usize>();
         for (at, parcel) in parcels.into_iter().enumerate() {
             parcel.settle(match &reply {
-                Ok((outcomes, _)) => outcomes.get(at).cloned().unwrap_or_else(|| Err(Fault::garbled())),
+                Ok(outcomes) => outcomes.get(at).cloned().unwrap_or_else(|| Err(Fault::garbled())),
                 Err(fault) => Err(fault.clone()),
             });
         }
@@ -199,7 +213,7 @@ impl Courier {
 
 /// The call that carries these records.
 pub fn message(parcels: &[Parcel], may_overtake: bool) -> Bytes {
-    let entry = |parcel: &Parcel| (stream(parcel.own.team, parcel.own.id), parcel.batch, parcel.record.len());
+    let entry = |parcel: &Parcel| (parcel.stream(), parcel.batch, parcel.record.len());
     // With room for the header, so that framing copies nothing.
     let mut payload = Vec::with_capacity(parcels.iter().map(|parcel| parcel.record.len() + 48).sum());
     parcels.iter().for_each(|parcel| payload.extend_from_slice(&parcel.record));

@@ -30,9 +30,8 @@ use crate::{
     tails::{stream, team_of},
 };
 
-/// How many other holders get a record at once. With the writer they are a majority of five.
-const PROMPT: usize = 2;
-/// The rest are hurried too when those have taken this many times as long as expected, and at least this long.
+/// Only a majority of the holders gets a record at once. The rest are hurried too when those have taken this many times
+/// as long as expected, and at least this long.
 const HEDGE: (u32, Duration) = (3, Duration::from_millis(8));
 /// A holder counts as slow if it takes twice as long as is needed, and this much more.
 const SLOW_MARGIN: Duration = Duration::from_millis(2);
@@ -89,11 +88,13 @@ fn hurry_the_quickest(own: &Own) -> Duration {
     let others = own.holders[1..].iter().filter(|holder| !holder.lost.load(Ordering::Relaxed));
     let mut others: Vec<_> = others.map(|holder| (holder.courier.delay(), holder)).collect();
     others.sort_by_key(|&(delay, _)| delay);
-    let needed = others.iter().take(PROMPT).next_back().map_or(Duration::ZERO, |&(delay, _)| delay);
+    // The writer is one of the majority.
+    let prompt = own.holders.len() / 2;
+    let needed = others.iter().take(prompt).next_back().map_or(Duration::ZERO, |&(delay, _)| delay);
     others.sort_by_key(|(delay, holder)| {
         (*delay > 2 * needed + SLOW_MARGIN, Placement::succession(&holder.node, own.id))
     });
-    others.iter().take(PROMPT).for_each(|(_, holder)| holder.courier.hurry());
+    others.iter().take(prompt).for_each(|(_, holder)| holder.courier.hurry());
     needed
 }
 
@@ -139,7 +140,7 @@ impl Core {
         let ((receipt, receipts), record) = (mpsc::channel(own.holders.len()), self.counted(record));
         let parcel =
             |holder| Parcel { own: own.clone(), holder, batch, record: record.clone(), receipt: receipt.clone() };
-        let message = self.counted(courier::message(&[parcel(0)], true));
+        let mut message = None;
         for (at, holder) in own.holders.iter().enumerate() {
             // A record that overtook one would wait for it in the holder's journal, and its company with it.
             if record.len() <= LARGE_RECORD && holder.alone.load(Ordering::Acquire) == 0 && holder.node != self.me {
@@ -147,7 +148,9 @@ impl Core {
                 continue;
             }
             holder.alone.fetch_add(1, Ordering::Relaxed);
-            let (core, own, parcel, message) = (self.clone(), own.clone(), parcel(at), message.clone());
+            let (core, own, parcel) = (self.clone(), own.clone(), parcel(at));
+            let framed = || self.counted(courier::message(std::slice::from_ref(&parcel), true));
+            let message = (holder.node != self.me).then(|| message.get_or_insert_with(framed).clone());
             tokio::spawn(async move {
                 own.holders[at].courier.send_alone(&core, parcel, message).await;
                 own.holders[at].alone.fetch_sub(1, Ordering::Release);

@@ -289,3 +289,26 @@ fn a_request_of_very_many_spans_is_staged_and_appears_at_once() {
         assert!(largest.load(Ordering::Relaxed) < SPANS as usize * 8, "an identity takes over 32 bytes");
     });
 }
+
+#[test]
+fn of_three_holders_one_gets_its_records_in_batches() {
+    crate::show_logs();
+    Sim::run(0, async |sim| {
+        let world = World::serving(&sim, 3, calm()).await;
+        wait(1_500).await;
+        world.machines().iter().for_each(|machine| sim.disk(&machine.addr).set_sync_ms(1..2));
+        let (gateway, calls) = (world.any(), Arc::new(AtomicUsize::new(0)));
+        world.save_via(&gateway, &[span(1)]).await;
+        let counted = calls.clone();
+        sim.intercept(move |message| {
+            let is_call = is(message, Service::Append) && !message.is_reply && message.from != message.to;
+            counted.fetch_add(is_call.into(), Ordering::Relaxed);
+            Verdict::Pass
+        });
+        for id in 2..102 {
+            world.save_via(&gateway, &[span(id)]).await;
+        }
+        let calls = calls.load(Ordering::Relaxed);
+        assert!((100..150).contains(&calls), "100 writes took {calls} calls");
+    });
+}
