@@ -323,6 +323,16 @@ impl<'a> Drawer<'a> {
             9 => search = search.with_facets(),
             _ => {}
         }
+        if rng.chance(0.2) {
+            let (mut any, mut numeric) = (vec!["model".to_owned()], vec!["name".to_owned()]);
+            typed_values(rng.pick(&trace), |field, _, number| {
+                any.push(field.to_owned());
+                numeric.extend(number.map(|_| field.to_owned()));
+            });
+            search.fields = vec![rng.pick(&any).clone(), rng.pick(&numeric).clone()];
+            search.count_by.push(format!("@{}", rng.pick(&any)));
+            search.sum = vec![format!("@{}", rng.pick(&numeric))];
+        }
         Ok(search)
     }
 }

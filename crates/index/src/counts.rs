@@ -4,11 +4,13 @@
 //! exact, also after adding those of other sources. Whoever needs the rest asks again, from the cut on.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidewrack_spans::query::Fields;
 use tidewrack_spans::{Status, TraceId};
 
+use crate::Sum;
 use crate::row::Row;
 
 /// So many keys are gathered in a map before they are sorted in with the rest.
@@ -171,6 +173,10 @@ pub struct Breakdown {
     pub status: Option<Status>,
     /// Traces.
     pub trace: Option<TraceId>,
+    /// The values of some fields, each with its least key. See [`Scalar::of_key`](crate::Scalar::of_key).
+    pub values: BTreeMap<Fields, String>,
+    /// The fields whose numbers are to be added up.
+    pub sums: BTreeSet<Fields>,
     /// The most bytes that each of the counts keeps.
     pub room: usize,
 }
@@ -188,6 +194,10 @@ pub struct Facets {
     pub status: Counts<Status>,
     /// By trace.
     pub trace: Counts<TraceId>,
+    /// By the values of fields. A source without matches may leave them out.
+    pub values: BTreeMap<Fields, Counts<String>>,
+    /// The same goes for the sums of fields.
+    pub sums: BTreeMap<Fields, Sum>,
 }
 
 impl Facets {
@@ -198,15 +208,22 @@ impl Facets {
         self.name.add(other.name);
         self.status.add(other.status);
         self.trace.add(other.trace);
+        other.values.into_iter().for_each(|(fields, counts)| self.values.entry(fields).or_default().add(counts));
+        other.sums.into_iter().for_each(|(fields, sum)| self.sums.entry(fields).or_default().add(&sum));
     }
 
     /// The memory that it holds.
     pub fn memory(&self) -> usize {
-        self.time.memory() + self.service.memory() + self.name.memory() + self.status.memory() + self.trace.memory()
+        self.time.memory()
+            + self.service.memory()
+            + self.name.memory()
+            + self.status.memory()
+            + self.trace.memory()
+            + self.values.values().map(Counts::memory).sum::<usize>()
     }
 }
 
-/// Makes one source's [`Facets`].
+/// Makes those of one source's [`Facets`] that its rows tell.
 pub(crate) struct FacetCounter {
     interval: u64,
     time: Option<Counter<u64>>,
@@ -218,7 +235,7 @@ pub(crate) struct FacetCounter {
 
 impl FacetCounter {
     pub fn new(breakdown: &Breakdown) -> FacetCounter {
-        let Breakdown { interval, service, name, status, trace, room } = breakdown.clone();
+        let Breakdown { interval, service, name, status, trace, room, .. } = breakdown.clone();
         FacetCounter {
             interval: interval.unwrap_or(0).max(1),
             time: interval.map(|_| Counter::new(0, room)),
@@ -252,6 +269,7 @@ impl FacetCounter {
             name: self.name.map(Counter::finish).unwrap_or_default(),
             status: self.status.map(Counter::finish).unwrap_or_default(),
             trace: self.trace.map(Counter::finish).unwrap_or_default(),
+            ..Facets::default()
         }
     }
 }

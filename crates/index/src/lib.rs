@@ -16,10 +16,12 @@ mod radix;
 mod recipe;
 mod rewrite;
 mod row;
+mod scalar;
 mod seal;
 mod search;
 mod segment;
 mod source;
+mod sum;
 mod tail;
 mod term;
 pub mod v1;
@@ -29,9 +31,11 @@ pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
 pub use merge::{merge, merge_memory, merge_memory_within};
 pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
 pub use rewrite::rewrite_memory;
+pub use scalar::{Scalar, Values};
 pub use seal::{seal, seal_memory};
 pub use segment::{Fingerprint, Segment, Written};
 pub use source::Source;
+pub use sum::Sum;
 pub use tail::{Draft, Prepared, Tail};
 
 /// The format of the segments and log records that this build writes. It also reads those of format 1.

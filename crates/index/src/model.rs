@@ -64,6 +64,10 @@ pub struct Filter {
     pub span: Option<SpanId>,
     /// Only this status.
     pub status: Option<Status>,
+    /// Only this span name.
+    pub name: Option<String>,
+    /// Only this service.
+    pub service: Option<String>,
     /// The least end time minus start time.
     pub min_duration_ns: u64,
 }

@@ -1,12 +1,12 @@
 //! The one way to read spans, wherever they are.
 
 use tidewrack_spans::otlp::Span;
-use tidewrack_spans::query::Query;
+use tidewrack_spans::query::{Fields, Query};
 
 use crate::search::{self, Gate, Reader};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
-use crate::{Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Visible, Written};
+use crate::{Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Values, Visible, Written};
 
 /// Something that holds spans.
 #[derive(Debug, Clone, Copy)]
@@ -60,6 +60,11 @@ impl Source<'_> {
     /// The spans at places that a search of this source gave, byte for byte.
     pub async fn spans(&self, io: &impl Io, places: &[Place]) -> Result<Vec<Span>> {
         with_reader!(self, io, |reader| search::spans(reader, places).await)
+    }
+
+    /// What the spans at such places have in some fields.
+    pub async fn values(&self, io: &impl Io, fields: &[Fields], places: &[Place]) -> Result<Vec<Values>> {
+        with_reader!(self, io, |reader| search::values(reader, fields, places).await)
     }
 
     /// The field names of the visible spans that start at `from` or later: those from `first` on, as far as

@@ -2,13 +2,20 @@
 
 mod config;
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub use config::{Config, Host, Roles};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Late, Overloaded, Past, Permit, Stats};
-use tidewrack_index::{Filter, Hit, Order, Snippet};
-use tidewrack_spans::{Status, otlp::Span, query::Query};
+use tidewrack_index::{Filter, Hit, Order, Snippet, Sum, Values};
+use tidewrack_spans::{
+    Status,
+    otlp::Span,
+    query::{Fields, Query},
+};
 
 /// Why a request was not served.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -99,6 +106,8 @@ pub struct SearchRequest {
     pub snippets: bool,
     /// What to count matching spans by.
     pub count_by: CountBy,
+    /// The fields whose values each hit comes with.
+    pub fields: Vec<Fields>,
     /// One hit for each trace, and a total of traces.
     pub by_trace: bool,
     /// Where the previous page ended.
@@ -117,7 +126,7 @@ impl SearchRequest {
 }
 
 /// What to count matching spans by. The default is nothing.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CountBy {
     /// Start time, in buckets of this many nanoseconds.
     pub interval: Option<u64>,
@@ -127,6 +136,10 @@ pub struct CountBy {
     pub name: bool,
     /// Status.
     pub status: bool,
+    /// The values of each of these.
+    pub values: BTreeSet<Fields>,
+    /// Not counted by, but added up.
+    pub sums: BTreeSet<Fields>,
 }
 
 /// The counts of a search. Those that it did not ask for are empty.
@@ -142,6 +155,10 @@ pub struct Totals {
     pub name: Commonest,
     /// Spans by status, in order.
     pub status: Vec<(Status, u64)>,
+    /// Spans by the values of fields.
+    pub values: BTreeMap<Fields, Commonest>,
+    /// The sums of fields. One that no match has may be missing.
+    pub sums: BTreeMap<Fields, Sum>,
 }
 
 /// Counts of spans by some value.
@@ -165,13 +182,15 @@ pub struct FieldCursor {
 pub struct SearchReply {
     /// The hits in order, each with its snippets.
     pub hits: Vec<(Hit, Vec<Snippet>)>,
+    /// For each hit, its values in the fields that were asked for. Empty if none was.
+    pub values: Vec<Values>,
     /// The exact number of matches, if asked for.
     pub total: Option<u64>,
     /// The counts that were asked for.
     pub counts: Totals,
     /// Leads to the next page, if there may be one.
     pub next_cursor: Option<String>,
-    /// Fields that the query names and that none of the team's spans has.
+    /// Fields that the request names and that none of the team's spans has.
     pub unknown_fields: Vec<String>,
     /// The team's segments.
     pub segments: u64,

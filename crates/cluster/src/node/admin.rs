@@ -114,6 +114,7 @@ impl Node {
             count: true,
             snippets: false,
             count_by: Default::default(),
+            fields: Vec::new(),
             by_trace: false,
             cursor: None,
         };

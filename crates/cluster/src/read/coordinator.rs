@@ -7,8 +7,8 @@ use std::{
 
 use futures::future::try_join_all;
 use tidewrack_engine::Work;
-use tidewrack_index::{Filter, Hit, Order, Search, Snippet};
-use tidewrack_spans::query::Query;
+use tidewrack_index::{Filter, Hit, Order, Search, Snippet, Values};
+use tidewrack_spans::query::{Fields, Query};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -85,23 +85,31 @@ impl Core {
     }
 }
 
+/// Gives out each source's answers about its hits, one after another.
+fn by_source<T>(answers: Vec<(u32, Vec<T>)>) -> impl FnMut(u32) -> Option<T> {
+    let mut answers: BTreeMap<_, _> = answers.into_iter().map(|(source, each)| (source, each.into_iter())).collect();
+    move |source| answers.get_mut(&source)?.next()
+}
+
 impl Snapshot {
     async fn reply(&self, search: &Search, request: &SearchRequest) -> Outcome<SearchReply> {
         let is_counted = search.count || request.count_by != CountBy::default();
         let matches = Matches::new(self, search, is_counted).await?;
         let hits = async {
             let hits = matches.page().await?;
+            let values = self.values(&request.fields, &hits).await?;
             if search.snippets {
-                return self.with_snippets(&search.query, hits).await;
+                return Ok((self.with_snippets(&search.query, hits).await?, values));
             }
-            Ok(hits.into_iter().map(|(_, hit)| (hit, Vec::new())).collect())
+            Ok((hits.into_iter().map(|(_, hit)| (hit, Vec::new())).collect(), values))
         };
         let counts = async {
             if is_counted { self.totals(&matches, search, &request.count_by).await } else { Ok(Totals::default()) }
         };
-        let (hits, counts, unknown_fields) = futures::try_join!(hits, counts, self.unknown_fields(&search.query))?;
+        let ((hits, values), counts, unknown_fields) = futures::try_join!(hits, counts, self.unknown_fields(request))?;
         Ok(SearchReply {
             hits,
+            values,
             total: search.count.then_some(counts.total),
             counts,
             next_cursor: None,
@@ -116,18 +124,27 @@ impl Snapshot {
     async fn with_snippets(&self, query: &Query, hits: Vec<(u32, Hit)>) -> Outcome<Vec<(Hit, Vec<Snippet>)>> {
         let lacking: Vec<_> = hits.iter().filter(|(_, hit)| hit.snippets.is_none()).collect();
         let told = self.scatter_hits(Operation::Snippets(query.clone()), &lacking).await?;
-        let mut by_source: BTreeMap<_, _> =
-            told.snippets.into_iter().map(|(source, each)| (source, each.into_iter())).collect();
+        let mut by_source = by_source(told.snippets);
         let with_snippets = |(source, mut hit): (u32, Hit)| {
-            let snippets = hit.snippets.take().or_else(|| by_source.get_mut(&source)?.next());
+            let snippets = hit.snippets.take().or_else(|| by_source(source));
             Ok((hit, snippets.ok_or_else(Fault::garbled)?))
         };
         hits.into_iter().map(with_snippets).collect()
     }
 
-    async fn unknown_fields(&self, query: &Query) -> Outcome<Vec<String>> {
+    async fn values(&self, fields: &[Fields], hits: &[(u32, Hit)]) -> Outcome<Vec<Values>> {
+        if fields.is_empty() {
+            return Ok(Vec::new());
+        }
+        let told = Box::pin(self.scatter_hits(Operation::Values(fields.to_vec()), &Vec::from_iter(hits))).await?;
+        let mut by_source = by_source(told.values);
+        hits.iter().map(|(source, _)| by_source(*source).ok_or_else(Fault::garbled)).collect()
+    }
+
+    async fn unknown_fields(&self, request: &SearchRequest) -> Outcome<Vec<String>> {
         let (known, team) = (&self.core.reading.known_fields, self.current.view.team);
-        let fields = query.fields().into_iter();
+        let CountBy { values, sums, .. } = &request.count_by;
+        let fields = request.query.fields().into_iter().chain(&request.fields).chain(values).chain(sums);
         let names: BTreeSet<_> = fields.filter(|fields| !fields.is_alias()).map(|fields| fields.name()).collect();
         let check = async |name: &str| {
             let key = (team, xxh3_64(name.as_bytes()));

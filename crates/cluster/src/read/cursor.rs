@@ -64,6 +64,7 @@ mod tests {
             count: false,
             snippets: true,
             count_by: Default::default(),
+            fields: Vec::new(),
             by_trace: false,
             cursor: None,
         };

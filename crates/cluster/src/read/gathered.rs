@@ -7,7 +7,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use futures::FutureExt;
 use tidewrack_engine::{Engine, Permit, Work};
-use tidewrack_index::{Hit, Snippet};
+use tidewrack_index::{Hit, Scalar, Snippet, Values};
 use tidewrack_spans::otlp::Span;
 
 use super::{
@@ -109,6 +109,11 @@ fn snippets_memory<'a>(snippets: impl Iterator<Item = &'a Snippet>) -> usize {
     snippets.map(|snippet| size_of_val(snippet) + snippet.field.len() + snippet.text.len()).sum()
 }
 
+fn values_memory(places: &[Values]) -> usize {
+    let lists = places.iter().flatten();
+    lists.map(|list| size_of_val(list) + list.iter().map(Scalar::memory).sum::<usize>()).sum()
+}
+
 /// A trace's reader has reserved its spans, but could not know their origins.
 fn origins_memory(spans: &[Span]) -> usize {
     let mut seen = HashSet::new();
@@ -120,6 +125,7 @@ fn memory(told: &Told) -> usize {
     let snippets = told.snippets.iter().flat_map(|(_, places)| places).flatten();
     hits_memory(&told.hits)
         + origins_memory(&told.spans)
+        + told.values.iter().map(|(_, places)| values_memory(places)).sum::<usize>()
         + told.facets.memory()
         + told.fields.memory()
         + snippets_memory(snippets)

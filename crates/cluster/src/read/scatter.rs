@@ -168,7 +168,7 @@ fn is_light(ask: &Ask) -> bool {
     let light = match &ask.question.operation {
         Operation::Search(search) => !search.count && search.facets.is_none() && search.limit <= HEDGE_TARGETS,
         Operation::Snippets(_) => places(&ask.targets) <= HEDGE_TARGETS,
-        Operation::Spans | Operation::Fields { .. } => false,
+        Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => false,
     };
     light && ask.targets.len() <= HEDGE_TARGETS && ask.segments().count() == ask.targets.len()
 }

@@ -10,12 +10,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Permit, Share, Stats, Work};
-use tidewrack_index::{self as index, Counts, Facets, Hit, Mark, Place, Search, Segment, Snippet, Source, Visible};
+use tidewrack_index::{
+    self as index, Counts, Facets, Hit, Mark, Place, Search, Segment, Snippet, Source, Values, Visible,
+};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
     TraceId,
     otlp::{self, Span},
-    query::Query,
+    query::{Fields, Query},
 };
 
 use super::{gathered::Gathered, pace::Pace, warm::is_large};
@@ -38,6 +40,7 @@ const SOURCES_AT_ONCE: usize = 512;
 pub enum Operation {
     Search(Search),
     Snippets(Query),
+    Values(Vec<Fields>),
     Spans,
     /// The names from `first` on, as far as `room` bytes allow.
     Fields {
@@ -101,7 +104,7 @@ impl Ask {
         match &self.question.operation {
             Operation::Search(search) => search.limit > 1_000 || search.facets.is_some(),
             Operation::Snippets(_) => places(&self.targets) > 300,
-            Operation::Spans | Operation::Fields { .. } => true,
+            Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => true,
         }
     }
 
@@ -132,6 +135,8 @@ pub struct Told {
     pub facets: Facets,
     /// For each target, the snippets of each of its places.
     pub snippets: Vec<(u32, Vec<Vec<Snippet>>)>,
+    /// And their values.
+    pub values: Vec<(u32, Vec<Values>)>,
     /// These travel as the payload.
     #[serde(skip)]
     pub spans: Vec<Span>,
@@ -146,6 +151,7 @@ impl Told {
         self.total += other.total;
         self.facets.add(other.facets);
         self.snippets.extend(other.snippets);
+        self.values.extend(other.values);
         self.spans.extend(other.spans);
         self.fields.add(other.fields);
         self.remote.add(other.remote);
@@ -291,6 +297,7 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
         Operation::Snippets(query) => {
             told.snippets.push((target.tag, source.snippets(io, query, &target.places).await?))
         }
+        Operation::Values(fields) => told.values.push((target.tag, source.values(io, fields, &target.places).await?)),
         Operation::Spans => told.spans = source.spans(io, &target.places).await?,
         Operation::Fields { first, room } => {
             told.fields = source.fields(io, &visible(), target.retain_from, first, *room).await?

@@ -1,9 +1,9 @@
-//! Counts all matches, and breaks them down. Counts by name or trace that don't fit in memory take several passes, each
+//! Counts all matches, and breaks them down. Counts by name, value or trace that don't fit in memory take several passes, each
 //! over the next range of keys, and only their sums and the commonest values are kept between those.
 
 use std::cmp::Reverse;
 
-use tidewrack_index::{Breakdown, Counts, Search};
+use tidewrack_index::{Breakdown, Counts, Scalar, Search};
 use tidewrack_spans::{Status, TraceId};
 
 use super::{gathered::Room, matches::Matches, snapshot::Snapshot};
@@ -25,16 +25,17 @@ impl Snapshot {
             name: by.name.then(String::new),
             status: by.status.then_some(Status::Unset),
             trace: (search.by_trace && search.count).then(TraceId::default),
+            values: by.values.iter().map(|fields| (fields.clone(), String::new())).collect(),
+            sums: by.sums.clone(),
             room: 0,
         };
         let (mut totals, mut room) = (Totals::default(), Room::new(&self.core.engine, &self.work, 0));
         let mut traces = 0;
         loop {
             let unbounded = [next.service.is_some(), next.name.is_some(), next.trace.is_some()];
-            let asked = (next != Breakdown::default()).then(|| Breakdown {
-                room: self.room_for_keys() / unbounded.into_iter().filter(|&is_asked| is_asked).count().max(1),
-                ..next
-            });
+            let unbounded = unbounded.into_iter().filter(|&is_asked| is_asked).count() + next.values.len();
+            let asked = (next != Breakdown::default())
+                .then(|| Breakdown { room: self.room_for_keys() / unbounded.max(1), ..next });
             let (spans, facets) = matches.tally(asked).await?;
             let ((time, more_time), (status, _)) = (facets.time.into_page(), facets.status.into_page());
             if time.len() > MAX_BUCKETS || more_time.is_some() {
@@ -46,9 +47,18 @@ impl Snapshot {
             let (page, trace) = facets.trace.into_page();
             traces += page.len() as u64;
             let (service, name) = (totals.service.add(facets.service), totals.name.add(facets.name));
-            room.cover(totals.service.memory() + totals.name.memory())?;
-            next = Breakdown { service, name, trace, ..Breakdown::default() };
+            totals.sums.extend(facets.sums);
+            let values = facets.values.into_iter().filter_map(|(fields, counts)| {
+                Some((fields.clone(), totals.values.entry(fields).or_default().add(counts)?))
+            });
+            next = Breakdown { service, name, trace, values: values.collect(), ..Breakdown::default() };
+            room.cover(
+                [&totals.service, &totals.name].into_iter().chain(totals.values.values()).map(Commonest::memory).sum(),
+            )?;
             if next == Breakdown::default() {
+                for (key, _) in totals.values.values_mut().flat_map(|commonest| &mut commonest.values) {
+                    *key = Scalar::of_key(std::mem::take(key));
+                }
                 return Ok(Totals { total: if search.by_trace { traces } else { spans }, ..totals });
             }
         }

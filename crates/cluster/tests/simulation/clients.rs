@@ -251,6 +251,7 @@ impl Pager<'_> {
             count: question.count,
             snippets: question.snippets,
             count_by: Default::default(),
+            fields: Vec::new(),
             by_trace: question.by_trace,
             cursor: self.cursor.clone(),
         };

@@ -88,6 +88,7 @@ async fn count(world: &World, key: &str, query: &str) -> Option<u64> {
                 count: true,
                 snippets: true,
                 count_by: Default::default(),
+                fields: Vec::new(),
                 by_trace: false,
                 cursor: None,
             };

@@ -58,9 +58,15 @@ pub struct Search {
     /// Counts matching spans by start time, in buckets this long.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub histogram_interval_ms: Option<u64>,
-    /// Counts matching spans by `service`, `name` or `status`.
+    /// Counts matching spans by `service`, `name`, `status` or an `@field`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub count_by: Vec<&'static str>,
+    pub count_by: Vec<String>,
+    /// Adds up the numbers of each `@field`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sum: Vec<String>,
+    /// The fields whose values each hit comes with.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub fields: Vec<String>,
     /// Where the previous page ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
@@ -83,13 +89,19 @@ impl Search {
             group_by: None,
             histogram_interval_ms: None,
             count_by: Vec::new(),
+            sum: Vec::new(),
+            fields: Vec::new(),
             cursor: None,
         }
     }
 
-    /// The same search with every count that the API offers.
+    /// The same search with a histogram, and counts by service, name and status.
     pub fn with_facets(self) -> Search {
-        Search { histogram_interval_ms: Some(3_600_000), count_by: vec!["service", "name", "status"], ..self }
+        Search {
+            histogram_interval_ms: Some(3_600_000),
+            count_by: ["service", "name", "status"].map(String::from).into(),
+            ..self
+        }
     }
 
     /// Only the number of matches.
@@ -123,6 +135,9 @@ pub struct Reply {
     /// The counts that `count_by` asked for.
     #[serde(default)]
     pub counts: BTreeMap<String, Counts>,
+    /// The sums that `sum` asked for.
+    #[serde(default)]
+    pub sums: BTreeMap<String, serde_json::Value>,
 }
 
 /// Matching spans that start in one interval.
@@ -177,6 +192,9 @@ pub struct Hit {
     /// Text around its matches.
     #[serde(default)]
     pub snippets: Vec<Snippet>,
+    /// Its values in the fields that were asked for.
+    #[serde(default)]
+    pub fields: BTreeMap<String, Vec<serde_json::Value>>,
 }
 
 /// Decoded text around a match.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use super::{Answered, History, Row, key_of};
+use super::{Answered, History, Row, fields, key_of};
 use crate::client::{Hit, Order, Reply, Search};
 
 /// The oracle's finding on one answer.
@@ -29,8 +29,8 @@ fn name(hit: &Hit) -> String {
         .collect()
 }
 
-/// `rows` are in ascending order, and `index` is the answer's number in them.
-pub(super) fn judge(rows: &[Row], history: History, index: usize, answer: &Answered) -> Verdict {
+/// `rows` are in ascending order, and `index` is the answer's number in them. They have the values of the `names`.
+pub(super) fn judge((rows, names): (&[Row], &[&str]), history: History, index: usize, answer: &Answered) -> Verdict {
     let Answered { search, reply, sent, received } = *answer;
     let find = |hit: &Hit| rows.binary_search_by_key(&key_of(hit), |row| row.key).ok().map(|at| &rows[at]);
     let seen: HashSet<usize> = reply.hits.iter().filter_map(|hit| find(hit)?.request).collect();
@@ -67,6 +67,8 @@ pub(super) fn judge(rows: &[Row], history: History, index: usize, answer: &Answe
     let settled = !history.shared && possible.iter().all(|(_, certain)| *certain);
     let matches = || possible.iter().map(|(row, _)| &row.hit).collect::<Vec<_>>();
     let wrong = wrong.or_else(|| settled.then(|| check_facets(&matches(), search, reply).err())?);
+    let matches = || possible.iter().map(|(row, _)| *row).collect::<Vec<_>>();
+    let wrong = wrong.or_else(|| settled.then(|| fields::check(&matches(), names, search, reply).err())?);
     Verdict { matches: least, wrong }
 }
 
@@ -83,7 +85,7 @@ fn check_facets(matches: &[&Hit], search: &Search, reply: &Reply) -> Result<(), 
             return Err(format!("the histogram is {:?}, not {expected:?}", reply.histogram));
         }
     }
-    for &dimension in &search.count_by {
+    for dimension in search.count_by.iter().map(String::as_str).filter(|dimension| !dimension.starts_with('@')) {
         let expected = tally(matches.iter().map(|hit| match dimension {
             "service" => &hit.service,
             "name" => &hit.name,
@@ -119,7 +121,7 @@ fn check_hits(possible: &[(&Row, bool)], known: &[&Hit], index: usize, answer: &
         match known.next_if(|hit| !before(row.key, key_of(hit))) {
             Some(hit) if key_of(hit) != row.key => return Err(format!("{} should not be a hit", name(hit))),
             Some(hit) => {
-                if (Hit { snippets: Vec::new(), ..(*hit).clone() }) != row.hit
+                if (Hit { snippets: Vec::new(), fields: BTreeMap::new(), ..(*hit).clone() }) != row.hit
                     || (!search.snippets && !hit.snippets.is_empty())
                 {
                     return Err(format!("got {hit:?}, expected {:?}", row.hit));

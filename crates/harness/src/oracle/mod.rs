@@ -6,6 +6,7 @@
 //! judged by all the spans of a trace, so it is not for searches that run beside requests.
 
 mod aliases;
+mod fields;
 mod judge;
 mod matcher;
 mod query;
@@ -14,7 +15,7 @@ pub mod reference;
 mod tests;
 pub mod text;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
 use rayon::prelude::*;
@@ -64,6 +65,8 @@ struct Row {
     request: Option<usize>,
     /// The searches whose query matches it.
     matches: Vec<u32>,
+    /// Its values in the fields that any search asks about.
+    values: Vec<fields::Named>,
     /// The searches that returned it with wrong snippets.
     wrong_snippets: Vec<(usize, String)>,
 }
@@ -89,6 +92,7 @@ pub fn hit_of(record: &Record) -> Hit {
             _ => "unset".into(),
         },
         snippets: Vec::new(),
+        fields: Default::default(),
     }
 }
 
@@ -108,6 +112,8 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
     for (index, answer) in answers.iter().enumerate().filter(|(_, answer)| answer.search.snippets) {
         answer.reply.hits.iter().for_each(|hit| claims.entry(key_of(hit)).or_default().push((index, hit)));
     }
+    let names = BTreeSet::from_iter(answers.iter().flat_map(|answer| fields::names(answer.search)));
+    let names = Vec::from_iter(names);
     let row = |record: &Record| {
         let (hit, found) = (hit_of(record), matcher.leaves_in(record));
         let (key, end) = (key_of(&hit), hit.end_time_unix_nano);
@@ -122,9 +128,10 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
                 wrong_snippets.extend(checked.err().map(|why| (index, why)));
             }
         }
+        let values = if names.is_empty() { Vec::new() } else { fields::named_values(record, &names) };
         let request = history.live.partition_point(|sent| sent.ends.end <= end);
         let request = history.live.get(request).filter(|sent| sent.ends.contains(&end)).map(|_| request);
-        (Row { key, hit, request, matches: Vec::new(), wrong_snippets }, found)
+        (Row { key, hit, request, matches: Vec::new(), values, wrong_snippets }, found)
     };
     let rows_of = |index| {
         let mut spans = history.spans.map_trace(index, row);
@@ -138,5 +145,9 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
     let traces = (0..history.spans.traces()).into_par_iter().with_max_len(4);
     let mut rows: Vec<Row> = traces.flat_map_iter(rows_of).collect();
     rows.par_sort_unstable_by_key(|row| row.key);
-    Ok(answers.par_iter().enumerate().map(|(index, answer)| judge::judge(&rows, history, index, answer)).collect())
+    Ok(answers
+        .par_iter()
+        .enumerate()
+        .map(|(index, answer)| judge::judge((&rows, &names), history, index, answer))
+        .collect())
 }

@@ -38,6 +38,8 @@ impl<'a> Gate<'a> {
             && filter.trace.is_none_or(|trace| trace == row.key.trace)
             && filter.span.is_none_or(|span| span == row.key.span)
             && filter.status.is_none_or(|status| status == row.status)
+            && filter.name.as_ref().is_none_or(|name| name == row.name)
+            && filter.service.as_ref().is_none_or(|service| service == row.service)
             && row.end.saturating_sub(row.key.start) >= filter.min_duration_ns
             && (1..=snapshot).contains(&row.saved)
             && !(1..=snapshot).contains(&row.replaced)
@@ -52,7 +54,9 @@ impl<'a> Gate<'a> {
 
     /// Whether it admits every row of a segment that starts within `times` and that the segment holds as standing.
     pub fn admits_all(&self, segment: &Segment, times: RangeInclusive<u64>) -> bool {
-        let Filter { trace: None, span: None, status: None, min_duration_ns: 0, .. } = self.filter else {
+        let Filter { trace: None, span: None, status: None, name: None, service: None, min_duration_ns: 0, .. } =
+            self.filter
+        else {
             return false;
         };
         let Visible { snapshot, marks, deleted } = self.visible;

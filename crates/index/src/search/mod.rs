@@ -10,6 +10,7 @@
 //!    [`verify`]).
 
 mod bits;
+mod by_field;
 mod candidates;
 mod equality;
 mod fetch;
@@ -26,6 +27,7 @@ mod selection;
 mod snippets;
 mod union;
 mod unlisted;
+mod values;
 mod verify;
 mod walk;
 mod whole;
@@ -45,6 +47,7 @@ use self::schedule::Schedule;
 use self::selection::Selections;
 pub(crate) use self::snippets::{MARGIN, snippets};
 pub(crate) use self::union::Union;
+pub(crate) use self::values::values;
 use self::walk::Walk;
 use crate::budget::Claim;
 use crate::{Found, Order, Result, Search};

@@ -53,10 +53,24 @@ impl<'q> Selections<'q> {
     pub async fn new<R: Reader>(reader: &R, query: &'q Query, claim: &mut Claim<'_, R::Io>) -> Result<Selections<'q>> {
         let mut selections = Selections::default();
         selections.note(query);
-        if selections.exact.is_empty() {
-            return Ok(selections);
+        selections.look_up(reader, claim).await
+    }
+
+    pub async fn of_fields<R: Reader>(
+        reader: &R,
+        fields: &[&'q Fields],
+        claim: &mut Claim<'_, R::Io>,
+    ) -> Result<Selections<'q>> {
+        let mut selections = Selections::default();
+        fields.iter().for_each(|fields| selections.note_fields(fields));
+        selections.look_up(reader, claim).await
+    }
+
+    async fn look_up<R: Reader>(mut self, reader: &R, claim: &mut Claim<'_, R::Io>) -> Result<Selections<'q>> {
+        if self.exact.is_empty() {
+            return Ok(self);
         }
-        let Selections { exact, aliases } = &mut selections;
+        let Selections { exact, aliases } = &mut self;
         let select = |number, name: &str| {
             exact.get_mut(name).into_iter().for_each(|field| *field = Some(number));
             for (_, selection) in aliases.iter_mut().filter(|(alias, _)| alias.contains(name)) {
@@ -65,7 +79,7 @@ impl<'q> Selections<'q> {
             Ok(20 + 100 * aliases.len())
         };
         reader.visit_fields(std::slice::from_ref(&(0..u32::MAX)), select).await?;
-        Ok(selections)
+        Ok(self)
     }
 
     fn note(&mut self, query: &'q Query) {

@@ -21,11 +21,11 @@ impl NumberPlan {
     /// Whether each of some owners holds the number.
     pub async fn search(&self, reader: &impl Reader, owners: &Whole) -> Result<Vec<bool>> {
         let mut found = vec![false; owners.len()];
-        let look = |owner: usize, is_wanted: bool, value: Value| {
-            found[owner] |= is_wanted && value.number().is_some_and(|number| number.is_within(&self.keys));
+        let look = |owner: usize, _, value: Value| {
+            found[owner] |= value.number().is_some_and(|number| number.is_within(&self.keys));
             Ok(())
         };
-        owners.visit(reader, |name| self.fields.contains(name), look).await?;
+        owners.visit(reader, &[&self.fields], look).await?;
         Ok(found)
     }
 }

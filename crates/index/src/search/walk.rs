@@ -4,6 +4,7 @@ use foldhash::HashSet;
 use tidewrack_spans::TraceId;
 
 use super::bits::Bits;
+use super::by_field::FieldTally;
 use super::findings::Possible;
 use super::plan::Plan;
 use super::{Findings, Gate, Reader, verify};
@@ -28,6 +29,7 @@ pub(super) struct Walk<'a, R: Reader> {
     plan: &'a Plan,
     tally: Tally<'a>,
     claim: Claim<'a, R::Io>,
+    selections: Claim<'a, R::Io>,
 }
 
 /// The answer so far.
@@ -37,6 +39,7 @@ struct Tally<'a> {
     limit: usize,
     traces: HashSet<TraceId>,
     facets: Option<FacetCounter>,
+    by_field: Option<FieldTally<'a>>,
     /// That of the hits.
     memory: usize,
     /// The work since it was last paced.
@@ -47,8 +50,9 @@ impl<'a, R: Reader> Walk<'a, R> {
     pub fn new(reader: &'a R, search: &'a Search, gate: &'a Gate, plan: &'a Plan) -> Self {
         let (limit, facets) = (search.limit, search.facets.as_ref().map(FacetCounter::new));
         let (found, traces) = Default::default();
-        let tally = Tally { search, found, limit, traces, facets, memory: 0, nanos: 0 };
-        Walk { reader, gate, plan, tally, claim: Claim::empty(reader.io()) }
+        let by_field = search.facets.as_ref().and_then(FieldTally::new);
+        let tally = Tally { search, found, limit, traces, facets, by_field, memory: 0, nanos: 0 };
+        Walk { reader, gate, plan, tally, claim: Claim::empty(reader.io()), selections: Claim::empty(reader.io()) }
     }
 
     pub fn needs_every_row(&self) -> bool {
@@ -65,7 +69,9 @@ impl<'a, R: Reader> Walk<'a, R> {
     }
 
     pub fn finish(self) -> Found {
-        Found { facets: self.tally.facets.map(FacetCounter::finish).unwrap_or_default(), ..self.tally.found }
+        let mut facets = self.tally.facets.map(FacetCounter::finish).unwrap_or_default();
+        self.tally.by_field.into_iter().for_each(|by_field| by_field.finish(&mut facets));
+        Found { facets, ..self.tally.found }
     }
 
     pub async fn through(&mut self, mut findings: Findings<'_, R::Io>, possible: Possible) -> Result<()> {
@@ -113,6 +119,11 @@ impl<'a, R: Reader> Walk<'a, R> {
             };
             self.reader.visit_rows(&rows, visit).await?;
             covered?;
+            if let Some(by_field) =
+                self.tally.by_field.as_mut().filter(|tally| tally.is_full() || possible.count() == 0)
+            {
+                Box::pin(by_field.settle(self.reader, &mut self.selections)).await?;
+            }
             self.claim.cover(self.tally.memory())?;
             pace.spent(100 * rows.len() + std::mem::take(&mut self.tally.nanos)).await;
         }
@@ -182,7 +193,9 @@ impl Tally<'_> {
     }
 
     fn memory(&self) -> usize {
-        self.memory + self.facets.as_ref().map_or(0, FacetCounter::memory)
+        self.memory
+            + self.facets.as_ref().map_or(0, FacetCounter::memory)
+            + self.by_field.as_ref().map_or(0, FieldTally::memory)
     }
 
     /// Adds the next match.
@@ -190,6 +203,7 @@ impl Tally<'_> {
         let Search { order, after, until, count, by_trace, .. } = *self.search;
         self.found.total += u64::from(count);
         self.nanos += self.facets.as_mut().map_or(0, |facets| facets.count(row));
+        self.by_field.iter_mut().for_each(|by_field| by_field.add(row));
         if self.missing() == 0 {
             return;
         }

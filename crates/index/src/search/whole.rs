@@ -1,6 +1,7 @@
 //! Reads the values of spans and resources from their messages, for what their terms and pieces don't tell.
 
 use tidewrack_spans::otlp::Value;
+use tidewrack_spans::query::Fields;
 
 use super::Reader;
 use super::fetch::messages;
@@ -20,6 +21,16 @@ fn size(runs: &[Run]) -> usize {
 }
 
 impl Whole {
+    pub async fn of(reader: &impl Reader, owners: &[Owner]) -> Result<Whole> {
+        let mut whole = Whole(owners.iter().map(|&owner| (owner, 0)).collect());
+        let add = |index: usize, _, runs: &[Run]| {
+            whole.0[index].1 += size(runs);
+            Ok(())
+        };
+        reader.visit_recipes(owners, add).await?;
+        Ok(whole)
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -32,12 +43,12 @@ impl Whole {
         index
     }
 
-    /// Calls `each` with every value, in order: with its owner's index, and with what `select` made of its field.
-    pub async fn visit<T: Copy + Default + Send>(
+    /// Calls `each` with the values of some fields, in order, each after the index of its owner and that of its fields.
+    pub async fn visit(
         &self,
         reader: &impl Reader,
-        select: impl Fn(&str) -> T + Send,
-        mut each: impl FnMut(usize, T, Value) -> Result<()> + Send,
+        fields: &[&Fields],
+        mut each: impl FnMut(usize, usize, Value) -> Result<()> + Send,
     ) -> Result<()> {
         let (mut index, mut pace) = (0, Pace::default());
         while let Some(((first, size), later)) = self.0[index..].split_first() {
@@ -57,11 +68,15 @@ impl Whole {
                     origin = message.into_origin()?;
                     origin.value_reader()
                 };
-                let mut selected = T::default();
+                let mut selected = Vec::new();
                 while let Some(value) = values.next_value() {
-                    selected = values.new_field().map_or(selected, &select);
-                    each(index, selected, value)?;
-                    pace.spent(100).await;
+                    if let Some(name) = values.new_field() {
+                        selected.clear();
+                        selected.extend((0..fields.len()).filter(|&at| fields[at].contains(name)));
+                        pace.spent(50 * fields.len()).await;
+                    }
+                    selected.iter().try_for_each(|&at| each(index, at, value))?;
+                    pace.spent(50 + 100 * selected.len()).await;
                 }
                 index += 1;
             }

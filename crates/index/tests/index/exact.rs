@@ -136,6 +136,8 @@ impl Case {
             trace: self.sometimes(key).map(|key| key.trace),
             span: self.sometimes(|case| case.sometimes(key)).flatten().map(|key| key.span),
             status: self.sometimes(|case| [Status::Unset, Status::Ok, Status::Error][case.rng().usize(..3)]),
+            name: self.sometimes(|case| case.sometimes(|case| case.any_copy().span.name().to_owned())).flatten(),
+            service: self.sometimes(|case| case.any_copy().span.origin.service().to_owned()),
             min_duration_ns: self.sometimes(|case| case.rng().u64(..20)).unwrap_or(0),
         };
         Search {
@@ -428,8 +430,10 @@ fn check_everywhere(batches: &[Vec<Span>], queries: impl IntoIterator<Item = Que
     let inputs: Vec<Segment> =
         batches.iter().zip(&saved).map(|(batch, &saved)| sealed(&shelf, batch.clone(), saved)).collect();
     let merged = shelf.run(merge(&shelf, &inputs, &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0).0;
+    let mut is_first = true;
     let count = |query| {
-        let search = Search { count: true, ..Search::new(query, 3) };
+        let facets = std::mem::take(&mut is_first).then(|| crate::oracle::breakdown(1));
+        let search = Search { count: true, facets, ..Search::new(query, 3) };
         check(&shelf, Source::Tail { tail: &tail, saved: &saved }, &copies, &search, &everything());
         check(&shelf, Source::Segment(&merged), &copies, &search, &everything())
     };

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use prost::Message;
-use tidewrack_index::{Breakdown, Facets, Hit, Keep, Mark, Order, Search, Snippet, Source, Visible};
+use tidewrack_index::{Breakdown, Facets, Hit, Keep, Mark, Order, Scalar, Search, Snippet, Source, Visible};
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Span, Value};
-use tidewrack_spans::query::{Comparison, Equality, Phrase, Query};
+use tidewrack_spans::query::{Comparison, Equality, Fields, Phrase, Query};
 use tidewrack_spans::text::{Mode, Reading, Tokenizer};
 
 use crate::shelf::Shelf;
@@ -144,6 +144,16 @@ impl Copy {
         span.status.is_some_and(|status| !status.message.is_empty())
     }
 
+    /// Its values in some fields, as text, and each with its number.
+    fn values_in(&self, fields: &Fields) -> Vec<(String, Option<f64>)> {
+        let own = self.values.iter().filter(|value| !value.is_second && fields.contains(&value.field));
+        let text = |value: &Text| value.sent.clone().unwrap_or_else(|| format!("{:?}", value.number.unwrap()));
+        let mut values = Vec::from_iter(own.map(|value| (text(value), value.number)));
+        let is_left_out = fields.name() == STATUS_MESSAGE && values.is_empty();
+        values.extend(is_left_out.then(Default::default));
+        values
+    }
+
     fn passes(&self, search: &Search) -> bool {
         let (filter, span) = (&search.filter, &self.span);
         span.key.start >= filter.start
@@ -151,6 +161,8 @@ impl Copy {
             && filter.trace.is_none_or(|trace| trace == span.key.trace)
             && filter.span.is_none_or(|id| id == span.key.span)
             && filter.status.is_none_or(|status| status == span.status)
+            && filter.name.as_ref().is_none_or(|name| name == span.name())
+            && filter.service.as_ref().is_none_or(|service| service == span.origin.service())
             && span.end.saturating_sub(span.key.start) >= filter.min_duration_ns
     }
 
@@ -218,6 +230,24 @@ pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, vi
     let snippets = shelf.run(source.snippets(shelf, &search.query, &places)).unwrap();
     let spans = shelf.run(source.spans(shelf, &places)).unwrap();
     assert_eq!((snippets.len(), spans.len()), (matches.len(), matches.len()));
+    if let Some(asked) = &search.facets {
+        let fields = Vec::from_iter(asked.values.keys().cloned());
+        let found = shelf.run(source.values(shelf, &fields, &places)).unwrap();
+        let text = |scalar: &Scalar| match scalar {
+            Scalar::Text(text) => text.clone(),
+            Scalar::Int(int) => int.to_string(),
+            Scalar::Double(double) => format!("{double:?}"),
+            Scalar::Bool(bool) => bool.to_string(),
+        };
+        for (copy, found) in matches.iter().zip(found) {
+            for (fields, found) in fields.iter().zip(found) {
+                assert!(
+                    found.iter().map(text).eq(copy.values_in(fields).iter().map(|(text, _)| cut(text))),
+                    "{fields}"
+                );
+            }
+        }
+    }
     for (((copy, hit), snippets), span) in matches.into_iter().zip(&found.hits).zip(snippets).zip(spans) {
         assert!(span == copy.span, "span {:?} comes back changed", span.key);
         if search.limit > 0 {
@@ -231,10 +261,17 @@ pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, vi
 pub fn breakdown(interval: u64) -> Breakdown {
     let (service, name) = (Some(String::new()), Some(String::new()));
     let (status, trace) = (Some(Default::default()), Some(Default::default()));
-    Breakdown { interval: Some(interval), service, name, status, trace, room: usize::MAX }
+    let fields = ["input", "note", "tags", "name", STATUS_MESSAGE, "v", "list", "tokens"].map(Fields::new);
+    let (values, sums) = (fields.iter().map(|fields| (fields.clone(), String::new())).collect(), fields.into());
+    Breakdown { interval: Some(interval), service, name, status, trace, values, sums, room: usize::MAX }
 }
 
-fn check_facets(found: Facets, matches: &[&Copy], asked: &Breakdown) {
+fn cut(text: &str) -> String {
+    let head = &text[..text.ceil_char_boundary(2000)];
+    if text.len() > 2000 { format!("{head}… [{} bytes]", text.len()) } else { text.to_owned() }
+}
+
+fn check_facets(mut found: Facets, matches: &[&Copy], asked: &Breakdown) {
     fn count<K: Ord>(matches: &[&Copy], first: Option<K>, key: impl Fn(&Span) -> K) -> (Vec<(K, u64)>, Option<K>) {
         let mut counts = BTreeMap::new();
         let keys = matches.iter().filter(|_| first.is_some()).map(|copy| key(&copy.span));
@@ -243,6 +280,24 @@ fn check_facets(found: Facets, matches: &[&Copy], asked: &Breakdown) {
     }
     let Breakdown { interval, service, name, status, trace, .. } = asked.clone();
     let bucket = |span: &Span| span.key.start / interval.unwrap() * interval.unwrap();
+    for fields in asked.values.keys() {
+        let mut counts = BTreeMap::<String, u64>::new();
+        for copy in matches {
+            let values = copy.values_in(fields).into_iter().filter(|(_, number)| !number.is_some_and(f64::is_nan));
+            let texts = BTreeSet::from_iter(values.map(|(text, _)| text));
+            texts.into_iter().for_each(|text| *counts.entry(text).or_default() += 1);
+        }
+        let (page, _) = found.values.remove(fields).unwrap_or_default().into_page();
+        let mut page = Vec::from_iter(page.into_iter().map(|(key, count)| (Scalar::of_key(key), count)));
+        let mut expected = Vec::from_iter(counts.into_iter().map(|(text, count)| (cut(&text), count)));
+        [&mut page, &mut expected].into_iter().for_each(|counts| counts.sort());
+        assert!(page == expected, "the counts by {fields}");
+    }
+    for fields in &asked.sums {
+        let numbers = matches.iter().flat_map(|copy| copy.values_in(fields)).filter_map(|(_, number)| number);
+        let sum = found.sums.remove(fields).unwrap_or_default().to_json().parse();
+        assert_eq!(sum, Ok(numbers.filter(|number| !number.is_nan()).sum::<f64>()), "{fields}");
+    }
     assert_eq!(found.time.into_page(), count(matches, interval.map(|_| 0), bucket));
     assert_eq!(found.service.into_page(), count(matches, service, |span| span.origin.service().to_owned()));
     assert_eq!(found.name.into_page(), count(matches, name, |span| span.name().to_owned()));

@@ -18,7 +18,7 @@ use tidewrack_index::{
     Breakdown, Keep, Search, Segment, Source, Tail, Visible, merge, merge_memory, seal, seal_memory,
 };
 use tidewrack_spans::otlp::Span;
-use tidewrack_spans::query::Query;
+use tidewrack_spans::query::{Fields, Query};
 
 const SIZES: [usize; 2] = [600_000, 6_000_000];
 /// What an operation may allocate beyond its reservation, whatever its input.
@@ -73,6 +73,8 @@ impl Case {
         queries.push((many(|_| "@tool:span".into(), 1000), 0));
         queries.push((many(|at| format!("@k{at}:span"), 1000), 0));
         queries.push((format!("NOT ({})", many(|at| format!("\"a a a a a a z{at}z_\""), 140)), spans.len()));
+        queries.push(("NOT @list:>=0 OR @list:>=0".into(), spans.len()));
+        queries.push((format!("NOT (100* {}q*)", "a".repeat(20)), spans.len()));
         self.read("tail", Source::Tail { tail: &replica, saved: &[1] }, &spans, &queries);
         drop(replica);
         self.read("sealed", Source::Segment(&sealed), &spans, &queries);
@@ -122,13 +124,27 @@ impl Case {
         }
 
         let (service, name, trace) = (Some(String::new()), Some(String::new()), Some(Default::default()));
-        let facets = Some(Breakdown { interval: Some(1), service, name, trace, status: None, room: ROOM });
+        let facets = Some(Breakdown { interval: Some(1), service, name, trace, room: ROOM, ..Breakdown::default() });
         let search = Search { facets, ..Search::new(Query::And(Vec::new()), 0) };
         let found = self.run(&format!("{kind} facets"), 0, async |meter| source.search(meter, &search, &visible).await);
         let (traces, cut) = found.unwrap().facets.trace.into_page();
         let expected = BTreeSet::from_iter(spans.iter().map(|span| span.key.trace));
         let listed = traces.iter().map(|(trace, _)| trace).chain(&cut);
         assert!(listed.eq(expected.iter().take(traces.len() + 1)) && size_of_val(&traces[..]) <= ROOM);
+
+        let fields = ["list", "name", "input"].map(Fields::new);
+        let values = fields.iter().map(|fields| (fields.clone(), String::new())).collect();
+        let facets = Some(Breakdown { values, sums: fields.clone().into(), room: ROOM, ..Breakdown::default() });
+        let search = Search { facets, ..Search::new(Query::And(Vec::new()), 20) };
+        let found =
+            self.run(&format!("{kind} by field"), 0, async |meter| source.search(meter, &search, &visible).await);
+        let (hits, names) = found.map(|found| (found.hits, found.facets.values[&fields[1]].clone())).unwrap();
+        let places = Vec::from_iter(hits.iter().map(|hit| hit.place.clone()));
+        let values = self.run(&format!("{kind} values"), 0, async |meter| source.values(meter, &fields, &places).await);
+        assert!(
+            !names.into_page().0.is_empty()
+                && values.unwrap().iter().all(|values| !values[1].is_empty() && values[0].len() <= 10_001)
+        );
 
         // With a deletion pending, the recipes decide which fields are listed.
         let visible = Visible { deleted: [spans[spans.len() - 1].key.trace].into(), ..visible };

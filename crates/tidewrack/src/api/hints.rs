@@ -36,6 +36,7 @@ pub async fn hint(team: &Team, work: &Work, request: SearchRequest, has_hits: bo
         count: false,
         snippets: false,
         count_by: CountBy::default(),
+        fields: Vec::new(),
         by_trace: false,
         ..request
     };

@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, time::Instant};
 
 use axum::response::Response;
+use serde_json::{Value, value::RawValue};
 use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequest, Totals};
 use tidewrack_engine::Work;
-use tidewrack_index::{self as index, Filter};
+use tidewrack_index::{self as index, Filter, Scalar};
 use tidewrack_spans::{
-    Status,
-    query::{self, Query},
+    Status, otlp,
+    query::{self, Equality, Fields, Query},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -24,6 +25,8 @@ use super::{
 pub const PATH: &str = "/v1/search";
 pub const MAX_LIMIT: usize = 10_000;
 pub const DEFAULT_LIMIT: usize = 20;
+/// The most names in each of `fields`, `count_by` and `sum`.
+const MAX_FIELDS: usize = 16;
 /// A longer query is parsed on the CPU pool, after the door, so that refusing it costs little.
 const SHORT_QUERY: usize = 128;
 /// A hit's memory, or its JSON, apart from its names and snippets.
@@ -86,6 +89,7 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
         request.query = work.run(async move { Query::parse(&text) }).await.map_err(Error::invalid)?;
     }
     let query = request.query.to_string();
+    request.query = with_filters(request.query, &request.filter);
     // Planning and merging are most of a cheap search, so they too take turns on the pool, and the door sees them.
     let (team, inner) = (team.clone(), work.clone());
     let answer = async move {
@@ -115,12 +119,23 @@ pub fn request(search: &Search) -> Result<SearchRequest> {
     if search.histogram_interval_ms == Some(0) {
         return Err(Error::invalid("histogram_interval_ms is at least 1"));
     }
-    let by = |dimension| search.count_by.iter().flatten().any(|&asked| asked == dimension);
+    let by = |dimension| search.count_by.iter().flatten().any(|asked| *asked == dimension);
+    let counted = search.count_by.iter().flatten().filter_map(|dimension| match dimension {
+        Dimension::Field(name) => Some(name.as_str()),
+        _ => None,
+    });
+    let summed: Option<Vec<&str>> = search.sum.iter().flatten().map(|field| field.strip_prefix('@')).collect();
+    let summed = summed.ok_or_else(|| Error::invalid("sum takes fields with their @, such as `@tokens`"))?;
+    if [&search.name, &search.service].into_iter().flatten().any(|text| text.len() > query::MAX_BYTES) {
+        return Err(Error::invalid("name and service are at most 16 KiB"));
+    }
     let count_by = CountBy {
         interval: search.histogram_interval_ms.map(|ms| ms.saturating_mul(1_000_000)),
         service: by(Dimension::Service),
         name: by(Dimension::Name),
         status: by(Dimension::Status),
+        values: fields("count_by", counted)?,
+        sums: fields("sum", summed.into_iter())?,
     };
     let start = search.start.as_deref().map_or(Ok(0), |start| time("start", start))?;
     let end = search.end.as_deref().map(|end| time("end", end)).transpose()?;
@@ -135,6 +150,8 @@ pub fn request(search: &Search) -> Result<SearchRequest> {
         trace: search.trace_id.as_deref().map(parse).transpose()?,
         span: search.span_id.as_deref().map(parse).transpose()?,
         status: search.status,
+        name: search.name.clone(),
+        service: search.service.clone(),
         min_duration_ns: (min_duration_ms * 1e6).round() as u64,
     };
     Ok(SearchRequest {
@@ -145,9 +162,28 @@ pub fn request(search: &Search) -> Result<SearchRequest> {
         count: search.count.unwrap_or(false),
         snippets: search.snippets.unwrap_or(true),
         count_by,
+        fields: fields("fields", search.fields.iter().flatten().map(String::as_str))?,
         by_trace: search.group_by.is_some(),
         cursor: search.cursor.clone(),
     })
+}
+
+fn fields<'a, T: FromIterator<Fields>>(member: &str, names: impl Iterator<Item = &'a str> + Clone) -> Result<T> {
+    if names.clone().count() > MAX_FIELDS || names.clone().map(str::len).sum::<usize>() > query::MAX_BYTES {
+        return Err(Error::invalid(format!("{member} takes up to {MAX_FIELDS} fields, with 16 KiB of names in all")));
+    }
+    Ok(names.map(Fields::new).collect())
+}
+
+/// Adds what the filters by name and service imply, since only a query can rule segments out.
+fn with_filters(query: Query, filter: &Filter) -> Query {
+    let implied =
+        [("name", &filter.name), ("service.name", &filter.service)].into_iter().filter_map(|(field, text)| {
+            Equality { fields: Fields::new(field), text: text.clone()?, is_quoted: true }.phrase_of_text()
+        });
+    // Negated twice, it has no snippet.
+    let hidden = |phrase| Query::Not(Box::new(Query::Not(Box::new(Query::Phrase(phrase)))));
+    implied.fold(query, |query, phrase| Query::And(vec![query, hidden(phrase)]))
 }
 
 /// Unix nanoseconds, from their decimal text or from RFC 3339.
@@ -166,12 +202,19 @@ fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant)
     let bucket = |(start, count): &(u64, u64)| Bucket { start_time_unix_nano: start.to_string(), count: *count };
     let histogram = search.histogram_interval_ms.map(|_| totals.time.iter().map(bucket).collect());
     let mut by = BTreeMap::new();
-    for &dimension in search.count_by.iter().flatten() {
-        by.entry(dimension).or_insert_with(|| counts(dimension, &mut totals));
+    for dimension in search.count_by.iter().flatten() {
+        by.entry(dimension.clone()).or_insert_with(|| counts(dimension, &mut totals));
     }
+    let sum = |field: &String| {
+        let sum = totals.sums.get(&Fields::new(field.strip_prefix('@')?)).cloned().unwrap_or_default();
+        Some((field.clone(), RawValue::from_string(sum.to_json()).ok()?))
+    };
+    let mut values = reply.values.into_iter();
     let with_snippets = |(found, snippets): (index::Hit, Vec<index::Snippet>)| {
         let snippets = snippets.into_iter().map(|index::Snippet { field, text }| Snippet { field, text });
-        Hit { snippets: Some(snippets.collect()), ..hit(found) }
+        let lists = values.next().into_iter().flatten().map(|list| list.into_iter().map(json).collect());
+        let fields = search.fields.iter().flatten().cloned().zip(lists).collect();
+        Hit { snippets: Some(snippets.collect()), fields, ..hit(found) }
     };
     SearchResults {
         hits: reply.hits.into_iter().map(with_snippets).collect(),
@@ -182,6 +225,7 @@ fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant)
         hint: None,
         histogram,
         counts: by,
+        sums: search.sum.iter().flatten().filter_map(sum).collect(),
         stats: SearchStats {
             took_ms: arrived.elapsed().as_millis() as u64,
             queued_ms: reply.stats.queued.as_millis() as u64,
@@ -195,7 +239,17 @@ fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant)
     }
 }
 
-fn counts(dimension: Dimension, totals: &mut Totals) -> Counts {
+fn json(scalar: Scalar) -> Value {
+    match scalar {
+        Scalar::Text(text) => text.into(),
+        Scalar::Int(int) => int.into(),
+        Scalar::Double(double) if double.is_finite() => double.into(),
+        Scalar::Double(double) => otlp::Value::Double(double).to_text().into(),
+        Scalar::Bool(bool) => bool.into(),
+    }
+}
+
+fn counts(dimension: &Dimension, totals: &mut Totals) -> Counts {
     let name = |status: &Status| match status {
         Status::Unset => "unset",
         Status::Ok => "ok",
@@ -204,6 +258,7 @@ fn counts(dimension: Dimension, totals: &mut Totals) -> Counts {
     let Commonest { values, other } = match dimension {
         Dimension::Service => std::mem::take(&mut totals.service),
         Dimension::Name => std::mem::take(&mut totals.name),
+        Dimension::Field(name) => totals.values.remove(&Fields::new(name)).unwrap_or_default(),
         Dimension::Status => {
             let mut values =
                 Vec::from_iter(totals.status.iter().map(|(status, count)| (name(status).to_owned(), *count)));
@@ -231,6 +286,7 @@ pub fn hit(hit: index::Hit) -> Hit {
         end_time_unix_nano: hit.end.to_string(),
         status: hit.status,
         snippets: None,
+        fields: BTreeMap::new(),
         size_bytes: None,
     }
 }
@@ -238,5 +294,7 @@ pub fn hit(hit: index::Hit) -> Hit {
 /// About how much memory hits take.
 pub fn hits_size(hits: &[Hit]) -> usize {
     let snippets = |hit: &Hit| hit.snippets.iter().flatten().map(|s| s.field.len() + s.text.len() + 48).sum::<usize>();
-    hits.iter().map(|hit| HIT_BYTES + hit.name.len() + hit.service.len() + snippets(hit)).sum()
+    let values = |list: &[Value]| list.iter().map(|value| 32 + value.as_str().map_or(0, str::len)).sum::<usize>();
+    let fields = |hit: &Hit| hit.fields.iter().map(|(name, list)| 48 + name.len() + values(list)).sum::<usize>();
+    hits.iter().map(|hit| HIT_BYTES + hit.name.len() + hit.service.len() + snippets(hit) + fields(hit)).sum()
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, value::RawValue};
 use tidewrack_cluster::{Roles, Scope};
 use tidewrack_index::Order;
 use tidewrack_spans::Status;
@@ -73,6 +74,10 @@ pub struct Search {
     /// Only spans with this status.
     #[schema(schema_with = status_schema, required = false)]
     pub status: Option<Status>,
+    /// Only spans with exactly this name.
+    pub name: Option<String>,
+    /// Only spans of exactly this service.
+    pub service: Option<String>,
     /// Only spans that lasted at least this many milliseconds.
     pub min_duration_ms: Option<f64>,
     /// The previous page's `next_cursor`. The other members must be as they were.
@@ -82,9 +87,13 @@ pub struct Search {
     pub group_by: Option<GroupBy>,
     /// Counts matching spans by start time, in buckets of this many milliseconds.
     pub histogram_interval_ms: Option<u64>,
-    /// Counts matching spans by each of these.
-    #[schema(inline)]
+    /// Counts matching spans by each of these: `service`, `name`, `status`, or the values of a field, as in `@llm.model`.
+    #[schema(value_type = Option<Vec<String>>)]
     pub count_by: Option<Vec<Dimension>>,
+    /// Adds up the numbers that matching spans have in each of these fields, as in `@tokens`.
+    pub sum: Option<Vec<String>>,
+    /// Adds the values of these fields to each hit. Their names have no `@`.
+    pub fields: Option<Vec<String>>,
     /// Whether to look for the search that was probably meant, which can take a second one.
     pub hint: Option<bool>,
 }
@@ -98,8 +107,8 @@ pub enum GroupBy {
 }
 
 /// Something that spans can be counted by.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub enum Dimension {
     /// The resource's `service.name`.
     Service,
@@ -107,6 +116,30 @@ pub enum Dimension {
     Name,
     /// The span's status code.
     Status,
+    /// The values of the field of this name.
+    Field(String),
+}
+
+impl TryFrom<String> for Dimension {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let known =
+            [Self::Service, Self::Name, Self::Status].into_iter().find(|known| String::from(known.clone()) == text);
+        let field = || text.strip_prefix('@').map(|name| Self::Field(name.into()));
+        known.or_else(field).ok_or("expected `service`, `name`, `status`, or a field such as `@llm.model`")
+    }
+}
+
+impl From<Dimension> for String {
+    fn from(dimension: Dimension) -> String {
+        match dimension {
+            Dimension::Service => "service".into(),
+            Dimension::Name => "name".into(),
+            Dimension::Status => "status".into(),
+            Dimension::Field(name) => format!("@{name}"),
+        }
+    }
 }
 
 /// The answer to a search, all from one snapshot.
@@ -121,7 +154,7 @@ pub struct SearchResults {
     pub next_cursor: Option<String>,
     /// The query as it was understood.
     pub query: String,
-    /// Fields that the query names and that none of the team's spans has.
+    /// Fields that the request names and that none of the team's spans has.
     pub unknown_fields: Vec<String>,
     /// A search that was probably meant and that finds something, if `hint` was true.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -131,7 +164,12 @@ pub struct SearchResults {
     pub histogram: Option<Vec<Bucket>>,
     /// The counts that `count_by` asked for.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Counts>)]
     pub counts: BTreeMap<Dimension, Counts>,
+    /// The sums that `sum` asked for. One of integers is exact, however large. One that is not finite is a string.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Value>)]
+    pub sums: BTreeMap<String, Box<RawValue>>,
     /// What the search cost.
     pub stats: SearchStats,
 }
@@ -170,6 +208,9 @@ pub struct Hit {
     /// In a search: up to three places where it matched.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub snippets: Option<Vec<Snippet>>,
+    /// In a search: its values in each of the `fields` that were asked for.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub fields: BTreeMap<String, Vec<Value>>,
     /// In an outline: its size as protobuf.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size_bytes: Option<u64>,
@@ -198,14 +239,14 @@ pub struct Bucket {
 pub struct Counts {
     /// The 1,000 commonest values, commonest first.
     pub values: Vec<Count>,
-    /// Spans with any other value.
+    /// The sum of the counts of all other values.
     pub other: u64,
 }
 
 /// How many matching spans have a value.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Count {
-    /// The service, name or status.
+    /// The service, name or status, or a field's value as text.
     pub value: String,
     /// The number of spans.
     pub count: u64,

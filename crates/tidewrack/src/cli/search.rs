@@ -32,9 +32,15 @@ pub struct Args {
     /// Count all matches
     #[arg(long, short)]
     count: bool,
-    /// Count matching spans by `service`, `name` or `status`
+    /// Count matching spans by `service`, `name`, `status` or the values of a field, such as `@llm.model`
     #[arg(long, value_name = "WHAT", value_delimiter = ',', value_parser = super::word::<Dimension>)]
     count_by: Vec<Dimension>,
+    /// Add up the numbers of a field in all matching spans, such as `@tokens`
+    #[arg(long, value_name = "@FIELD", value_delimiter = ',')]
+    sum: Vec<String>,
+    /// Show each hit's values of these fields
+    #[arg(long, value_name = "FIELD", value_delimiter = ',')]
+    fields: Vec<String>,
     /// Count matching spans by start time, in intervals this long, such as 1h
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     histogram: Option<Duration>,
@@ -71,6 +77,12 @@ pub struct Filters {
     /// Only spans whose status is `unset`, `ok` or `error`
     #[arg(long, value_parser = super::word::<Status>)]
     status: Option<Status>,
+    /// Only spans with exactly this name
+    #[arg(long)]
+    name: Option<String>,
+    /// Only spans of exactly this service
+    #[arg(long)]
+    service: Option<String>,
     /// Only spans that lasted at least this long, such as 500ms
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     min_duration: Option<Duration>,
@@ -85,6 +97,8 @@ impl Filters {
             end: self.end,
             trace_id: self.trace_id,
             status: self.status,
+            name: self.name,
+            service: self.service,
             min_duration_ms: self.min_duration.map(|time| time.as_secs_f64() * 1e3),
             ..Search::default()
         }
@@ -97,6 +111,8 @@ pub async fn run(args: Args) -> Result<()> {
         count: Some(args.count || args.limit == 0),
         snippets: Some(!args.no_snippets),
         group_by: args.by_trace.then_some(GroupBy::Trace),
+        sum: Some(args.sum),
+        fields: Some(args.fields),
         hint: Some(true),
         count_by: Some(args.count_by),
         histogram_interval_ms: args.histogram.map(|interval| interval.as_millis().try_into()).transpose()?,
@@ -128,6 +144,10 @@ pub async fn show(client: &Client, mut search: Search, limit: usize, json: bool)
 fn print_hit(hit: &Hit, query: &Query) -> Result<()> {
     print(&format!("{}  {}", instant(&hit.start_time_unix_nano), headline(hit)))?;
     print(&Style::Faint.paint(&format!("  trace {}  span {}", hit.trace_id, hit.span_id)))?;
+    for (field, values) in &hit.fields {
+        let values = Vec::from_iter(values.iter().map(ToString::to_string)).join(", ");
+        print(&format!("  {} = {}", Style::Faint.paint(field), line(&values)))?;
+    }
     for snippet in hit.snippets.iter().flatten() {
         print(&format!("  {}: {}", Style::Faint.paint(&snippet.field), highlight(&snippet.text, query)))?;
     }
@@ -176,7 +196,13 @@ fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
     for (dimension, counts) in &page.counts {
         let rows = counts.values.iter().map(|row| [row.count.to_string(), row.value.clone()]);
         let other = (counts.other > 0).then(|| [counts.other.to_string(), "(others)".to_owned()]);
-        terminal::table(["SPANS", &format!("{dimension:?}").to_uppercase()], rows.chain(other))?;
+        let name = String::from(dimension.clone());
+        let heading = if name.starts_with('@') { line(&name) } else { name.to_uppercase() };
+        terminal::table(["SPANS", &heading], rows.chain(other))?;
+        print("")?;
+    }
+    if !page.sums.is_empty() {
+        terminal::table(["SUM", "FIELD"], page.sums.iter().map(|(field, sum)| [sum.get().to_owned(), field.clone()]))?;
         print("")?;
     }
     note_unknown_fields(page);

@@ -125,6 +125,9 @@ fn spans_are_shown_without_their_control_characters_and_exported_whole() {
     assert!(histogram.split_whitespace().take(4).eq(["SPANS", "FROM", "2", "2023-11-14T22:00:00.000Z"]), "{histogram}");
     assert!(histogram.contains("\n0 of 2 spans"), "{histogram}");
     assert_eq!(cluster.json(&["search", "@output:\"b c\""])["hits"][0]["name"], "root");
+    let by_field = succeeds(cluster.run(&["search", "--fields", "name", "--count-by", "@name", "--sum", "@name"]));
+    assert!(["  name = \"root\"\n", "@name\n", "SUM"].iter().all(|part| by_field.contains(part)), "{by_field}");
+    assert!(!by_field.contains(|c: char| c.is_control() && c != '\n'), "{by_field}");
     assert!(fails(cluster.run(&["search", "ti*me"])).contains("wildcard"));
     assert!(succeeds(cluster.run(&["fields"])).contains("output.value\n"));
 

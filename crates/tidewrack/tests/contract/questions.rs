@@ -83,3 +83,57 @@ fn a_hint_names_a_search_that_finds_something() {
     let told = call(&team, "count", json!({"q": "payment injection"}));
     assert!(told["hint"].as_str().unwrap().contains("payment AND TRACE(injection)"), "{told}");
 }
+
+#[test]
+fn fields_are_returned_counted_and_added_up() {
+    let team = SHARED.team();
+    let long = |end: &str| json!({"stringValue": "é".repeat(1500) + end});
+    let list = |values: Value| json!({"arrayValue": {"values": values}});
+    let most = json!({"intValue": i64::MAX.to_string()});
+    let values = [
+        (most.clone(), list(json!([{"stringValue": "a"}, {"stringValue": "a"}, {"boolValue": true}]))),
+        (list(json!([most, most])), long("x")),
+        (json!({"stringValue": "7"}), long("y")),
+        (json!({"intValue": -1}), list(json!([{"stringValue": "a"}, {"doubleValue": 0.5}, {"doubleValue": "NaN"}]))),
+    ];
+    team.save(values.into_iter().zip(1..).map(|((n, kind), number)| {
+        with(span(1, number, ""), json!({"attributes": [{"key": "n", "value": n}, {"key": "kind", "value": kind}]}))
+    }));
+    let cut = format!("{}… [3001 bytes]", "é".repeat(1000));
+    let asked =
+        json!({"fields": ["kind", "service.name", "nosuch"], "count_by": ["@kind"], "sum": ["@n", "@kind", "@name"]});
+    SHARED.fresh_and_sealed(|| {
+        let reply = team.search(asked.clone());
+        let kinds = [0, 1, 3].map(|at| reply["hits"][at]["fields"]["kind"].clone());
+        assert_eq!(kinds, [json!(["a", 0.5, "NaN"]), json!([cut]), json!(["a", "a", true])]);
+        assert_eq!(reply["hits"][2]["fields"], json!({"kind": [cut], "service.name": ["agent"], "nosuch": []}));
+        let counts = [("a", 2), ("0.5", 1), ("true", 1), (&cut, 1), (&cut, 1)];
+        let counts = counts.map(|(value, count)| json!({"value": value, "count": count}));
+        assert_eq!(reply["counts"], json!({"@kind": {"values": counts, "other": 0}}));
+        assert_eq!(reply["unknown_fields"], json!(["nosuch"]));
+        let text = team.post("/v1/search", asked.clone()).text();
+        assert!(text.contains(r#""sums":{"@kind":0.5,"@n":27670116110564327420,"@name":0}"#), "{text}");
+        assert_eq!(team.search(json!({"q": "NOT @n:>0", "sum": ["@n"]}))["sums"], json!({"@n": -1}));
+    });
+    let told = call(&team, "count", json!({"count_by": ["@kind"], "sum": ["@n", "@kind"], "max_bytes": 4096}));
+    assert_eq!(told["sums"], json!({"@n": "27670116110564327420", "@kind": 0.5}));
+    let told = call(&team, "search", json!({"q": "@n:=7", "fields": ["kind", "n"], "max_bytes": 4096}));
+    let fields = &told["untrusted_trace_data"]["hits"][0]["fields"];
+    assert!(fields["kind"][0].as_str().unwrap().ends_with("é…[cut]") && fields["n"] == json!(["7"]), "{told}");
+    team.post("/v1/search", json!({"sum": ["n"]})).refused(400, "@tokens");
+    team.post("/v1/search", json!({"count_by": ["n"]})).refused(400, "@llm.model");
+    team.post("/v1/search", json!({"fields": vec!["n"; 17]})).refused(400, "up to 16");
+}
+
+#[test]
+fn the_filters_by_name_and_service_ignore_attributes_of_those_names() {
+    let team = SHARED.team();
+    let posing = json!({"name": "other", "attributes": [text("name", "step"), text("service.name", "billing")]});
+    team.save([span(1, 1, "x"), with(span(1, 2, ""), posing), with(span(1, 3, ""), json!({"name": "Step"}))]);
+    SHARED.fresh_and_sealed(|| {
+        let reply = team.search(json!({"name": "step", "service": "agent", "count": true}));
+        assert_eq!((numbers(&reply["hits"]), &reply["total"], &reply["query"]), (vec![1], &json!(1), &json!("")));
+        assert_eq!(reply["hits"][0]["snippets"], json!([]));
+        assert_eq!(team.search(json!({"service": "billing", "count": true}))["total"], 0);
+    });
+}

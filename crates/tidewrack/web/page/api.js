@@ -13,6 +13,7 @@ import { savedKey } from "./key.js";
  * @property {string} end_time_unix_nano
  * @property {string} status
  * @property {{field: string, text: string}[]} [snippets]
+ * @property {Record<string, unknown[]>} [fields]
  *
  * @typedef {{start_time_unix_nano: string, count: number}} Bucket
  * @typedef {{values: {value: string, count: number}[], other: number}} Counts
@@ -26,8 +27,20 @@ import { savedKey } from "./key.js";
  * @property {{message: string, q: string, trace_id: string | null}} [hint]
  * @property {Bucket[]} [histogram]
  * @property {Record<string, Counts>} [counts]
+ * @property {Record<string, unknown>} [sums]
  * @property {{took_ms: number}} stats
  */
+
+/**
+ * An integer that a double would round keeps its digits, as a string.
+ * @param {string} text
+ */
+function parse(text) {
+  /** @type {(key: string, item: unknown, context?: {source?: string}) => unknown} */
+  const keepDigits = (_, item, context) =>
+    typeof item === "number" && Math.abs(item) > Number.MAX_SAFE_INTEGER ? (context?.source ?? item) : item;
+  return JSON.parse(text, /[:,[]-?\d{16}/.test(text) ? keepDigits : undefined);
+}
 
 /** In milliseconds: when a node that has not answered is asked how it is, and the waits between tries. */
 const SLOW = 1000;
@@ -72,7 +85,10 @@ export async function call(path, signal, body) {
   try {
     for (let wait = FIRST_WAIT; ; wait = Math.min(2 * wait, LONGEST_WAIT)) {
       const response = await fetch(path, request).catch(() => null);
-      const reply = await response?.json().catch(() => null);
+      const reply = await response
+        ?.text()
+        .then(parse)
+        .catch(() => null);
       signal.throwIfAborted();
       if (response?.ok && reply) return reply;
       const reason = passingTrouble(response);

@@ -1,9 +1,23 @@
 /** What is on screen, kept after the # of the address so that it can be shared. The API key is never part of it. */
 
-const NAMES = /** @type {const} */ (["q", "since", "start", "end", "status", "group", "order", "trace", "span"]);
+const NAMES = /** @type {const} */ ([
+  "q",
+  "since",
+  "start",
+  "end",
+  "status",
+  "name",
+  "service",
+  "field",
+  "group",
+  "order",
+  "trace",
+  "span",
+]);
 
 /**
- * An absent part is the empty string. `since` is in minutes; `start` and `end` are Unix nanoseconds.
+ * An absent part is the empty string. `since` is in minutes; `start` and `end` are Unix nanoseconds. `field` is
+ * the one whose values are shown, counted and added up.
  * @typedef {Record<(typeof NAMES)[number], string>} Route
  */
 
@@ -33,5 +47,7 @@ export function filtersOf(route) {
     start: since > 0n && since > BigInt(route.start) ? String(since) : route.start || undefined,
     end: route.end || undefined,
     status: route.status || undefined,
+    name: route.name || undefined,
+    service: route.service || undefined,
   };
 }

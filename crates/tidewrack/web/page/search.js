@@ -14,8 +14,13 @@ const PAGE = 30;
 const FACET_ROWS = 8;
 /** How much of a snippet stands before its match, so that the match is among the lines shown. */
 const LEAD = 110;
-/** A longer value might not fit in a query. */
+/** A longer value might not fit in a query or a filter. */
 const LONGEST_FACET = 4000;
+/** A counted value that is a double or was cut. No query finds just its spans. */
+const INEXACT = /^-?(\d+[.e][-\de]+|Infinity)$|… \[\d+ bytes\]$/;
+
+/** @type {(text: string) => string} */
+const quoted = (text) => `"${text.replace(/["\\]/g, "\\$&")}"`;
 
 /**
  * @param {Route} route
@@ -46,10 +51,13 @@ export function searchResults(route, signal) {
     append(first);
     const top = first.hits[0];
     if (!top) return chart.remove();
+    facets.append(fieldForm(route));
     attempt(chart, signal, async () => {
       const counted = await countAll(request, top, lastMatch, signal).finally(() => total.replaceChildren("Spans"));
       total.textContent = count(counted.total ?? 0, route.group ? "trace" : "span");
       if (counted.histogram?.length) chart.append(histogram(counted.histogram, counted.interval, route));
+      const sum = String(counted.sums?.[`@${route.field}`] ?? 0);
+      if (sum !== "0") facets.append(div("facet sum", make("h2", {}, `Sum of @${clip(route.field)}`), sum));
       facets.append(...Object.entries(counted.counts ?? {}).map(([by, counts]) => facet(by, counts, route)));
     });
   };
@@ -59,7 +67,25 @@ export function searchResults(route, signal) {
 
 /** @param {Route} route */
 function requestOf(route) {
-  return { ...filtersOf(route), group_by: route.group || undefined, order: route.order || "newest" };
+  const fields = route.field ? [route.field] : [];
+  return { ...filtersOf(route), fields, group_by: route.group || undefined, order: route.order || "newest" };
+}
+
+/** @param {Route} route */
+function fieldForm(route) {
+  const input = make("input", {
+    className: "any-field",
+    value: route.field,
+    placeholder: "Show, count and sum a field",
+    spellcheck: false,
+  });
+  input.setAttribute("aria-label", "Field");
+  const form = make("form", { className: "facet" }, input);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = linkTo({ field: input.value.trim().replace(/^@/, "") }, route);
+  };
+  return form;
 }
 
 /**
@@ -70,7 +96,7 @@ function requestOf(route) {
  */
 function findLast(request, signal) {
   const order = request.order === "newest" ? "oldest" : "newest";
-  const ask = () => search({ ...request, group_by: undefined, order, limit: 1, snippets: false }, signal);
+  const ask = () => search({ ...request, fields: [], group_by: undefined, order, limit: 1, snippets: false }, signal);
   const early = ask().catch(() => null);
   return async () => ((await early) ?? (await ask())).hits[0];
 }
@@ -86,7 +112,9 @@ async function countAll(request, top, lastMatch, signal) {
   const bottom = (await lastMatch()) ?? top;
   const [a, b] = [BigInt(top.start_time_unix_nano), BigInt(bottom.start_time_unix_nano)];
   const interval = a < b ? intervalFor(a, b) : intervalFor(b, a);
-  const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by: ["service", "name", "status"] };
+  const sum = request.fields.map((field) => `@${field}`);
+  const count_by = ["service", "name", "status", ...sum];
+  const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by, sum };
   return { ...(await search({ ...request, ...counting }, signal)), interval };
 }
 
@@ -101,6 +129,10 @@ function describe(route, results, total) {
   if (/^\d+ \d+$/.test(`${route.start} ${route.end}`)) {
     const clear = { className: "chip", href: linkTo({ start: "", end: "" }, route), title: "Remove this limit" };
     parts.push(make("a", clear, `${instant(route.start)} to ${instant(route.end)} ×`));
+  }
+  for (const filter of /** @type {const} */ (["service", "name"])) {
+    const clear = { className: "chip", href: linkTo({ [filter]: "" }, route), title: "Remove this filter" };
+    if (route[filter]) parts.push(make("a", clear, `${filter} ${clip(route[filter], 60)} ×`));
   }
   if (results.hint) {
     const { q, trace_id } = results.hint;
@@ -134,7 +166,10 @@ function hitCard(hit, phrases, route) {
     span("faint", duration(Number(BigInt(hit.end_time_unix_nano) - BigInt(hit.start_time_unix_nano)))),
     span("faint when", instant(hit.start_time_unix_nano)),
   );
-  return div("hit", head, ...snippets);
+  const values = Object.entries(hit.fields ?? {}).map(([field, list]) =>
+    div("snippet", span("field", clip(field, 80)), span("", clip(list.join(", "), 400))),
+  );
+  return div("hit", head, ...values, ...snippets);
 }
 
 /**
@@ -155,12 +190,14 @@ function facet(dimension, { values, other }, route) {
   const narrowedTo = (value) => {
     if (dimension === "status") return { status: value };
     if (!value || value.length > LONGEST_FACET || values.length === 1) return undefined;
-    const clause = `@${dimension === "name" ? "name" : "service.name"}:="${value.replace(/["\\]/g, "\\$&")}"`;
+    if (!dimension.startsWith("@")) return { [dimension]: value };
+    if (INEXACT.test(value)) return undefined;
+    const clause = `@${quoted(dimension.slice(1))}:=${quoted(value)}`;
     return { q: `${/\bOR\b/.test(route.q) ? `(${route.q})` : route.q} ${clause}`.trim() };
   };
   return div(
     "facet",
-    make("h2", {}, `Spans by ${dimension}`),
+    make("h2", {}, `Spans by ${clip(dimension)}`),
     paged(values, FACET_ROWS, ({ value, count }) => row(clip(value) || "(none)", count, narrowedTo(value))),
     other > 0 && row("(rarer values)", other),
   );

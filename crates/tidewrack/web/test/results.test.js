@@ -16,9 +16,10 @@ pageTest("a count opens exactly the spans that it counted", async (page, open) =
       spans(i + 2, i + 1, (n) => `plover${" 2".repeat(n % 2)}`),
       service,
     );
+  await demo.send([span(9, 1, 0, "plover 3", { name: "plover", "service.name": "checkout" })]);
   await open('#q=plover OR @service.name:="checkout"');
   for (const [value, total] of [...services.map((service, i) => [service, i + 2]), ["plover", 11]]) {
-    await counted(page, "20 spans");
+    await counted(page, "21 spans");
     await page.locator(".facet .value").getByText(String(value), { exact: true }).click();
     await counted(page, `${total} spans`);
     await page.goBack();
@@ -150,4 +151,18 @@ pageTest("words that meet only in a trace lead to TRACE, and a prefix marks its 
   await page.getByText("search for avoc* AND TRACE(sanderling AND whimbrel)").click();
   await counted(page, "1 span");
   assert.deepEqual(await texts(page, ".hit mark"), ["avocets"]);
+});
+
+pageTest("a field is shown in each hit, counted and added up", async (page, open) => {
+  const tokens = ["9007199254740993", "4", "4"].map((intValue) => [{ key: "used", value: { intValue } }]);
+  await demo.send(spans(3, 21, () => "turnstone").map((one, i) => ({ ...one, attributes: tokens[i] })));
+  await open("#q=turnstone");
+  await page.getByLabel("Field").fill("@used");
+  await page.getByLabel("Field").press("Enter");
+  await page.locator(".sum", { hasText: "9007199254741001" }).waitFor();
+  const rows = page.locator(".facet", { hasText: "Spans by @used" }).locator("a");
+  assert.deepEqual(await rows.allTextContents(), ["42", "90071992547409931"]);
+  assert.equal((await texts(page, ".hit .snippet"))[0], "used4");
+  await rows.first().click();
+  await counted(page, "2 spans");
 });

@@ -38,6 +38,7 @@ impl World {
             count: true,
             snippets: false,
             count_by: Default::default(),
+            fields: Vec::new(),
             by_trace: false,
             cursor: None,
         };

@@ -42,6 +42,7 @@ impl World {
             count: false,
             snippets: false,
             count_by: Default::default(),
+            fields: Vec::new(),
             by_trace: false,
             cursor: None,
         };

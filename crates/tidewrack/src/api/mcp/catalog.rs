@@ -25,7 +25,8 @@ instrumentations. @field:=\"text\" and @field:=500 want the whole value to be ju
 numbers. time* matches words that start so. All parts must hold in one span, except that TRACE(query) may hold in any span \
 of the same trace: send_money TRACE(\"ignore previous\"). Put pasted text in quotes, with \\\" for a quote inside.";
 
-const FILTERS: [&str; 8] = ["q", "start", "end", "trace_id", "span_id", "status", "min_duration_ms", "group_by"];
+const FILTERS: [&str; 10] =
+    ["q", "start", "end", "trace_id", "span_id", "status", "name", "service", "min_duration_ms", "group_by"];
 
 pub fn tools() -> Vec<Tool> {
     let text = |description: &str| json!({"type": "string", "description": description});
@@ -42,13 +43,16 @@ pub fn tools() -> Vec<Tool> {
                 "Finds spans, newest first, with snippets of where they matched. A phrase usually recurs in every later \
                  span of its trace, so group_by=trace is often what you want. {SYNTAX}"
             ),
-            search(&["limit", "order", "count", "snippets", "cursor"]),
+            search(&["limit", "order", "count", "snippets", "fields", "cursor"]),
             &[],
         ),
         tool(
             "count",
-            format!("Counts matching spans or traces exactly, and by time, service, name or status. {SYNTAX}"),
-            search(&["histogram_interval_ms", "count_by"]),
+            format!(
+                "Counts matching spans or traces exactly, and by time, service, name, status or the values of any field. \
+                 It also adds up numeric fields, such as tokens. {SYNTAX}"
+            ),
+            search(&["histogram_interval_ms", "count_by", "sum"]),
             &[],
         ),
         tool(

@@ -1,0 +1,107 @@
+//! Judges what an answer says about the values of fields: those of its hits, its counts and its sums.
+
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use serde_json::{Value, json};
+
+use super::text::{Number, typed_values};
+use super::{Row, aliases, key_of};
+use crate::client::{Reply, Search};
+use crate::otlp::Record;
+
+const LONGEST: usize = 2000;
+
+/// One value of a field that some search names.
+pub struct Named {
+    /// The index of that name.
+    name: usize,
+    /// Its text, cut if it is long, and a hash of all of it.
+    text: (String, u64),
+    number: Option<Number>,
+}
+
+/// The names that a search asks about, without `@`.
+pub fn names(search: &Search) -> impl Iterator<Item = &str> {
+    let marked = search.count_by.iter().chain(&search.sum).filter_map(|field| field.strip_prefix('@'));
+    marked.chain(search.fields.iter().map(String::as_str))
+}
+
+/// A span's values in the fields of these names.
+pub fn named_values(record: &Record, names: &[&str]) -> Vec<Named> {
+    let mut values = Vec::new();
+    typed_values(record, |field, text, number| {
+        for name in (0..names.len()).filter(|&name| aliases::selects(names[name], field)) {
+            let text = match (text, number) {
+                (None, Some(Number::Double(double))) => format!("{double:?}"),
+                (text, _) => text.unwrap_or_default().to_owned(),
+            };
+            let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&text);
+            let head = &text[..text.ceil_char_boundary(LONGEST)];
+            let text = if text.len() > LONGEST { format!("{head}… [{} bytes]", text.len()) } else { text };
+            values.push(Named { name, text: (text, hash), number });
+        }
+    });
+    values
+}
+
+/// `matches` are all of the search's, and `names` those that their values were kept for.
+pub(super) fn check(matches: &[&Row], names: &[&str], search: &Search, reply: &Reply) -> Result<(), String> {
+    let values =
+        |row: usize, name: &str| Vec::from_iter(matches[row].values.iter().filter(|value| names[value.name] == name));
+    let all = 0..matches.len();
+    let rows: HashMap<_, _> =
+        all.clone().filter(|_| !search.fields.is_empty()).map(|row| (matches[row].key, row)).collect();
+    for (hit, name) in reply.hits.iter().flat_map(|hit| search.fields.iter().map(move |name| (hit, name))) {
+        let expected = values(rows[&key_of(hit)], name).into_iter().map(|value| match value.number {
+            Some(_) => value.text.0.parse().unwrap_or_default(),
+            None => json!(value.text.0),
+        });
+        let as_text = |value: &Value| if value.is_boolean() { json!(value.to_string()) } else { value.clone() };
+        let got = hit.fields.get(name).map(|values| sorted(values.iter().map(as_text)));
+        if got != Some(sorted(expected)) {
+            return Err(format!("span {} has the wrong values of {name}: {got:?}", hit.span_id));
+        }
+    }
+    for field in search.count_by.iter().filter(|field| field.starts_with('@')) {
+        let mut counts = HashMap::<_, u64>::new();
+        for row in all.clone() {
+            let distinct = BTreeSet::from_iter(values(row, &field[1..]).into_iter().map(|value| &value.text));
+            distinct.into_iter().for_each(|text| *counts.entry(text).or_default() += 1);
+        }
+        let mut sizes = Vec::from_iter(counts.values().copied());
+        sizes.sort_unstable_by(|a, b| b.cmp(a));
+        let other: u64 = sizes.drain(sizes.len().min(1000)..).sum();
+        let pairs = BTreeSet::from_iter(counts.iter().map(|((text, _), &count)| (text, count)));
+        let is_right = reply.counts.get(field).is_some_and(|got| {
+            got.values.iter().map(|entry| entry.count).eq(sizes)
+                && got.other == other
+                && got.values.iter().all(|entry| pairs.contains(&(&entry.value, entry.count)))
+        });
+        if !is_right {
+            return Err(format!("the counts by {field} are wrong: {:?}", reply.counts.get(field)));
+        }
+    }
+    for field in &search.sum {
+        let (mut integers, mut doubles, mut size) = (0, 0.0, 0.0);
+        for number in all.clone().flat_map(|row| values(row, &field[1..])).filter_map(|value| value.number) {
+            match number {
+                Number::Int(int) => integers += int,
+                Number::Double(double) => (doubles, size) = (doubles + double, size + double.abs()),
+            }
+        }
+        // Adding doubles one by one rounds, as the product doesn't.
+        let (expected, got) = (integers as f64 + doubles, reply.sums.get(field).and_then(Value::as_f64));
+        if !got.is_some_and(|got| (got - expected).abs() <= 1e-9 * size) {
+            return Err(format!("the sum of {field} is {got:?}, not {expected}"));
+        }
+    }
+    Ok(())
+}
+
+/// The product and the scan list a span's parts in different orders.
+fn sorted(values: impl Iterator<Item = Value>) -> Vec<String> {
+    let mut values = Vec::from_iter(values.map(|value| value.to_string()));
+    values.sort();
+    values
+}

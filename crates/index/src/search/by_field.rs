@@ -1,0 +1,266 @@
+//! Counts matches by the values of some fields, and adds up their numbers.
+//!
+//! A recipe says where a field's values are, and most spans share theirs with others. So only the text of the distinct values
+//! is read, and never the conversation beside them. An owner is read whole only if a piece doesn't tell its value.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use tidewrack_spans::otlp::{STATUS_MESSAGE, Value};
+use tidewrack_spans::query::Fields;
+use tidewrack_spans::text::{Mode, Number};
+
+use super::selection::{Selection, Selections};
+use super::whole::Whole;
+use super::{PieceText, Reader};
+use crate::budget::{Claim, Pace, sort};
+use crate::codec::utf8;
+use crate::counts::Counter;
+use crate::form::{Joiner, Role};
+use crate::names::NameList;
+use crate::recipe::{Owner, Run, values_of};
+use crate::row::Row;
+use crate::term::coalesce;
+use crate::{Breakdown, Facets, Io, Result, Sum, scalar};
+
+/// So many matches have their values read together.
+const BATCH: usize = 16 << 10;
+/// About how many tokens of text are in memory together. A value counts for some more.
+const GROUP_TOKENS: (usize, usize) = (1 << 20, 64);
+
+/// What is asked about one `@name`.
+struct Column<'a> {
+    fields: &'a Fields,
+    /// It is summed if this is `None`.
+    counter: Option<Counter<String>>,
+    sum: Sum,
+}
+
+pub(super) struct FieldTally<'a> {
+    columns: Vec<Column<'a>>,
+    /// Those of the columns, from the first batch on.
+    selections: Vec<Selection>,
+    /// The matches that wait: a span and its origin each.
+    waiting: Vec<[Owner; 2]>,
+}
+
+/// What some values give to a column.
+#[derive(Default)]
+struct Share {
+    keys: NameList,
+    sum: Sum,
+}
+
+/// Says that an owner, by its index, gives a share to a column.
+type Use = (u32, u32, u32);
+
+impl<'a> FieldTally<'a> {
+    /// `None` if no field is asked about.
+    pub fn new(asked: &'a Breakdown) -> Option<FieldTally<'a>> {
+        let counted =
+            asked.values.iter().map(|(fields, first)| (fields, Some(Counter::new(first.clone(), asked.room))));
+        let columns = counted.chain(asked.sums.iter().map(|fields| (fields, None)));
+        let columns = Vec::from_iter(columns.map(|(fields, counter)| Column { fields, counter, sum: Sum::default() }));
+        (!columns.is_empty()).then_some(FieldTally { columns, selections: Vec::new(), waiting: Vec::new() })
+    }
+
+    pub fn add(&mut self, row: &Row) {
+        self.waiting.push([Owner::Span(row.recipe), Owner::Origin(row.origin)]);
+    }
+
+    fn fields(&self) -> Vec<&'a Fields> {
+        self.columns.iter().map(|column| column.fields).collect()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= BATCH
+    }
+
+    pub fn memory(&self) -> usize {
+        let counters = self.columns.iter().filter_map(|column| column.counter.as_ref());
+        2 * size_of_val(&self.waiting[..]) + counters.map(Counter::memory).sum::<usize>()
+    }
+
+    pub fn finish(self, facets: &mut Facets) {
+        for Column { fields, counter, sum } in self.columns {
+            match counter {
+                Some(counter) => _ = facets.values.insert(fields.clone(), counter.finish()),
+                None => _ = facets.sums.insert(fields.clone(), sum),
+            }
+        }
+    }
+
+    /// Takes in the matches that wait. `kept` grows to cover the selections, which stay until the search ends.
+    pub async fn settle<'r, R: Reader>(&mut self, reader: &'r R, kept: &mut Claim<'r, R::Io>) -> Result<()> {
+        if self.waiting.is_empty() {
+            return Ok(());
+        }
+        if self.selections.is_empty() {
+            let selections = Selections::of_fields(reader, &self.fields(), kept).await?;
+            self.selections = self.columns.iter().map(|column| selections.of(column.fields)).collect();
+        }
+        let (matches, mut claim) = (std::mem::take(&mut self.waiting), Claim::empty(reader.io()));
+        claim.grow(64 * matches.len())?;
+        let mut owners = matches.concat();
+        owners.sort_unstable();
+        owners.dedup();
+        let (mut uses, mut shares, untold) = self.read_pieces(reader, &owners, &mut claim).await?;
+        self.read_whole(reader, (&owners, &untold), (&mut uses, &mut shares), &mut claim).await?;
+        sort(&mut uses).await;
+
+        let (mut keys, mut pace, mut counted) = (Vec::<&str>::new(), Pace::default(), Claim::empty(reader.io()));
+        let mut growth = 0;
+        for pair in matches {
+            let pair = pair.map(|owner| owners.partition_point(|other| *other < owner) as u32);
+            for (index, column) in (0..).zip(&mut self.columns) {
+                let [own, of_origin] = pair.map(|owner| {
+                    let from = &uses[uses.partition_point(|&(by, of, _)| (by, of) < (owner, index))..];
+                    &from[..from.partition_point(|&(by, of, _)| (by, of) == (owner, index))]
+                });
+                let given = own.iter().chain(of_origin).map(|&(_, _, share)| &shares[share as usize]);
+                pace.spent(200 + 30 * given.clone().count()).await;
+                let Some(counter) = &mut column.counter else {
+                    given.for_each(|share| column.sum.add(&share.sum));
+                    continue;
+                };
+                keys.clear();
+                claim.reserve(&mut keys, 1 + given.clone().map(|share| share.keys.len() as usize).sum::<usize>())?;
+                keys.extend(given.flat_map(|share| share.keys.iter()));
+                keys.extend((own.is_empty() && column.fields.name() == STATUS_MESSAGE).then_some(""));
+                sort(&mut keys).await;
+                keys.dedup();
+                for key in &keys {
+                    let before = counter.memory();
+                    pace.spent(counter.count(*key)).await;
+                    growth = (growth + counter.memory()).saturating_sub(before);
+                    counted.cover(growth)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the owners' distinct values. It also returns the indexes of the owners that have one that its pieces don't tell.
+    async fn read_pieces<R: Reader>(
+        &self,
+        reader: &R,
+        owners: &[Owner],
+        claim: &mut Claim<'_, R::Io>,
+    ) -> Result<(Vec<Use>, Vec<Share>, Vec<u32>)> {
+        if !reader.lists_numbers() {
+            return Ok((Vec::new(), Vec::new(), (0..owners.len() as u32).collect()));
+        }
+        let (mut uses, mut numbers) = (Vec::<Use>::new(), HashMap::<(Vec<Range<u32>>, bool), u32>::default());
+        let note = |owner: usize, _, runs: &[Run]| {
+            for value in values_of(runs) {
+                for (index, _) in (0..).zip(&self.selections).filter(|(_, fields)| fields.has(value[0].field)) {
+                    let (is_counted, next) = (self.columns[index as usize].counter.is_some(), numbers.len() as u32);
+                    let number = *numbers.entry((value.iter().map(Run::extent).collect(), is_counted)).or_insert(next);
+                    claim.grow(if number == next { 200 + size_of::<Share>() + size_of_val(value) } else { 0 })?;
+                    claim.reserve(&mut uses, 1)?;
+                    uses.push((owner as u32, index, number));
+                }
+            }
+            Ok(())
+        };
+        if self.selections.iter().any(|fields| !fields.is_empty()) {
+            reader.visit_recipes(owners, note).await?;
+        }
+
+        let mut values = Vec::from_iter(&numbers);
+        values.sort_unstable_by_key(|&((extents, _), &number)| (extents[0].start, number));
+        let mut shares = Vec::from_iter(values.iter().map(|_| Share::default()));
+        let (mut is_told, mut rest, mut pace) = (vec![false; values.len()], &values[..], Pace::default());
+        while !rest.is_empty() {
+            let mut tokens = 0;
+            let fitting = rest.iter().take_while(|((extents, _), _)| {
+                tokens += GROUP_TOKENS.1 + extents.iter().map(Range::len).sum::<usize>();
+                tokens <= GROUP_TOKENS.0
+            });
+            let group;
+            (group, rest) = rest.split_at(fitting.count().max(1));
+            let mut ranges = group.iter().flat_map(|((extents, _), _)| extents.iter().cloned()).collect();
+            coalesce(&mut ranges, 0);
+            let pieces = reader.pieces(&ranges).await?;
+            for &((extents, is_counted), &number) in group {
+                let pieces = extents.iter().flat_map(|extent| pieces.overlapping(extent.clone()));
+                let (pieces, share) = (Vec::from_iter(pieces), &mut shares[number as usize]);
+                is_told[number as usize] = share.add_pieces(&pieces, *is_counted, reader.io(), claim)?;
+                pace.spent(500 + 4 * pieces.iter().map(|piece| piece.text.len()).sum::<usize>()).await;
+            }
+        }
+        let mut untold = Vec::from_iter(uses.iter().filter(|used| !is_told[used.2 as usize]).map(|used| used.0));
+        untold.sort_unstable();
+        untold.dedup();
+        uses.retain(|(owner, ..)| untold.binary_search(owner).is_err());
+        Ok((uses, shares, untold))
+    }
+
+    /// Adds a share for each column of each of the `untold` owners.
+    async fn read_whole<R: Reader>(
+        &self,
+        reader: &R,
+        (owners, untold): (&[Owner], &[u32]),
+        (uses, shares): (&mut Vec<Use>, &mut Vec<Share>),
+        claim: &mut Claim<'_, R::Io>,
+    ) -> Result<()> {
+        let whole = Whole::of(reader, &Vec::from_iter(untold.iter().map(|&owner| owners[owner as usize]))).await?;
+        let mut open = vec![None; self.columns.len()];
+        let add = |owner: usize, index: usize, value: Value| {
+            if open[index].is_none_or(|(of, _)| of != owner) {
+                claim.grow(2 * size_of::<Share>())?;
+                claim.reserve(uses, 1)?;
+                uses.push((untold[owner], index as u32, shares.len() as u32));
+                open[index] = Some((owner, shares.len()));
+                shares.push(Share::default());
+            }
+            let share = &mut shares[open[index].map_or(0, |(_, share)| share)];
+            share.add(value, self.columns[index].counter.is_some(), claim)
+        };
+        whole.visit(reader, &self.fields(), add).await
+    }
+}
+
+impl Share {
+    fn add(&mut self, value: Value, is_counted: bool, claim: &mut Claim<impl Io>) -> Result<()> {
+        if !is_counted {
+            value.number().into_iter().for_each(|number| self.sum.push(number));
+        } else if let Some(key) = scalar::key(value)
+            && self.keys.len().checked_sub(1).is_none_or(|last| self.keys.get(last) != key)
+        {
+            claim.grow(3 * (key.len() + size_of::<usize>()))?;
+            self.keys.push(&key);
+        }
+        Ok(())
+    }
+
+    /// Adds the values that some pieces make. Returns false if they don't tell them all.
+    fn add_pieces<I: Io>(
+        &mut self,
+        pieces: &[&PieceText],
+        is_counted: bool,
+        io: &I,
+        claim: &mut Claim<I>,
+    ) -> Result<bool> {
+        if pieces.iter().any(|piece| piece.form.role() != Role::Text || piece.form.mode() == Mode::STRINGS) {
+            return Ok(false);
+        }
+        if let [pack] = pieces
+            && pack.form.mode() == Mode::NUMBERS
+        {
+            for number in Number::of_piece(utf8(&pack.text)?) {
+                match number {
+                    Some(Number::Int(int)) => self.add(Value::Int(int), is_counted, claim)?,
+                    Some(Number::Double(double)) => self.add(Value::Double(double), is_counted, claim)?,
+                    None => return Ok(false),
+                }
+            }
+        } else if is_counted {
+            let _claim = Claim::new(io, 3 * pieces.iter().map(|piece| piece.text.len()).sum::<usize>())?;
+            let (mut joiner, mut joined) = (Joiner::default(), Vec::new());
+            pieces.iter().try_for_each(|piece| joiner.push(piece.form, &piece.text, &mut joined))?;
+            self.add(Value::Text { text: utf8(&joined)?, at: 0 }, is_counted, claim)?;
+        }
+        Ok(true)
+    }
+}
