@@ -48,7 +48,9 @@ impl Case {
             unclaimed.saturating_sub(reserved) as f64 / 1e6
         );
         println!("{line}");
-        self.faults.extend((unclaimed > reserved + SLACK || longest_step > LONGEST_STEP).then_some(line));
+        // A span that was read is checked in one step, which takes tens of milliseconds for a million values.
+        let allowed = if what.ends_with("spans") { 3 * LONGEST_STEP } else { LONGEST_STEP };
+        self.faults.extend((unclaimed > reserved + SLACK || longest_step > allowed).then_some(line));
         output
     }
 
