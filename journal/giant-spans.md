@@ -73,4 +73,5 @@ looked for once, and a long block of holders is gone through in turns. On a mill
   0.1-0.5 s.
 - A dictionary that doubles can take a tail up to 56 MiB past what its turn was charged. Charging 36 times the text, which covers that,
   made a quiet team's part of 1 MB wait behind a flood.
-- Keys under a key of 50 bytes, which is as much as a request may repeat, allocated 1,168 MB at 66 MB, before two copies were taken out.
+- Keys under a key of 50 bytes, which is as much as a request may repeat, are the worst shape that I found: 66 MB of them took 863 MiB
+  resident. Beside other giant requests that can pass 1 GiB.

@@ -11,11 +11,24 @@ use crate::{Io, Output, Result, Segment};
 
 const UNUSED: u32 = u32::MAX;
 
-/// The memory that the fields of these inputs take. All but a few names are stored in five bytes or more.
+/// A field's new number, and whether it is used.
+const FIELD_MEMORY: usize = 8;
+/// A segment's record has only the length of its names, which says little about their number if they are long. So a
+/// merge is planned for no more fields than this, and claims for the rest once it has seen its inputs' footers.
+const PLANNED_FIELDS: usize = 6 << 20;
+
+/// The memory that the fields of these inputs take. All but a few names are stored in four bytes or more.
 pub(super) fn memory(inputs: &[Segment]) -> usize {
     let lens = || inputs.iter().map(|input| input.layout.names_len as usize);
     let all: usize = lens().sum();
-    2 * all + 7 * (all - lens().max().unwrap_or(0))
+    FIELD_MEMORY * (all / 4).min(PLANNED_FIELDS) + 7 * (all - lens().max().unwrap_or(0))
+}
+
+/// What they take beyond that.
+pub(super) fn unplanned_memory<I: Io>(opened: &Inputs<'_, I>) -> usize {
+    let indexes = opened.readers.iter().map(|reader| reader.footer.index(Table::Fields));
+    let fields: usize = indexes.map(|index| index.key(index.blocks().saturating_sub(1)) as usize).sum();
+    FIELD_MEMORY * fields.saturating_sub(PLANNED_FIELDS)
 }
 
 pub(super) struct FieldMap {
@@ -50,6 +63,10 @@ impl FieldMap {
         let last = feeds.last().map_or(0, |(input, _)| *input);
         let (mut numbers, mut names, mut pace) = (vec![Vec::new(); feeds.len()], Names::default(), Pace::default());
         for (input, feed) in feeds {
+            let index = feed.reader.footer.index(Table::Fields);
+            let in_earlier_blocks =
+                index.key(index.blocks().saturating_sub(1)).min(feed.reader.segment.layout.names_len);
+            numbers[input].reserve_exact(in_earlier_blocks as usize * 9 / 8);
             let (mut feed, mut later) = (NameFeed { feed: feed.in_turn(), raw: Vec::new() }, names.list.len()..);
             let mut number = |field, name: &str| {
                 numbers[input].push(match kept[input].uses_field(field) {

@@ -164,6 +164,8 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     let readers = try_join_all(opening.collect::<Vec<_>>()).await?;
     let readers = Inputs { readers, read_ahead: shares.read_ahead };
 
+    let _fields = Claim::new(io, fields::unplanned_memory(&readers))?;
+
     let keeper = Keeper::new(keep);
     let mut census = Census::take(&readers, &keeper).await?;
     let mut written = Written { segments: Vec::new(), applied: std::mem::take(&mut census.applied) };
