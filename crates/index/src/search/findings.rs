@@ -209,8 +209,8 @@ impl<'a, I: Io> Findings<'a, I> {
         let (sets, ()) =
             futures::try_join!(reader.sets(&sets, &mut claim), findings.look_up(reader, plan, gate, effort))?;
         leaves.into_iter().zip(sets).for_each(|(leaf, set)| findings.leaves[leaf].sure.add(&set, &findings.rows));
-        for (leaf, phrase) in plan.phrases() {
-            findings.confirm(reader, leaf, phrase, effort == Effort::Exhaustive).await?;
+        for (leaf, phrase) in plan.phrases().filter(|_| effort == Effort::Exhaustive) {
+            findings.confirm(reader, leaf, phrase).await?;
         }
         findings.hand_down(reader, plan).await?;
         Ok(findings)
@@ -290,19 +290,11 @@ impl<'a, I: Io> Findings<'a, I> {
         Ok(())
     }
 
-    /// If many owners hang on few candidates, as with a passage of a system prompt, checks those once for them all.
-    async fn confirm<R: Reader<Io = I>>(
-        &mut self,
-        reader: &R,
-        leaf: usize,
-        phrase: &PhrasePlan,
-        every_row: bool,
-    ) -> Result<()> {
+    /// If the candidates are few, or many owners hang on them, checks their text once and spares a count the owners' recipes.
+    async fn confirm<R: Reader<Io = I>>(&mut self, reader: &R, leaf: usize, phrase: &PhrasePlan) -> Result<()> {
         let owners = &mut self.leaves[leaf];
         let whole = owners.candidates.whole.len();
-        // A count reads the text of a few anyway. A page needs only some of it, and would wait a round more.
-        let (are_few, are_shared) = (whole <= 64, owners.unsure() >= 64 + 2 * whole);
-        let is_worth = if every_row { are_shared || (are_few && owners.unsure() > 0) } else { are_shared && are_few };
+        let is_worth = owners.unsure() >= if whole <= 64 { 1 } else { 64 + 2 * whole };
         if owners.candidates.proof != Proof::Partial || whole == 0 || !is_worth {
             return Ok(());
         }

@@ -123,15 +123,18 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         };
         let findings = Findings::gather(reader, plan, gate, &rows, effort).await?;
         let possible = findings.possible(plan).await;
-        if plan.is_weakly_guarded
-            && possible.count() - possible.sure.count() > MOST_UNSURE * search.limit.clamp(20, 1 << 16)
-        {
-            return Ok(None);
+        let unsure = possible.count() - possible.sure.count();
+        if plan.is_weakly_guarded && unsure > MOST_UNSURE * search.limit.clamp(20, 1 << 16) {
+            // Most such passages are boilerplate throughout, so the first rows fill the page.
+            if !every_row {
+                walk.through(findings, possible, 1).await?;
+            }
+            return Ok((!walk.wants_more()).then(|| walk.finish()));
         }
         let (count, missing) = (possible.count() as u64, walk.missing() as u64);
         // A wave that cannot be the last is not worth the rounds of settling it. The next one covers its rows again.
         if count >= missing || rest.is_empty() {
-            walk.through(findings, possible).await?;
+            walk.through(findings, possible, usize::MAX).await?;
             scope = rest;
         }
         let guess = size.saturating_mul(8).saturating_mul(missing.div_ceil(count.max(1)));

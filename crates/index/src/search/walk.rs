@@ -74,11 +74,20 @@ impl<'a, R: Reader> Walk<'a, R> {
         Found { facets, ..self.tally.found }
     }
 
-    pub async fn through(&mut self, mut findings: Findings<'_, R::Io>, possible: Possible) -> Result<()> {
+    /// Takes rows in growing batches, until it has enough or has taken so many batches.
+    pub async fn through(
+        &mut self,
+        mut findings: Findings<'_, R::Io>,
+        possible: Possible,
+        batches: usize,
+    ) -> Result<()> {
         let Possible { first, all: mut possible, mut sure } = possible;
         let mut pace = Pace::default();
         let (mut spare, mut counted_settled) = (4, false);
-        while self.wants_more() {
+        for _ in 0..batches {
+            if !self.wants_more() {
+                break;
+            }
             let missing = self.tally.missing();
             if missing == 0 && self.tally.search.facets.is_none() && !std::mem::replace(&mut counted_settled, true) {
                 self.count_settled(&mut possible, &mut sure, &mut findings).await?;

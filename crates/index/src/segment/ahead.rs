@@ -17,11 +17,16 @@ use crate::{Io, Result};
 /// Longer blocks are left until they are known to be needed.
 pub(super) const BULKY_BLOCK: u64 = 256 << 10;
 
+/// With so many blocks at hand, text that is checked is no longer kept.
+const MOST_BLOCKS: usize = 256;
+
 /// The blocks that were read ahead, and the memory that is claimed for them.
 #[derive(Default)]
 pub(super) struct Ahead {
     pub blocks: HashMap<(Table, u32), Bytes>,
     claimed: usize,
+    /// Whether snippets are wanted, which will need the text that matches are checked on.
+    keeps_text: bool,
 }
 
 impl<I: Io> Drop for SegmentReader<'_, I> {
@@ -33,6 +38,7 @@ impl<I: Io> Drop for SegmentReader<'_, I> {
 impl<I: Io> SegmentReader<'_, I> {
     /// If any of these rows or of their recipes must come from the store, reads them all, and the text at some positions.
     pub(super) async fn read_ahead_for(&self, rows: &[u32], text: &[Range<u32>]) -> Result<()> {
+        self.ahead.lock().keeps_text = true;
         let mut rows = rows.to_vec();
         rows.sort_unstable();
         let holding = |table, keys: &[u32]| {
@@ -51,6 +57,16 @@ impl<I: Io> SegmentReader<'_, I> {
             futures::try_join!(self.keep(Table::Rows, row_blocks), recipes, text)?;
         }
         Ok(())
+    }
+
+    /// Keeps text that is about to be checked, if snippets will need it and it is little.
+    pub(super) async fn keep_for_snippets(&self, text: &[Range<u32>]) -> Result<()> {
+        let blocks = self.footer.index(Table::Text).covering(text);
+        let is_kept = {
+            let ahead = self.ahead.lock();
+            ahead.keeps_text && ahead.blocks.len() + blocks.len() <= MOST_BLOCKS
+        };
+        if is_kept { self.keep(Table::Text, blocks).await } else { Ok(()) }
     }
 
     fn lacks(&self, table: Table, blocks: &[u32]) -> Result<bool> {

@@ -472,6 +472,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         };
         let mut ranges = checks.iter().map(extent).collect();
         coalesce(&mut ranges, 0);
+        self.keep_for_snippets(&ranges).await?;
         let mut agreeing = vec![0; checks.len()];
         let mut spelling = Spelling::default();
         let mut claim = Claim::empty(self.io);
