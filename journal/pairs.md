@@ -1,5 +1,7 @@
 # Postings for frequent pairs
 
+Large segments have since gained triples as well; see [rare-phrases.md](rare-phrases.md).
+
 ## The problem
 
 A rare phrase of common words has no rare word to lead with. On segments of 4-11 GB of input it read several lists of
@@ -94,7 +96,7 @@ third. That is more than the merge alone explains, and the builds differed in ot
 
 A pair's list is a function of the position stream, so it is exact wherever words are. The delicate case is a pair that reaches
 out of a phrase's window of four, where the stream may hold another value's word: it may rule a candidate out only for runs
-that reach that far. `tests/index/pairs.rs` and the random cases of `exact.rs` run with several budgets. Of four bugs planted
+that reach that far. `tests/index/grams.rs` and the random cases of `exact.rs` run with several budgets. Of four bugs planted
 afterwards they caught two, and the third now has a case of its own. The fourth, not ending a pair at a piece without tokens,
 changed no answer in any test.
 

@@ -10,6 +10,8 @@ runs. "Real" is 139 MB of real traces and "typical" is 600 MB of generated ones,
 
 ## What we do
 
+The context has since grown from three tokens to five, for the sake of [longer keys](rare-phrases.md).
+
 - A piece's identity includes the **three tokens before it**. Any phrase of up to four tokens is then whole in the
   position stream wherever it occurs, and belongs to the piece that holds its last token.
 - That context is **written only when the piece before it in the stream doesn't already end in it**. Otherwise

@@ -3,7 +3,8 @@
 //! A source lays the tokens of its distinct pieces end to end. Each piece is preceded by the [`CONTEXT`] tokens that
 //! stand before it in its values, so the same bytes after other words are another piece. Mostly the piece before it
 //! in the stream ends in just those tokens, and nothing is added. Otherwise the piece has a [`Lead`]: an empty
-//! position and the context again. A piece without tokens is *blank* and takes one empty position.
+//! position and the context again. A piece without tokens is *blank* and takes one empty position. With a context of
+//! three:
 //!
 //! ```text
 //! values:  "a b c d | e f"    "x b c d | g"    "y c z | e f"
