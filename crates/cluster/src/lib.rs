@@ -22,9 +22,11 @@ mod write;
 pub use api::*;
 #[doc(hidden)]
 pub use base::peer::Service;
-pub use bucket::StartError;
-pub use bucket::backup::backup;
-pub use bucket::restore::{Restore, restore};
+pub use bucket::{
+    StartError,
+    backup::backup,
+    restore::{Restore, restore},
+};
 pub use node::Node;
 pub use read::TraceReader;
 pub use write::Packed;

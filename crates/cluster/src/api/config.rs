@@ -4,9 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Engine;
-use tidewrack_mesh::{Addr, Disk, Network, raft::Groups};
-
-use crate::ledger::Ledger;
+use tidewrack_mesh::{Addr, Disk, Network, raft};
 
 /// A node's settings.
 #[derive(Debug, Clone)]
@@ -58,7 +56,7 @@ impl Config {
             replace_after: Duration::from_secs(30),
             part_spans: 4_096,
             writer_rate: None,
-            ledger_log_bytes: Groups::<Ledger>::LOG_BYTES,
+            ledger_log_bytes: raft::LOG_BYTES,
         }
     }
 }

@@ -13,10 +13,10 @@ use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
+    Context,
     fault::Outcome,
     peer::{Call, Service},
 };
-use crate::node::Core;
 
 /// Deadlines are compared from so long before the last that both ends knew, and so often. That is time for news to
 /// pass from a searcher through a coordinator, and from one writer to another that waits for its turn.
@@ -43,10 +43,11 @@ pub struct Extend {
 
 impl Call for Extend {
     const SERVICE: Service = Service::Extend;
+    type Server = Context;
     type Reply = Duration;
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let until = core.delegated.0.lock().get(&self.id).map_or(Duration::ZERO, |work| {
+    async fn serve(self, cx: Arc<Context>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let until = cx.delegated.0.lock().get(&self.id).map_or(Duration::ZERO, |work| {
             work.extend_to(work.arrived() + self.until);
             work.deadline() - work.arrived()
         });
@@ -54,7 +55,7 @@ impl Call for Extend {
     }
 }
 
-impl Core {
+impl Context {
     /// Makes a call that has `node` work for a request, whose `past` it is told.
     pub async fn delegate<T, F: Future<Output = T>>(
         &self,

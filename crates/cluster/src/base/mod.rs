@@ -1,5 +1,6 @@
 //! What every part of a node shares.
 
+mod admission;
 pub mod delegate;
 pub mod fault;
 pub mod headcount;
@@ -7,3 +8,56 @@ pub mod metrics;
 pub mod objects;
 pub mod peer;
 pub mod random;
+mod tasks;
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use tidewrack_engine::Engine;
+use tidewrack_mesh::{Addr, Network};
+
+use self::{delegate::Delegated, metrics::Metrics, random::Random, tasks::Tasks};
+use crate::Config;
+
+/// Who this node is, and its means to compute, tell the time and call its peers. It knows nothing of teams or members.
+pub struct Context {
+    pub config: Config,
+    /// The id in the cluster's charter.
+    pub cluster: u64,
+    pub me: Addr,
+    pub network: Arc<dyn Network>,
+    pub engine: Engine,
+    pub wall_clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+    pub random: Random,
+    pub metrics: Metrics,
+    pub tasks: Tasks,
+    pub stopping: AtomicBool,
+    delegated: Delegated,
+}
+
+impl Context {
+    pub fn new(
+        config: Config,
+        cluster: u64,
+        network: Arc<dyn Network>,
+        engine: Engine,
+        wall_clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+        random: Random,
+    ) -> Arc<Self> {
+        let (me, (metrics, tasks, stopping, delegated)) = (network.local().clone(), Default::default());
+        let cx = Arc::new(Self {
+            config,
+            cluster,
+            me,
+            network,
+            engine,
+            wall_clock,
+            random,
+            metrics,
+            tasks,
+            stopping,
+            delegated,
+        });
+        cx.serve::<delegate::Extend>(&cx);
+        cx
+    }
+}

@@ -1,29 +1,25 @@
-//! Typed calls between nodes, and to the ledger.
+//! Typed calls between nodes.
 //!
 //! A message is a payload of raw bytes, then a postcard header, then the header's length as four bytes. The payload
 //! comes first so that spans and log records are not copied to frame them or to take them out.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewrack_engine::{Permit, Share, Work};
 use tidewrack_mesh::{Addr, Lane, SHORT_REPLY};
-use tokio::time::Instant;
 
-use super::fault::{Fault, Outcome};
-use crate::{
-    ledger::{Answer, Command, Done, Query, TeamCommand, TeamId},
-    node::Core,
+use super::{
+    Context,
+    fault::{Fault, Outcome},
 };
 
 /// Larger messages take the bulk lane, so that they don't delay small ones.
 const SMALL_MESSAGE: usize = 256 << 10;
 /// A reply and what it is decoded into take up to so many times its length.
 const DECODED: usize = 3;
-/// How often a node that is slow to answer a call looks at whether it is cut off.
-const CUT_OFF_POLL: Duration = Duration::from_millis(100);
 
 /// How many ways there are to number the services.
 pub const NUMBERINGS: u64 = 2_047;
@@ -69,10 +65,16 @@ impl Service {
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const SERVICE: Service;
     const LANE: Lane = Lane::Call;
+    /// The part of a node that answers it.
+    type Server: Send + Sync + 'static;
     type Reply: Serialize + DeserializeOwned + Send;
 
     /// Answers on the node that was called. It is dropped if the caller leaves.
-    fn serve(self, core: Arc<Core>, payload: Bytes) -> impl Future<Output = Outcome<(Self::Reply, Vec<u8>)>> + Send;
+    fn serve(
+        self,
+        server: Arc<Self::Server>,
+        payload: Bytes,
+    ) -> impl Future<Output = Outcome<(Self::Reply, Vec<u8>)>> + Send;
 
     /// Takes out the memory that covers a reply until it has been sent.
     fn permit(_: &mut Self::Reply) -> Option<Permit> {
@@ -127,7 +129,7 @@ fn unframe<T: DeserializeOwned>(message: &Bytes) -> Outcome<(T, Bytes)> {
     Ok((postcard::from_bytes(&rest[start..]).map_err(|_| Fault::garbled())?, message.slice(..start)))
 }
 
-impl Core {
+impl Context {
     /// Counts the memory of a long message for as long as any part of it is kept.
     pub fn counted(&self, message: Bytes) -> Bytes {
         if message.len() > SHORT_REPLY {
@@ -137,15 +139,16 @@ impl Core {
         }
     }
 
-    pub fn serve<C: Call>(self: &Arc<Self>) {
-        let core = Arc::downgrade(self);
+    /// Answers a kind of call for as long as its server lives.
+    pub fn serve<C: Call>(&self, server: &Arc<C::Server>) {
+        let server = Arc::downgrade(server);
         let handler = move |message: Bytes| {
-            let core = core.upgrade();
+            let server = server.upgrade();
             let served = async move {
-                let core = core.ok_or_else(|| Fault::elsewhere("the node has stopped"))?;
+                let server = server.ok_or_else(|| Fault::elsewhere("the node has stopped"))?;
                 let (call, payload) = unframe::<C>(&message)?;
                 drop(message);
-                call.serve(core, payload).await
+                call.serve(server, payload).await
             };
             let reply = served.map(|outcome| match outcome {
                 Ok((mut reply, payload)) => match C::permit(&mut reply) {
@@ -156,20 +159,20 @@ impl Core {
             });
             reply.boxed()
         };
-        self.network.serve(C::SERVICE.number(self.charter.id), Arc::new(handler));
+        self.network.serve(C::SERVICE.number(self.cluster), Arc::new(handler));
     }
 
     /// Sends a call that was framed already.
     pub async fn send<C: Call>(&self, to: &Addr, message: Bytes) -> Outcome<(C::Reply, Bytes)> {
         let lane = if message.len() > SMALL_MESSAGE { Lane::Bulk } else { C::LANE };
-        outcome_of::<C>(&self.network.call(to, C::SERVICE.number(self.charter.id), lane, message).await?)
+        outcome_of::<C>(&self.network.call(to, C::SERVICE.number(self.cluster), lane, message).await?)
     }
 
     /// Makes a search's call, whose reply is sent only once this node has memory for taking it in.
     pub async fn call_for<C: Call>(&self, work: &Work, to: &Addr, lane: Lane, call: &C) -> Outcome<(C::Reply, Bytes)> {
         let message = frame(call, Vec::new());
         let lane = if message.len() > SMALL_MESSAGE { Lane::Bulk } else { lane };
-        let offer = self.network.call_for_offer(to, C::SERVICE.number(self.charter.id), lane, message).await?;
+        let offer = self.network.call_for_offer(to, C::SERVICE.number(self.cluster), lane, message).await?;
         // What is longer still is one span, which is not copied.
         let decoded = offer.len.max((DECODED * offer.len).min(self.engine.shares().search));
         let step = if offer.len > SHORT_REPLY { Some(work.reserve_step(decoded).await?) } else { None };
@@ -181,48 +184,5 @@ impl Core {
 
     pub async fn call<C: Call>(&self, to: &Addr, call: &C) -> Outcome<C::Reply> {
         Ok(self.send::<C>(to, frame(call, Vec::new())).await?.0)
-    }
-
-    pub fn group_of(&self, team: TeamId) -> u32 {
-        team % self.charter.groups
-    }
-
-    /// Does work for another node, but sends it elsewhere once most voters of the team's group are out of reach. The
-    /// caller can't see that, since its calls are answered, and would wait until it had no time for another node.
-    pub async fn unless_cut_off<T>(&self, team: TeamId, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
-        let is_cut_off =
-            |voters: &Vec<Addr>| 2 * voters.iter().filter(|voter| self.network.suspect(voter)).count() > voters.len();
-        let mut work = std::pin::pin!(work);
-        loop {
-            if let Ok(outcome) = tokio::time::timeout(CUT_OFF_POLL, &mut work).await {
-                return outcome;
-            }
-            if self.placement().roster.voters.get(self.group_of(team) as usize).is_some_and(is_cut_off) {
-                return Err(Fault::elsewhere(format!("{} reaches no majority of the team's ledger group", self.me)));
-            }
-        }
-    }
-
-    pub async fn propose(&self, team: TeamId, command: TeamCommand) -> Outcome<Done> {
-        Ok(self.ledgers.propose(self.group_of(team), Command::Team(team, command)).await??)
-    }
-
-    /// Proposes a command that numbers something.
-    pub async fn propose_new(&self, team: TeamId, command: TeamCommand) -> Outcome<u64> {
-        let Done::Id(id) = self.propose(team, command).await? else { return Err(Fault::garbled()) };
-        Ok(id)
-    }
-
-    /// Asks a group's leader. The answer reflects every command that was acknowledged before the call.
-    pub async fn query(&self, group: u32, query: Query) -> Outcome<Answer> {
-        let began = Instant::now();
-        let answer = self.ledgers.query(group, query).await?;
-        self.engine.note_round_trip(began.elapsed());
-        Ok(answer?)
-    }
-
-    /// Asks every group at once.
-    pub async fn query_all(&self, query: Query) -> Outcome<Vec<Answer>> {
-        futures::future::try_join_all((0..self.charter.groups).map(|group| self.query(group, query.clone()))).await
     }
 }

@@ -8,7 +8,8 @@ use std::{sync::Arc, time::Duration};
 use tidewrack_engine::Share;
 use tokio::time::sleep;
 
-use crate::{Error, Node, Result, node::Core};
+use super::LedgerClient;
+use crate::{Error, Result};
 
 /// What an identity or a mark takes in memory, with its share of the Raft log.
 const HELD_BYTES: u64 = 110;
@@ -21,39 +22,37 @@ const MASS: u64 = 3;
 /// What the ledgers have grown by is charged this much later at most. Their budgets bound it meanwhile.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-impl Node {
+impl LedgerClient {
     /// Refuses a mass of spans while the ledgers are past their share. Parsing it would take as much memory again.
     pub fn has_room_for(&self, spans: usize) -> Result<()> {
-        let (core, share) = (&self.0, self.0.ledger_share());
-        let full = spans as u64 > share / MASS && core.held_in(0..core.charter.groups) > share;
+        let share = self.share();
+        let full = spans as u64 > share / MASS && self.held_in(0..self.group_count) > share;
         if full { Err(Error::Overloaded(Duration::from_secs(2))) } else { Ok(()) }
     }
-}
 
-impl Core {
     /// How many identities and marks the node has memory for.
-    fn ledger_share(&self) -> u64 {
-        self.engine.shares().ledger as u64 / HELD_BYTES
+    fn share(&self) -> u64 {
+        self.cx.engine.shares().ledger as u64 / HELD_BYTES
     }
 
     /// How many identities and marks these groups have on this node.
     fn held_in(&self, groups: impl Iterator<Item = u32>) -> u64 {
-        groups.filter_map(|group| self.ledgers.local(group)).map(|ledger| ledger.weight()).sum()
+        groups.filter_map(|group| self.groups.local(group)).map(|ledger| ledger.weight()).sum()
     }
 
     /// How many a group may hold: what the others leave.
-    pub fn ledger_budget(&self, group: u32) -> u64 {
-        let share = self.ledger_share();
-        let others = self.held_in((0..self.charter.groups).filter(|&other| other != group));
+    pub fn budget(&self, group: u32) -> u64 {
+        let share = self.share();
+        let others = self.held_in((0..self.group_count).filter(|&other| other != group));
         share.saturating_sub(others).max(share / LEAST_SHARE)
     }
 }
 
-pub async fn make_room(core: Arc<Core>) {
-    let charge = core.engine.charge(Share::Ledger, 0);
+pub async fn make_room(client: Arc<LedgerClient>) {
+    let charge = client.cx.engine.charge(Share::Ledger, 0);
     loop {
         sleep(LOOK_EVERY).await;
-        let logs: usize = (0..core.charter.groups).map(|group| core.ledgers.log_memory(group)).sum();
-        charge.set((core.held_in(0..core.charter.groups) * HELD_BYTES * COPIES) as usize + logs);
+        let logs: usize = (0..client.group_count).map(|group| client.groups.log_memory(group)).sum();
+        charge.set((client.held_in(0..client.group_count) * HELD_BYTES * COPIES) as usize + logs);
     }
 }

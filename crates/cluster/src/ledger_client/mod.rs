@@ -1,3 +1,91 @@
-//! A node's access to the ledger.
+//! A node's way to the ledger: the Raft groups that it hosts, and proposals and queries to any group.
 
-pub mod memory;
+mod memory;
+
+use std::{io, sync::Arc};
+
+use futures::future::try_join_all;
+use tidewrack_mesh::{Addr, Disk, raft::Groups};
+use tokio::time::Instant;
+
+use crate::{
+    base::{
+        Context,
+        fault::{Fault, Outcome},
+        peer::Service,
+    },
+    ledger::{Answer, Command, Done, Held, Ledger, Query, TeamCommand, TeamId, View, root::Roster},
+};
+
+pub struct LedgerClient {
+    cx: Arc<Context>,
+    /// The root group, whose number is 0.
+    pub root: Groups<Roster>,
+    /// The teams' groups, numbered from 0 up to `group_count`.
+    pub groups: Groups<Ledger>,
+    pub group_count: u32,
+}
+
+impl LedgerClient {
+    /// Reopens the groups on this node's disk, without waiting for their other voters.
+    pub async fn open(cx: Arc<Context>, disk: &Arc<dyn Disk>, group_count: u32) -> io::Result<Self> {
+        let (network, log_bytes) = (&cx.network, cx.config.ledger_log_bytes);
+        let [root, groups] = [Service::RootGroup, Service::TeamGroups].map(|service| service.number(cx.cluster));
+        let (root, groups) = futures::try_join!(
+            Groups::open_with_log_bytes(disk.folder("root"), network.clone(), root, cx.random.number(), log_bytes),
+            Groups::open_with_log_bytes(disk.folder("ledger"), network.clone(), groups, cx.random.number(), log_bytes),
+        )?;
+        Ok(Self { cx, root, groups, group_count })
+    }
+
+    pub fn start(self: &Arc<Self>) {
+        self.cx.tasks.keep_running(memory::make_room(self.clone()));
+    }
+
+    pub fn group_of(&self, team: TeamId) -> u32 {
+        team % self.group_count
+    }
+
+    pub async fn propose(&self, team: TeamId, command: TeamCommand) -> Outcome<Done> {
+        Ok(self.groups.propose(self.group_of(team), Command::Team(team, command)).await??)
+    }
+
+    /// Proposes a command that numbers something.
+    pub async fn propose_new(&self, team: TeamId, command: TeamCommand) -> Outcome<u64> {
+        let Done::Id(id) = self.propose(team, command).await? else { return Err(Fault::garbled()) };
+        Ok(id)
+    }
+
+    /// Asks a group's leader. The answer reflects every command that was acknowledged before the call.
+    pub async fn query(&self, group: u32, query: Query) -> Outcome<Answer> {
+        let began = Instant::now();
+        let answer = self.groups.query(group, query).await?;
+        self.cx.engine.note_round_trip(began.elapsed());
+        Ok(answer?)
+    }
+
+    /// Asks every group at once.
+    pub async fn query_all(&self, query: Query) -> Outcome<Vec<Answer>> {
+        try_join_all((0..self.group_count).map(|group| self.query(group, query.clone()))).await
+    }
+
+    /// Every group's extents, or those of one holder.
+    pub async fn extents(&self, holder: Option<Addr>) -> Outcome<Vec<Held>> {
+        let each = try_join_all((0..self.group_count).map(|group| self.extents_in(group, holder.clone()))).await?;
+        Ok(each.into_iter().flatten().collect())
+    }
+
+    pub async fn extents_in(&self, group: u32, holder: Option<Addr>) -> Outcome<Vec<Held>> {
+        let Answer::Extents(extents) = self.query(group, Query::Extents { holder }).await? else {
+            return Err(Fault::garbled());
+        };
+        Ok(extents)
+    }
+
+    /// The views of a group's teams, or none if this node doesn't lead it.
+    pub fn led_views(&self, group: u32) -> Vec<View> {
+        self.groups
+            .leading(group)
+            .map_or_else(Vec::new, |ledger| ledger.views().map(|(view, _)| view.clone()).collect())
+    }
+}

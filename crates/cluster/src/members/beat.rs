@@ -11,14 +11,13 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Placement, steward::SILENCE};
+use super::{Members, Placement, steward::SILENCE};
 use crate::{
     base::{
         fault::Outcome,
         peer::{Call, Service},
     },
     ledger::root::{Profile, Roster},
-    node::Core,
 };
 
 pub const BEAT: Duration = Duration::from_secs(1);
@@ -67,11 +66,12 @@ pub enum Reply {
 impl Call for Report {
     const SERVICE: Service = Service::Beat;
     const LANE: Lane = Lane::Control;
+    type Server = Members;
     type Reply = Reply;
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Reply, Vec<u8>)> {
-        let (members, Self { own, relayed, roster: known, for_deputy }) = (&core.members, self);
-        let news = if let Some(roster) = core.root.leading(0) {
+    async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(Reply, Vec<u8>)> {
+        let Self { own, relayed, roster: known, for_deputy } = self;
+        let news = if let Some(roster) = members.ledger.root.leading(0) {
             let (mut heard, at) = (members.heard.lock(), Instant::now());
             for beat in relayed {
                 // It may be from before a restart.
@@ -84,36 +84,36 @@ impl Call for Report {
             roster.since(known)
         } else if for_deputy && members.answered.lock().elapsed() < OUT_OF_TOUCH {
             members.to_relay.lock().extend(relayed.into_iter().chain([own]).map(|beat| (beat.from.clone(), beat)));
-            let roster = &core.placement().roster;
+            let roster = &members.placement().roster;
             roster.since(known.min(roster.version))
         } else {
-            let voters = core.root.voters(0).or_else(|| core.placement().roster.voters.last().cloned());
+            let voters = members.ledger.root.voters(0).or_else(|| members.placement().roster.voters.last().cloned());
             return Ok((Reply::Try(voters.unwrap_or_default()), Vec::new()));
         };
-        let (mean, median) = (&core.writing.balance.mean, &core.members.lag.median);
+        let (mean, median) = (&members.load.mean, &members.lag.median);
         Ok((Reply::News(news, mean.load(Ordering::Relaxed), median.load(Ordering::Relaxed)), Vec::new()))
     }
 }
 
-impl Core {
+impl Members {
     fn report(&self, for_deputy: bool) -> Report {
-        let config = &self.config;
+        let config = &self.cx.config;
         let profile = Profile {
             url: config.url.clone(),
             zone: config.zone.clone(),
             roles: config.roles,
             cores: config.cores,
             boot: self.boot,
-            resting: self.members.lag.resting.load(Ordering::Relaxed),
-            sick: self.members.health.is_sick(),
+            resting: self.lag.resting.load(Ordering::Relaxed),
+            sick: self.health.is_sick(),
         };
-        let led = (0..self.charter.groups).filter(|&group| self.ledgers.leads(group));
-        let led = led.filter_map(|group| Some((group, self.ledgers.voters(group)?))).collect();
-        let load = self.writing.balance.own.load(Ordering::Relaxed);
-        let lag = self.members.lag.own.load(Ordering::Relaxed);
+        let led = (0..self.ledger.group_count).filter(|&group| self.ledger.groups.leads(group));
+        let led = led.filter_map(|group| Some((group, self.ledger.groups.voters(group)?))).collect();
+        let load = self.load.own.load(Ordering::Relaxed);
+        let lag = self.lag.own.load(Ordering::Relaxed);
         Report {
-            own: Beat { from: self.me.clone(), profile, led, load, lag },
-            relayed: std::mem::take(&mut *self.members.to_relay.lock()).into_values().collect(),
+            own: Beat { from: self.cx.me.clone(), profile, led, load, lag },
+            relayed: std::mem::take(&mut *self.to_relay.lock()).into_values().collect(),
             roster: self.placement().roster.version,
             for_deputy,
         }
@@ -122,20 +122,20 @@ impl Core {
     /// The first member of this node's section that is up. It comes before this node, so no report goes in a circle.
     fn deputy(&self, placement: &Placement) -> Option<Addr> {
         let members = Some(&placement.roster.members).filter(|all| all.len() > SECTION.1 && self.is_listed())?;
-        let before = members.range(..&self.me);
+        let before = members.range(..&self.cx.me);
         let mut section = before.clone().skip(before.count() / SECTION.0 * SECTION.0);
         let (deputy, _) = section.find(|(_, member)| member.takes_work())?;
-        (!self.network.suspect(deputy)).then(|| deputy.clone())
+        (!self.cx.network.suspect(deputy)).then(|| deputy.clone())
     }
 
     /// Reports to a node, and says whether it took the report. Otherwise it may tell of others to try.
     async fn report_to(&self, node: &Addr, for_deputy: bool, told: &mut Vec<Addr>) -> bool {
-        match self.call(node, &self.report(for_deputy)).await {
+        match self.cx.call(node, &self.report(for_deputy)).await {
             Ok(Reply::News(news, mean, median)) => {
-                self.members.lag.median.store(median, Ordering::Relaxed);
-                self.writing.balance.mean.store(mean, Ordering::Relaxed);
+                self.lag.median.store(median, Ordering::Relaxed);
+                self.load.mean.store(mean, Ordering::Relaxed);
                 news.into_iter().for_each(|news| self.absorb(news));
-                *self.members.answered.lock() = Instant::now();
+                *self.answered.lock() = Instant::now();
                 return true;
             }
             Ok(Reply::Try(voters)) => told.extend(voters),
@@ -146,7 +146,7 @@ impl Core {
 
     /// How long the search for a leader may rest, so that a crowd of nodes doesn't keep the voters from electing one.
     fn longest_pause(&self) -> Duration {
-        if self.is_listed() || self.config.seeds.contains(&self.me) {
+        if self.is_listed() || self.cx.config.seeds.contains(&self.cx.me) {
             BEAT.min(EAGER * (1 + self.placement().roster.members.len() / SECTION.1) as u32)
         } else {
             // It can't know how many others are waiting.
@@ -159,43 +159,43 @@ impl Core {
         self.placement()
             .roster
             .members
-            .get(&self.me)
+            .get(&self.cx.me)
             .is_some_and(|member| member.up && member.profile.boot == self.boot)
     }
 }
 
-pub async fn beat(core: Arc<Core>) {
+pub async fn beat(members: Arc<Members>) {
     // Whom to try, from the back.
     let mut candidates: Vec<Addr> = Vec::new();
     let mut told: Vec<Addr> = Vec::new();
     let mut pause = EAGER;
-    let rest = async |length| _ = timeout(length, core.members.health.changed()).await;
+    let rest = async |length| _ = timeout(length, members.health.changed()).await;
     loop {
-        if let Some(deputy) = core.deputy(&core.placement())
-            && core.report_to(&deputy, true, &mut told).await
+        if let Some(deputy) = members.deputy(&members.placement())
+            && members.report_to(&deputy, true, &mut told).await
         {
             rest(BEAT).await;
             continue;
         }
         let Some(node) = candidates.pop() else {
-            let placement = core.placement();
-            told.extend(core.root.voters(0).into_iter().flatten().chain(core.members.signposted.lock().clone()));
-            let known = placement.roster.voters.last().into_iter().flatten().chain(&core.config.seeds);
+            let placement = members.placement();
+            told.extend(members.ledger.root.voters(0).into_iter().flatten().chain(members.signposted.lock().clone()));
+            let known = placement.roster.voters.last().into_iter().flatten().chain(&members.cx.config.seeds);
             for node in std::mem::take(&mut told).iter().chain(known) {
                 if !candidates.contains(node) {
                     candidates.push(node.clone());
                 }
             }
-            candidates.sort_by_key(|node| core.network.suspect(node));
+            candidates.sort_by_key(|node| members.cx.network.suspect(node));
             candidates.reverse();
             sleep(pause).await;
-            pause = core.longest_pause().min(2 * pause);
+            pause = members.longest_pause().min(2 * pause);
             continue;
         };
-        if core.report_to(&node, false, &mut told).await {
+        if members.report_to(&node, false, &mut told).await {
             (candidates, pause) = (vec![node], EAGER);
-            let forming = !core.is_listed() || core.members.starting.lock().is_some();
-            rest(if forming && core.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;
+            let forming = !members.is_listed() || members.starting.lock().is_some();
+            rest(if forming && members.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;
         }
     }
 }

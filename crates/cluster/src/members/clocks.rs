@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
 use tokio::time::timeout;
 
+use super::Members;
 use crate::{
     base::{
+        Context,
         fault::{Fault, Outcome},
         peer::{Call, Service},
     },
@@ -17,7 +19,6 @@ use crate::{
         retention::{Now, SKEW},
         root::Standing,
     },
-    node::Core,
 };
 
 /// How many nodes are asked, and for how long.
@@ -31,21 +32,22 @@ pub struct ReadClock;
 impl Call for ReadClock {
     const SERVICE: Service = Service::Clock;
     const LANE: Lane = Lane::Control;
+    type Server = Context;
     type Reply = u64;
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(u64, Vec<u8>)> {
-        Ok(((core.wall_clock)(), Vec::new()))
+    async fn serve(self, cx: Arc<Context>, _: Bytes) -> Outcome<(u64, Vec<u8>)> {
+        Ok(((cx.wall_clock)(), Vec::new()))
     }
 }
 
-impl Core {
+impl Members {
     /// What most of a few members' clocks vouch for.
     pub async fn now(&self) -> Option<Now> {
         let placement = self.placement();
         let members = placement.roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
         let mut witnesses = self.healthy_first(&placement, members.map(|(node, _)| node.clone()).collect());
         witnesses.truncate(WITNESSES);
-        let read = async |node: &Addr| timeout(PATIENCE, self.call(node, &ReadClock)).await.ok()?.ok();
+        let read = async |node: &Addr| timeout(PATIENCE, self.cx.call(node, &ReadClock)).await.ok()?.ok();
         let readings = join_all(witnesses.iter().map(read)).await.into_iter().flatten().collect();
         // A roster that is only assumed from the seeds may have a single one of many members.
         Now::agreed(readings, witnesses.len().min(2)).filter(|_| placement.roster.version > 0)

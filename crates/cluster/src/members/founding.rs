@@ -8,12 +8,12 @@ use tidewrack_engine::StoreError;
 use tidewrack_mesh::{Addr, Lane, NetError, Network};
 use tokio::time::timeout;
 
+use super::Members;
 use crate::{
     Config, StartError,
     base::fault::{Fault, Outcome},
     bucket::{self, Charter},
     ledger::{Ledger, Query, root::Roster},
-    node::Core,
 };
 
 /// The one service whose number is the same in every cluster. It answers with the cluster's id.
@@ -21,9 +21,9 @@ const HELLO: u16 = 0;
 const HELLO_PATIENCE: Duration = Duration::from_millis(300);
 const FORMED: &str = "formed";
 
-pub fn serve_hello(core: &Core) {
-    let id = Bytes::copy_from_slice(&core.charter.id.to_le_bytes());
-    core.network.serve(HELLO, Arc::new(move |_| std::future::ready(id.clone()).boxed()));
+pub fn serve_hello(members: &Members) {
+    let id = Bytes::copy_from_slice(&members.cx.cluster.to_le_bytes());
+    members.cx.network.serve(HELLO, Arc::new(move |_| std::future::ready(id.clone()).boxed()));
 }
 
 /// Refuses seeds that run with another secret or protocol or, given the charter, as another cluster. Silent ones pass.
@@ -52,11 +52,11 @@ pub async fn check_seeds(
     join_all(others.map(hello)).await.into_iter().collect::<Result<(), _>>().map_err(StartError::Mismatch)
 }
 
-impl Core {
+impl Members {
     /// Succeeds once the bucket says that the groups exist. Until then founders found them, and nothing is saved: so
     /// a founder whose disk is empty later on can tell that it must join, and never starts a second history.
-    pub(super) async fn form(&self) -> Outcome<()> {
-        let (store, formed) = (self.engine.store(), self.charter.name(FORMED));
+    pub async fn form(&self) -> Outcome<()> {
+        let (store, formed) = (self.cx.engine.store(), self.charter.name(FORMED));
         if self.disk.read(FORMED, 0..1).await.is_ok() {
             return Ok(());
         }
@@ -66,11 +66,14 @@ impl Core {
             record => record?.is_some(),
         };
         if !is_formed {
-            if !self.config.seeds.contains(&self.me) {
+            if !self.cx.config.seeds.contains(&self.cx.me) {
                 return Err(Fault::unavailable("waiting for the seeds to found the cluster"));
             }
             self.found().await?;
-            futures::try_join!(self.query_all(Query::Durable), self.root.query(0, ()).map(|roster| Ok(roster?)))?;
+            futures::try_join!(
+                self.ledger.query_all(Query::Durable),
+                self.ledger.root.query(0, ()).map(|roster| Ok(roster?))
+            )?;
             store.put_named(&formed, Bytes::new()).await?;
         }
         // The copy only lets the node start while the store is down.
@@ -79,8 +82,8 @@ impl Core {
     }
 
     async fn found(&self) -> Outcome<()> {
-        let (store, groups) = (self.engine.store(), self.charter.groups);
-        let mut founders = self.config.seeds.clone();
+        let (store, groups) = (self.cx.engine.store(), self.ledger.group_count);
+        let mut founders = self.cx.config.seeds.clone();
         founders.sort();
         if !bucket::agree(store, &self.charter.name("founders"), &founders).await? {
             return Err(Fault::unavailable("the cluster is being founded with other seeds; give every node the same"));
@@ -89,9 +92,9 @@ impl Core {
             (0..groups).map(async |group| bucket::get(store, &self.charter.name(&format!("restored/{group}"))).await);
         let epoch = crate::bucket::epochs::last(store).await?;
         for (group, checkpoint) in (0..).zip(futures::future::try_join_all(restored).await?) {
-            self.ledgers.found(group, &founders, Ledger::restored(group, groups, epoch, checkpoint));
+            self.ledger.groups.found(group, &founders, Ledger::restored(group, groups, epoch, checkpoint));
         }
-        self.root.found(0, &founders, Roster::founding(&founders, groups));
+        self.ledger.root.found(0, &founders, Roster::founding(&founders, groups));
         Ok(())
     }
 }

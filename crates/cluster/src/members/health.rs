@@ -22,6 +22,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
+use super::Members;
 use crate::{
     base::{
         fault::{Fault, Outcome},
@@ -29,7 +30,6 @@ use crate::{
     },
     bucket,
     ledger::root::Standing,
-    node::Core,
 };
 
 /// The bucket is pinged once it has answered nothing for this long.
@@ -127,9 +127,10 @@ pub struct Echo;
 impl Call for Echo {
     const SERVICE: Service = Service::Echo;
     const LANE: Lane = Lane::Probe;
+    type Server = Members;
     type Reply = ();
 
-    async fn serve(self, _: Arc<Core>, payload: Bytes) -> Outcome<((), Vec<u8>)> {
+    async fn serve(self, _: Arc<Members>, payload: Bytes) -> Outcome<((), Vec<u8>)> {
         Ok(((), payload.into()))
     }
 }
@@ -137,55 +138,56 @@ impl Call for Echo {
 impl Call for Test {
     const SERVICE: Service = Service::Test;
     const LANE: Lane = Lane::Probe;
+    type Server = Members;
     type Reply = ();
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        core.try_once(self, core.witnesses(), self.patience().1).await?;
+    async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        members.try_once(self, members.witnesses(), self.patience().1).await?;
         Ok(((), Vec::new()))
     }
 }
 
 /// Tests the node for as long as it runs.
-pub async fn watch(core: Arc<Core>, test: Test) {
+pub async fn watch(members: Arc<Members>, test: Test) {
     loop {
         sleep(if matches!(test, Test::Bucket(_)) { QUIET } else { EVERY }).await;
-        while let Some(due) = core.last_pass(test).map(|at| at + QUIET).filter(|&due| due > Instant::now()) {
+        while let Some(due) = members.last_pass(test).map(|at| at + QUIET).filter(|&due| due > Instant::now()) {
             sleep_until(due).await;
         }
-        if core.witnesses().is_empty() {
+        if members.witnesses().is_empty() {
             continue;
         }
         let failure = Mutex::new(None);
         tokio::select! {
             biased;
-            () = core.try_until_it_passes(test, &failure) => core.conclude(test, None),
-            never = core.compare_with_peers(test, &failure) => match never {},
+            () = members.try_until_it_passes(test, &failure) => members.conclude(test, None),
+            never = members.compare_with_peers(test, &failure) => match never {},
         }
     }
 }
 
 /// Keeps a sick node from leading, while others can.
-pub async fn stand_aside(core: Arc<Core>) {
+pub async fn stand_aside(members: Arc<Members>) {
     loop {
-        core.members.health.0.subscribe().wait_for(|failing| !failing.is_empty()).await.ok();
-        core.hand_over_all().await;
+        members.health.0.subscribe().wait_for(|failing| !failing.is_empty()).await.ok();
+        members.hand_over_all().await;
         sleep(ROUND).await;
     }
 }
 
-impl Core {
+impl Members {
     /// The members that follow this one in the roster, those that are up first.
     fn witnesses(&self) -> Vec<Addr> {
         let placement = self.placement();
         let members = &placement.roster.members;
-        let ring = members.range(&self.me..).chain(members.range(..&self.me));
-        let others = ring.filter(|(node, member)| **node != self.me && member.standing != Standing::Left);
+        let ring = members.range(&self.cx.me..).chain(members.range(..&self.cx.me));
+        let others = ring.filter(|(node, member)| **node != self.cx.me && member.standing != Standing::Left);
         let (up, down) = (others.clone().filter(|(_, member)| member.up), others.filter(|(_, member)| !member.up));
         up.chain(down).take(WITNESSES).map(|(node, _)| node.clone()).collect()
     }
 
     fn endpoint(&self, at: usize) -> Outcome<Store> {
-        self.engine.store().each_endpoint().nth(at).ok_or_else(Fault::garbled)
+        self.cx.engine.store().each_endpoint().nth(at).ok_or_else(Fault::garbled)
     }
 
     /// When the node's own work last showed that it passes.
@@ -206,7 +208,7 @@ impl Core {
                 }
                 Test::Links => {
                     let message = frame(&Echo, vec![0; ECHO_BYTES]);
-                    any_of(peers.iter().map(|peer| self.send::<Echo>(peer, message.clone()))).await
+                    any_of(peers.iter().map(|peer| self.cx.send::<Echo>(peer, message.clone()))).await
                 }
             }
         };
@@ -234,14 +236,14 @@ impl Core {
         let mut doubts = 0;
         loop {
             let witnesses = self.witnesses();
-            let passes = timeout(PATIENCE, any_of(witnesses.iter().map(|peer| self.call(peer, &test)))).await;
+            let passes = timeout(PATIENCE, any_of(witnesses.iter().map(|peer| self.cx.call(peer, &test)))).await;
             for _ in 0..CONFIRMING_ROUNDS {
                 sleep(ROUND).await;
             }
             doubts = if matches!(passes, Ok(Ok(()))) { 0 } else { doubts + 1 };
             if doubts == 0 {
                 let how = failure.lock().as_ref().map_or("there is no answer".into(), Fault::to_string);
-                self.conclude(test, Some(test.describe(&self.me, &how)));
+                self.conclude(test, Some(test.describe(&self.cx.me, &how)));
             } else if doubts >= MOST_DOUBTS {
                 self.conclude(test, None);
             }
@@ -249,7 +251,7 @@ impl Core {
     }
 
     fn conclude(&self, test: Test, cause: Option<String>) {
-        if !self.members.health.note(test, cause.clone()) {
+        if !self.health.note(test, cause.clone()) {
             return;
         }
         match &cause {
@@ -257,9 +259,9 @@ impl Core {
             None => tracing::info!(?test, "this node is no longer the odd one out"),
         }
         if test == Test::Links {
-            self.network.withdraw(cause.is_some());
+            self.cx.network.withdraw(cause.is_some());
         }
-        self.metrics.sick.set(self.members.health.is_sick().into());
+        self.cx.metrics.sick.set(self.health.is_sick().into());
     }
 }
 

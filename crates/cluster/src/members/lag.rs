@@ -15,7 +15,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::node::Core;
+use super::Members;
 
 const ROUND: Duration = Duration::from_secs(2);
 /// How many writes of a round are needed to judge it, and how many are kept.
@@ -61,14 +61,15 @@ impl Lag {
     }
 }
 
-pub async fn watch(core: Arc<Core>) {
-    let lag = &core.members.lag;
+pub async fn watch(members: Arc<Members>, on_rest: impl Fn()) {
+    let lag = &members.lag;
     let (mut lagged, mut rest, mut rested) = (0_u8, REST.0, Instant::now());
     loop {
         sleep(ROUND).await;
         lagged = lagged << 1 | u8::from(lag.judge());
         // Two of the last three rounds.
-        let granted = core.placement().roster.members.get(&core.me).is_some_and(|member| member.profile.resting);
+        let granted =
+            members.placement().roster.members.get(&members.cx.me).is_some_and(|member| member.profile.resting);
         if !(lag.resting.swap((lagged & 0b111).count_ones() >= 2, Ordering::Relaxed) && granted) {
             continue;
         }
@@ -77,13 +78,13 @@ pub async fn watch(core: Arc<Core>) {
             rest = REST.0;
         }
         tracing::warn!(?rest, "this node is much slower than the others, and gets less work for a while");
-        core.metrics.rests.inc();
-        core.hand_over_all().await;
-        core.retire_open();
+        members.cx.metrics.rests.inc();
+        members.hand_over_all().await;
+        on_rest();
         for _ in 0..rest.as_secs() / ROUND.as_secs() {
             sleep(ROUND).await;
             lag.judge();
-            core.hand_over_all().await;
+            members.hand_over_all().await;
         }
         lag.resting.store(false, Ordering::Relaxed);
         (lagged, rest, rested) = (0, (2 * rest).min(REST.1), Instant::now());

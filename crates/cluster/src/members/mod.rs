@@ -1,10 +1,11 @@
 //! Who is in the cluster, and which of them does what.
 
 mod beat;
-pub mod clocks;
+mod clocks;
 mod founding;
 mod health;
 mod lag;
+mod load;
 mod placement;
 mod readiness;
 mod seats;
@@ -12,19 +13,38 @@ mod signpost;
 mod steward;
 mod voters;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use founding::check_seeds;
+pub use load::Load;
 use parking_lot::Mutex;
 pub use placement::{Placement, mix};
-pub use readiness::left_of;
-use tidewrack_mesh::Addr;
-use tokio::time::Instant;
+use tidewrack_mesh::{Addr, Disk};
+use tokio::{sync::watch, time::Instant};
 
-use crate::{Config, base::fault::Outcome, bucket::Charter, ledger::root::Roster, node::Core};
+use crate::{
+    base::{
+        Context,
+        fault::{Fault, Outcome},
+    },
+    bucket::Charter,
+    ledger::{TeamId, root::Roster},
+    ledger_client::LedgerClient,
+};
+
+/// How often a node that is slow to answer a call looks at whether it is cut off.
+const CUT_OFF_POLL: Duration = Duration::from_millis(100);
 
 /// The node's picture of the cluster.
 pub struct Members {
+    cx: Arc<Context>,
+    ledger: Arc<LedgerClient>,
+    charter: Charter,
+    disk: Arc<dyn Disk>,
+    /// Tells this run of the node from earlier ones.
+    boot: u64,
+    /// Whether the cluster has been founded. Nothing is saved before.
+    pub formed: watch::Sender<bool>,
     placement: Mutex<Arc<Placement>>,
     /// The first step of starting that is not done yet.
     starting: Mutex<Option<String>>,
@@ -34,6 +54,7 @@ pub struct Members {
     answered: Mutex<Instant>,
     pub health: health::Health,
     pub lag: lag::Lag,
+    pub load: Load,
     /// What the root leader has heard from each node.
     heard: Mutex<BTreeMap<Addr, beat::Heard>>,
     /// What a deputy has heard since its own last report.
@@ -41,8 +62,8 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn new(config: &Config, charter: &Charter) -> Self {
-        let assumed = Roster { version: 0, ..Roster::founding(&config.seeds, charter.groups) };
+    pub fn new(cx: Arc<Context>, ledger: Arc<LedgerClient>, charter: Charter, disk: Arc<dyn Disk>) -> Self {
+        let assumed = Roster { version: 0, ..Roster::founding(&cx.config.seeds, charter.groups) };
         Self {
             placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
             starting: Mutex::new(Some("starting".into())),
@@ -52,38 +73,49 @@ impl Members {
             to_relay: Mutex::default(),
             health: health::Health::default(),
             lag: lag::Lag::default(),
+            load: Load::default(),
+            formed: watch::Sender::new(false),
+            boot: cx.random.number(),
+            cx,
+            ledger,
+            charter,
+            disk,
         }
     }
-}
 
-pub fn start(core: &Arc<Core>) {
-    core.serve::<beat::Report>();
-    core.serve::<seats::Seats>();
-    core.serve::<health::Echo>();
-    core.serve::<health::Test>();
-    founding::serve_hello(core);
-    core.point_at_voters();
-    core.keep_running(readiness::join(core.clone()));
-    core.keep_running(signpost::tend(core.clone()));
-    core.keep_running(beat::beat(core.clone()));
-    let endpoints = (0..core.engine.store().each_endpoint().len()).map(health::Test::Bucket);
-    endpoints
-        .chain([health::Test::Links, health::Test::Cpu])
-        .for_each(|test| core.keep_running(health::watch(core.clone(), test)));
-    core.keep_running(health::stand_aside(core.clone()));
-    core.keep_running(lag::watch(core.clone()));
-    core.keep_running(steward::steward(core.clone()));
-}
+    /// `join` takes the node through its steps of starting. `on_rest` sheds its work when it is granted a rest.
+    pub fn start(
+        self: &Arc<Self>,
+        join: impl Future<Output = ()> + Send + 'static,
+        on_rest: impl Fn() + Send + 'static,
+    ) {
+        self.cx.serve::<beat::Report>(self);
+        self.cx.serve::<seats::Seats>(self);
+        self.cx.serve::<health::Echo>(self);
+        self.cx.serve::<health::Test>(self);
+        self.cx.serve::<clocks::ReadClock>(&self.cx);
+        founding::serve_hello(self);
+        self.point_at_voters();
+        self.cx.tasks.keep_running(join);
+        self.cx.tasks.keep_running(signpost::tend(self.clone()));
+        self.cx.tasks.keep_running(beat::beat(self.clone()));
+        let endpoints = (0..self.cx.engine.store().each_endpoint().len()).map(health::Test::Bucket);
+        endpoints
+            .chain([health::Test::Links, health::Test::Cpu])
+            .for_each(|test| self.cx.tasks.keep_running(health::watch(self.clone(), test)));
+        self.cx.tasks.keep_running(health::stand_aside(self.clone()));
+        self.cx.tasks.keep_running(lag::watch(self.clone(), on_rest));
+        self.cx.tasks.keep_running(steward::steward(self.clone()));
+    }
 
-impl Core {
     pub fn placement(&self) -> Arc<Placement> {
-        self.members.placement.lock().clone()
+        self.placement.lock().clone()
     }
 
     /// Whether a node is worth trying first.
     pub fn healthy(&self, placement: &Placement, node: &Addr) -> bool {
-        *node == self.me
-            || (placement.roster.members.get(node).is_some_and(|member| member.up) && !self.network.suspect(node))
+        *node == self.cx.me
+            || (placement.roster.members.get(node).is_some_and(|member| member.up) && !self.cx.network.suspect(node))
     }
 
     /// Whether a node should get work that others could do as well.
@@ -94,8 +126,8 @@ impl Core {
 
     /// Whether a node can't do what others can. Of itself a node knows sooner than the roster.
     fn is_sick(&self, placement: &Placement, node: &Addr) -> bool {
-        match *node == self.me {
-            true => self.members.health.is_sick(),
+        match *node == self.cx.me {
+            true => self.health.is_sick(),
             false => placement.roster.members.get(node).is_some_and(|member| member.profile.sick),
         }
     }
@@ -109,24 +141,41 @@ impl Core {
     fn point_at_voters(&self) {
         let placement = self.placement();
         let Some((root, groups)) = placement.roster.voters.split_last() else { return };
-        self.root.set_hints(0, root.clone());
-        (0..).zip(groups).for_each(|(group, voters)| self.ledgers.set_hints(group, voters.clone()));
+        self.ledger.root.set_hints(0, root.clone());
+        (0..).zip(groups).for_each(|(group, voters)| self.ledger.groups.set_hints(group, voters.clone()));
     }
 
     /// Fetches the roster's changes now, ahead of the next heartbeat.
     pub async fn refresh_roster(&self) -> Outcome<()> {
-        let roster = self.root.query(0, ()).await?;
+        let roster = self.ledger.root.query(0, ()).await?;
         roster.since(self.placement().roster.version).into_iter().for_each(|news| self.absorb(news));
         Ok(())
     }
 
     fn absorb(&self, news: Roster) {
-        let mut placement = self.members.placement.lock();
+        let mut placement = self.placement.lock();
         let mut roster = if placement.roster.version == 0 { Roster::default() } else { placement.roster.clone() };
         roster.absorb(news);
-        self.metrics.count_nodes(&roster);
+        self.cx.metrics.count_nodes(&roster);
         *placement = Arc::new(Placement::new(roster, self.charter.replicas));
         drop(placement);
         self.point_at_voters();
+    }
+
+    /// Does work for another node, but sends it elsewhere once most voters of the team's group are out of reach. The
+    /// caller can't see that, since its calls are answered, and would wait until it had no time for another node.
+    pub async fn unless_cut_off<T>(&self, team: TeamId, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let is_cut_off = |voters: &Vec<Addr>| {
+            2 * voters.iter().filter(|voter| self.cx.network.suspect(voter)).count() > voters.len()
+        };
+        let mut work = std::pin::pin!(work);
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(CUT_OFF_POLL, &mut work).await {
+                return outcome;
+            }
+            if self.placement().roster.voters.get(self.ledger.group_of(team) as usize).is_some_and(is_cut_off) {
+                return Err(Fault::elsewhere(format!("{} reaches no majority of the team's ledger group", self.cx.me)));
+            }
+        }
     }
 }

@@ -11,13 +11,10 @@ use tidewrack_mesh::{
 };
 use tokio::time::sleep;
 
-use super::beat::BEAT;
-use crate::{
-    base::{
-        fault::Outcome,
-        peer::{Call, Service},
-    },
-    node::Core,
+use super::{Members, beat::BEAT};
+use crate::base::{
+    fault::Outcome,
+    peer::{Call, Service},
 };
 
 /// Asks a node for the voters that it knows a group to have. The root group is numbered last.
@@ -26,34 +23,43 @@ pub struct Seats(u32);
 
 impl Call for Seats {
     const SERVICE: Service = Service::Seats;
+    type Server = Members;
     type Reply = Option<Vec<Addr>>;
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        Ok((if self.0 == core.charter.groups { core.root.voters(0) } else { core.ledgers.voters(self.0) }, Vec::new()))
+    async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        Ok((
+            if self.0 == members.ledger.group_count {
+                members.ledger.root.voters(0)
+            } else {
+                members.ledger.groups.voters(self.0)
+            },
+            Vec::new(),
+        ))
     }
 }
 
-impl Core {
+impl Members {
     /// Whether every group has reached these voters.
     pub async fn groups_have(&self, wanted: &[Vec<Addr>]) -> bool {
         let reached = async |(group, wanted): (u32, &Vec<Addr>)| {
             let Some(voter) = self.healthy_first(&self.placement(), wanted.clone()).into_iter().next() else {
                 return false;
             };
-            matches!(self.call(&voter, &Seats(group)).await, Ok(Some(voters)) if same(&voters, wanted))
+            matches!(self.cx.call(&voter, &Seats(group)).await, Ok(Some(voters)) if same(&voters, wanted))
         };
         join_all((0..).zip(wanted).map(reached)).await.into_iter().all(|reached| reached)
     }
 
     /// Moves each group that this node leads toward the voters that the roster gives it.
-    pub(super) async fn follow_roster(&self) {
+    pub async fn follow_roster(&self) {
         loop {
             sleep(BEAT / 2).await;
             let roster = self.placement().roster.clone();
             let Some((root, groups)) = roster.voters.split_last().filter(|_| roster.version > 0) else { continue };
-            let groups =
-                (0..).zip(groups).map(|(group, voters)| self.follow(&self.ledgers, group, group as usize, voters));
-            futures::join!(join_all(groups), self.follow(&self.root, 0, self.charter.groups as usize, root));
+            let groups = (0..)
+                .zip(groups)
+                .map(|(group, voters)| self.follow(&self.ledger.groups, group, group as usize, voters));
+            futures::join!(join_all(groups), self.follow(&self.ledger.root, 0, self.ledger.group_count as usize, root));
         }
     }
 
@@ -62,7 +68,7 @@ impl Core {
             return;
         }
         // This node's roster may be old, and must not undo a move.
-        if self.root.query(0, ()).await.is_ok_and(|roster| same(&roster.voters[listed_at], wanted))
+        if self.ledger.root.query(0, ()).await.is_ok_and(|roster| same(&roster.voters[listed_at], wanted))
             && let Err(cause) = groups.reconfigure(group, wanted).await
         {
             tracing::warn!(group = listed_at, %cause, "could not change a group's voters yet");
@@ -70,13 +76,15 @@ impl Core {
     }
 
     pub async fn hand_over_all(&self) {
-        let groups = (0..self.charter.groups).map(|group| self.hand_over(&self.ledgers, group));
-        futures::join!(join_all(groups), self.hand_over(&self.root, 0));
+        let groups = (0..self.ledger.group_count).map(|group| self.hand_over(&self.ledger.groups, group));
+        futures::join!(join_all(groups), self.hand_over(&self.ledger.root, 0));
     }
 
     async fn hand_over<M: Machine>(&self, groups: &Groups<M>, group: u32) {
         let (placement, mut others) = (self.placement(), groups.voters(group).unwrap_or_default());
-        others.retain(|voter| *voter != self.me && self.healthy(&placement, voter) && !self.is_sick(&placement, voter));
+        others.retain(|voter| {
+            *voter != self.cx.me && self.healthy(&placement, voter) && !self.is_sick(&placement, voter)
+        });
         if others.iter().any(|voter| self.fit(&placement, voter)) {
             others.retain(|voter| self.fit(&placement, voter));
         }

@@ -5,17 +5,18 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 
-use crate::{bucket, node::Core};
+use super::Members;
+use crate::bucket;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A node looks in the bucket when the root leader has not answered for this long.
 const LOST_AFTER: Duration = Duration::from_secs(3);
 
-pub async fn tend(core: Arc<Core>) {
-    let (store, name, mut written) = (core.engine.store(), core.charter.name("voters"), None);
+pub async fn tend(members: Arc<Members>) {
+    let (store, name, mut written) = (members.cx.engine.store(), members.charter.name("voters"), None);
     loop {
         sleep(ROUND).await;
-        let voters = core.root.voters(0).filter(|_| core.root.leads(0));
+        let voters = members.ledger.root.voters(0).filter(|_| members.ledger.root.leads(0));
         if let Some(voters) = &voters
             && written.as_ref() != Some(voters)
             && store.put_named(&name, bucket::encode(voters)).await.is_err()
@@ -23,10 +24,10 @@ pub async fn tend(core: Arc<Core>) {
             continue;
         }
         written = voters;
-        if core.members.answered.lock().elapsed() > LOST_AFTER
+        if members.answered.lock().elapsed() > LOST_AFTER
             && let Ok(Some(voters)) = bucket::get(store, &name).await
         {
-            *core.members.signposted.lock() = voters;
+            *members.signposted.lock() = voters;
         }
     }
 }

@@ -9,11 +9,8 @@ use std::{
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
-use super::{Placement, beat::BEAT, seats::same, voters};
-use crate::{
-    ledger::root::{RootCommand, Roster},
-    node::Core,
-};
+use super::{Members, Placement, beat::BEAT, seats::same, voters};
+use crate::ledger::root::{RootCommand, Roster};
 
 const ROUND: Duration = Duration::from_millis(250);
 /// A node that has not reported for this long is listed as down.
@@ -32,12 +29,12 @@ struct Term {
     chosen: (u64, Instant),
 }
 
-pub async fn steward(core: Arc<Core>) {
+pub async fn steward(members: Arc<Members>) {
     let mut term = None;
     loop {
         let round = Instant::now();
         sleep(ROUND).await;
-        let Some(roster) = core.root.leading(0) else {
+        let Some(roster) = members.ledger.root.leading(0) else {
             term = None;
             continue;
         };
@@ -45,36 +42,36 @@ pub async fn steward(core: Arc<Core>) {
         if round.elapsed() > ROUND + BEAT {
             term = None;
         }
-        core.find_norms();
+        members.find_norms();
         let now = Instant::now();
         let term = term.get_or_insert(Term { began: now, changed: (0, now), chosen: (0, now) });
-        if let Some(command) = core.liveness(&roster, term).or_else(|| core.better_voters(&roster, term)) {
-            core.root.propose(0, command).await.ok();
+        if let Some(command) = members.liveness(&roster, term).or_else(|| members.better_voters(&roster, term)) {
+            members.ledger.root.propose(0, command).await.ok();
         }
     }
 }
 
-impl Core {
+impl Members {
     /// Works out what is normal among the nodes that take writes.
     fn find_norms(&self) {
-        let heard = self.members.heard.lock();
+        let heard = self.heard.lock();
         let beats = heard.values().filter(|heard| heard.at.elapsed() < SILENCE).map(|heard| &heard.beat);
         let writers: Vec<_> = beats.filter(|beat| beat.profile.roles.ingest && !beat.profile.resting).collect();
         let mean = writers.iter().map(|beat| beat.load).sum::<u32>() / writers.len().max(1) as u32;
-        self.writing.balance.mean.store(mean, Ordering::Relaxed);
+        self.load.mean.store(mean, Ordering::Relaxed);
         let mut lags: Vec<_> = writers.iter().map(|beat| beat.lag).filter(|&lag| lag > 0).collect();
         lags.sort_unstable();
-        self.members.lag.median.store(lags.get(lags.len() / 2).copied().unwrap_or(0), Ordering::Relaxed);
+        self.lag.median.store(lags.get(lags.len() / 2).copied().unwrap_or(0), Ordering::Relaxed);
     }
 
     fn silence(&self, node: &Addr, term: &Term) -> Duration {
-        self.members.heard.lock().get(node).map_or(term.began, |heard| heard.at.max(term.began)).elapsed()
+        self.heard.lock().get(node).map_or(term.began, |heard| heard.at.max(term.began)).elapsed()
     }
 
     fn liveness(&self, roster: &Roster, term: &Term) -> Option<RootCommand> {
         let silent = roster.members.iter().filter(|(node, member)| member.up && self.silence(node, term) > SILENCE);
         let mut nodes: Vec<_> = silent.map(|(node, _)| (node.clone(), None)).collect();
-        let heard = self.members.heard.lock();
+        let heard = self.heard.lock();
         let mut recent: Vec<_> = heard.iter().filter(|(_, heard)| heard.at.elapsed() < SILENCE / 2).collect();
         // Of those that ask to rest, the slowest may.
         recent.sort_by_key(|(_, heard)| Reverse(heard.beat.lag));
@@ -107,13 +104,13 @@ impl Core {
         }
         // Choosing weighs every member for every seat, so a large cluster that is at rest does it less often.
         let at_rest =
-            term.chosen.0 == roster.version && term.changed.1.elapsed() > self.config.replace_after + 4 * CALM;
+            term.chosen.0 == roster.version && term.changed.1.elapsed() > self.cx.config.replace_after + 4 * CALM;
         if term.chosen.1.elapsed() < if at_rest { 4 * CALM } else { BEAT } {
             return None;
         }
         term.chosen = (roster.version, Instant::now());
-        let mut led = vec![(self.charter.groups, self.root.voters(0)?)];
-        let heard = self.members.heard.lock();
+        let mut led = vec![(self.ledger.group_count, self.ledger.root.voters(0)?)];
+        let heard = self.heard.lock();
         led.extend(
             heard.values().filter(|heard| heard.at.elapsed() < SILENCE).flat_map(|heard| heard.beat.led.clone()),
         );
@@ -121,7 +118,7 @@ impl Core {
         let settled = |group: usize| {
             led.iter().any(|(led, voters)| *led as usize == group && same(voters, &roster.voters[group]))
         };
-        let dead = |node: &Addr| self.silence(node, term) > self.config.replace_after.max(SILENCE);
+        let dead = |node: &Addr| self.silence(node, term) > self.cx.config.replace_after.max(SILENCE);
         let placement = Placement::new(roster.clone(), self.charter.replicas);
         let voters = voters::next(&placement, settled, dead, term.changed.1.elapsed() > CALM);
         (voters != *roster.voters).then_some(RootCommand::Voters { seen_at: roster.version, voters })

@@ -10,7 +10,7 @@ use tidewrack_spans::TraceId;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Core, admission::hash};
+use super::{Core, join::left_of};
 use crate::{
     Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest,
     base::fault::{Fault, Outcome},
@@ -19,8 +19,8 @@ use crate::{
         retention::{Now, cutoff},
         root::{RootCommand, Standing},
     },
-    members::left_of,
     upkeep::{Assign, Checkpointed},
+    views::hash,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -54,7 +54,7 @@ fn no_such_key() -> Error {
 impl Node {
     /// Hides a trace from every later request, and keeps its spans from ever being saved again.
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
-        let delete = self.0.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
+        let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
         work.within(delete).await??;
         Ok(())
     }
@@ -69,11 +69,11 @@ impl Node {
         if matches!(name, "." | "..") {
             return Err(Error::Invalid(format!("a team's name can't be `{name}`")));
         }
-        if !*core.upkeep.formed.borrow() {
+        if !*core.members.formed.borrow() {
             return Err(Error::Unavailable("this node has not joined its cluster yet".into()));
         }
-        let command = Command::CreateTeam { name: name.into(), nonce: core.random.number() };
-        let created = match core.ledgers.propose(core.group_of_name(name), command).await.map_err(Fault::from)? {
+        let command = Command::CreateTeam { name: name.into(), nonce: core.cx.random.number() };
+        let created = match core.ledger.groups.propose(core.group_of_name(name), command).await.map_err(Fault::from)? {
             Ok(Done::Id(team)) => core.add_key(team as TeamId, Scope::Full, None, true).await,
             other => Err(other.map_or_else(Fault::from, |_| Fault::garbled())),
         };
@@ -86,7 +86,7 @@ impl Node {
     /// Deletes a team for good. Its keys stop at once, and the collector then removes its objects.
     pub async fn delete_team(&self, name: &str) -> Result<()> {
         let team = self.0.find_team(name).await?;
-        let deleted = self.0.ledgers.propose(self.0.group_of(team), Command::DeleteTeam(team)).await;
+        let deleted = self.0.ledger.groups.propose(self.0.ledger.group_of(team), Command::DeleteTeam(team)).await;
         deleted.map_err(Fault::from)?.map_err(Fault::from)?;
         Ok(())
     }
@@ -94,9 +94,14 @@ impl Node {
     /// Sets how long after its start a span is kept. Copies that have expired stay expired.
     pub async fn set_retention(&self, team: &str, retention: Option<Duration>) -> Result<()> {
         let team = self.0.find_team(team).await?;
-        let now = if retention.is_some() { self.0.agreed_now().await? } else { Now { earliest: 0, latest: u64::MAX } };
+        let now = if retention.is_some() {
+            self.0.members.agreed_now().await?
+        } else {
+            Now { earliest: 0, latest: u64::MAX }
+        };
         self.0
-            .propose(team, TeamCommand::Retention { retention, now, nonce: self.0.random.number() })
+            .ledger
+            .propose(team, TeamCommand::Retention { retention, now, nonce: self.0.cx.random.number() })
             .await
             .map_err(no_such_team)?;
         Ok(())
@@ -105,7 +110,7 @@ impl Node {
     /// What a retention would remove if it were set now: the start time before which spans expire, and how many do.
     pub async fn preview_retention(&self, team: &str, retention: Option<Duration>) -> Result<(u64, u64)> {
         let caller = Caller::operator(self.0.find_team(team).await?);
-        let end = if retention.is_some() { cutoff(retention, self.0.agreed_now().await?.earliest) } else { 0 };
+        let end = if retention.is_some() { cutoff(retention, self.0.members.agreed_now().await?.earliest) } else { 0 };
         let count = SearchRequest {
             query: tidewrack_spans::query::Query::And(Vec::new()),
             filter: Filter { end: Some(end), ..Filter::default() },
@@ -124,7 +129,7 @@ impl Node {
 
     /// A team's keys.
     pub async fn keys(&self, team: &str) -> Result<Vec<KeyStatus>> {
-        let view = self.0.latest(self.0.find_team(team).await?).await?.view;
+        let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
         Ok(view.settings.keys.iter().map(|(hash, &scope)| KeyStatus { id: key_id(hash), scope }).collect())
     }
 
@@ -137,6 +142,7 @@ impl Node {
     pub async fn revoke_key(&self, team: &str, id: &str) -> Result<()> {
         let (team, hash, _) = self.0.find_key(team, id).await?;
         self.0
+            .ledger
             .propose(team, TeamCommand::Keys { add: None, revoke: Some(hash), first: false })
             .await
             .map_err(no_such_team)?;
@@ -155,8 +161,8 @@ impl Node {
     /// The cluster's nodes and teams.
     pub async fn status(&self) -> Result<ClusterStatus> {
         let core = &self.0;
-        let roster = core.root.query(0, ()).map(|roster| Ok(roster?));
-        let (roster, answers) = futures::try_join!(roster, core.query_all(Query::Teams(core.upkeep.caps)))?;
+        let roster = core.ledger.root.query(0, ()).map(|roster| Ok(roster?));
+        let (roster, answers) = futures::try_join!(roster, core.ledger.query_all(Query::Teams(core.upkeep.caps)))?;
         let mut teams = Vec::new();
         for answer in answers {
             let Answer::Teams(more) = answer else { return Err(Fault::garbled().into()) };
@@ -180,7 +186,7 @@ impl Node {
     pub async fn flush(&self) -> Result<()> {
         let core = &self.0;
         core.seal_all(None).await?;
-        try_join_all((0..core.charter.groups).map(|group| core.wait_for_checkpoint(group))).await?;
+        try_join_all((0..core.ledger.group_count).map(|group| core.wait_for_checkpoint(group))).await?;
         Ok(())
     }
 
@@ -188,7 +194,7 @@ impl Node {
     pub async fn compact(&self) -> Result<()> {
         let core = &self.0;
         core.seal_all(None).await?;
-        let start = (0..core.charter.groups).map(|group| core.ledgers.propose(group, Command::Compact));
+        let start = (0..core.ledger.group_count).map(|group| core.ledger.groups.propose(group, Command::Compact));
         try_join_all(start).await.map_err(Fault::from)?;
         Ok(())
     }
@@ -196,12 +202,12 @@ impl Node {
     /// Moves a node's work to others. Once this returns, the node can be switched off for good.
     pub async fn drain(&self, node: &str) -> Result<()> {
         let core = &self.0;
-        let roster = core.root.query(0, ()).await.map_err(Fault::from)?;
+        let roster = core.ledger.root.query(0, ()).await.map_err(Fault::from)?;
         let mut members = roster.members.iter();
         let found = members
             .find(|(address, member)| address.as_str() == node || member.profile.url == node.trim_end_matches('/'));
         let (address, _) = found.ok_or_else(|| Error::NotFound("no node has that URL or peer address".into()))?;
-        let propose = async |command| core.root.propose(0, command).await.map_err(Fault::from);
+        let propose = async |command| core.ledger.root.propose(0, command).await.map_err(Fault::from);
         if !propose(RootCommand::Drain { node: address.clone(), least: core.charter.replicas.unwrap_or(3) }).await? {
             return Err(Error::Invalid(
                 "too few working nodes would be left for the replicas; add a node first".into(),
@@ -216,26 +222,27 @@ impl Node {
 
 impl Core {
     fn group_of_name(&self, name: &str) -> u32 {
-        (xxh3_64(name.as_bytes()) % u64::from(self.charter.groups)) as u32
+        (xxh3_64(name.as_bytes()) % u64::from(self.ledger.group_count)) as u32
     }
 
     async fn find_team(&self, name: &str) -> Outcome<TeamId> {
-        match self.query(self.group_of_name(name), Query::Find { name: name.into() }).await {
+        match self.ledger.query(self.group_of_name(name), Query::Find { name: name.into() }).await {
             Ok(Answer::Find(team)) => Ok(team),
             other => Err(other.map_or_else(no_such_team, |_| Fault::garbled())),
         }
     }
 
     async fn find_key(&self, team: &str, id: &str) -> Outcome<(TeamId, [u8; 32], Scope)> {
-        let view = self.latest(self.find_team(team).await?).await?.view;
+        let view = self.views.latest(self.find_team(team).await?).await?.view;
         let key = view.settings.keys.iter().find(|(hash, _)| key_id(hash) == id);
         key.map(|(&hash, &scope)| (view.team, hash, scope)).ok_or_else(|| no_such_key().into())
     }
 
     async fn add_key(&self, team: TeamId, scope: Scope, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
-        let api_key = format!("tw_{team}_{}", hex::encode(self.random.bytes::<24>()));
+        let api_key = format!("tw_{team}_{}", hex::encode(self.cx.random.bytes::<24>()));
         let hash = hash(&api_key);
-        self.propose(team, TeamCommand::Keys { add: Some((hash, scope)), revoke, first })
+        self.ledger
+            .propose(team, TeamCommand::Keys { add: Some((hash, scope)), revoke, first })
             .await
             .map_err(no_such_team)?;
         Ok(NewKey { id: key_id(&hash), api_key, scope })
@@ -243,7 +250,7 @@ impl Core {
 
     /// Seals the extents that exist now: all of them, or those of one holder.
     async fn seal_all(&self, holder: Option<Addr>) -> Outcome<()> {
-        let (mut waiting, mut progress) = (self.extents(holder.clone()).await?, Instant::now());
+        let (mut waiting, mut progress) = (self.ledger.extents(holder.clone()).await?, Instant::now());
         for round in 0.. {
             if waiting.is_empty() {
                 break;
@@ -262,7 +269,7 @@ impl Core {
                 stream::iter(waiting.iter().filter(|held| !held.closed)).for_each_concurrent(64, seal).boxed().await;
             }
             sleep(POLL).await;
-            let now = left_of(&waiting, self.extents(holder.clone()).await?);
+            let now = left_of(&waiting, self.ledger.extents(holder.clone()).await?);
             if now.len() < waiting.len() {
                 progress = Instant::now();
             }
@@ -272,12 +279,14 @@ impl Core {
     }
 
     async fn wait_for_checkpoint(&self, group: u32) -> Outcome<()> {
-        let Answer::Durable(durable) = self.query(group, Query::Durable).await? else { return Err(Fault::garbled()) };
+        let Answer::Durable(durable) = self.ledger.query(group, Query::Durable).await? else {
+            return Err(Fault::garbled());
+        };
         let mut fault = Fault::unavailable("the group has no leader");
         for _ in 0..20 {
-            let placement = self.placement();
-            for voter in self.healthy_first(&placement, placement.roster.voters[group as usize].clone()) {
-                match self.call(&voter, &Checkpointed { group, durable }).await {
+            let placement = self.members.placement();
+            for voter in self.members.healthy_first(&placement, placement.roster.voters[group as usize].clone()) {
+                match self.cx.call(&voter, &Checkpointed { group, durable }).await {
                     Err(passing @ Fault::Elsewhere(_)) => fault = passing,
                     outcome => return outcome,
                 }
@@ -291,8 +300,10 @@ impl Core {
     async fn wait_until_unseated(&self, node: &Addr) -> Outcome<()> {
         let began = Instant::now();
         while began.elapsed() < STUCK {
-            let roster = self.root.query(0, ()).await?;
-            if !roster.voters.iter().flatten().any(|voter| voter == node) && self.groups_have(&roster.voters).await {
+            let roster = self.ledger.root.query(0, ()).await?;
+            if !roster.voters.iter().flatten().any(|voter| voter == node)
+                && self.members.groups_have(&roster.voters).await
+            {
                 return Ok(());
             }
             sleep(3 * POLL).await;

@@ -38,7 +38,7 @@ impl Node {
             ));
         }
         // Two at once could each found a group anew, so all go to one node.
-        Ok(core.call(answering.first().unwrap_or(&core.me), &AcceptLoss).await?)
+        Ok(core.cx.call(answering.first().unwrap_or(&core.cx.me), &AcceptLoss).await?)
     }
 }
 
@@ -52,6 +52,7 @@ pub struct AcceptLoss;
 
 impl Call for AcceptLoss {
     const SERVICE: Service = Service::AcceptLoss;
+    type Server = Core;
     type Reply = String;
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(String, Vec<u8>)> {
@@ -69,9 +70,9 @@ impl Call for AcceptLoss {
 impl Core {
     /// The members that answer, and those that don't, in order.
     async fn call_the_roll(&self) -> (Vec<Addr>, Vec<Addr>) {
-        let roster = self.placement().roster.clone();
+        let roster = self.members.placement().roster.clone();
         let members = roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
-        let answers = members.map(async |(node, _)| (node.clone(), self.call(node, &Holds(0)).await.is_ok()));
+        let answers = members.map(async |(node, _)| (node.clone(), self.cx.call(node, &Holds(0)).await.is_ok()));
         let answers = join_all(answers).await;
         let those = |wanted| answers.iter().filter(|(_, ok)| *ok == wanted).map(|(node, _)| node.clone()).collect();
         (those(true), those(false))
@@ -79,38 +80,38 @@ impl Core {
 
     /// Returns how many batches were given up.
     async fn go_on_without(&self, silent: &[Addr]) -> Outcome<u32> {
-        let (store, groups) = (self.engine.store(), self.charter.groups);
-        let epoch = epochs::claim(store, &self.random).await?;
+        let (store, groups) = (self.cx.engine.store(), self.ledger.group_count);
+        let epoch = epochs::claim(store, &self.cx.random).await?;
         let force = async |group: u32| {
             // The survivors' log may end before a checkpoint, which may have let objects be deleted.
             let leap = Command::Leap { epoch, checkpoint: self.charter.newest_checkpoint(store, group).await? };
-            let voters = self.ledgers.force(group, epoch, &leap, &Ledger::new(group, groups)).await?;
+            let voters = self.ledger.groups.force(group, epoch, &leap, &Ledger::new(group, groups)).await?;
             // A group that kept its majority has not leapt yet, and its cursors may name batches that are given up.
-            self.ledgers.propose(group, Command::Leap { epoch, checkpoint: None }).await??;
+            self.ledger.groups.propose(group, Command::Leap { epoch, checkpoint: None }).await??;
             Outcome::Ok(voters)
         };
         let voters = try_join_all((0..groups).map(force)).await?;
         let leap = RootCommand::Leap { epoch, lost: silent.to_vec(), voters };
-        self.root.force(0, epoch, &leap, &self.placement().roster).await?;
-        self.root.propose(0, leap).await?;
+        self.ledger.root.force(0, epoch, &leap, &self.members.placement().roster).await?;
+        self.ledger.root.propose(0, leap).await?;
         // Until a heartbeat brought the news, new extents would still count the lost nodes toward their majority.
-        self.refresh_roster().await?;
+        self.members.refresh_roster().await?;
         let mut lost = 0;
-        for held in self.extents(None).await? {
+        for held in self.ledger.extents(None).await? {
             lost += self.give_up_missing(&held, silent).await?;
         }
         Ok(lost)
     }
 
     async fn give_up_missing(&self, held: &Held, silent: &[Addr]) -> Outcome<u32> {
-        let (roster, holds) = (self.root.query(0, ()).await?, Holds(stream(held.team, held.extent)));
+        let (roster, holds) = (self.ledger.root.query(0, ()).await?, Holds(stream(held.team, held.extent)));
         let remains = |node: &&Addr| {
             !silent.contains(node) && roster.members.get(node).is_some_and(|member| member.standing != Standing::Left)
         };
-        let lengths = try_join_all(held.replicas.iter().filter(remains).map(|node| self.call(node, &holds))).await?;
+        let lengths = try_join_all(held.replicas.iter().filter(remains).map(|node| self.cx.call(node, &holds))).await?;
         let batches = lengths.into_iter().max().unwrap_or(0);
         if batches < held.batches {
-            self.propose(held.team, TeamCommand::GiveUp { extent: held.extent, batches }).await?;
+            self.ledger.propose(held.team, TeamCommand::GiveUp { extent: held.extent, batches }).await?;
         }
         Ok(held.batches.saturating_sub(batches))
     }

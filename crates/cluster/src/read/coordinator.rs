@@ -64,7 +64,7 @@ impl Core {
         request: &SearchRequest,
         work: &Work,
     ) -> Outcome<SearchReply> {
-        let signer = Signer::new(&self.config.secret, self.charter.id, caller.team, request);
+        let signer = Signer::new(&self.cx.config.secret, self.cx.cluster, caller.team, request);
         let cursor = request.cursor.as_deref().map(|text| signer.open(text)).transpose()?;
         // An ordinary page is covered by its place at the door.
         let _memory = if request.limit > 100 { Some(work.reserve(request.limit * HIT_MEMORY).await?) } else { None };

@@ -59,8 +59,8 @@ impl Default for Reading {
 }
 
 pub fn start(core: &Arc<Core>) {
-    core.serve::<route::Coordinate>();
-    core.serve::<searcher::Asked>();
-    core.serve::<warm::Warm>();
-    core.keep_running(warm::prefetch(core.clone()));
+    core.cx.serve::<route::Coordinate>(core);
+    core.cx.serve::<searcher::Asked>(core);
+    core.cx.serve::<warm::Warm>(core);
+    core.cx.tasks.keep_running(warm::prefetch(core.clone()));
 }

@@ -74,6 +74,7 @@ pub struct Coordinate {
 impl Call for Coordinate {
     const SERVICE: Service = Service::Coordinate;
     /// With how many of the team's searches the coordinator had.
+    type Server = Core;
     type Reply = (Outcome<Reserved<SearchReply>>, usize);
 
     fn permit(reply: &mut Self::Reply) -> Option<Permit> {
@@ -88,7 +89,7 @@ impl Call for Coordinate {
             }
             let node = Node(core.clone());
             let caller = Caller { past: self.delegation.past, ..self.caller };
-            let work = node.admit_read(&caller, self.request.is_scan()).await?;
+            let work = core.cx.admit_read(&caller, self.request.is_scan()).await?;
             let search = work.run({
                 let work = work.clone();
                 async move {
@@ -96,8 +97,8 @@ impl Call for Coordinate {
                     Reserved::new(&work, (Share::Search, None), reply, &[]).await
                 }
             });
-            let search = core.members.health.needing_bucket(core.serve_delegated(self.delegation, &work, search));
-            core.unless_cut_off(team, search).await
+            let search = core.members.health.needing_bucket(core.cx.serve_delegated(self.delegation, &work, search));
+            core.members.unless_cut_off(team, search).await
         };
         Ok(((answer.await, crowd), Vec::new()))
     }
@@ -110,25 +111,25 @@ impl Node {
     }
 
     async fn route(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Outcome<SearchReply> {
-        let (core, placement, request) = (&self.0, self.0.placement(), Arc::new(request));
+        let (core, placement, request) = (&self.0, self.0.members.placement(), Arc::new(request));
         let (routes, team) = (&core.reading.routes, caller.team);
         let (ranked, mut tried) = (placement.searchers(team), Vec::new());
         let count = || ranked.len().min(if request.is_scan() { FEWEST } else { routes.coordinators(team) });
         let learn = |among, crowd| routes.learn(team, among, if request.is_scan() { 0 } else { crowd });
         while tried.len() < TRIES {
             let among = count();
-            let fit = ranked[..among].iter().filter(|node| core.fit(&placement, node) && !tried.contains(node));
+            let fit = ranked[..among].iter().filter(|node| core.members.fit(&placement, node) && !tried.contains(node));
             let fit: Vec<_> = fit.collect();
-            if fit.is_empty() || fit.contains(&&core.me) {
+            if fit.is_empty() || fit.contains(&&core.cx.me) {
                 break;
             }
-            let node = fit[core.random.number() as usize % fit.len()];
+            let node = fit[core.cx.random.number() as usize % fit.len()];
             let call = async |delegation| {
                 let (request, is_first_try) = (request.clone(), tried.is_empty());
                 let call = Coordinate { caller: *caller, delegation, request, is_first_try };
-                core.call_for(work, node, Lane::Call, &call).await.map(|(reply, _)| reply)
+                core.cx.call_for(work, node, Lane::Call, &call).await.map(|(reply, _)| reply)
             };
-            let outcome = core.delegate(node, (work, work.past()), call).await;
+            let outcome = core.cx.delegate(node, (work, work.past()), call).await;
             match outcome.inspect(|&(_, crowd)| learn(among, crowd)).and_then(|(reply, _)| Ok(reply?.0)) {
                 Err(Fault::Elsewhere(_)) => tried.push(node),
                 outcome => return outcome.inspect(|reply| work.charge_remote(reply.stats)),

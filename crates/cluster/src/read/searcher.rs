@@ -164,6 +164,7 @@ pub struct Asked(Ask, Delegation);
 
 impl Call for Asked {
     const SERVICE: Service = Service::Ask;
+    type Server = Core;
     type Reply = Reserved<Told>;
 
     fn permit(reply: &mut Self::Reply) -> Option<Permit> {
@@ -172,8 +173,8 @@ impl Call for Asked {
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(ask, delegation) = self;
-        core.engine.note_search(ask.question.team);
-        let work = core.engine.work(ask.question.team, Class::Search).inherit(delegation.past);
+        core.cx.engine.note_search(ask.question.team);
+        let work = core.cx.engine.work(ask.question.team, Class::Search).inherit(delegation.past);
         // With so little to gather, a turn on the pool would cost more than it shares out.
         let is_small = ask.targets.len() <= 2 && !ask.is_bulky();
         let (node, inner) = (core.clone(), work.clone());
@@ -189,7 +190,7 @@ impl Call for Asked {
             Ok((Reserved::new(&inner, (Share::Replies, permit), told, &payload).await?, payload))
         };
         let answer = async { if is_small { answer.await } else { work.run(answer).await } };
-        let (mut reply, payload) = core.serve_delegated(delegation, &work, answer).await?;
+        let (mut reply, payload) = core.cx.serve_delegated(delegation, &work, answer).await?;
         reply.0.remote = work.stats();
         Ok((reply, payload))
     }
@@ -207,12 +208,12 @@ fn encode_in_any_order(mut spans: Vec<Span>) -> Vec<u8> {
 
 impl Core {
     pub(super) async fn ask(self: &Arc<Self>, node: &Addr, ask: &Ask, work: &Work) -> Outcome<Told> {
-        if *node == self.me {
+        if *node == self.cx.me {
             return self.answer(ask, work).await;
         }
         let lane = if ask.is_bulky() { Lane::Bulk } else { Lane::Call };
-        let call = async |delegation| self.call_for(work, node, lane, &Asked(ask.clone(), delegation)).await;
-        let (Reserved(mut told, _), payload) = self.delegate(node, (work, work.past()), call).await?;
+        let call = async |delegation| self.cx.call_for(work, node, lane, &Asked(ask.clone(), delegation)).await;
+        let (Reserved(mut told, _), payload) = self.cx.delegate(node, (work, work.past()), call).await?;
         work.charge_remote(told.remote);
         if !payload.is_empty() {
             told.spans = work.run(async move { otlp::parse(payload) }).await.map_err(Fault::elsewhere)?.spans;
@@ -227,12 +228,12 @@ impl Core {
             large.for_each(|segment| self.reading.warming.hurry(segment.into()));
         }
         self.reading.searched.fetch_add(ask.targets.len(), Relaxed);
-        let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.config.cores);
+        let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.cx.config.cores);
         let each = stream::iter(&ask.targets).map(|target| {
             self.answer_one(&ask.question, target, work).inspect_ok(|_| pace.finished(target.stored_bytes()))
         });
         let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();
-        let mut gathered = Gathered::new(&self.engine, work, &ask.question.operation, places(&ask.targets));
+        let mut gathered = Gathered::new(&self.cx.engine, work, &ask.question.operation, places(&ask.targets));
         let all = async {
             while let Some(one) = each.try_next().await? {
                 gathered.add(one)?;
@@ -257,7 +258,7 @@ impl Core {
         work: &Work,
     ) -> Outcome<Told> {
         let tail = match &target.stored {
-            Stored::Extent { id, saved } => Some(Arc::new(self.pin_tail(work, *id, saved.len() as u32).await?)),
+            Stored::Extent { id, saved } => Some(Arc::new(self.replica.pin_tail(work, *id, saved.len() as u32).await?)),
             Stored::Segment(_) => None,
         };
         let operation = |io: Arc<Reader>| {

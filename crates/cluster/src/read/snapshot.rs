@@ -48,8 +48,8 @@ pub struct Snapshot {
 impl Snapshot {
     /// Takes the newest snapshot, or an earlier one that a cursor names.
     pub async fn take(core: &Arc<Core>, caller: &Caller, work: &Work, sequence: Option<u64>) -> Outcome<Self> {
-        let current = core.view_for(caller).await?;
-        let (view, placement) = (&current.view, core.placement());
+        let current = core.views.view_for(caller).await?;
+        let (view, placement) = (&current.view, core.members.placement());
         let sequence = sequence.unwrap_or(view.sequence);
         if !(view.settings.horizon..=view.sequence).contains(&sequence) {
             return Err(Error::CursorExpired.into());
@@ -61,7 +61,7 @@ impl Snapshot {
             core: core.clone(),
             work: work.clone(),
             sequence,
-            turn: core.random.number(),
+            turn: core.cx.random.number(),
             extents: view.extents.iter().map(|(&id, extent)| (id, extent.clone(), extent.bounds())).collect(),
             caller: *caller,
             read: Mutex::default(),
@@ -94,7 +94,7 @@ impl Snapshot {
         if !matches!(fault, Fault::Moved(_)) || replans >= REPLANS {
             return Err(fault);
         }
-        self.core.metrics.replans.inc();
+        self.core.cx.metrics.replans.inc();
         let newer = Self::take(&self.core, &self.caller, &self.work, Some(self.sequence)).await?;
         if newer.current.view.layout == self.current.view.layout {
             if self.work.arrived().elapsed() > PATIENCE {
@@ -107,7 +107,7 @@ impl Snapshot {
 
     /// The team's searchers, of which the fit ones may be asked.
     pub fn searchers(&self) -> Arc<Searchers> {
-        self.current.catalog().searchers(&self.core, &self.placement)
+        self.current.catalog().searchers(&self.core.members, &self.placement)
     }
 
     pub fn segments(&self) -> u32 {

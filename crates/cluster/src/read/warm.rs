@@ -92,6 +92,7 @@ pub struct Warm {
 
 impl Call for Warm {
     const SERVICE: Service = Service::Warm;
+    type Server = Core;
     type Reply = ();
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
@@ -119,7 +120,7 @@ pub async fn prefetch(core: Arc<Core>) {
             continue;
         };
         let [hot, hottest] = ends.map(|end| len.saturating_sub(end));
-        let bytes = core.engine.prefetch(object_maker(id).0, (id, len), hot..len, hottest);
+        let bytes = core.cx.engine.prefetch(object_maker(id).0, (id, len), hot..len, hottest);
         let cost = Duration::from_micros((1_000_000 / PACE.0).max(bytes * 1_000_000 / PACE.1));
         if bytes > 0 {
             due = due.max(Instant::now()) + cost;
@@ -138,7 +139,7 @@ impl Core {
     }
 
     async fn tell_searchers(&self, catalog: &Catalog, segments: impl Iterator<Item = &Segment>, is_urgent: bool) {
-        let searchers = catalog.searchers(self, &self.placement());
+        let searchers = catalog.searchers(&self.members, &self.members.placement());
         let mut lists = BTreeMap::<_, Vec<_>>::new();
         for segment in segments {
             for owner in searchers.owners(segment.object) {
@@ -146,7 +147,7 @@ impl Core {
             }
         }
         let calls: Vec<_> = lists.into_iter().map(|(node, segments)| (node, Warm { segments, is_urgent })).collect();
-        join_all(calls.iter().map(|(node, warm)| self.call(node, warm))).await;
+        join_all(calls.iter().map(|(node, warm)| self.cx.call(node, warm))).await;
     }
 }
 

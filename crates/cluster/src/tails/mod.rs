@@ -4,6 +4,7 @@
 //! tails are a cache, and are dropped when memory is short.
 
 mod growth;
+mod replica;
 
 use std::{
     collections::BTreeMap,
@@ -18,26 +19,18 @@ use std::{
 use growth::Growth;
 pub use growth::Turn;
 use parking_lot::Mutex;
-use scopeguard::{ScopeGuard, guard};
-use tidewrack_engine::{Charge, Class, Engine, Overloaded, Share, Work};
+use prometheus_client::metrics::gauge::Gauge;
+pub use replica::Replica;
+use scopeguard::ScopeGuard;
+use tidewrack_engine::{Charge, Engine, Overloaded, Share, Work};
 use tidewrack_index::Tail;
 use tokio::{
     sync::{Notify, OwnedRwLockReadGuard, RwLock, Semaphore},
     time::{Instant, timeout},
 };
 
-use crate::{
-    base::fault::{Fault, Outcome},
-    ledger::TeamId,
-    node::Core,
-};
+use crate::ledger::TeamId;
 
-/// How much of the journal a replay reads at a time.
-const REPLAY_BYTES: usize = 2 << 20;
-/// How long a replay waits for other tails to be let go. It goes ahead then, since only sealing frees memory for good.
-const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
-/// How long the replay of a giant text waits for another to go. By then that has been sealed, or has become spare.
-const GIANT_PATIENCE: Duration = Duration::from_secs(30);
 /// Nothing signals that a tail has become spare by its age.
 const SPARE_POLL: Duration = Duration::from_millis(100);
 
@@ -98,6 +91,7 @@ struct Entry {
 
 pub struct Tails {
     engine: Engine,
+    gauge: Gauge,
     pub budget: usize,
     entries: Mutex<BTreeMap<u128, Entry>>,
     freed: Notify,
@@ -108,12 +102,13 @@ pub struct Tails {
 }
 
 impl Tails {
-    pub fn new(engine: &Engine) -> Self {
+    pub fn new(engine: &Engine, gauge: Gauge) -> Self {
         let budget = engine.shares().tails;
         // A tail that is being built can't be dropped, so only as many are as the budget has room for.
         let replays = Semaphore::new((budget >> 26).clamp(2, 16));
         Self {
             engine: engine.clone(),
+            gauge,
             budget,
             entries: Mutex::default(),
             freed: Notify::new(),
@@ -180,7 +175,7 @@ impl Tails {
     }
 
     /// Drops spare tails while over budget, least lately used first. Returns the memory of each team's tails.
-    fn trim(&self) -> BTreeMap<TeamId, usize> {
+    fn drop_spare(&self) -> BTreeMap<TeamId, usize> {
         let (mut entries, now) = (self.entries.lock(), Instant::now());
         let memory = |entry: &Entry| entry.held.memory.bytes();
         let mut total: usize = entries.values().map(memory).sum();
@@ -195,32 +190,30 @@ impl Tails {
         entries.iter().for_each(|(&stream, entry)| *teams.entry(team_of(stream)).or_default() += memory(entry));
         teams
     }
-}
 
-impl Core {
     /// Records a tail's size after it grew.
     pub fn weigh(&self, held: &Held, tail: &Tail) {
         held.memory.set(tail.memory());
-        self.metrics.tail_bytes.set(self.tails.memory() as i64);
-        if self.tails.memory() > self.tails.budget {
-            self.trim_tails();
+        self.gauge.set(self.memory() as i64);
+        if self.memory() > self.budget {
+            self.trim();
         }
     }
 
-    pub fn trim_tails(&self) -> BTreeMap<TeamId, usize> {
-        let teams = self.tails.trim();
-        self.metrics.tail_bytes.set(self.tails.memory() as i64);
+    pub fn trim(&self) -> BTreeMap<TeamId, usize> {
+        let teams = self.drop_spare();
+        self.gauge.set(self.memory() as i64);
         teams
     }
 
     /// Waits until the team may add to its tails. Past the budget only those with less than their share may.
-    pub async fn room_in_tails(&self, team: TeamId) {
-        let budget = self.tails.budget;
-        while self.tails.memory() > budget {
-            let freed = self.tails.freed.notified();
-            let teams = self.trim_tails();
+    pub async fn room_for(&self, team: TeamId) {
+        let budget = self.budget;
+        while self.memory() > budget {
+            let freed = self.freed.notified();
+            let teams = self.trim();
             let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
-            if total <= budget || (own <= budget / 4 / teams.len() && total < self.tails.ceiling()) {
+            if total <= budget || (own <= budget / 4 / teams.len() && total < self.ceiling()) {
                 break;
             }
             timeout(SPARE_POLL, freed).await.ok();
@@ -229,85 +222,21 @@ impl Core {
 
     /// Waits for the turn to index a part. Otherwise any number of parts could find the same room, and all grow into it.
     pub async fn turn_to_grow(&self, work: &Work, bytes: usize) -> Result<Turn, Overloaded> {
-        let turn = self.tails.growth.turn(work, bytes).await?;
+        let turn = self.growth.turn(work, bytes).await?;
         work.turn(self.below_ceiling(|| false)).await?;
         Ok(turn)
     }
 
-    /// The same as [`Self::pin_tail`], for a seal.
-    pub async fn tail(self: &Arc<Self>, team: TeamId, extent: u64, batches: u32) -> Outcome<InUse> {
-        let pinned = self.pin_tail(&self.engine.work(team, Class::Search), extent, batches).await?;
-        Ok(InUse { tail: pinned.read().await?, _pinned: pinned })
-    }
-
-    /// An extent's tail with at least its first `batches`, or an error: never just what this node happens to have.
-    pub async fn pin_tail(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<Pinned> {
-        let stream = stream(work.team(), extent);
-        let held = self.tails.entry(stream, false);
-        if held.tail.read().await.indexed_batches() < batches {
-            if self.journal.len(stream) < batches {
-                return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.me)));
-            }
-            // A task of its own, because a tail can't be left halfway through a record.
-            let replay = self.clone().replay(work.without_place(), stream, held.clone(), batches);
-            tokio::spawn(replay).await.map_err(Fault::elsewhere)??;
-        }
-        Ok(Pinned { held, batches, _release: guard(self.tails.released.clone(), |all| all.notify_waiters()) })
-    }
-
     /// A tail that is in use can't be dropped, and one search may use all of a team's. Open ones stop short of this.
     async fn below_ceiling(&self, or_else: impl Fn() -> bool) {
-        let is_full = |bytes: usize| bytes > self.tails.ceiling();
+        let is_full = |bytes: usize| bytes > self.ceiling();
         loop {
-            let released = self.tails.released.notified();
-            if !is_full(self.tails.memory()) || !is_full(self.trim_tails().values().sum()) || or_else() {
+            let released = self.released.notified();
+            if !is_full(self.memory()) || !is_full(self.trim().values().sum()) || or_else() {
                 return;
             }
             timeout(SPARE_POLL, released).await.ok();
         }
-    }
-
-    async fn replay(self: Arc<Self>, work: Work, stream: u128, held: Arc<Held>, batches: u32) -> Outcome<()> {
-        let mut tail = held.tail.clone().write_owned().await;
-        if tail.indexed_batches() >= batches {
-            return Ok(());
-        }
-        let _turn = self.tails.replays.acquire().await;
-        timeout(REPLAY_PATIENCE, self.below_ceiling(|| false)).await.ok();
-        self.metrics.tail_replays.inc();
-        while tail.indexed_batches() < batches {
-            let is_behind = tail.batches() < batches;
-            let records =
-                if is_behind { self.journal.read(stream, tail.batches(), REPLAY_BYTES).await? } else { Vec::new() };
-            if is_behind && records.is_empty() {
-                return Err(Fault::elsewhere("the extent has left the journal"));
-            }
-            let known = tail.text_bytes();
-            let replayed = work.run(async move {
-                for record in &records {
-                    if let Err(error) = tail.replay(record).await {
-                        *tail = Tail::new();
-                        return Err(Fault::elsewhere(error));
-                    }
-                }
-                Ok(tail)
-            });
-            tail = replayed.await?;
-            let text = tail.text_bytes() - known;
-            held.waiting.store(self.tails.growth.is_giant(text), Ordering::Relaxed);
-            let _turn = self.tails.growth.sure_turn(text).await;
-            if self.tails.growth.is_giant(text) {
-                timeout(GIANT_PATIENCE, self.below_ceiling(|| !self.tails.has_giant())).await.ok();
-                held.waiting.store(false, Ordering::Relaxed);
-            }
-            let indexed = work.run(async move {
-                tail.index().await;
-                tail
-            });
-            tail = indexed.await;
-            self.weigh(&held, &tail);
-        }
-        Ok(())
     }
 }
 
@@ -319,7 +248,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_tail_that_is_being_kept_is_kept_longer() {
-        let (tails, patience) = (Tails::new(&crate::test_engine()), Duration::from_secs(20));
+        let (tails, patience) = (Tails::new(&crate::test_engine(), Gauge::default()), Duration::from_secs(20));
         for (stream, open) in [(1, true), (2, true), (3, false)] {
             tails.entry(stream, open).memory.set(2 * tails.budget);
         }

@@ -61,6 +61,7 @@ pub struct Hurry;
 
 impl Call for Hurry {
     const SERVICE: Service = Service::Hurry;
+    type Server = Core;
     type Reply = ();
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
@@ -72,7 +73,7 @@ impl Call for Hurry {
 impl Core {
     /// It is only a hint, so failures are ignored.
     pub async fn hurry_seals(&self, nodes: impl IntoIterator<Item = &Addr>) {
-        join_all(nodes.into_iter().map(|node| self.call(node, &Hurry))).await;
+        join_all(nodes.into_iter().map(|node| self.cx.call(node, &Hurry))).await;
     }
 }
 
@@ -80,7 +81,7 @@ pub async fn defer_seals(core: Arc<Core>) {
     let mut burst = Burst::new();
     loop {
         sleep(ROUND).await;
-        let is_busy = core.reading.searched.swap(0, Relaxed) >= SOURCES * core.config.cores;
+        let is_busy = core.reading.searched.swap(0, Relaxed) >= SOURCES * core.cx.config.cores;
         // Only sealing frees tails.
         let has_room = core.tails.memory() < core.tails.budget / 2;
         let is_hurried = core.upkeep.hurried.lock().is_some_and(|at| at.elapsed() < HURRIED);

@@ -45,10 +45,11 @@ pub struct Checkpointed {
 
 impl Call for Checkpointed {
     const SERVICE: Service = Service::Checkpoint;
+    type Server = Core;
     type Reply = ();
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        let ledger = core.ledgers.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
+        let ledger = core.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
         core.checkpoint(self.group, &ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?).await?;
         Ok(((), Vec::new()))
     }
@@ -108,7 +109,7 @@ pub async fn collect(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
 
 impl Collector {
     async fn round(&mut self) -> Outcome<()> {
-        let Some(ledger) = self.core.ledgers.leading(self.group) else { return Ok(()) };
+        let Some(ledger) = self.core.ledger.groups.leading(self.group) else { return Ok(()) };
         let now = Instant::now();
         if std::mem::replace(&mut self.abandoned, ledger.abandoned) != ledger.abandoned {
             // The second is for a worker that was only paused, and uploads late.
@@ -135,7 +136,7 @@ impl Collector {
             let waiting: BTreeSet<_> = waiting.into_iter().map(|&(_, id)| id).collect();
             let orphan = |id: &u128| ledger.is_garbage(*id) && !waiting.contains(id);
             if ledger.has_had_teams() {
-                let listed = self.core.engine.store().list();
+                let listed = self.core.cx.engine.store().list();
                 self.delete(listed.try_filter(|id| ready(orphan(id))).try_collect().await?).await?;
             }
             self.sweeps.retain(|&due| due > now);
@@ -143,7 +144,7 @@ impl Collector {
             self.unswept = false;
         }
         for (team, (through, _)) in due {
-            self.core.propose(team, TeamCommand::Purged { through }).await?;
+            self.core.ledger.propose(team, TeamCommand::Purged { through }).await?;
             self.cleared.forget(team, through);
         }
         Ok(())
@@ -152,8 +153,8 @@ impl Collector {
     async fn delete(&self, ids: Vec<u128>) -> Outcome<()> {
         if !ids.is_empty() {
             self.core.check_bucket().await?;
-            self.core.engine.store().delete(&ids).await?;
-            self.core.metrics.deleted_objects.inc_by(ids.len() as u64);
+            self.core.cx.engine.store().delete(&ids).await?;
+            self.core.cx.metrics.deleted_objects.inc_by(ids.len() as u64);
         }
         Ok(())
     }
@@ -167,8 +168,8 @@ impl Core {
             return Ok(());
         }
         self.check_bucket().await?;
-        let (store, checkpoint) = (self.engine.store(), ledger.checkpoint());
-        let work = self.engine.work(0, tidewrack_engine::Class::Upkeep);
+        let (store, checkpoint) = (self.cx.engine.store(), ledger.checkpoint());
+        let work = self.cx.engine.work(0, tidewrack_engine::Class::Upkeep);
         let bytes = work.run(async move { bucket::encode(&checkpoint) }).await;
         // Any with this number needs the same objects, and one that is whole must not be put at risk.
         store.create_named(&self.charter.checkpoint_name(group, ledger.durable), bytes).await?;
@@ -187,10 +188,10 @@ impl Core {
     pub(super) async fn check_bucket(&self) -> Outcome<()> {
         let mut checked = self.upkeep.bucket_checked.lock().await;
         if checked.is_none_or(|at| at.elapsed() > BUCKET_CHECK) {
-            if !self.charter.owns(self.engine.store()).await? {
+            if !self.charter.owns(self.cx.engine.store()).await? {
                 return Err(Fault::unavailable("the bucket belongs to another cluster"));
             }
-            if checked.is_none() && !bucket::endpoints_in_order(self.engine.store()).await? {
+            if checked.is_none() && !bucket::endpoints_in_order(self.cx.engine.store()).await? {
                 return Err(Fault::unavailable(bucket::OUT_OF_ORDER));
             }
             *checked = Some(Instant::now());

@@ -31,12 +31,12 @@ pub async fn defer_merges(core: Arc<Core>) {
     loop {
         sleep(ROUND).await;
         // A door that has narrowed keeps the writers' queues short, so a lasting overload shows only there.
-        let strained = core.writing.at_this_writer.usual() > STRAINED || core.engine.is_ingest_crowded();
+        let strained = core.writing.at_this_writer.usual() > STRAINED || core.cx.engine.is_ingest_crowded();
         // A merge keeps its memory while it stands aside. If a seal needs that, the writes are waiting for the merge.
         let is_in_the_way = core.upkeep.large_seals_waiting.get() > 0;
         let defers = defers(&mut credit, strained && core.upkeep.is_merging() && !is_in_the_way);
         if defers {
-            core.metrics.merge_deferral.inc_by(ROUND.as_millis() as u64);
+            core.cx.metrics.merge_deferral.inc_by(ROUND.as_millis() as u64);
         }
         core.upkeep.deferring.send_if_modified(|was| std::mem::replace(was, defers) != defers);
     }

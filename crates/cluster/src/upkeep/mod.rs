@@ -36,8 +36,6 @@ use crate::{
 
 /// Upkeep's state on one node.
 pub struct Upkeep {
-    /// Whether the cluster has been founded. Nothing is saved before.
-    pub formed: watch::Sender<bool>,
     pub caps: policy::Caps,
     /// The jobs that this node has taken on, with their tickets.
     running: Mutex<BTreeMap<(TeamId, Inputs), u64>>,
@@ -68,7 +66,6 @@ impl Upkeep {
     pub fn new(config: &Config, groups: u32, engine: &Engine) -> Self {
         let merging = engine.shares().upkeep * 3 / 5;
         Self {
-            formed: watch::Sender::new(false),
             caps: policy::Caps {
                 spans: config.segment_max_spans.max(1),
                 memory: merging.saturating_sub(UPLOAD_MEMORY).max(merging / 2),
@@ -98,12 +95,12 @@ impl Upkeep {
 }
 
 pub fn start(core: &Arc<Core>) {
-    core.serve::<worker::Assign>();
-    core.serve::<worker::Running>();
-    core.serve::<burst::Hurry>();
-    core.serve::<Checkpointed>();
-    core.keep_running(deferral::defer_merges(core.clone()));
-    core.keep_running(burst::defer_seals(core.clone()));
-    core.keep_running(damage::confirm(core.clone()));
-    core.keep_running(leader::lead(core.clone()));
+    core.cx.serve::<worker::Assign>(core);
+    core.cx.serve::<worker::Running>(core);
+    core.cx.serve::<burst::Hurry>(core);
+    core.cx.serve::<Checkpointed>(core);
+    core.cx.tasks.keep_running(deferral::defer_merges(core.clone()));
+    core.cx.tasks.keep_running(burst::defer_seals(core.clone()));
+    core.cx.tasks.keep_running(damage::confirm(core.clone()));
+    core.cx.tasks.keep_running(leader::lead(core.clone()));
 }

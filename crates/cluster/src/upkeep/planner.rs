@@ -59,9 +59,9 @@ fn is_at_risk(extent: &Extent, placement: &Placement) -> bool {
 
 impl Core {
     async fn start_seals(&self, group: u32) {
-        let (placement, mut due) = (self.placement(), Vec::new());
-        let Some(ledger) = self.ledgers.leading(group) else { return };
-        let oldest = ledger.clock.saturating_sub((self.config.seal_after + OVERDUE).as_millis() as u64);
+        let (placement, mut due) = (self.members.placement(), Vec::new());
+        let Some(ledger) = self.ledger.groups.leading(group) else { return };
+        let oldest = ledger.clock.saturating_sub((self.cx.config.seal_after + OVERDUE).as_millis() as u64);
         for (view, held) in ledger.views() {
             let (busy, crowded) = (view.busy(), held > ledger.allowance / 2);
             for (&id, extent) in view.extents.iter().filter(|(id, _)| !busy.contains(&u128::from(**id))) {
@@ -82,8 +82,8 @@ impl Core {
 
     /// Hurries the seals of extents that have lost a holder, and of teams with a backlog.
     async fn hurry_repairs(&self, group: u32) {
-        let (placement, mut workers) = (self.placement(), BTreeSet::new());
-        for (view, _) in self.ledgers.leading(group).iter().flat_map(|ledger| ledger.views()) {
+        let (placement, mut workers) = (self.members.placement(), BTreeSet::new());
+        for (view, _) in self.ledger.groups.leading(group).iter().flat_map(|ledger| ledger.views()) {
             let closed = view.extents.values().filter(|extent| extent.closed && !extent.saved.is_empty()).count();
             let presses = |extent: &Arc<Extent>| closed > BACKLOG || is_at_risk(extent, &placement);
             let is_repair =
@@ -99,8 +99,8 @@ impl Core {
             others.sort_by_key(|holder| Placement::succession(holder, *id));
         }
         let mut outcome = Err(Fault::elsewhere("no node takes the job"));
-        for node in self.healthy_first(&self.placement(), nodes) {
-            outcome = self.call(&node, &call).await;
+        for node in self.members.healthy_first(&self.members.placement(), nodes) {
+            outcome = self.cx.call(&node, &call).await;
             if !matches!(outcome, Err(Fault::Elsewhere(_))) {
                 break;
             }
@@ -109,9 +109,9 @@ impl Core {
     }
 
     pub(super) async fn assign_merge(&self, call: Assign) -> Outcome<()> {
-        let placement = self.placement();
-        let mut nodes = placement.compactors(self.random.number());
-        nodes.retain(|node| self.fit(&placement, node));
+        let placement = self.members.placement();
+        let mut nodes = placement.compactors(self.cx.random.number());
+        nodes.retain(|node| self.members.fit(&placement, node));
         nodes.truncate(3);
         self.assign(call, nodes).await
     }
@@ -129,14 +129,14 @@ impl Core {
             ]
         };
         let mut due = Vec::new();
-        for view in self.led_views(group) {
+        for view in self.ledger.led_views(group) {
             if settled.get(&view.team) != Some(&state(&view)) && view.settings.lost.is_empty() {
                 let merges = policy::merges(&view, &self.upkeep.caps);
                 if merges.is_empty() {
                     settled.insert(view.team, state(&view));
                 }
                 let calls = merges.into_iter().take(MERGES_PER_TEAM).map(|inputs| Assign::merge(&view, inputs));
-                due.push((self.random.number(), calls.collect()));
+                due.push((self.cx.random.number(), calls.collect()));
             }
         }
         // In a new order each round, so that no team's merges always come last.
@@ -151,12 +151,12 @@ impl Core {
 
     async fn check_jobs(&self, group: u32, silent: &mut BTreeMap<Addr, Instant>) {
         let mut jobs = BTreeMap::<Addr, Vec<_>>::new();
-        for view in self.led_views(group) {
+        for view in self.ledger.led_views(group) {
             view.jobs
                 .iter()
                 .for_each(|(&id, job)| jobs.entry(job.worker.clone()).or_default().push((view.team, id, job.clone())));
         }
-        let answers = join_all(jobs.keys().map(|worker| self.call(worker, &Running))).await;
+        let answers = join_all(jobs.keys().map(|worker| self.cx.call(worker, &Running))).await;
         silent.retain(|worker, _| jobs.contains_key(worker));
         let mut lost = Vec::new();
         for ((worker, jobs), answer) in jobs.into_iter().zip(answers) {
@@ -172,8 +172,8 @@ impl Core {
             }));
         }
         // A job that finished while its worker was asked is not lost.
-        let views = self.led_views(group);
+        let views = self.ledger.led_views(group);
         lost.retain(|(team, id, _)| views.iter().any(|view| view.team == *team && view.jobs.contains_key(id)));
-        join_all(lost.into_iter().map(|(team, job, _)| self.propose(team, TeamCommand::Abort { job }))).await;
+        join_all(lost.into_iter().map(|(team, job, _)| self.ledger.propose(team, TeamCommand::Abort { job }))).await;
     }
 }

@@ -55,12 +55,12 @@ pub async fn purge(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
     let (mut progress, mut retried) = (BTreeMap::new(), Instant::now());
     loop {
         if retried.elapsed() > RETRY_DAMAGED {
-            for view in core.led_views(group) {
+            for view in core.ledger.led_views(group) {
                 core.retry_damaged(&view).await;
             }
             retried = Instant::now();
         }
-        for view in core.led_views(group) {
+        for view in core.ledger.led_views(group) {
             let outcome = match (view.settings.lost.is_empty(), view.purging.is_empty()) {
                 (false, _) => core.repair(view.team).await,
                 (true, false) => core.purge(view.team, progress.entry(view.team).or_default(), &cleared).await,
@@ -91,7 +91,7 @@ impl Core {
     async fn purge(&self, team: TeamId, progress: &mut Progress, cleared: &Cleared) -> Outcome<()> {
         let Progress { goal, suspects } = progress;
         let before = cleared.through(team);
-        let view = self.latest(team).await?.view;
+        let view = self.views.latest(team).await?.view;
         let reachable = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
         // A damaged segment may hold up the goal for good, and the other segments must not wait for it.
         let damaged = view.segments.values().any(|sealed| sealed.damaged);
@@ -103,11 +103,11 @@ impl Core {
             return Ok(());
         }
         suspects.update(view.segments.values().map(|sealed| (sealed.id(), sealed.purged_through)));
-        let work = self.engine.work(team, Class::Upkeep);
+        let work = self.cx.engine.work(team, Class::Upkeep);
         filter(&view, suspects, through, &work).await?;
         let confirmed = confirm(&view, suspects, through, &work).await;
         if suspects.are_clean(through)
-            && let Some(ledger) = self.ledgers.leading(self.group_of(team))
+            && let Some(ledger) = self.ledger.groups.leading(self.ledger.group_of(team))
         {
             cleared.add(team, through, ledger.clock);
         }
@@ -121,7 +121,7 @@ impl Core {
 
     /// Once all that is left is sealed, brings back each copy whose replacement was lost.
     async fn repair(&self, team: TeamId) -> Outcome<()> {
-        let view = self.latest(team).await?.view;
+        let view = self.views.latest(team).await?.view;
         if view.sealed_through() < view.sequence || view.settings.lost.is_empty() {
             return Ok(());
         }
@@ -130,7 +130,7 @@ impl Core {
         let doubtful: Vec<_> =
             marks.filter(|mark| lost.contains(&mark.saved) || lost.contains(&mark.replaced)).collect();
         let keys: BTreeSet<SpanKey> = doubtful.iter().map(|mark| mark.key).collect();
-        let (work, mut newest) = (self.engine.work(team, Class::Upkeep), BTreeMap::<SpanKey, u64>::new());
+        let (work, mut newest) = (self.cx.engine.work(team, Class::Upkeep), BTreeMap::<SpanKey, u64>::new());
         for sealed in view.segments.values() {
             let starts = sealed.segment.first_start..=sealed.segment.last_start;
             let covered: Vec<_> = keys.iter().copied().filter(|key| starts.contains(&key.start)).collect();
@@ -148,9 +148,9 @@ impl Core {
         };
         let void: Vec<_> = doubtful.into_iter().filter(void).collect();
         for marks in void.chunks(MARKS_PER_RECORD) {
-            self.propose(team, TeamCommand::Repaired { marks: marks.to_vec(), last: false }).await?;
+            self.ledger.propose(team, TeamCommand::Repaired { marks: marks.to_vec(), last: false }).await?;
         }
-        self.propose(team, TeamCommand::Repaired { marks: Vec::new(), last: true }).await.map(drop)
+        self.ledger.propose(team, TeamCommand::Repaired { marks: Vec::new(), last: true }).await.map(drop)
     }
 }
 

@@ -25,8 +25,8 @@ pub async fn sweep(core: Arc<Core>) {
     loop {
         sleep(ROUND).await;
         core.writing.checkers.forget_idle();
-        core.metrics.fingerprint_bytes.set(core.writing.checkers.memory() as i64);
-        let (engine, work) = (core.engine.clone(), core.engine.work(0, Class::Upkeep));
+        core.cx.metrics.fingerprint_bytes.set(core.writing.checkers.memory() as i64);
+        let (engine, work) = (core.cx.engine.clone(), core.cx.engine.work(0, Class::Upkeep));
         let cached = work.run(async move {
             // A round later than it could be, for the searches that planned before the swap.
             if !garbage.is_empty() {
@@ -41,8 +41,8 @@ pub async fn sweep(core: Arc<Core>) {
 /// The objects of a group that does not answer are asked about again in the next round.
 async fn garbage_among(core: &Core, objects: BTreeSet<u128>) -> BTreeSet<u128> {
     let mut groups = BTreeMap::<u32, Vec<_>>::new();
-    objects.into_iter().for_each(|id| groups.entry(core.group_of(object_maker(id).0)).or_default().push(id));
-    let ask = async |(group, objects)| match core.query(group, Query::Garbage(objects)).await {
+    objects.into_iter().for_each(|id| groups.entry(core.ledger.group_of(object_maker(id).0)).or_default().push(id));
+    let ask = async |(group, objects)| match core.ledger.query(group, Query::Garbage(objects)).await {
         Ok(Answer::Garbage(objects)) => objects,
         _ => Vec::new(),
     };

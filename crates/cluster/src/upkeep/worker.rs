@@ -49,6 +49,7 @@ impl Assign {
 
 impl Call for Assign {
     const SERVICE: Service = Service::Assign;
+    type Server = Core;
     type Reply = ();
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
@@ -66,6 +67,7 @@ pub struct Running;
 
 impl Call for Running {
     const SERVICE: Service = Service::Running;
+    type Server = Core;
     type Reply = BTreeSet<u64>;
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
@@ -90,7 +92,7 @@ impl Drop for Taken {
 impl Core {
     /// Claims the inputs in the ledger, and leaves the rest of the job running.
     pub async fn begin_job(self: &Arc<Self>, Assign { team, inputs, heavy }: Assign) -> Outcome<()> {
-        let (key, ticket) = ((team, inputs.clone()), self.random.number());
+        let (key, ticket) = ((team, inputs.clone()), self.cx.random.number());
         self.upkeep.failed.lock().retain(|_, at| at.elapsed() < REST);
         if self.upkeep.failed.lock().contains_key(&key) {
             return Err(Fault::elsewhere("the job has just failed here"));
@@ -100,17 +102,20 @@ impl Core {
             return Ok(());
         }
         let taken =
-            Taken { core: self.clone(), team, inputs: inputs.clone(), work: self.engine.work(team, Class::Upkeep) };
+            Taken { core: self.clone(), team, inputs: inputs.clone(), work: self.cx.engine.work(team, Class::Upkeep) };
         let slot = match inputs {
             Inputs::Extent(_) => None,
-            _ if heavy && (self.writing.balance.is_above_mean(10) || self.members.lag.is_strained()) => {
+            _ if heavy && (self.members.load.is_above_mean(10) || self.members.lag.is_strained()) => {
                 return Err(Fault::elsewhere("busy with writes"));
             }
             _ => Some(
                 self.upkeep.merge_slots[usize::from(heavy)].clone().try_acquire_owned().map_err(Fault::elsewhere)?,
             ),
         };
-        let job = self.propose_new(team, TeamCommand::Begin(Job { inputs, worker: self.me.clone(), ticket })).await?;
+        let job = self
+            .ledger
+            .propose_new(team, TeamCommand::Begin(Job { inputs, worker: self.cx.me.clone(), ticket }))
+            .await?;
         tokio::spawn(async move {
             if let Err(fault) = taken.core.members.health.needing_bucket(taken.run(job)).await {
                 taken.fail(job, fault).await;
@@ -124,7 +129,7 @@ impl Core {
 impl Taken {
     async fn run(&self, job: u64) -> Outcome<()> {
         let core = &self.core;
-        let view = core.latest(self.team).await?.view;
+        let view = core.views.latest(self.team).await?.view;
         core.check_bucket().await?;
         let outputs = match &self.inputs {
             Inputs::Extent(extent) => self.seal(job, &view, *extent).await?,
@@ -133,7 +138,7 @@ impl Taken {
         };
         // The work is worth keeping through a change of leader.
         let finish = TeamCommand::Finish { job, outputs: outputs.clone() };
-        while let Err(fault) = core.propose(self.team, finish.clone()).await {
+        while let Err(fault) = core.ledger.propose(self.team, finish.clone()).await {
             match fault {
                 Fault::Final(Error::Unavailable(_)) => sleep(Duration::from_millis(200)).await,
                 // An earlier try got through, or the job was given up.
@@ -142,7 +147,7 @@ impl Taken {
             }
         }
         if let Inputs::Extent(extent) = self.inputs {
-            core.metrics.seals.inc();
+            core.cx.metrics.seals.inc();
             for (team, inputs) in core.upkeep.running.lock().keys() {
                 if let Inputs::Extent(waiting) = inputs {
                     core.keep_for_seal(*team, *waiting);
@@ -151,11 +156,11 @@ impl Taken {
             // Searches that planned before the swap are still to come. Without the tail, another holder would rebuild it.
             core.tails.spare(stream(self.team, extent), Duration::ZERO);
         } else {
-            core.metrics.merges.inc();
+            core.cx.metrics.merges.inc();
         }
-        if let (Outputs::Segments { segments, .. }, Ok(current)) = (outputs, core.latest(self.team).await) {
+        if let (Outputs::Segments { segments, .. }, Ok(current)) = (outputs, core.views.latest(self.team).await) {
             if !matches!(self.inputs, Inputs::Extent(_)) {
-                core.metrics.merged_bytes.inc_by(segments.iter().map(|(segment, _)| segment.object.len).sum());
+                core.cx.metrics.merged_bytes.inc_by(segments.iter().map(|(segment, _)| segment.object.len).sum());
             }
             core.refresh_checker(self.team);
             core.warm(current.catalog(), segments.iter().map(|(segment, _)| segment)).await;
@@ -166,13 +171,13 @@ impl Taken {
     async fn fail(&self, job: u64, fault: Fault) {
         let core = &self.core;
         tracing::warn!(team = self.team, job, %fault, "a seal or merge failed, and will be tried again");
-        core.metrics.failed_jobs.inc();
+        core.cx.metrics.failed_jobs.inc();
         core.upkeep.failed.lock().insert((self.team, self.inputs.clone()), Instant::now());
-        core.propose(self.team, TeamCommand::Abort { job }).await.ok();
+        core.ledger.propose(self.team, TeamCommand::Abort { job }).await.ok();
     }
 
     fn uploader(&self, job: u64) -> Uploader {
-        Uploader::new(&self.work, self.team, job, self.core.random.number())
+        Uploader::new(&self.work, self.team, job, self.core.cx.random.number())
     }
 
     /// What a job on sources with these bounds keeps, and the sequence number through which it applies all marks.
@@ -193,7 +198,7 @@ impl Taken {
             horizon: view.settings.horizon,
             retain_from: view.settings.retain_from,
             former_cutoffs: view.settings.former_cutoffs.clone(),
-            ahead_after: (self.core.wall_clock)().saturating_add(AHEAD.as_nanos() as u64),
+            ahead_after: (self.core.cx.wall_clock)().saturating_add(AHEAD.as_nanos() as u64),
             max_spans: self.core.upkeep.caps.spans,
             memory: self.core.upkeep.caps.memory,
             gram_bytes: None,
@@ -210,7 +215,7 @@ impl Taken {
         let _slot = self.core.upkeep.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
         let mut bursting = self.core.upkeep.bursting.subscribe();
         bursting.wait_for(|bursting| !bursting).await.ok();
-        let tail = async || self.core.tail(self.team, id, extent.saved.len() as u32).await;
+        let tail = async || self.core.replica.tail(self.team, id, extent.saved.len() as u32).await;
         if extent.outdated {
             return Ok(outputs(
                 self.rewrite_tail(job, tail().await?, extent.visible(), keep).await?,
@@ -232,7 +237,7 @@ impl Taken {
 
     /// Seals an extent of an earlier release, in sealing's own memory.
     async fn rewrite_tail(&self, job: u64, tail: InUse, saved: Vec<u64>, keep: Keep) -> Outcome<Written> {
-        let own = self.core.engine.shares().upkeep - self.core.upkeep.merging_bytes;
+        let own = self.core.cx.engine.shares().upkeep - self.core.upkeep.merging_bytes;
         let memory = index::rewrite_memory(tail.spans(), tail.text_bytes(), own.saturating_sub(UPLOAD_MEMORY));
         let inputs = Arc::new((tail, saved, keep));
         let rewrite = |io: Arc<_>| {
@@ -248,7 +253,7 @@ impl Taken {
 
     async fn reserve_for_seal(&self, memory: usize) -> Outcome<Permit> {
         let upkeep = &self.core.upkeep;
-        let is_large = memory > self.core.engine.shares().upkeep - upkeep.merging_bytes;
+        let is_large = memory > self.core.cx.engine.shares().upkeep - upkeep.merging_bytes;
         let _waiting = is_large.then(|| upkeep.large_seals_waiting.enter());
         Ok(self.work.reserve_step(memory).await?)
     }

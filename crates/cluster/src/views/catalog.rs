@@ -14,8 +14,7 @@ use tokio::time::Instant;
 use super::Searchers;
 use crate::{
     ledger::{Listing, Sealed, TeamId, View},
-    members::Placement,
-    node::Core,
+    members::{Members, Placement},
 };
 
 /// A team gets one searcher for this many segments, and one for this many stored bytes.
@@ -76,8 +75,8 @@ impl Catalog {
     }
 
     /// The nodes that share the team's segments. Only the fit ones may be asked.
-    pub fn searchers(&self, core: &Core, placement: &Arc<Placement>) -> Arc<Searchers> {
-        let (mut chosen, fit) = (self.chosen.lock(), |node: &_| core.fit(placement, node));
+    pub fn searchers(&self, members: &Members, placement: &Arc<Placement>) -> Arc<Searchers> {
+        let (mut chosen, fit) = (self.chosen.lock(), |node: &_| members.fit(placement, node));
         let searchers = Arc::new(match chosen.as_ref().filter(|it| it.placement.as_ptr() == Arc::as_ptr(placement)) {
             Some(known) if known.checked.elapsed() <= HEALTH_KEPT => return known.searchers.clone(),
             Some(known) => known.searchers.only(fit),

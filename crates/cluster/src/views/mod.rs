@@ -1,6 +1,7 @@
 //! The node's copies of teams' views, and the read barrier that makes one current.
 
 mod catalog;
+mod keys;
 mod owners;
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
 };
 
 pub use catalog::Catalog;
+pub use keys::hash;
 pub use owners::Searchers;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -20,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::{Answer, Query, TeamId, View},
-    node::Core,
+    ledger_client::LedgerClient,
 };
 
 /// Leaves time to refuse within five seconds.
@@ -44,8 +46,11 @@ impl Current {
     }
 }
 
-#[derive(Default)]
-pub struct Views(Mutex<BTreeMap<TeamId, (Arc<Slot>, Instant)>>);
+pub struct Views {
+    ledger: Arc<LedgerClient>,
+    pub keys: keys::KnownKeys,
+    slots: Mutex<BTreeMap<TeamId, (Arc<Slot>, Instant)>>,
+}
 
 #[derive(Default)]
 struct Slot {
@@ -56,8 +61,12 @@ struct Slot {
 }
 
 impl Views {
+    pub fn new(ledger: Arc<LedgerClient>) -> Self {
+        Self { ledger, keys: Default::default(), slots: Mutex::default() }
+    }
+
     fn slot(&self, team: TeamId) -> Arc<Slot> {
-        let mut slots = self.0.lock();
+        let mut slots = self.slots.lock();
         let (slot, used) = slots.entry(team).or_insert_with(|| (Arc::default(), Instant::now()));
         *used = Instant::now();
         slot.clone()
@@ -67,14 +76,12 @@ impl Views {
         let is_heavy = |slot: &Slot| {
             slot.last.try_lock().is_ok_and(|last| last.iter().any(|(current, _)| current.view.marks.len() > HEAVY.1))
         };
-        self.0.lock().retain(|_, (slot, used)| used.elapsed() < if is_heavy(slot) { HEAVY.0 } else { IDLE });
+        self.slots.lock().retain(|_, (slot, used)| used.elapsed() < if is_heavy(slot) { HEAVY.0 } else { IDLE });
     }
-}
 
-impl Core {
     /// The team's view, with every change that was acknowledged before this call.
     pub async fn latest(&self, team: TeamId) -> Outcome<Current> {
-        let slot = self.views.slot(team);
+        let slot = self.slot(team);
         let arrived = slot.started.load(Ordering::SeqCst);
         let barrier = async {
             let mut last = slot.last.lock().await;
@@ -85,9 +92,9 @@ impl Core {
             let number = slot.started.fetch_add(1, Ordering::SeqCst) + 1;
             let since = last.as_ref().map(|(current, _)| current.view.version);
             let began = Instant::now();
-            let answer = self.query(self.group_of(team), Query::View { team, since }).await?;
+            let answer = self.ledger.query(self.ledger.group_of(team), Query::View { team, since }).await?;
             if began.elapsed() > SLOW {
-                tracing::debug!(group = self.group_of(team), took = ?began.elapsed(), "a read barrier was slow");
+                tracing::debug!(group = self.ledger.group_of(team), took = ?began.elapsed(), "a read barrier was slow");
             }
             let mut current = last.take().map(|(current, _)| current).unwrap_or_default();
             let layout = current.view.layout;

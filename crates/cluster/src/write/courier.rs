@@ -80,7 +80,7 @@ impl Parcel {
     }
 
     async fn save_here(&self, core: &Core) -> Outcome<()> {
-        Ok(core.journal.append(self.stream(), self.batch, self.record.clone()).await?)
+        Ok(core.replica.journal.append(self.stream(), self.batch, self.record.clone()).await?)
     }
 
     fn is_lost(&self) -> bool {
@@ -195,7 +195,7 @@ impl Courier {
         let patience = PATIENCE + Duration::from_secs((self.state.lock().owed / SLOWEST) as u64);
         let saving = async {
             match message {
-                Some(message) => Ok(core.send::<Append>(&self.node, message).await?.0),
+                Some(message) => Ok(core.cx.send::<Append>(&self.node, message).await?.0),
                 None => Ok(join_all(parcels.iter().map(|parcel| parcel.save_here(core))).await),
             }
         };

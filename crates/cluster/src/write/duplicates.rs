@@ -151,7 +151,7 @@ impl Core {
     ) -> Outcome<Checked> {
         let (team, past) = (part.team(), Past::aged(part.arrived().elapsed()));
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
-        let (checkers, work) = (&self.writing.checkers, &self.engine.work(team, Class::Search).inherit(past));
+        let (checkers, work) = (&self.writing.checkers, &self.cx.engine.work(team, Class::Search).inherit(past));
         if let Some(checker) = checkers.for_write(team).filter(|checker| checker.through >= advice.floor) {
             if checker.layout < advice.layout {
                 self.refresh_checker(team);
@@ -161,7 +161,7 @@ impl Core {
                 outcome => return outcome,
             }
         }
-        let checker = checkers.publish(&self.latest(team).await?.view);
+        let checker = checkers.publish(&self.views.latest(team).await?.view);
         self.refresh_checker(team);
         self.check(&checker, &keys, part, work).await
     }
@@ -236,7 +236,8 @@ impl Core {
     }
 
     async fn load_ahead(self: &Arc<Self>, view: &View, known: Arc<Checker>) -> Outcome<()> {
-        let (core, segments, work) = (self.clone(), view.segments.clone(), self.engine.work(view.team, Class::Search));
+        let (core, segments, work) =
+            (self.clone(), view.segments.clone(), self.cx.engine.work(view.team, Class::Search));
         let missing = work.run(async move { core.writing.checkers.missing(&segments, &known) }).await;
         let load = async |(object, ranges): (Object, Vec<Range<u64>>)| {
             let read = |io| {
@@ -257,7 +258,7 @@ impl Core {
         let Some(known) = checkers.get(team).filter(|_| checkers.refreshing.lock().insert(team)) else { return };
         let core = self.clone();
         tokio::spawn(async move {
-            if let Ok(current) = core.latest(team).await {
+            if let Ok(current) = core.views.latest(team).await {
                 core.load_ahead(&current.view, known).await.ok();
                 core.writing.checkers.publish(&current.view);
             }

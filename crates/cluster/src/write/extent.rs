@@ -102,20 +102,21 @@ impl Drop for Claim {
 
 impl Core {
     pub(super) async fn open_extent(&self, team: TeamId) -> Outcome<Arc<Own>> {
-        let placement = self.placement();
-        let replicas = placement.holders(&self.me, team, |node| self.healthy(&placement, node));
+        let placement = self.members.placement();
+        let replicas = placement.holders(&self.cx.me, team, |node| self.members.healthy(&placement, node));
         let id = self
+            .ledger
             .propose_new(
                 team,
                 TeamCommand::Open {
                     replicas: replicas.clone(),
                     roster: placement.roster.version,
-                    nonce: self.random.number(),
+                    nonce: self.cx.random.number(),
                 },
             )
             .await?;
         // Extents that opened together should not all be sealed together.
-        let life = self.config.seal_after.mul_f64(1.0 - (self.random.number() % 400) as f64 / 1_000.0);
+        let life = self.cx.config.seal_after.mul_f64(1.0 - (self.cx.random.number() % 400) as f64 / 1_000.0);
         let own = Arc::new(Own {
             team,
             id,
@@ -139,7 +140,7 @@ impl Core {
     pub(super) fn is_broken(&self, own: &Own) -> bool {
         let left = || own.holders.iter().filter(|holder| !holder.lost.load(Ordering::Relaxed));
         left().count() < own.holders.len()
-            && left().filter(|holder| !self.network.suspect(&holder.node)).count() <= own.holders.len() / 2
+            && left().filter(|holder| !self.cx.network.suspect(&holder.node)).count() <= own.holders.len() / 2
     }
 
     pub(super) fn is_full(&self, own: &Own, tail: &Tail) -> bool {
@@ -148,7 +149,7 @@ impl Core {
         state.text >= MAX_TEXT
             || state.memory >= self.tails.budget / 3
             || tail.batches() >= MAX_BATCHES
-            || tail.spans() >= MAX_SPANS.min(MAX_SEGMENTS * self.config.segment_max_spans as usize)
+            || tail.spans() >= MAX_SPANS.min(MAX_SEGMENTS * self.cx.config.segment_max_spans as usize)
     }
 
     /// Stops writing to an extent, and seals it once its last batches have had their chance to be committed.
@@ -164,7 +165,7 @@ impl Core {
             core.wait_for_commits(&own).await;
             if core.begin_job(Assign::seal(own.team, own.id)).await.is_err() {
                 // The group's leader has another holder seal an extent that is closed, or else once it is overdue.
-                core.propose(own.team, TeamCommand::Close { extent: own.id }).await.ok();
+                core.ledger.propose(own.team, TeamCommand::Close { extent: own.id }).await.ok();
             }
             core.writing.own.lock().remove(&stream);
         });
@@ -181,7 +182,7 @@ impl Core {
             sleep(pause).await;
         }
         let began = Instant::now();
-        while let Ok(current) = self.latest(own.team).await {
+        while let Ok(current) = self.views.latest(own.team).await {
             let Some(extent) = current.view.extents.get(&own.id).filter(|extent| !extent.closed) else { return };
             let patience = {
                 let state = own.state.lock();
@@ -214,7 +215,7 @@ impl Core {
             .range(stream(team, 0)..=stream(team, u64::MAX))
             .map(|(_, own)| own.clone())
             .collect();
-        let current = self.latest(team).await?;
+        let current = self.views.latest(team).await?;
         let closed = own.iter().filter(|own| current.view.extents.get(&own.id).is_none_or(|extent| extent.closed));
         closed.for_each(|own| self.retire(own));
         self.writing.checkers.publish(&current.view);
@@ -245,7 +246,7 @@ pub async fn retire_when_due(core: Arc<Core>) {
         let mut open: Vec<_> = all.iter().filter_map(|own| Some((own, size(own)?))).collect();
         // By size alone, busy teams would never see a trace twice. By age alone, quiet ones would make tiny segments.
         open.sort_by_cached_key(|(own, (_, memory))| *memory as u128 * own.opened.elapsed().as_millis());
-        let most_text = OPEN_TEXT_PER_CORE * core.config.cores * (core.placement().replicas - 1).max(1);
+        let most_text = OPEN_TEXT_PER_CORE * core.cx.config.cores * (core.members.placement().replicas - 1).max(1);
         let (mut text, mut memory) = (0, 0);
         for (own, size) in open {
             let crowded = text + size.0 > most_text || memory + size.1 > core.tails.budget / 3 * 2;

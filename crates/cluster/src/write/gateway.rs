@@ -93,7 +93,7 @@ impl Node {
         packed: Option<Packed>,
     ) -> Result<u64> {
         if spans.is_empty() {
-            return Ok(work.within(self.0.view_for(caller)).await?.map(|_| 0)?);
+            return Ok(work.within(self.0.views.view_for(caller)).await?.map(|_| 0)?);
         }
         // Its waits so far count toward the five seconds. The time that a slow client took to send it does not.
         work.limit_age(uploads::PATIENCE + work.stats().queued);
@@ -113,7 +113,7 @@ impl Node {
         }
         let retain_from = saved??;
         let expired = spans.partition_point(|span| span.key.start < retain_from);
-        self.0.metrics.saved_spans.inc_by((spans.len() - expired) as u64);
+        self.0.cx.metrics.saved_spans.inc_by((spans.len() - expired) as u64);
         Ok((expired + repeats.partition_point(|&start| start < retain_from)) as u64)
     }
 }
@@ -148,13 +148,14 @@ impl Core {
             return Err(Refusal::Backlog.into());
         }
         if !gate.advised.swap(true, Ordering::Relaxed) || gate.advice.lock().width == 0 {
-            let advice = self.query(self.group_of(caller.team), Query::Advice { team: caller.team }).await?;
+            let advice =
+                self.ledger.query(self.ledger.group_of(caller.team), Query::Advice { team: caller.team }).await?;
             let Answer::Advice(advice) = advice else { return Err(Fault::garbled()) };
             *gate.advice.lock() = advice;
         }
         let mut again = false;
         loop {
-            let (core, request) = (self.clone(), self.random.number());
+            let (core, request) = (self.clone(), self.cx.random.number());
             let mut attempt = Attempt {
                 core,
                 caller: *caller,
@@ -176,28 +177,29 @@ impl Core {
                     *gate.closed_until.lock() = Some(Instant::now() + BACKLOG_PAUSE);
                     return Err(Refusal::Backlog.into());
                 }
-                Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam)) => return Err(self.keys.revoked(caller)),
+                Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam)) => return Err(self.views.keys.revoked(caller)),
                 outcome => return outcome,
             }
-            self.metrics.write_retries.inc();
+            self.cx.metrics.write_retries.inc();
         }
     }
 }
 
 impl Attempt {
     async fn run(&mut self, spans: &Arc<Vec<Span>>) -> Outcome<u64> {
-        let placement = self.core.placement();
+        let placement = self.core.members.placement();
         let (mut writers, advice) = (placement.writers(self.caller.team), self.gate.advice.lock().clone());
         // A team that needs most of the nodes has nowhere better to go.
         let choosy = advice.avoid.len() + (advice.width as usize) < writers.len();
         let avoided = |node: &Addr| choosy && advice.avoid.contains(&Placement::hash(node));
-        let unfit =
-            |node: &Addr| (!self.core.fit(&placement, node), !self.core.healthy(&placement, node), avoided(node));
+        let unfit = |node: &Addr| {
+            (!self.core.members.fit(&placement, node), !self.core.members.healthy(&placement, node), avoided(node))
+        };
         writers.sort_by_cached_key(unfit);
         let fit = writers.partition_point(|node| !unfit(node).0);
         let usable = writers.get(..fit.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
         let (slots, shared) = (split::slots(&placement, usable, &advice), spans.clone());
-        let part_spans = self.core.config.part_spans;
+        let part_spans = self.core.cx.config.part_spans;
         let pieces =
             cpu_if(spans.len() > 256, &self.work, async move { split::split(&shared, &slots, part_spans) }).await;
 
@@ -216,19 +218,19 @@ impl Attempt {
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let began = Instant::now();
         let commit = TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts };
-        let Done::Saved { advice, retain_from } = self.core.propose(self.caller.team, commit).await? else {
+        let Done::Saved { advice, retain_from } = self.core.ledger.propose(self.caller.team, commit).await? else {
             return Err(Fault::garbled());
         };
         *self.gate.advice.lock() = advice;
         if began.elapsed() > SLOW {
-            tracing::debug!(group = self.core.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
+            tracing::debug!(group = self.core.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }
         self.staged = false;
         Ok(retain_from)
     }
 
     async fn propose(&self, command: TeamCommand) -> Outcome<()> {
-        let Done::Write(advice) = self.core.propose(self.caller.team, command).await? else {
+        let Done::Write(advice) = self.core.ledger.propose(self.caller.team, command).await? else {
             return Err(Fault::garbled());
         };
         *self.gate.advice.lock() = advice;
@@ -323,7 +325,7 @@ impl Drop for Attempt {
     fn drop(&mut self) {
         if let (true, Ok(runtime)) = (self.staged, tokio::runtime::Handle::try_current()) {
             let (core, team, request) = (self.core.clone(), self.caller.team, self.request);
-            runtime.spawn(async move { core.propose(team, TeamCommand::Unstage { request }).await });
+            runtime.spawn(async move { core.ledger.propose(team, TeamCommand::Unstage { request }).await });
         }
     }
 }

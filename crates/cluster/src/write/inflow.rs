@@ -49,18 +49,20 @@ impl Inflow {
 
 impl Core {
     pub fn writer_rate(&self) -> u64 {
-        self.config.writer_rate.unwrap_or((WRITER_RATE.0 * self.config.cores as u64).min(WRITER_RATE.1))
+        self.cx.config.writer_rate.unwrap_or((WRITER_RATE.0 * self.cx.config.cores as u64).min(WRITER_RATE.1))
     }
 
     /// Lets a part of a team that has `width` writers into a lane, where it counts until the result is dropped.
     pub(super) fn let_in(self: &Arc<Self>, lane: (TeamId, u32), width: u32, bytes: usize) -> Outcome<impl Sized> {
         let (inflow, team, writer_rate) = (&self.writing.inflow, lane.0, self.writer_rate());
         if let Some(rate) = inflow.count(team, bytes).filter(|&rate| rate > SURGE.0 * writer_rate) {
-            let writers = u64::from(width.max(1)).min(self.placement().roster.members.len() as u64);
+            let writers = u64::from(width.max(1)).min(self.members.placement().roster.members.len() as u64);
             let rate = rate * writers;
             if rate > 2 * writer_rate * u64::from(width) {
                 let core = self.clone();
-                tokio::spawn(async move { core.propose(team, TeamCommand::Offered { rate, writer_rate }).await });
+                tokio::spawn(
+                    async move { core.ledger.propose(team, TeamCommand::Offered { rate, writer_rate }).await },
+                );
             }
         }
         let mut waiting = inflow.waiting.lock();

@@ -41,7 +41,6 @@ pub struct Writing {
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     pub at_this_writer: pressure::Pressure,
     at_all_writers: pressure::Pressure,
-    pub balance: balance::Balance,
 }
 
 impl Writing {
@@ -56,10 +55,10 @@ async fn cpu_if<T: Send + 'static>(large: bool, work: &Work, step: impl Future<O
 }
 
 pub fn start(core: &Arc<Core>) {
-    core.serve::<writer::Forward>();
-    core.serve::<replica::Append>();
-    core.serve::<Holds>();
-    core.keep_running(extent::retire_when_due(core.clone()));
-    core.keep_running(balance::balance(core.clone()));
-    core.keep_running(replica::drop_sealed(core.clone()));
+    core.cx.serve::<writer::Forward>(core);
+    core.cx.serve::<replica::Append>(core);
+    core.cx.serve::<Holds>(core);
+    core.cx.tasks.keep_running(extent::retire_when_due(core.clone()));
+    core.cx.tasks.keep_running(balance::balance(core.clone()));
+    core.cx.tasks.keep_running(replica::drop_sealed(core.clone()));
 }

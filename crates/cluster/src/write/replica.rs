@@ -50,10 +50,11 @@ pub struct Append {
 
 impl Call for Append {
     const SERVICE: Service = Service::Append;
+    type Server = Core;
     type Reply = Vec<Outcome<()>>;
 
     async fn serve(self, core: Arc<Core>, mut payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let (journal, mut appends, mut next) = (&core.journal, Vec::new(), BTreeMap::new());
+        let (journal, mut appends, mut next) = (&core.replica.journal, Vec::new(), BTreeMap::new());
         for (stream, batch, len) in self.records {
             let record = (len <= payload.len()).then(|| payload.split_to(len)).ok_or_else(Fault::garbled)?;
             // The journal would wait for the missing record, and keep the other extents of the call waiting too.
@@ -74,10 +75,11 @@ pub struct Holds(pub u128);
 
 impl Call for Holds {
     const SERVICE: Service = Service::Holds;
+    type Server = Core;
     type Reply = u32;
 
     async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(u32, Vec<u8>)> {
-        Ok((core.journal.len(self.0), Vec::new()))
+        Ok((core.replica.journal.len(self.0), Vec::new()))
     }
 }
 
@@ -137,20 +139,20 @@ impl Replicating {
 impl Core {
     /// Puts a record on its way. An extent's records must come here in order.
     pub(super) fn replicate(self: &Arc<Self>, own: Arc<Own>, batch: u32, record: Bytes) -> Replicating {
-        let ((receipt, receipts), record) = (mpsc::channel(own.holders.len()), self.counted(record));
+        let ((receipt, receipts), record) = (mpsc::channel(own.holders.len()), self.cx.counted(record));
         let parcel =
             |holder| Parcel { own: own.clone(), holder, batch, record: record.clone(), receipt: receipt.clone() };
         let mut message = None;
         for (at, holder) in own.holders.iter().enumerate() {
             // A record that overtook one would wait for it in the holder's journal, and its company with it.
-            if record.len() <= LARGE_RECORD && holder.alone.load(Ordering::Acquire) == 0 && holder.node != self.me {
+            if record.len() <= LARGE_RECORD && holder.alone.load(Ordering::Acquire) == 0 && holder.node != self.cx.me {
                 holder.courier.add(self, parcel(at));
                 continue;
             }
             holder.alone.fetch_add(1, Ordering::Relaxed);
             let (core, own, parcel) = (self.clone(), own.clone(), parcel(at));
-            let framed = || self.counted(courier::message(std::slice::from_ref(&parcel), true));
-            let message = (holder.node != self.me).then(|| message.get_or_insert_with(framed).clone());
+            let framed = || self.cx.counted(courier::message(std::slice::from_ref(&parcel), true));
+            let message = (holder.node != self.cx.me).then(|| message.get_or_insert_with(framed).clone());
             tokio::spawn(async move {
                 own.holders[at].courier.send_alone(&core, parcel, message).await;
                 own.holders[at].alone.fetch_sub(1, Ordering::Release);
@@ -162,7 +164,7 @@ impl Core {
 
     fn drop_extent(self: &Arc<Self>, stream: u128) {
         self.retire_if_own(team_of(stream), stream as u64);
-        self.journal.remove(stream);
+        self.replica.journal.remove(stream);
         self.tails.remove(stream);
     }
 }
@@ -174,10 +176,11 @@ pub async fn drop_sealed(core: Arc<Core>) {
         // A round later than it could be, for the searches that planned before the swap.
         sealed.drain(..).for_each(|stream| core.drop_extent(stream));
         let mut groups = BTreeMap::<u32, BTreeSet<_>>::new();
-        for stream in core.journal.streams().into_iter().chain(core.tails.streams()) {
-            groups.entry(core.group_of(team_of(stream))).or_default().insert((team_of(stream), stream as u64));
+        for stream in core.replica.journal.streams().into_iter().chain(core.tails.streams()) {
+            groups.entry(core.ledger.group_of(team_of(stream))).or_default().insert((team_of(stream), stream as u64));
         }
         let sealed_in = async |(group, held): (u32, BTreeSet<_>)| match core
+            .ledger
             .query(group, Query::Sealed(Vec::from_iter(held)))
             .await
         {
@@ -189,8 +192,8 @@ pub async fn drop_sealed(core: Arc<Core>) {
         let teams: BTreeSet<_> = sealed.iter().map(|&stream| team_of(stream)).collect();
         teams.into_iter().for_each(|team| core.refresh_checker(team));
         core.writing.couriers.lock().retain(|_, courier| Arc::strong_count(courier) > 1);
-        core.trim_tails();
+        core.tails.trim();
         core.views.forget_idle();
-        core.metrics.journal_bytes.set(core.journal.bytes() as i64);
+        core.cx.metrics.journal_bytes.set(core.replica.journal.bytes() as i64);
     }
 }

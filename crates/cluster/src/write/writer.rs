@@ -83,18 +83,19 @@ pub struct Forward(Write, Form, Delegation);
 
 impl Call for Forward {
     const SERVICE: Service = Service::Write;
+    type Server = Core;
     type Reply = (Part, Stages);
 
     async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(write, form, delegation) = self;
         let _place = core.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-        let (team, work) = (write.team, core.engine.work(write.team, Class::Ingest).inherit(delegation.past));
+        let (team, work) = (write.team, core.cx.engine.work(write.team, Class::Ingest).inherit(delegation.past));
         let part = async {
             let _memory = work.reserve_from(Share::Parts, form.inflated().unwrap_or(0)).await?;
             let spans = Arc::new(work.run(async move { wire::unpack(form, payload) }).await?);
-            core.unless_cut_off(team, core.write(write, &spans, &work)).await
+            core.members.unless_cut_off(team, core.write(write, &spans, &work)).await
         };
-        Ok((core.serve_delegated(delegation, &work, part).await?, Vec::new()))
+        Ok((core.cx.serve_delegated(delegation, &work, part).await?, Vec::new()))
     }
 }
 
@@ -111,10 +112,10 @@ impl Core {
         // A part's waits at its writer have a limit of their own, so that one that is refused can try another.
         let (past, shared) = (Past { waited: Duration::ZERO, ..work.past() }, spans.clone());
         let call = async |delegation| {
-            if *node == self.me {
+            if *node == self.cx.me {
                 let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-                let work = self.engine.work(write.team, Class::Ingest).inherit(past);
-                return self.serve_delegated(delegation, &work, self.write(write, spans, &work)).await;
+                let work = self.cx.engine.work(write.team, Class::Ingest).inherit(past);
+                return self.cx.serve_delegated(delegation, &work, self.write(write, spans, &work)).await;
             }
             let compress = wire::is_remote(node);
             let packed = packed.filter(|_| compress).cloned();
@@ -123,20 +124,20 @@ impl Core {
                     packed.map_or_else(|| wire::pack(&shared, compress), |packed| Ok(packed.into()))?;
                 Outcome::Ok(frame(&Forward(write, form, delegation), payload))
             });
-            Ok(self.send::<Forward>(node, message.await?).await?.0)
+            Ok(self.cx.send::<Forward>(node, message.await?).await?.0)
         };
-        let (part, stages) = self.delegate(node, (work, past), call).await?;
+        let (part, stages) = self.cx.delegate(node, (work, past), call).await?;
         if part.spans.len() == spans.len() { Ok((part, stages)) } else { Err(Fault::garbled()) }
     }
 
     async fn write(self: &Arc<Self>, write: Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<(Part, Stages)> {
-        if self.stopping.load(Ordering::Relaxed) || self.placement().roster.version == 0 {
-            return Err(Fault::elsewhere(format!("{} is starting or stopping", self.me)));
+        if self.cx.stopping.load(Ordering::Relaxed) || self.members.placement().roster.version == 0 {
+            return Err(Fault::elsewhere(format!("{} is starting or stopping", self.cx.me)));
         }
         if write.again {
             self.notice_changes(write.team).await?;
         }
-        self.writing.balance.wrote(write.team, write.bytes);
+        self.members.load.wrote(write.team, write.bytes);
         let (shared, began) = (spans.clone(), Instant::now());
         let check = async {
             let keys = cpu_if(spans.len() > 256, work, async move {
@@ -170,7 +171,7 @@ impl Core {
         let began = Instant::now();
         let lane = self.writing.lanes.lock().entry((write.team, write.lane)).or_default().clone();
         let mut lane = work.turn(lane.lock_owned()).await?;
-        work.turn(self.room_in_tails(write.team)).await?;
+        work.turn(self.tails.room_for(write.team)).await?;
         let waited = began.elapsed();
         lane.iter().filter(|own| self.is_broken(own)).for_each(|own| self.retire(own));
         let claim = loop {
@@ -180,7 +181,7 @@ impl Core {
             }
         };
         let opening = began.elapsed() - waited;
-        let turn = self.turn_to_grow(work, write.bytes).await?;
+        let turn = self.tails.turn_to_grow(work, write.bytes).await?;
         let waited = began.elapsed() - opening;
         // A task of its own, because a batch that was begun must reach the tail and the replicas even if its caller
         // leaves: the batches after it refer to its text.
@@ -230,7 +231,7 @@ impl Core {
         });
         let (batch, spans, cut, replicating) = added.await;
         let (indexing, tail) = (cut.elapsed(), held.tail.read().await);
-        self.weigh(&held, &tail);
+        self.tails.weigh(&held, &tail);
         if self.is_full(&own, &tail) {
             self.retire(&own);
             *lane = None;

@@ -105,6 +105,9 @@ pub struct Unavailable {
     pub cause: String,
 }
 
+/// The memory at which a group's log is folded into a snapshot, unless half its last snapshot is more.
+pub const LOG_BYTES: usize = 4 << 20;
+
 /// All groups of one machine type on this node. They stop when the last clone is dropped.
 #[derive(Clone)]
 pub struct Groups<M: Machine>(Arc<Owner<M>>);
@@ -118,17 +121,14 @@ impl<M: Machine> Drop for Owner<M> {
 }
 
 impl<M: Machine> Groups<M> {
-    /// The memory at which a group's log is folded into a snapshot, unless half its last snapshot is more.
-    pub const LOG_BYTES: usize = 4 << 20;
-
     /// Reopens the groups on `disk`, a folder of their own, and answers calls to `service`. It waits for no peer.
     ///
     /// `seed` must differ from one start to the next.
     pub async fn open(disk: Arc<dyn Disk>, net: Arc<dyn Network>, service: u16, seed: u64) -> io::Result<Self> {
-        Self::open_with_log_bytes(disk, net, service, seed, Self::LOG_BYTES).await
+        Self::open_with_log_bytes(disk, net, service, seed, LOG_BYTES).await
     }
 
-    /// Like [`Groups::open`], with another value for [`Groups::LOG_BYTES`].
+    /// Like [`Groups::open`], with another value for [`LOG_BYTES`].
     pub async fn open_with_log_bytes(
         disk: Arc<dyn Disk>,
         net: Arc<dyn Network>,

@@ -1,17 +1,16 @@
-//! Lets a request in: checks its key, and passes the engine's door with the time that it has already taken.
+//! Checks API keys against the ledger.
 
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use tidewrack_engine::{Class, Overloaded, Past, Work};
+use tidewrack_engine::Past;
 use tokio::time::Instant;
 
-use super::Core;
+use super::{Current, Views};
 use crate::{
-    Caller, Error, Node, Scope,
+    Caller, Error, Scope,
     base::fault::{Fault, Outcome},
     ledger::{Answer, Query, Refusal, TeamId},
-    views::Current,
 };
 
 /// The keys that this node has seen the ledger accept. It only saves asking twice: every use is checked there.
@@ -39,22 +38,22 @@ impl Caller {
     }
 }
 
-impl Node {
+impl Views {
     /// Finds whose key this is, and checks that its scope covers the request.
     pub async fn authenticate(&self, api_key: &str, needs: Scope) -> Result<Caller, Error> {
         let team =
             api_key.strip_prefix("tw_").and_then(|rest| rest.split_once('_')).and_then(|(team, _)| team.parse().ok());
         let team = team.ok_or(Fault::Ledger(Refusal::NoKey))?;
         let mut caller = Caller { team, key: hash(api_key), past: Past::default() };
-        let known = self.0.keys.0.lock().get(&caller.key).copied();
+        let known = self.keys.0.lock().get(&caller.key).copied();
         let scope = match known {
             Some(scope) => scope,
             None => {
                 let (query, began) = (Query::Key { team, key: caller.key }, Instant::now());
-                let Answer::Key(scope) = self.0.query(self.0.group_of(caller.team), query).await? else {
+                let Answer::Key(scope) = self.ledger.query(self.ledger.group_of(caller.team), query).await? else {
                     return Err(Fault::garbled().into());
                 };
-                self.0.keys.0.lock().insert(caller.key, scope);
+                self.keys.0.lock().insert(caller.key, scope);
                 caller.past = Past::aged(began.elapsed());
                 scope
             }
@@ -66,21 +65,6 @@ impl Node {
         }
     }
 
-    /// Passes the door for a write.
-    pub async fn admit_write(&self, caller: &Caller) -> Result<Work, Overloaded> {
-        Ok(self.engine().admit(caller.team, Class::Ingest).await?.inherit(caller.past))
-    }
-
-    /// Passes the door for reads; if `scan`, the one for reads that can't stop early.
-    pub async fn admit_read(&self, caller: &Caller, scan: bool) -> Result<Work, Overloaded> {
-        let (engine, team) = (self.engine(), caller.team);
-        engine.note_search(team);
-        let work = if scan { engine.admit_scan(team).await } else { engine.admit(team, Class::Search).await };
-        Ok(work?.inherit(caller.past))
-    }
-}
-
-impl Core {
     /// The newest view of the caller's team, if the caller's key is still valid in it.
     pub async fn view_for(&self, caller: &Caller) -> Outcome<Current> {
         let current = self.latest(caller.team).await?;

@@ -1,0 +1,21 @@
+//! Passes a request through the engine's door, with the time that it has already taken.
+
+use tidewrack_engine::{Class, Overloaded, Work};
+
+use super::Context;
+use crate::Caller;
+
+impl Context {
+    /// Passes the door for a write.
+    pub async fn admit_write(&self, caller: &Caller) -> Result<Work, Overloaded> {
+        Ok(self.engine.admit(caller.team, Class::Ingest).await?.inherit(caller.past))
+    }
+
+    /// Passes the door for reads; if `scan`, the one for reads that can't stop early.
+    pub async fn admit_read(&self, caller: &Caller, scan: bool) -> Result<Work, Overloaded> {
+        let (engine, team) = (&self.engine, caller.team);
+        engine.note_search(team);
+        let work = if scan { engine.admit_scan(team).await } else { engine.admit(team, Class::Search).await };
+        Ok(work?.inherit(caller.past))
+    }
+}

@@ -1,0 +1,104 @@
+//! This node's copies of extents: their records in the journal, and the tails that it builds from those on demand.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use scopeguard::guard;
+use tidewrack_engine::{Class, Work};
+use tidewrack_index::Tail;
+use tidewrack_mesh::Journal;
+use tokio::time::timeout;
+
+use super::{Held, InUse, Pinned, Tails, stream};
+use crate::{
+    base::{
+        Context,
+        fault::{Fault, Outcome},
+    },
+    ledger::TeamId,
+};
+
+/// How much of the journal a replay reads at a time.
+const REPLAY_BYTES: usize = 2 << 20;
+/// How long a replay waits for other tails to be let go. It goes ahead then, since only sealing frees memory for good.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the replay of a giant text waits for another to go. By then that has been sealed, or has become spare.
+const GIANT_PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Replica {
+    cx: Arc<Context>,
+    pub journal: Journal,
+    tails: Arc<Tails>,
+}
+
+impl Replica {
+    pub fn new(cx: Arc<Context>, journal: Journal, tails: Arc<Tails>) -> Self {
+        Self { cx, journal, tails }
+    }
+
+    /// The same as [`Self::pin_tail`], for a seal.
+    pub async fn tail(self: &Arc<Self>, team: TeamId, extent: u64, batches: u32) -> Outcome<InUse> {
+        let pinned = self.pin_tail(&self.cx.engine.work(team, Class::Search), extent, batches).await?;
+        Ok(InUse { tail: pinned.read().await?, _pinned: pinned })
+    }
+
+    /// An extent's tail with at least its first `batches`, or an error: never just what this node happens to have.
+    pub async fn pin_tail(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<Pinned> {
+        let stream = stream(work.team(), extent);
+        let held = self.tails.entry(stream, false);
+        if held.tail.read().await.indexed_batches() < batches {
+            if self.journal.len(stream) < batches {
+                return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.cx.me)));
+            }
+            // A task of its own, because a tail can't be left halfway through a record.
+            let replay = self.clone().replay(work.without_place(), stream, held.clone(), batches);
+            tokio::spawn(replay).await.map_err(Fault::elsewhere)??;
+        }
+        Ok(Pinned { held, batches, _release: guard(self.tails.released.clone(), |all| all.notify_waiters()) })
+    }
+
+    async fn replay(self: Arc<Self>, work: Work, stream: u128, held: Arc<Held>, batches: u32) -> Outcome<()> {
+        let mut tail = held.tail.clone().write_owned().await;
+        if tail.indexed_batches() >= batches {
+            return Ok(());
+        }
+        let _turn = self.tails.replays.acquire().await;
+        timeout(REPLAY_PATIENCE, self.tails.below_ceiling(|| false)).await.ok();
+        self.cx.metrics.tail_replays.inc();
+        while tail.indexed_batches() < batches {
+            let is_behind = tail.batches() < batches;
+            let records =
+                if is_behind { self.journal.read(stream, tail.batches(), REPLAY_BYTES).await? } else { Vec::new() };
+            if is_behind && records.is_empty() {
+                return Err(Fault::elsewhere("the extent has left the journal"));
+            }
+            let known = tail.text_bytes();
+            let replayed = work.run(async move {
+                for record in &records {
+                    if let Err(error) = tail.replay(record).await {
+                        *tail = Tail::new();
+                        return Err(Fault::elsewhere(error));
+                    }
+                }
+                Ok(tail)
+            });
+            tail = replayed.await?;
+            let text = tail.text_bytes() - known;
+            held.waiting.store(self.tails.growth.is_giant(text), Ordering::Relaxed);
+            let _turn = self.tails.growth.sure_turn(text).await;
+            if self.tails.growth.is_giant(text) {
+                timeout(GIANT_PATIENCE, self.tails.below_ceiling(|| !self.tails.has_giant())).await.ok();
+                held.waiting.store(false, Ordering::Relaxed);
+            }
+            let indexed = work.run(async move {
+                tail.index().await;
+                tail
+            });
+            tail = indexed.await;
+            self.tails.weigh(&held, &tail);
+        }
+        Ok(())
+    }
+}
