@@ -1,7 +1,7 @@
 //! Counts matches by the values of some fields, and adds up their numbers.
 //!
 //! A recipe says where a field's values are, and most spans share theirs with others. So only the text of the distinct values
-//! is read, and never the conversation beside them. An owner is read whole only if a piece doesn't tell its value.
+//! is read, or the terms of the numbers, and never the conversation beside them. An owner is read whole only if a piece doesn't tell its value.
 
 use std::ops::Range;
 
@@ -12,7 +12,7 @@ use tidewrack_spans::text::{Mode, Number};
 
 use super::selection::{Selection, Selections};
 use super::whole::Whole;
-use super::{PieceText, Reader};
+use super::{NumberTerms, PieceText, Reader};
 use crate::budget::{Claim, Pace, sort};
 use crate::codec::utf8;
 use crate::counts::Counter;
@@ -40,6 +40,7 @@ pub(super) struct FieldTally<'a> {
     columns: Vec<Column<'a>>,
     /// Those of the columns, from the first batch on.
     selections: Vec<Selection>,
+    numbers: Option<NumberTerms>,
     /// The matches that wait: a span and its origin each.
     waiting: Vec<[Owner; 2]>,
 }
@@ -61,7 +62,12 @@ impl<'a> FieldTally<'a> {
             asked.values.iter().map(|(fields, first)| (fields, Some(Counter::new(first.clone(), asked.room))));
         let columns = counted.chain(asked.sums.iter().map(|fields| (fields, None)));
         let columns = Vec::from_iter(columns.map(|(fields, counter)| Column { fields, counter, sum: Sum::default() }));
-        (!columns.is_empty()).then_some(FieldTally { columns, selections: Vec::new(), waiting: Vec::new() })
+        (!columns.is_empty()).then_some(FieldTally {
+            columns,
+            selections: Vec::new(),
+            numbers: None,
+            waiting: Vec::new(),
+        })
     }
 
     pub fn add(&mut self, row: &Row) {
@@ -90,7 +96,7 @@ impl<'a> FieldTally<'a> {
         }
     }
 
-    /// Takes in the matches that wait. `kept` grows to cover the selections, which stay until the search ends.
+    /// Takes in the matches that wait. `kept` grows to cover the selections and numbers, which stay until the search ends.
     pub async fn settle<'r, R: Reader>(&mut self, reader: &'r R, kept: &mut Claim<'r, R::Io>) -> Result<()> {
         if self.waiting.is_empty() {
             return Ok(());
@@ -104,7 +110,7 @@ impl<'a> FieldTally<'a> {
         let mut owners = matches.concat();
         owners.sort_unstable();
         owners.dedup();
-        let (mut uses, mut shares, untold) = self.read_pieces(reader, &owners, &mut claim).await?;
+        let (mut uses, mut shares, untold) = self.read_pieces(reader, &owners, (&mut claim, kept)).await?;
         self.read_whole(reader, (&owners, &untold), (&mut uses, &mut shares), &mut claim).await?;
         sort(&mut uses).await;
 
@@ -142,20 +148,20 @@ impl<'a> FieldTally<'a> {
 
     /// Reads the owners' distinct values. It also returns the indexes of the owners that have one that its pieces don't tell.
     async fn read_pieces<R: Reader>(
-        &self,
+        &mut self,
         reader: &R,
         owners: &[Owner],
-        claim: &mut Claim<'_, R::Io>,
+        (claim, kept): (&mut Claim<'_, R::Io>, &mut Claim<'_, R::Io>),
     ) -> Result<(Vec<Use>, Vec<Share>, Vec<u32>)> {
         if !reader.lists_numbers() {
             return Ok((Vec::new(), Vec::new(), (0..owners.len() as u32).collect()));
         }
-        let (mut uses, mut numbers) = (Vec::<Use>::new(), HashMap::<(Vec<Range<u32>>, bool), u32>::default());
+        let (mut uses, mut distinct) = (Vec::<Use>::new(), HashMap::<(Vec<Range<u32>>, bool), u32>::default());
         let note = |owner: usize, _, runs: &[Run]| {
             for value in values_of(runs) {
                 for (index, _) in (0..).zip(&self.selections).filter(|(_, fields)| fields.has(value[0].field)) {
-                    let (is_counted, next) = (self.columns[index as usize].counter.is_some(), numbers.len() as u32);
-                    let number = *numbers.entry((value.iter().map(Run::extent).collect(), is_counted)).or_insert(next);
+                    let (is_counted, next) = (self.columns[index as usize].counter.is_some(), distinct.len() as u32);
+                    let number = *distinct.entry((value.iter().map(Run::extent).collect(), is_counted)).or_insert(next);
                     claim.grow(if number == next { 200 + size_of::<Share>() + size_of_val(value) } else { 0 })?;
                     claim.reserve(&mut uses, 1)?;
                     uses.push((owner as u32, index, number));
@@ -167,10 +173,22 @@ impl<'a> FieldTally<'a> {
             reader.visit_recipes(owners, note).await?;
         }
 
-        let mut values = Vec::from_iter(&numbers);
-        values.sort_unstable_by_key(|&((extents, _), &number)| (extents[0].start, number));
-        let mut shares = Vec::from_iter(values.iter().map(|_| Share::default()));
-        let (mut is_told, mut rest, mut pace) = (vec![false; values.len()], &values[..], Pace::default());
+        if self.numbers.is_none() {
+            self.numbers = reader.number_terms(distinct.len(), kept).await?;
+        }
+        let mut shares = Vec::from_iter(distinct.iter().map(|_| Share::default()));
+        let (mut is_told, mut unread, mut pace) = (vec![true; distinct.len()], Vec::new(), Pace::default());
+        for value @ ((extents, is_counted), &number) in &distinct {
+            match self.numbers.as_ref().and_then(|numbers| numbers.of(extents)) {
+                Some(numbers) if !(numbers.is_empty() && *is_counted) => {
+                    numbers.iter().try_for_each(|&own| shares[number as usize].add(own.into(), *is_counted, claim))?;
+                    pace.spent(200 + 100 * numbers.len()).await;
+                }
+                _ => unread.push(value),
+            }
+        }
+        unread.sort_unstable_by_key(|&((extents, _), &number)| (extents[0].start, number));
+        let mut rest = &unread[..];
         while !rest.is_empty() {
             let mut tokens = 0;
             let fitting = rest.iter().take_while(|((extents, _), _)| {
@@ -249,11 +267,8 @@ impl Share {
             && pack.form.mode() == Mode::NUMBERS
         {
             for number in Number::of_piece(utf8(&pack.text)?) {
-                match number {
-                    Some(Number::Int(int)) => self.add(Value::Int(int), is_counted, claim)?,
-                    Some(Number::Double(double)) => self.add(Value::Double(double), is_counted, claim)?,
-                    None => return Ok(false),
-                }
+                let Some(number) = number else { return Ok(false) };
+                self.add(number.into(), is_counted, claim)?;
             }
         } else if is_counted {
             let _claim = Claim::new(io, 3 * pieces.iter().map(|piece| piece.text.len()).sum::<usize>())?;

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use tidewrack_spans::TraceId;
 use tidewrack_spans::text::{Mode, Tokenizer, strings};
 
-use super::{Bits, Findings, Gate, Judge, Union};
+use super::{Bits, Findings, Gate, Judge, NumberTerms, Union};
 use crate::budget::Claim;
 use crate::codec::{corrupt, utf8};
 use crate::form::Form;
@@ -137,6 +137,15 @@ pub(crate) trait Reader: Sync {
     /// Whether numbers have terms that sort.
     fn lists_numbers(&self) -> bool {
         true
+    }
+
+    /// All its numbers, if reading them costs less than the text of so many values. They are added to `claim`.
+    fn number_terms(
+        &self,
+        _values: usize,
+        _claim: &mut Claim<'_, Self::Io>,
+    ) -> impl Future<Output = Result<Option<NumberTerms>>> + Send {
+        async { Ok(None) }
     }
 
     /// Rows among which are all of some sorted traces, if that is cheaper to find out than to look at every row.

@@ -16,7 +16,8 @@ use crate::codec::{Cursor, corrupt, decompress, first_frame, utf8};
 use crate::recipe::{Owner, Run, read_parts};
 use crate::row::Row;
 use crate::search::{
-    Bits, Blocks, Check, Findings, Gate, Judge, List, MARGIN, PieceText, Pieces, Reader, Union, recipes_in_rows,
+    Bits, Blocks, Check, Findings, Gate, Judge, List, MARGIN, NumberTerms, PieceText, Pieces, Reader, Union,
+    recipes_in_rows,
 };
 use crate::term::{CONTEXT, Term, TermRange, coalesce};
 use crate::{Io, Result};
@@ -223,6 +224,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
 
     fn lists_numbers(&self) -> bool {
         self.footer.version > 1
+    }
+
+    async fn number_terms(&self, values: usize, claim: &mut Claim<'_, I>) -> Result<Option<NumberTerms>> {
+        self.read_numbers(values, claim).await
     }
 
     async fn rows_near(&self, traces: &[TraceId]) -> Result<Option<Vec<Range<u32>>>> {

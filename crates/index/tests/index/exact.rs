@@ -591,3 +591,29 @@ fn a_prefix_is_told_from_long_tokens_that_start_alike_and_from_long_lists() {
     let queries = ids.iter().map(String::as_str).chain(words).map(|query| Query::parse(query).unwrap());
     assert_eq!(check_everywhere(&batches, queries), [3, 2, 1, 1, 0, 1, 3, 2, 1, 1, 1, 1, 0]);
 }
+
+#[test]
+fn a_sum_of_many_values_reads_their_terms_and_not_the_text_around_them() {
+    let numbers =
+        |at: u64| [Value::IntValue(-(1 << 60) - at as i64), Value::DoubleValue(at as f64), Value::IntValue(1 << 60)];
+    let with_numbers = |at: u64| {
+        let values = numbers(at).map(|number| AnyValue { value: Some(number) }).into();
+        let tokens = attribute("tokens", Value::ArrayValue(ArrayValue { values }));
+        draft(at, at, vec![text("note", crate::corpus::prose(at, 10_000)), tokens])
+    };
+    let (shelf, tokens) = (Shelf::default(), Fields::new("tokens"));
+    let segment = sealed(&shelf, spans((1..=300).map(with_numbers).collect()), 1);
+    let (values, sums) = ([(tokens.clone(), String::new())].into(), [tokens.clone()].into());
+    let facets = Some(tidewrack_index::Breakdown { values, sums, room: usize::MAX, ..Default::default() });
+    let search = Search { facets, ..Search::new(Query::And(Vec::new()), 0) };
+    let (found, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
+    let mut facets = found.unwrap().facets;
+    assert_eq!(facets.sums[&tokens].to_json(), "0.0");
+    let (counts, _) = facets.values.remove(&tokens).unwrap().into_page();
+    let count = |key: &str| counts.iter().find(|(other, _)| other == key).map(|(_, count)| *count);
+    assert_eq!(
+        ["-1152921504606846977", "1152921504606846976", "7.0", "7"].map(count),
+        [Some(1), Some(300), Some(1), None]
+    );
+    assert!(cost.bytes < segment.object.len / 20, "{} of {}", cost.bytes, segment.object.len);
+}

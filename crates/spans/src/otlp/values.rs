@@ -50,6 +50,15 @@ impl<'a> Value<'a> {
     }
 }
 
+impl From<Number> for Value<'_> {
+    fn from(number: Number) -> Self {
+        match number {
+            Number::Int(int) => Value::Int(int),
+            Number::Double(double) => Value::Double(double),
+        }
+    }
+}
+
 /// The field of a span's status message. Most spans have none, so that is not even a [`Value::Omitted`], unless an
 /// attribute has the same key. Instead, a span without any value of this field counts as having an empty one.
 pub const STATUS_MESSAGE: &str = "status.message";

@@ -69,6 +69,19 @@ impl Number {
         (&keys.start[..]..&keys.end[..]).contains(&&key.bytes[..key.len])
     }
 
+    /// A range of tokens in which are the keys of numbers, [`Number::UNLISTED`], the mark before each packed string, and no word.
+    pub const MARKS: Range<&[u8]> = b"#"..b"-";
+
+    /// The number whose key a token is. It is an integer only if no double equals it.
+    pub fn of_key(token: &[u8]) -> Option<Number> {
+        let (floor, excess) = Key::stored(str::from_utf8(token).ok()?)?.parts();
+        Some(if excess == 0 {
+            Number::Double(floor)
+        } else {
+            Number::Int((floor as i64).saturating_add(excess.into()))
+        })
+    }
+
     /// The numbers of such a piece, with `None` for those that are unlisted. A zero has lost its sign.
     pub fn of_piece(piece: &str) -> impl Iterator<Item = Option<Number>> {
         let double = |entry: &str| Key::stored(entry)?.double().map(Number::Double);
@@ -142,10 +155,15 @@ impl Key {
 
     /// The double that has this key, if there is one.
     pub fn double(&self) -> Option<f64> {
+        Some(self.parts()).filter(|&(_, excess)| excess == 0).map(|(floor, _)| floor)
+    }
+
+    /// What [`Key::new`] made it of.
+    fn parts(&self) -> (f64, u16) {
         let bits = self.bytes[1..].iter().fold(0, |bits, byte| bits << 6 | u128::from(byte - b'0'));
         let order = (bits >> EXCESS_BITS) as u64;
         let magnitude = f64::from_bits(order.abs_diff(1 << 63));
-        (bits.trailing_zeros() >= EXCESS_BITS).then_some(if order < 1 << 63 { -magnitude } else { magnitude })
+        (if order < 1 << 63 { -magnitude } else { magnitude }, (bits % (1 << EXCESS_BITS)) as u16)
     }
 
     pub fn as_str(&self) -> &str {
