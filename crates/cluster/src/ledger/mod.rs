@@ -19,7 +19,7 @@ pub mod v1;
 mod view;
 
 #[cfg(test)]
-mod scale;
+pub mod scale;
 #[cfg(test)]
 mod tests;
 

@@ -17,6 +17,8 @@ pub struct Profile {
     pub zone: String,
     pub roles: Roles,
     pub cores: usize,
+    /// The most that one merge may take there, or 0 if it has not said.
+    pub merge_memory: usize,
     /// New at every start.
     pub boot: u64,
     /// It is much slower than the others at present.

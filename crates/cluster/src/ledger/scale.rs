@@ -25,7 +25,7 @@ impl Output for Discard {
     }
 }
 
-async fn some_directory() -> Directory {
+pub async fn some_directory() -> Directory {
     let mut tail = Tail::new();
     tail.replay(include_bytes!("../../../index/tests/samples/v1-record-0")).await.unwrap();
     tail.index().await;

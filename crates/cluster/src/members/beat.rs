@@ -103,6 +103,7 @@ impl Members {
             zone: config.zone.clone(),
             roles: config.roles,
             cores: config.cores,
+            merge_memory: self.merge_memory,
             boot: self.boot,
             resting: self.lag.resting.load(Ordering::Relaxed),
             sick: self.health.is_sick(),

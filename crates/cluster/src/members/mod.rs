@@ -41,6 +41,8 @@ pub struct Members {
     ledger: Arc<LedgerClient>,
     charter: Charter,
     disk: Arc<dyn Disk>,
+    /// The most that one merge may take here.
+    merge_memory: usize,
     /// Tells this run of the node from earlier ones.
     boot: u64,
     /// Whether the cluster has been founded. Nothing is saved before.
@@ -62,7 +64,13 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn new(cx: Arc<Context>, ledger: Arc<LedgerClient>, charter: Charter, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(
+        cx: Arc<Context>,
+        ledger: Arc<LedgerClient>,
+        charter: Charter,
+        disk: Arc<dyn Disk>,
+        merge_memory: usize,
+    ) -> Self {
         let assumed = Roster { version: 0, ..Roster::founding(&cx.config.seeds, charter.groups) };
         Self {
             placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
@@ -76,6 +84,7 @@ impl Members {
             load: Load::default(),
             formed: watch::Sender::new(false),
             boot: cx.random.number(),
+            merge_memory,
             cx,
             ledger,
             charter,

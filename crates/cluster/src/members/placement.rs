@@ -77,8 +77,23 @@ impl Placement {
         self.ranked(mix(team.into(), 1), |roles| roles.search)
     }
 
-    pub fn compactors(&self, random: u64) -> Vec<Addr> {
-        self.ranked(random, |roles| roles.compact)
+    /// The nodes for a merge that needs this much memory. One that is too large for most goes to the larger half.
+    pub fn compactors(&self, random: u64, memory: usize) -> Vec<Addr> {
+        let needed = memory.min(self.merge_memory().unwrap_or(0));
+        let mut nodes = self.ranked(random, |roles| roles.compact);
+        nodes.retain(|node| self.roster.members[node].profile.merge_memory >= needed);
+        nodes
+    }
+
+    /// The memory for a merge that half of the working compactors have, or half of all nodes if there is none.
+    pub fn merge_memory(&self) -> Option<usize> {
+        let working = self.roster.members.values().filter(|member| member.takes_work());
+        let mut profiles: Vec<_> = working.map(|member| &member.profile).filter(|it| it.merge_memory > 0).collect();
+        if profiles.iter().any(|profile| profile.roles.compact) {
+            profiles.retain(|profile| profile.roles.compact);
+        }
+        profiles.sort_by_key(|profile| profile.merge_memory);
+        profiles.get(profiles.len() / 2).map(|profile| profile.merge_memory)
     }
 
     /// The holders of a new extent: its writer, then healthy nodes in as many zones as there are.

@@ -162,7 +162,7 @@ impl Node {
     pub async fn status(&self) -> Result<ClusterStatus> {
         let core = &self.0;
         let roster = core.ledger.root.query(0, ()).map(|roster| Ok(roster?));
-        let (roster, answers) = futures::try_join!(roster, core.ledger.query_all(Query::Teams(core.upkeep.caps)))?;
+        let (roster, answers) = futures::try_join!(roster, core.ledger.query_all(Query::Teams(core.merge_caps())))?;
         let mut teams = Vec::new();
         for answer in answers {
             let Answer::Teams(more) = answer else { return Err(Fault::garbled().into()) };

@@ -68,13 +68,14 @@ impl Node {
         )?;
         let ledger = Arc::new(ledger);
         let tails = Arc::new(Tails::new(&cx.engine, cx.metrics.tail_bytes.clone()));
+        let upkeep = Upkeep::new(&cx.config, charter.groups, &cx.engine);
         let core = Arc::new(Core {
-            members: Arc::new(Members::new(cx.clone(), ledger.clone(), charter.clone(), disk)),
+            members: Arc::new(Members::new(cx.clone(), ledger.clone(), charter.clone(), disk, upkeep.caps.memory)),
             views: Arc::new(Views::new(ledger.clone())),
             replica: Arc::new(Replica::new(cx.clone(), journal, tails.clone())),
             writing: Writing::new(&cx.engine),
             reading: Reading::default(),
-            upkeep: Upkeep::new(&cx.config, charter.groups, &cx.engine),
+            upkeep,
             rescuing: Default::default(),
             cx,
             charter,

@@ -11,7 +11,7 @@ use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    policy,
+    policy::{self, Caps},
     worker::{Assign, Running},
 };
 use crate::{
@@ -108,22 +108,30 @@ impl Core {
         outcome
     }
 
+    /// The limits on the merges that this node plans. They follow the nodes that will do them.
+    pub fn merge_caps(&self) -> Caps {
+        let own = self.upkeep.caps;
+        Caps { memory: self.members.placement().merge_memory().unwrap_or(own.memory), ..own }
+    }
+
     pub(super) async fn assign_merge(&self, call: Assign) -> Outcome<()> {
         let placement = self.members.placement();
-        let mut nodes = placement.compactors(self.cx.random.number());
+        let mut nodes = placement.compactors(self.cx.random.number(), call.memory);
         nodes.retain(|node| self.members.fit(&placement, node));
         nodes.truncate(3);
         self.assign(call, nodes).await
     }
 
     /// `settled` remembers the states in which a team had nothing due, so that its plan is not made again.
-    async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 5]>) {
+    async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 6]>) {
+        let caps = self.merge_caps();
         let state = |view: &View| {
             let (settings, jobs) = (&view.settings, view.jobs.len() as u64);
             [
                 view.layout,
                 view.next_id,
                 jobs,
+                caps.memory as u64,
                 settings.horizon + settings.compact_through,
                 settings.retain_from / 10_000_000_000 + settings.former_cutoffs.len() as u64,
             ]
@@ -131,7 +139,7 @@ impl Core {
         let mut due = Vec::new();
         for view in self.ledger.led_views(group) {
             if settled.get(&view.team) != Some(&state(&view)) && view.settings.lost.is_empty() {
-                let merges = policy::merges(&view, &self.upkeep.caps);
+                let merges = policy::merges(&view, &caps);
                 if merges.is_empty() {
                     settled.insert(view.team, state(&view));
                 }

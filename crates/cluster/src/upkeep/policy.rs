@@ -1,11 +1,17 @@
 //! Which segments and directories to merge. It is a pure function of a team's view.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    iter::repeat_n,
+    slice,
 };
 
 use serde::{Deserialize, Serialize};
+use tidewrack_engine::Upload;
 use tidewrack_index::{Segment, directory::Directory, merge_memory};
 
 use crate::ledger::{Inputs, Listing, Sealed, View};
@@ -15,13 +21,20 @@ const MAX_TEXT: u64 = 3 << 30;
 const MAX_INPUTS: usize = 32;
 /// Tiers of distinct text: each one's upper end, and how many of its segments are merged at once. Small merges cost
 /// little and are done early. Sealing makes segments of up to about 40 MB, whose bytes are then merged twice.
-const TIERS: [(u64, usize); 5] = [(512 << 10, 4), (4 << 20, 6), (64 << 20, 12), (768 << 20, 8), (u64::MAX, 3)];
+const TIERS: [(u64, usize); 4] = [(512 << 10, 4), (4 << 20, 6), (64 << 20, 12), (u64::MAX, 8)];
+/// A segment of which fewer than so many fit the caps is in the top tier. That waits until it can fill a segment.
+const TOP_INPUTS: usize = 16;
+/// The other tiers make segments of which so many fit the caps, so that the top tier's are three quarters full at least.
+const TOP_LEAST_INPUTS: usize = 4;
 /// Marks that a team may leave in the ledger before the segments that they name are rewritten.
 const MAX_MARKS: usize = 1_000;
-/// How many directories a team keeps of segments that will not be merged again, and of others. A search reads each.
+/// How many directories a team keeps in each level, and of segments that will be merged again. A search reads each.
 const DIRECTORIES: (usize, usize) = (3, 10);
+/// The sizes at which the levels of directories end. One that is past them all is not merged with others.
+const LEVELS: [u64; 3] = [8 << 30, 32 << 30, 128 << 30];
 const MAX_DIRECTORY_INPUTS: usize = 64;
-const MAX_DIRECTORY_BYTES: u64 = 16 << 30;
+/// A merge is one job, and this much takes hours.
+const MAX_DIRECTORY_BYTES: u64 = 256 << 30;
 
 /// The limits on one merge.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -31,17 +44,29 @@ pub struct Caps {
 }
 
 impl Caps {
-    fn fit(&self, segments: &[Segment]) -> bool {
+    /// Whether so many times these segments can be merged into one.
+    fn fit(&self, segments: &[Segment], times: usize) -> bool {
+        let sum = |of: fn(&Segment) -> u64| times as u64 * segments.iter().map(of).sum::<u64>();
         segments.len() <= MAX_INPUTS
-            && segments.iter().map(|segment| u64::from(segment.spans)).sum::<u64>() <= self.spans.into()
-            && segments.iter().map(|segment| segment.text_bytes).sum::<u64>() <= MAX_TEXT
-            && merge_memory(segments) <= self.memory
+            && sum(|segment| segment.spans.into()) <= self.spans.into()
+            && sum(|segment| segment.text_bytes) <= MAX_TEXT
+            && merge_memory(&Vec::from_iter(repeat_n(segments, times).flatten().cloned())) <= self.memory
     }
 
     /// Whether it is too large to be merged with its like.
     fn is_final(&self, segment: &Segment) -> bool {
-        2 * u64::from(segment.spans) > self.spans.into() || !self.fit(&[segment.clone(), segment.clone()])
+        !self.fit(slice::from_ref(segment), 2)
     }
+}
+
+/// Which segments are merged with each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    /// An operator has asked for it.
+    Compacted,
+    /// An index into [`TIERS`].
+    Lower(usize),
+    Top,
 }
 
 /// The merges that are due, most urgent first. No two share an input, with each other or with a running job.
@@ -63,29 +88,37 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     due
 }
 
-/// Runs of segments of one tier that are neighbours in time. Those that an operator had compacted are a tier of their own.
-/// Spans that are dated ahead of the clock stay apart.
+/// Runs of segments of one tier that are neighbours in time. Spans that are dated ahead of the clock stay apart.
 fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
-    let mut tiers = BTreeMap::<(Option<usize>, bool), Vec<&Segment>>::new();
-    for sealed in free.iter().filter(|sealed| !caps.is_final(&sealed.segment)) {
-        let segment = &sealed.segment;
-        let by_size = TIERS.partition_point(|&(end, _)| end < segment.text_bytes);
-        let tier = (segment.last_saved > compact_through).then_some(by_size);
+    let mut tiers = BTreeMap::<(Tier, bool), Vec<&Segment>>::new();
+    for segment in free.iter().map(|sealed| &sealed.segment).filter(|segment| !caps.is_final(segment)) {
+        let tier = if segment.last_saved <= compact_through {
+            Tier::Compacted
+        } else if caps.fit(slice::from_ref(segment), TOP_INPUTS) {
+            Tier::Lower(TIERS.partition_point(|&(end, _)| end < segment.text_bytes))
+        } else {
+            Tier::Top
+        };
         tiers.entry((tier, segment.is_ahead)).or_default().push(segment);
     }
     let ids = |run: &[Segment]| run.iter().map(|segment| segment.object.id).collect();
     let mut runs = Vec::new();
     for ((tier, _), mut segments) in tiers {
+        let (times, enough) = match tier {
+            Tier::Compacted => (1, 2),
+            Tier::Lower(at) => (TOP_LEAST_INPUTS, TIERS[at].1),
+            Tier::Top => (1, MAX_INPUTS),
+        };
         segments.sort_by_key(|segment| segment.last_start);
         let mut run = Vec::new();
         for segment in segments {
             run.push(segment.clone());
-            if !caps.fit(&run) {
+            if !caps.fit(&run, times) {
                 let full: Vec<_> = run.drain(..run.len() - 1).collect();
                 runs.extend((full.len() > 1).then(|| ids(&full)));
             }
         }
-        runs.extend((run.len() >= tier.map_or(2, |tier| TIERS[tier].1)).then(|| ids(&run)));
+        runs.extend((run.len() >= enough).then(|| ids(&run)));
     }
     runs
 }
@@ -125,19 +158,26 @@ fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
     due.into_iter().collect()
 }
 
+/// Directories of final segments are merged within levels that grow fourfold. The higher its level, the older one is.
 fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) -> Vec<Inputs> {
-    let (mut due, mut settled, mut others) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut due, mut pools) = (Vec::new(), BTreeMap::<Option<usize>, Vec<_>>::new());
     for (&id, listing) in view.directories.iter().filter(|(id, _)| !busy.contains(id)) {
-        let live: Vec<_> = listing.segments.iter().filter_map(|id| view.segments.get(id)).collect();
+        let live: Vec<_> = listing.segments.iter().filter_map(|id| Some(&view.segments.get(id)?.segment)).collect();
+        let len = listing.directory.object.len;
+        let level = LEVELS.partition_point(|&end| end <= len);
         if 2 * live.len() <= listing.segments.len() {
             due.push(Inputs::Directories(vec![id]));
-        } else if listing.directory.object.len < MAX_DIRECTORY_BYTES / 2 {
-            let finals = live.iter().filter(|sealed| caps.is_final(&sealed.segment)).count();
-            if 2 * finals > live.len() { &mut settled } else { &mut others }.push(&**listing);
+        } else if level < LEVELS.len() {
+            let is_settled = level > 0 || 2 * live.iter().filter(|segment| caps.is_final(segment)).count() > live.len();
+            // Those of about one size go by time, in case there are too many for one merge.
+            let rank = (len.max(1).ilog2(), live.iter().map(|segment| segment.last_start).max());
+            pools.entry(is_settled.then_some(level)).or_default().push((rank, &**listing));
         }
     }
-    for (mut pool, most) in [(settled, DIRECTORIES.0), (others, DIRECTORIES.1)] {
-        pool.sort_by_key(|listing| listing.directory.object.len);
+    for (level, mut pool) in pools {
+        let most = if level.is_some() { DIRECTORIES.0 } else { DIRECTORIES.1 };
+        pool.sort_by_key(|&(rank, _)| rank);
+        let pool: Vec<_> = pool.into_iter().map(|(_, listing)| listing).collect();
         let mut pool = &pool[..];
         while pool.len() > most {
             let count = smallest(view, pool, pool.len() - most + 1, caps);
@@ -158,12 +198,28 @@ fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize
         let len = listing.directory.object.len;
         inputs.push(live_columns(view, listing));
         let worthwhile = inputs.len() <= wanted || len <= bytes.max(256 << 10);
-        if !worthwhile || bytes + len > MAX_DIRECTORY_BYTES || Directory::merge_memory(&inputs) > caps.memory {
+        if !worthwhile || bytes + len > MAX_DIRECTORY_BYTES || directory_memory(&inputs) > caps.memory {
             return inputs.len() - 1;
         }
         bytes += len;
     }
     inputs.len()
+}
+
+/// What merging these directories takes, beyond a usual upload.
+pub fn directory_memory(inputs: &[(Directory, Vec<bool>)]) -> usize {
+    let len = inputs.iter().map(|(directory, _)| directory.object.len).sum();
+    Directory::merge_memory(inputs) + Upload::memory(len) - Upload::MEMORY
+}
+
+/// The least [`Caps::memory`] of a node that can do a merge.
+pub fn memory(view: &View, inputs: &Inputs) -> usize {
+    let ids = inputs.ids().into_iter();
+    if let Inputs::Directories(_) = inputs {
+        directory_memory(&Vec::from_iter(ids.filter_map(|id| Some(live_columns(view, view.directories.get(&id)?)))))
+    } else {
+        merge_memory(&Vec::from_iter(ids.filter_map(|id| Some(view.segments.get(&id)?.segment.clone()))))
+    }
 }
 
 /// A directory, and which of its columns still have a segment.

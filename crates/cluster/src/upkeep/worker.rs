@@ -8,7 +8,10 @@ use tidewrack_engine::{Class, Permit, Work};
 use tidewrack_index::{self as index, Keep, Mark, Source, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
-use super::{deferral::Deferring, policy::live_columns};
+use super::{
+    deferral::Deferring,
+    policy::{self, live_columns},
+};
 use crate::{
     Error,
     base::{
@@ -34,16 +37,18 @@ pub struct Assign {
     pub inputs: Inputs,
     /// Whether it is a merge that will keep a core busy, and not mostly wait for the store.
     pub heavy: bool,
+    /// What a merge needs of a node's memory for merging.
+    pub memory: usize,
 }
 
 impl Assign {
     pub fn seal(team: TeamId, extent: u64) -> Self {
-        Self { team, inputs: Inputs::Extent(extent), heavy: false }
+        Self { team, inputs: Inputs::Extent(extent), heavy: false, memory: 0 }
     }
 
     pub fn merge(view: &View, inputs: Inputs) -> Self {
         let stored: u64 = inputs.ids().iter().filter_map(|id| view.object(*id)).map(|object| object.len).sum();
-        Self { team: view.team, inputs, heavy: stored > HEAVY_BYTES }
+        Self { team: view.team, memory: policy::memory(view, &inputs), inputs, heavy: stored > HEAVY_BYTES }
     }
 }
 
@@ -91,7 +96,7 @@ impl Drop for Taken {
 
 impl Core {
     /// Claims the inputs in the ledger, and leaves the rest of the job running.
-    pub async fn begin_job(self: &Arc<Self>, Assign { team, inputs, heavy }: Assign) -> Outcome<()> {
+    pub async fn begin_job(self: &Arc<Self>, Assign { team, inputs, heavy, .. }: Assign) -> Outcome<()> {
         let (key, ticket) = ((team, inputs.clone()), self.cx.random.number());
         self.upkeep.failed.lock().retain(|_, at| at.elapsed() < REST);
         if self.upkeep.failed.lock().contains_key(&key) {
@@ -300,12 +305,13 @@ impl Taken {
         let stored = inputs.iter().map(|(directory, _)| directory.object.len).sum();
         let merge = |io: Arc<_>| {
             let (inputs, mut uploader) = (inputs.clone(), self.uploader(job));
+            uploader.expected = stored;
             async move {
                 let directory = Directory::merge(&*io, &inputs, &mut uploader).await?;
                 uploader.stored().await.map(|()| directory)
             }
         };
-        let directory = self.merge(Directory::merge_memory(&inputs), stored, merge).await?;
+        let directory = self.merge(policy::directory_memory(&inputs), stored, merge).await?;
         Ok(Outputs::Directory(Some(Arc::new(Listing { directory, segments }))))
     }
 

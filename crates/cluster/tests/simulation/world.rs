@@ -58,6 +58,7 @@ pub struct Machine {
     pub clock_error_ms: Arc<AtomicI64>,
     pub zone: RefCell<String>,
     pub roles: Cell<Roles>,
+    pub memory: Cell<usize>,
     /// Whether it has room to cache pages, if that is not left to chance.
     pub caches: Cell<Option<bool>>,
     run: RefCell<Option<Run>>,
@@ -162,6 +163,7 @@ impl World {
             clock_error_ms: Arc::default(),
             zone: RefCell::default(),
             roles: Cell::new(self.config.roles),
+            memory: Cell::new(1 << 30),
             caches: Cell::new(None),
             run: RefCell::default(),
         });
@@ -220,7 +222,14 @@ impl World {
         let (seed, random) = self.random(|rng| (std::array::from_fn(|_| rng.bits() as u8), rng.bits()));
         // Half the nodes have no room to cache pages, so that they notice objects that are gone.
         let memory_cache = (!machine.caches.get().unwrap_or(random % 2 == 1)).then_some(0);
-        let limits = Limits { memory: 1 << 30, cores: 2, disk_cache: None, memory_cache, inline: true, seed: random };
+        let limits = Limits {
+            memory: machine.memory.get(),
+            cores: 2,
+            disk_cache: None,
+            memory_cache,
+            inline: true,
+            seed: random,
+        };
         let store = bucket.store(Some(run.process.clone()));
         drop(run.process.clone().run(async move {
             let (disk, network, engine) = (run.process.disk(), run.process.net(), Engine::new(limits, store).unwrap());

@@ -19,8 +19,10 @@ use crate::{
     page::{STORED_PAGE, checksum},
 };
 
-/// Just over S3's least. With its 10,000 parts, an object can have 50 GB.
+/// Just over S3's least. A very long object has larger ones.
 const PART: usize = 640 * STORED_PAGE;
+/// S3 takes 10,000. The rest are for an object that is longer than expected.
+const EXPECTED_PARTS: u64 = 8_000;
 const PARTS_IN_FLIGHT: usize = 2;
 
 /// An object being written. It exists only once [`Upload::finish`] has been called.
@@ -30,26 +32,37 @@ pub struct Upload {
     path: Path,
     id: u128,
     len: u64,
+    part: usize,
     /// Whole pages as stored, then the payload so far of the next.
     buffer: Vec<u8>,
     multipart: Option<Multipart>,
 }
 
 impl Upload {
-    /// The most memory that an upload holds.
+    /// The most memory that an upload of up to 40 GB holds.
     pub const MEMORY: usize = (PARTS_IN_FLIGHT + 1) * PART;
+
+    /// The same for one that is [expecting](Self::expecting) this length.
+    pub fn memory(len: u64) -> usize {
+        (PARTS_IN_FLIGHT + 1) * part_for(len)
+    }
+
+    /// Makes room for an object of about this length. Without it, one can have 50 GB. Call it before writing.
+    pub fn expecting(self, len: u64) -> Self {
+        Self { part: part_for(len), ..self }
+    }
 
     pub(crate) fn new(store: &Store, id: u128) -> Self {
         let (index, path) = store.locate(id);
         let (endpoint, store) = (store.endpoints[index].clone(), store.clone());
-        Self { store, endpoint, path, id, len: 0, buffer: Vec::new(), multipart: None }
+        Self { store, endpoint, path, id, len: 0, part: PART, buffer: Vec::new(), multipart: None }
     }
 
     /// Appends bytes, waiting while the store is behind. After an error the upload can only be dropped.
     pub async fn write(&mut self, bytes: Bytes) -> Result<(), StoreError> {
         let mut rest = &bytes[..];
         while !rest.is_empty() {
-            if self.buffer.len() == PART {
+            if self.buffer.len() == self.part {
                 self.send_part().await?;
             }
             let (now, later) = rest.split_at(rest.len().min(PAGE - self.len as usize % PAGE));
@@ -60,8 +73,8 @@ impl Upload {
             }
             rest = later;
             // Doubling would overshoot a part.
-            if self.buffer.capacity() > PART / 4 && self.buffer.capacity() < PART {
-                self.buffer.reserve_exact(PART - self.buffer.len());
+            if self.buffer.capacity() > PART / 4 && self.buffer.capacity() < self.part {
+                self.buffer.reserve_exact(self.part - self.buffer.len());
             }
         }
         Ok(())
@@ -97,7 +110,7 @@ impl Upload {
 
     /// An object is never written over, or a try that was given up could land damaged after the one that was checked.
     async fn store_whole(self) -> Result<u64, StoreError> {
-        let Self { store, endpoint, path, id, len, buffer, multipart } = self;
+        let Self { store, endpoint, path, id, len, buffer, multipart, .. } = self;
         let put = match multipart {
             None => endpoint.put(&path, &buffer.into(), PutMode::Create).await?,
             Some(mut multipart) => {
@@ -114,6 +127,11 @@ impl Upload {
         }
         Ok(len)
     }
+}
+
+/// Some stores need all parts but the last to be of one size, so it can't grow on the way.
+fn part_for(len: u64) -> usize {
+    PART.max(len.div_ceil(EXPECTED_PARTS * PAGE as u64) as usize * STORED_PAGE)
 }
 
 /// Keeps sockets off the CPU pool, which the caller may be on.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
-use tidewrack_engine::{Class, Credentials, Engine, Limits, Reuse, Store, StoreConfig, StoreError};
+use tidewrack_engine::{Class, Credentials, Engine, Limits, Reuse, Store, StoreConfig, StoreError, Upload};
 use tidewrack_store::{Args, Fault, Faults, Server};
 
 use crate::{
@@ -123,9 +123,14 @@ async fn on_s3(faults: Faults) -> (tempfile::TempDir, Server, Engine) {
 
 /// How many GETs the store has had.
 async fn gets(server: &Server) -> u64 {
+    requests(server).await[0]
+}
+
+/// How many reads and how many writes it has had.
+async fn requests(server: &Server) -> [u64; 2] {
     let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let stats = client.get(format!("{}/_stats", server.url())).send().await.unwrap().text().await.unwrap();
-    stats.split([':', ',']).nth(1).unwrap().parse().unwrap()
+    [1, 3].map(|at| stats.split([':', ',']).nth(at).unwrap().parse().unwrap())
 }
 
 #[tokio::test]
@@ -161,6 +166,19 @@ async fn no_write_succeeds_that_a_store_without_checksums_has_damaged() {
     upload(&engine, 3, 6 * MIB).await;
     assert_eq!(engine.store().create_named("created", "bytes".into()).await, Ok(true));
     assert_eq!(engine.store().get_named("created").await, Ok(Some("bytes".into())));
+}
+
+#[tokio::test]
+async fn an_object_that_may_be_very_long_goes_in_few_enough_parts() {
+    let (_folder, server, engine) = on_s3(Faults::default()).await;
+    let (expected, work) = (256 << 30, engine.work(0, Class::Upkeep));
+    let part = Upload::memory(expected) / 3;
+    assert!(part as u64 * 9_000 > expected && Upload::memory(30 << 30) == Upload::MEMORY);
+    let (mut upload, len) = (work.upload(1).expecting(expected), part + MIB);
+    upload.write(content(1, len).into()).await.unwrap();
+    assert_eq!(upload.finish().await, Ok(len as u64));
+    assert!(requests(&server).await[1] <= 4, "two parts, with a start and an end");
+    assert_eq!(engine.store().check(1, len as u64, 0..len as u64).await, Ok(()));
 }
 
 #[tokio::test]

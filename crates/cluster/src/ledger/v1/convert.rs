@@ -133,6 +133,7 @@ fn member(old: &old_root::Member) -> Member {
             zone,
             roles: Roles { ledger, ingest, search, compact },
             cores,
+            merge_memory: 0,
             boot,
             resting,
             sick: false,

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
-use tidewrack_cluster::Roles;
+use tidewrack_cluster::{Caller, Node, Roles};
+use tidewrack_engine::Class;
 use tidewrack_mesh::Addr;
 
 use super::{operations::time_until, *};
@@ -155,5 +156,28 @@ fn roles_keep_kinds_of_work_apart() {
         searchers_and_compactors.iter().for_each(|machine| world.switch_off(machine));
         workload::run(world, seconds(5)).await;
         examine(world, true).await;
+    });
+}
+
+/// The ledger's nodes, and one compactor of three, have too little memory for the merge.
+#[test]
+fn segments_grow_as_large_as_most_compactors_can_make_them() {
+    let config = Config { replicas: Some(3), ..busy_config() };
+    let place = |at: usize, machine: &Machine| {
+        let compact = at >= 3;
+        machine.roles.set(Roles { ledger: !compact, ingest: !compact, search: !compact, compact });
+        machine.memory.set(if at >= 4 { 8 << 30 } else { 1 << 30 });
+    };
+    play_placed(6, config, place, async |world| {
+        let machines = world.machines();
+        for number in 1..=5 {
+            let large = vec![span(number).span_with_long_name(&Arc::default(), 12 << 20)];
+            let save = async |node: Node, caller: Caller, work| node.ingest(&caller, &work, large, None).await;
+            assert_eq!(world.request((TEAM, &machines[0]), Class::Ingest, save).await, Some(Ok(0)));
+            world.flush().await;
+            world.admin("compaction", async |node| node.compact().await).await;
+            world.until("one segment", async || (world.team_statuses().await[0].segments == 1).then_some(())).await;
+        }
+        assert!(machines[..4].iter().all(|machine| machine.counter("merged_bytes") == 0));
     });
 }

@@ -1,0 +1,168 @@
+//! Teams that grow for a long time under the policy, in records alone. `--nocapture` shows what that costs.
+
+use std::{ops::Range, sync::Arc};
+
+use tidewrack_index::Object;
+
+use super::*;
+use crate::{ledger::scale::some_directory, members::mix};
+
+/// The spans of a segment of 11 GB, which here are the cap that binds.
+const FULL: u32 = 225_000;
+const CAPS: Caps = Caps { spans: FULL, memory: 900 << 20 };
+const TEXT_PER_SPAN: u64 = 8_800;
+const FILTER_PER_SPAN: u64 = 890;
+
+struct Team {
+    view: View,
+    blank: Directory,
+    next_id: u128,
+    /// The spans that were sealed, which is also the time.
+    sealed: u64,
+    /// The spans that merges wrote, and the bytes that they wrote of directories.
+    rewritten: (u64, u64),
+    /// The merges under way, each with the time at which it ends.
+    running: Vec<(u64, Inputs)>,
+}
+
+impl Team {
+    fn new() -> Self {
+        let blank = futures::executor::block_on(some_directory());
+        Self { view: View::default(), blank, next_id: 1 << 64, sealed: 0, rewritten: (0, 0), running: Vec::new() }
+    }
+
+    fn object(&mut self, len: u64) -> Object {
+        self.next_id += 1;
+        // Ids say nothing of age.
+        Object { id: u128::from(mix(self.next_id as u64, 1)) << 64 | self.next_id, len }
+    }
+
+    fn list(&mut self, segments: Vec<u128>) -> u64 {
+        let spans: u64 = segments.iter().map(|id| u64::from(self.view.segments[id].segment.spans)).sum();
+        let mut directory = self.blank.clone();
+        directory.object = self.object(spans * FILTER_PER_SPAN);
+        Arc::make_mut(&mut self.view.directories)
+            .insert(directory.object.id, Arc::new(Listing { directory, segments }));
+        spans * FILTER_PER_SPAN
+    }
+
+    fn add(&mut self, spans: u32, times: Range<u64>) {
+        let mut segment = Segment::placeholder(self.object(u64::from(spans) * 6_000));
+        (segment.spans, segment.standing, segment.text_bytes) = (spans, spans, u64::from(spans) * TEXT_PER_SPAN);
+        (segment.first_start, segment.last_start, segment.last_saved) = (times.start, times.end, 1);
+        let sealed = Sealed { segment, marked_through: 0, purged_through: 0, damaged: false };
+        let id = sealed.id();
+        Arc::make_mut(&mut self.view.segments).insert(id, Arc::new(sealed));
+        self.list(vec![id]);
+    }
+
+    /// Seals about so many spans.
+    fn seal(&mut self, spans: u32) {
+        let spans = spans - (mix(self.sealed, 2) % u64::from(spans / 4)) as u32;
+        self.add(spans, self.sealed..self.sealed + u64::from(spans));
+        self.sealed += u64::from(spans);
+    }
+
+    fn finish(&mut self, inputs: Inputs) {
+        match inputs {
+            Inputs::Segments(ids) => {
+                let gone = Vec::from_iter(ids.iter().flat_map(|id| Arc::make_mut(&mut self.view.segments).remove(id)));
+                let each = || gone.iter().map(|sealed| &sealed.segment);
+                let spans: u32 = each().map(|segment| segment.spans).sum();
+                self.rewritten.0 += u64::from(spans);
+                let (first, last) = (each().map(|it| it.first_start).min(), each().map(|it| it.last_start).max());
+                self.add(spans, first.unwrap()..last.unwrap());
+            }
+            Inputs::Directories(ids) => {
+                let gone = ids.iter().flat_map(|id| Arc::make_mut(&mut self.view.directories).remove(id));
+                let mut segments: Vec<_> = gone.flat_map(|listing| listing.segments.clone()).collect();
+                segments.retain(|id| self.view.segments.contains_key(id));
+                self.rewritten.1 += if segments.is_empty() { 0 } else { self.list(segments) };
+            }
+            Inputs::Extent(_) => unreachable!("the policy seals nothing"),
+        }
+    }
+
+    /// Ends the merges whose time has come, and starts those that are due. A directory is merged eight times as fast
+    /// as filters are made, which is about what the largest team would see.
+    fn tend(&mut self) {
+        let ended: Vec<_> = self.running.extract_if(.., |(end, _)| *end <= self.sealed).collect();
+        ended.into_iter().for_each(|(_, inputs)| self.finish(inputs));
+        let job =
+            |(_, inputs): &(_, Inputs)| crate::ledger::Job { inputs: inputs.clone(), worker: "a".into(), ticket: 0 };
+        self.view.jobs = Arc::new((0..).zip(self.running.iter().map(job)).collect());
+        for inputs in merges(&self.view, &CAPS) {
+            let listings = inputs.ids().into_iter().filter_map(|id| self.view.directories.get(&id));
+            let bytes: u64 = listings.map(|listing| listing.directory.object.len).sum();
+            self.running.push((self.sealed + bytes / FILTER_PER_SPAN / 8, inputs));
+        }
+    }
+
+    /// How many directories a search of these times reads.
+    fn directories(&self, times: Range<u64>) -> usize {
+        let within = |sealed: &Arc<Sealed>| sealed.segment.may_start_within(&(times.start..=times.end));
+        let needed =
+            |listing: &&Arc<Listing>| listing.segments.iter().flat_map(|id| self.view.segments.get(id)).any(within);
+        self.view.directories.values().filter(needed).count()
+    }
+}
+
+#[test]
+fn segments_end_up_nearly_full_after_few_merges() {
+    for (megabytes, most_merges) in
+        [(2, 4.0), (4, 3.0), (7, 3.0), (10, 3.0), (14, 3.0), (20, 2.0), (30, 2.0), (45, 2.0)]
+    {
+        let (mut team, mut most_waiting) = (Team::new(), 0);
+        let is_final = |sealed: &&Arc<Sealed>| CAPS.is_final(&sealed.segment);
+        while team.sealed < 12 * u64::from(FULL) {
+            team.seal(((megabytes << 20) / TEXT_PER_SPAN) as u32);
+            team.tend();
+            most_waiting = most_waiting.max(team.view.segments.values().filter(|sealed| !is_final(sealed)).count());
+        }
+        let fills: Vec<_> =
+            team.view.segments.values().filter(is_final).map(|it| 100 * it.segment.spans / FULL).collect();
+        let (least, mean) = (*fills.iter().min().unwrap(), fills.iter().sum::<u32>() / fills.len() as u32);
+        let merges = team.rewritten.0 as f64 / team.sealed as f64;
+        println!(
+            "seals of {megabytes} MB: {mean}% full, at least {least}%, after {merges:.2} merges; {most_waiting} wait"
+        );
+        assert!(least >= 75 && merges <= most_merges && most_waiting <= 40);
+    }
+}
+
+#[test]
+fn the_directories_of_54_tb_are_few_and_follow_time() {
+    let (mut team, mut counts) = (Team::new(), Vec::new());
+    for (segments, most_directories, most_merges) in [(91, 8, 4.5), (910, 16, 6.0), (4_900, 20, 7.0)] {
+        while team.view.segments.len() < segments {
+            team.seal(FULL + FULL / 7);
+            // Deletions have an old segment rewritten now and then.
+            if team.view.segments.len().is_multiple_of(100) {
+                let any = *team.view.segments.keys().nth(team.view.segments.len() / 2).unwrap();
+                team.finish(Inputs::Segments(vec![any]));
+            }
+            team.tend();
+            counts.push(team.view.directories.len());
+        }
+        let last = &counts[segments - segments / 5..];
+        let (mean, most) = (last.iter().sum::<usize>() as f64 / last.len() as f64, *last.iter().max().unwrap());
+        let hundredth = |at| team.directories(team.sealed / 100 * at..team.sealed / 100 * (at + 1));
+        let bounded = (0..100).map(hundredth).sum::<usize>() as f64 / 100.0;
+        let merges = team.rewritten.1 as f64 / (team.sealed * FILTER_PER_SPAN) as f64;
+        let largest = team.view.directories.values().map(|listing| listing.directory.object.len).max().unwrap() >> 30;
+        println!(
+            "{segments} segments: {mean:.1} directories, {most} at most, {bounded:.1} for a hundredth of the time"
+        );
+        println!("  merged {merges:.1} times; the largest has {largest} GiB");
+        assert!(most <= most_directories && merges <= most_merges && bounded < 2.0);
+    }
+}
+
+#[test]
+fn a_backlog_of_filters_is_merged_with_its_neighbours_in_time() {
+    let mut team = Team::new();
+    (0..1_000).for_each(|_| team.seal(FULL));
+    merges(&team.view, &CAPS).into_iter().for_each(|inputs| team.finish(inputs));
+    let read = team.directories(team.sealed / 2..team.sealed / 2 + team.sealed / 100);
+    assert!(team.view.directories.len() <= 20 && read <= 4, "{read}");
+}
