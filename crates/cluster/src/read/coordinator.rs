@@ -45,7 +45,7 @@ impl Node {
         let (core, caller, inner) = (self.0.clone(), *caller, work.clone());
         let page = async move {
             let page = async |snapshot: Arc<Snapshot>| {
-                let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()), Order::Newest);
+                let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()));
                 let operation = Operation::Fields { first: cursor.first.clone(), room: snapshot.room_for_keys() };
                 let (names, cut) = snapshot.scatter(operation, &[extents, segments].concat()).await?.fields.into_page();
                 let next = cut.map(|first| FieldCursor { snapshot: Some(snapshot.sequence), first });

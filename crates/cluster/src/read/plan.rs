@@ -35,7 +35,7 @@ impl<'a> Plan<'a> {
     pub fn new(snapshot: &'a Snapshot, mut search: Search) -> Self {
         snapshot.warm_stand_ins();
         search.filter = snapshot.retained(&search.filter);
-        let (extents, segments) = snapshot.sources(&search.filter, search.order);
+        let (extents, segments) = snapshot.sources(&search.filter);
         let directories = snapshot.current.catalog().listings.len();
         let answers =
             vec![OnceCell::new(); if can_prune(&search.query, search.filter.trace) { directories } else { 0 }];

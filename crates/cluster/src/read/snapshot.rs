@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
-use tidewrack_index::{Filter, Hit, Order};
+use tidewrack_index::{Filter, Hit};
 use tokio::time::sleep;
 
 use super::{
@@ -130,14 +130,14 @@ impl Snapshot {
         Filter { start: filter.start.max(self.current.view.settings.retain_from), ..filter.clone() }
     }
 
-    /// The extents, and the segments in `order`, that can hold a span of this snapshot within the filter's times.
-    pub fn sources(&self, filter: &Filter, order: Order) -> (Vec<u32>, Vec<u32>) {
+    /// The extents and the segments that can hold a span of this snapshot within the filter's times.
+    pub fn sources(&self, filter: &Filter) -> (Vec<u32>, Vec<u32>) {
         let relevant = |&source: &u32| {
             let Bounds { starts, saved } = self.bounds(source);
             let start = filter.start.max(self.current.view.settings.cutoff_for(saved.1));
             saved.0 <= self.sequence && starts.1 >= start && filter.end.is_none_or(|end| starts.0 < end)
         };
-        let mut segments = self.current.catalog().in_order(order);
+        let mut segments = Vec::from_iter(0..self.segments());
         let times = filter.start..=filter.end.map_or(u64::MAX, |end| end.saturating_sub(1));
         let catalog = self.current.catalog();
         segments.retain(|at| relevant(at) && catalog.segments[*at as usize].segment.may_start_within(&times));

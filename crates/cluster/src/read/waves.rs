@@ -12,7 +12,7 @@ use tidewrack_index::Search;
 use tidewrack_spans::Status;
 
 /// What sparing a wave is worth. The unit of cost is one store request, or about 32 KB read.
-const ROUND: f64 = 1_000.0;
+const ROUND: f64 = 500.0;
 /// The cost up to which segments are searched beside the directory read. They may fill the page, and are evidence if not.
 const BLIND: f64 = 7.0;
 /// A wave that follows a failed one costs at least and at most so many times all before it.

@@ -8,7 +8,6 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewrack_index::Order;
 use tokio::time::Instant;
 
 use super::Searchers;
@@ -26,8 +25,6 @@ const HEALTH_KEPT: Duration = Duration::from_millis(20);
 pub struct Catalog {
     /// By last start, newest first.
     pub segments: Vec<Arc<Sealed>>,
-    /// Their indexes by first start, oldest first.
-    oldest: Vec<u32>,
     pub listings: Vec<Arc<Listing>>,
     /// For each segment, the index of the directory that lists it, and its column there.
     pub columns: Vec<Option<(u32, u32)>>,
@@ -50,8 +47,6 @@ impl Catalog {
     pub fn new(view: &View) -> Self {
         let mut segments: Vec<_> = view.segments.values().cloned().collect();
         segments.sort_by_key(|sealed| Reverse(sealed.segment.last_start));
-        let mut oldest: Vec<u32> = (0..segments.len() as u32).collect();
-        oldest.sort_by_key(|&at| segments[at as usize].segment.first_start);
         let listings: Vec<_> = view.directories.values().cloned().collect();
         let mut listed = HashMap::new();
         for (listing, directory) in listings.iter().zip(0..) {
@@ -63,15 +58,7 @@ impl Catalog {
         let searchers =
             ((segments.len() as u64 / PER_SEARCHER.0 + stored / PER_SEARCHER.1) as usize).next_power_of_two();
         let searchers = searchers.max(FEWEST_SEARCHERS);
-        Self { segments, oldest, listings, columns, stored, team: view.team, searchers, chosen: Mutex::default() }
-    }
-
-    /// The segments' indexes, by how early in `order` their spans can come.
-    pub fn in_order(&self, order: Order) -> Vec<u32> {
-        match order {
-            Order::Newest => (0..self.segments.len() as u32).collect(),
-            Order::Oldest => self.oldest.clone(),
-        }
+        Self { segments, listings, columns, stored, team: view.team, searchers, chosen: Mutex::default() }
     }
 
     /// The nodes that share the team's segments. Only the fit ones may be asked.

@@ -123,7 +123,7 @@ fn sample(count: u32, size: (u64, u64), density: f64, vain: f64) -> (f64, usize)
 fn a_search_of_large_segments_follows_its_matches_and_not_the_team() {
     for density in [0.0, 0.001, 0.01, 0.1, 0.5, 2.0, 5.0, 30.0, 10_000.0] {
         let [few, some, many] = [49, 490, 4_900].map(|count| sample(count, LARGE, density, 0.0002));
-        assert!([few, some, many].iter().all(|&(segments, late)| segments < 25.0 && late <= 5), "{density}");
+        assert!([few, some, many].iter().all(|&(segments, late)| segments < 16.0 && late <= 5), "{density}");
         // Until there is a page of matches, more data has more of them to read.
         assert!(density < 0.1 || some.0 <= 2.5 * few.0 && many.0 <= 1.2 * some.0, "{density}");
     }
@@ -149,7 +149,7 @@ fn candidates_that_all_disappoint_are_read_in_few_waves_within_the_budget() {
             let run = run(&team, 1);
             println!("{count} vain, {found} found: {} rounds, {} at once", run.rounds, run.widest);
             assert_eq!(run.segments, count as usize);
-            assert!(run.rounds <= rounds + 2 * usize::from(found > 0) && run.widest <= widest);
+            assert!(run.rounds <= rounds + 3 * usize::from(found > 0) && run.widest <= widest);
         }
     }
 }
