@@ -22,7 +22,7 @@ and old ones 16 at each refresh, and caches none of the tables. This went in bef
 The figures below are from a machine of their own: 30 GB, the largest team at 3,000 segments and more, 8 cores, two bursts a
 run. The variants took turns on one corpus, which grew a little with each run.
 
-A page is found in steps (`read/plan.rs`): the tails; a *probe* of the newest segments beside the directory read; then
+A page was found in steps, until one cost model replaced these rules ([planner.md](planner.md)): the tails; a *probe* of the newest segments beside the directory read; then
 waves of candidates. The searches that set the p99 were those that needed a second or third wave.
 
 1. **Wait, then widen.** With over 64 candidates, wait for the probe. The first wave has 52 segments, and every wave that

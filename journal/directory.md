@@ -108,3 +108,35 @@ their filter had under one bit for each run: it would rule out little but absent
 A fixed ceiling was a mistake: a 1 GiB node has less than that for a whole merge, so it never merged. Callers now state
 what they can spare. On generated segments of 500 MB, 2 bytes a token gave the full filter at 60 ns a token instead of 38,
 and 1 byte, the least that is offered, gave one of half the size at 115.
+
+## How many directories a team has
+
+A search reads every directory that lists a segment of its times. They stopped merging at 8 GiB, which is 40 full segments, so their number
+was linear from half a TB on. Now they are in levels that end at 8, 32 and 128 GiB. A level keeps three, and the fourth has them merged. The
+higher a level, the older it is, so neighbours in time stay together without a rule for it.
+
+The table is from a simulation of the policy (`upkeep/policy/tests.rs`), with filters of 200 MB and merges that take time. It gives the mean
+number of directories, and how often each byte was merged. Up to ten directories of segments that will be merged again come on top.
+
+| levels end at, GiB | 1 TB | 10 TB | 54 TB | the largest, GiB |
+|---|---|---|---|---|
+| 8, as before | 5.3, 4.0 | 18.3, 4.8 | 82, 4.8 | 12 |
+| 8, 24: the most that fits parts of 5 MB | 5.1, 3.9 | 10.1, 5.4 | 27, 5.5 | 39 |
+| 4, 16, 64 | 6.8, 2.9 | 9.6, 5.0 | 19, 5.2 | 72 |
+| 2, 8, 32, 128 | 7.3, 2.5 | 10.9, 4.3 | 14, 5.3 | 167 |
+| **8, 32, 128 (kept)** | 5.1, 3.9 | 10.1, 5.4 | 13, 6.4 | 157 |
+
+The kept one makes no team read more than before. At those sizes it rewrites 0.07, 1.0 and 6.3 TB in all, which is 7-12% of the input.
+A search of a hundredth of the time reads 1.1 directories at 54 TB, and 1.5 if deletions rewrite one old segment for each hundred new ones.
+The count swings: its most was 19, and 27 when the policy was asked only after every fifth segment.
+
+An upload has 10,000 parts at most, so such a merge states its length first and gets parts of up to 35 MB.
+
+What remains:
+
+- **The top level is linear**, at one directory for about 9 TB. A merge is one job on one core, which starts again if its node fails. It
+  reads 8 MiB a round, so at 100 ms a round the largest spends over half an hour on reads alone. Going further needs directories that are
+  cut by key into objects that merge in parallel.
+- **Bytes fall less than requests.** A key's read grows with the root of its section, so by arithmetic a directory that is sixteen times as
+  large costs a quarter of what the sixteen did. The rows themselves are linear in the number of segments.
+- No directory of more than a few GB has been built. Those sizes are simulated.

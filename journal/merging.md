@@ -57,3 +57,21 @@ both coarser and about twice as slow, and a smaller merge is the better choice. 
 node is not met. Building the filter in several passes over the text would meet it, for that many times the tokenizing.
 
 Positions are 32 bits, so a merge of more than about four billion tokens is refused.
+
+## How large a segment gets
+
+The caps on a merge were those of the ledger's leader, so small ledger nodes shrank every segment. Now each node reports its memory for
+merging, and the cap is the median of the working compactors. The least would let one small node shrink everything, and the greatest would
+send all large merges to one node. A merge is offered only to nodes that have room for it.
+
+A segment of over half the cap is never merged again, and a tier merged as soon as it had its count. So some sizes of seal left every segment
+just over half full. Now the tiers follow the cap: the lower ones make at most a quarter of it, and the top one waits until the next input
+would not fit. The figures are from a simulation of the policy alone (`upkeep/policy/tests.rs`), with a cap of 11 GB of input.
+
+| MB of text in a seal | 2 | 4 | 7 | 10 | 14 | 20 | 30 | 45 |
+|---|---|---|---|---|---|---|---|---|
+| before: mean fill, merges of each byte | 53%, 3.0 | 93%, 2.9 | 58%, 2.5 | 88%, 2.9 | 61%, 2.0 | 88%, 2.0 | 86%, 1.9 | 90%, 1.9 |
+| **now** | 95%, 3.0 | 93%, 2.9 | 93%, 2.9 | 88%, 3.0 | 92%, 1.9 | 94%, 2.0 | 86%, 1.9 | 96%, 2.0 |
+
+The price is that up to 32 segments wait to be merged, where up to 24 did.
+On three nodes of 8 GiB, 36 GB of one team settled as three segments of 1.4-1.5 GB in the store, and nine that waited. Merges wrote 10 GB.

@@ -80,7 +80,7 @@ pair, or a deleted word would stay in the bucket.
 In a cluster the bytes fell fourfold and the p99 by only a tenth. Latency follows rounds, and the slowest searches now
 had five or six. A team's second large segment waited for the directory, which passes a large segment for nearly any phrase.
 Searching it in vain used to cost megabytes, and is now cheap. So when the tails show that matches are rare, up to four large
-segments are searched beside the directory read (`read/plan.rs`).
+segments were searched beside the directory read, until the [planner](planner.md) was rewritten.
 
 | 20 GB on seven shared cores, one run each | top 20: p90 | p99 | KB a search | a rare phrase |
 |---|---|---|---|---|
