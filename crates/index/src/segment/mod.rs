@@ -27,6 +27,7 @@ mod grid;
 mod holders;
 mod identity;
 mod open;
+mod pieces;
 mod reader;
 mod recipes;
 mod rows;
