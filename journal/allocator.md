@@ -70,7 +70,7 @@ the cache's long-lived pages were fragmenting the heap, and meant to give them a
 
 To see, an uncommitted build forked at each reading. The child walked mimalloc's pages, which is unsafe beside running threads, and asked
 `mincore` how much of each was resident. mimalloc's own sampling profiler named the owners of the live bytes. These are means of three nodes at
-1 GiB, in MiB, from one run each of the soak in [docs/overload.md](../docs/overload.md#memory). The program's own pages are 38 more.
+1 GiB, in MiB, from one run each of the soak of release 0.1.0. The program's own pages are 38 more.
 
 | after, in minutes | | 2 | 9 | 16 | 22 | 31 |
 |---|---|---|---|---|---|---|

@@ -138,7 +138,7 @@ What that does for searches was not measured.
 
 ### What is left
 
-Both soaks in [docs/overload.md](../docs/overload.md#memory) are level after ten minutes. The one with retention was run just before large
+Both soaks of release 0.1.0 were level after ten minutes. The one with retention was run just before large
 bodies moved to the pool, and shared its cores with other runs.
 
 With retention holding the corpus level, the live heap apart from the cache and tails went from 22 MiB to between 28 and 40 in the first

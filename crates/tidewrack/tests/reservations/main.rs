@@ -205,7 +205,7 @@ fn work_ends_with_its_caller_on_every_node() {
             trial.call(&call).await;
             trial.until_idle().await;
             let (whole, before) = (cpu_of_searches() - before, cpu_of_searches());
-            if whole < Duration::from_millis(60) {
+            if whole < Duration::from_millis(40) {
                 continue;
             }
             meter::CRAWLING.store(true, Relaxed);
