@@ -42,9 +42,10 @@ pub fn signal(name: &str, pid: &Value) {
     assert!(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap().success());
 }
 
+/// A process is shown as a zombie once its first thread has ended. It keeps its locks and ports until the last one has.
 pub fn is_running(pid: &Value) -> bool {
     let state = std::fs::read_to_string(format!("/proc/{pid}/status"));
-    state.is_ok_and(|status| !status.contains("State:\tZ"))
+    state.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
 }
 
 /// A block of ports, which is ours while we listen on its last one.
