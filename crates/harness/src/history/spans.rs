@@ -17,6 +17,19 @@ pub const TRACES: u8 = 8;
 const SERVICE: &str = "history";
 /// A word that every span has.
 pub const EVERYWHERE: &str = "tidemark";
+/// Queries that every span matches.
+pub const ALWAYS: [&str; 5] = ["", EVERYWHERE, "\"of the work\"", "\"in the midst of the\"", "@stage:>=0"];
+/// Queries that only a span which is still running matches. A finished one has a near miss of each.
+pub const WHILE_RUNNING: [&str; 8] = [
+    "\"still running\"",
+    "\"midst of the work\"",
+    "\"in the midst of the work\"",
+    "@phase:=open",
+    "@stage:=0",
+    "@stage:<1",
+    "Unfinished",
+    "pend*",
+];
 const FIRST_START: u64 = 1_750_000_000 * NANOS;
 const NANOS: u64 = 1_000_000_000;
 
@@ -100,7 +113,10 @@ impl Draft {
         let (start, trace, span) = self.id.key();
         let shared = words(Rng::new(&[trace as u64]), self.size / 2);
         let mut own = self.own_words();
-        let state = if self.stage == 0 { "still running" } else { "running still" };
+        let [state, phase, note] = match self.stage {
+            0 => ["still running", "open", r"in the midst of the work {'log': 'pending\nUnfinished'}"],
+            _ => ["running still", "was open", r"in the midst of the rest of the work {'log': 'spending\nFinished'}"],
+        };
         let _ = write!(own, "{EVERYWHERE} c{} {state}", self.id.chapter);
         Span {
             trace_id: trace.to_be_bytes().into(),
@@ -111,6 +127,8 @@ impl Draft {
             attributes: vec![
                 otlp::text("input.value", shared),
                 otlp::text("output.value", own),
+                otlp::text("phase", phase),
+                otlp::text("note", note),
                 otlp::attribute("stage", Value::IntValue(self.stage.into())),
             ],
             status: Some(Status { code: if self.stage == 0 { 1 } else { 2 }, ..Status::default() }),
@@ -161,7 +179,7 @@ impl Quote {
         let (text, mut rng) = (self.draft.own_words(), Rng::new(&[self.seed]));
         let words = Vec::from_iter(text.split_ascii_whitespace());
         let length = rng.between(6, 40).min(words.len());
-        format!("\"{}\"", words[rng.below(words.len() - length + 1)..][..length].join(" "))
+        words[rng.below(words.len() - length + 1)..][..length].join(" ")
     }
 }
 
@@ -172,8 +190,11 @@ pub struct Scope {
     pub chapters: Option<(u32, u32)>,
     /// Only this trace of the first chapter.
     pub trace: Option<u8>,
-    /// Only spans with the phrase "still running", or only those without. A replacement changes which it is.
+    /// Only spans that are still running, or only the others. A replacement changes which it is.
     pub running: Option<bool>,
+    /// Which of [`WHILE_RUNNING`] tells them apart.
+    #[serde(default)]
+    pub wording: usize,
     /// Only the copies that hold this phrase. The query is then the phrase alone.
     pub quote: Option<Quote>,
     /// The order.
@@ -206,13 +227,18 @@ impl Scope {
             && self.quote.is_none_or(|quote| quote.draft == *draft)
     }
 
+    /// What some snippet of each hit must hold.
+    pub fn excerpt(&self) -> String {
+        self.quote.map_or(EVERYWHERE.into(), |quote| quote.phrase())
+    }
+
     /// The search that asks for it. Small pages get snippets, and searches of some chapters a count.
     pub fn search(&self, limit: usize) -> Search {
         let chapters = |(first, last)| Vec::from_iter((first..=last).map(|chapter| format!("c{chapter}"))).join(" OR ");
         let state = match self.running {
-            None => "",
-            Some(true) => "\"still running\"",
-            Some(false) => "NOT \"still running\"",
+            None => String::new(),
+            Some(true) => WHILE_RUNNING[self.wording].into(),
+            Some(false) => format!("NOT {}", WHILE_RUNNING[self.wording]),
         };
         let trace = self.chapters.zip(self.trace).map(|((chapter, _), trace)| trace_id(chapter, trace));
         let words = || format!("({}) {state}", self.chapters.map_or(EVERYWHERE.into(), chapters));
@@ -222,7 +248,7 @@ impl Scope {
             count: self.chapters.is_some() && limit.is_multiple_of(2),
             snippets: limit <= 20,
             trace_id: trace.map(|id| hex::encode(id.to_be_bytes())),
-            ..Search::new(self.quote.map_or_else(words, |quote| quote.phrase()))
+            ..Search::new(self.quote.map_or_else(words, |quote| format!("\"{}\"", quote.phrase())))
         }
     }
 }

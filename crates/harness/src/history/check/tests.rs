@@ -7,7 +7,8 @@ use crate::history::record::{Batch, CopyId, Count, Deletion, Fault, KeyLife, Pag
 use crate::history::spans::{Draft, Identity, Quote, Scope};
 
 type During = (Time, Time);
-const CHAPTER: Scope = Scope { chapters: Some((0, 0)), trace: None, running: None, quote: None, oldest_first: true };
+const CHAPTER: Scope =
+    Scope { chapters: Some((0, 0)), trace: None, running: None, wording: 0, quote: None, oldest_first: true };
 
 fn attempt((start, end): During, status: u16) -> Attempt {
     Attempt { start, end, status, ..Attempt::default() }

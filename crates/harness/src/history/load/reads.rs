@@ -36,33 +36,30 @@ impl Load {
         }
     }
 
-    fn add_hits(&self, page: &mut Page, hits: &[Hit], snippets: bool) {
+    fn add_hits(&self, page: &mut Page, hits: &[Hit]) {
         for hit in hits {
             self.identify(page, &hit.name, |draft, copy| draft.is_hit(copy, hit));
-            if snippets && !hit.snippets.iter().any(|snippet| snippet.text.contains(spans::EVERYWHERE)) {
-                page.garbled.push(format!("the hit {:?} has no snippet of its match", hit.name));
-            }
         }
     }
 
-    /// One attempt at one page, and its cursor.
-    async fn page(&self, team: usize, search: &Search, node: usize, patience: Duration) -> (Page, Option<String>) {
+    /// One attempt at one page, and the reply.
+    async fn page(&self, team: usize, search: &Search, node: usize, patience: Duration) -> (Page, Reply) {
         let call = Call::post("/v1/search", &self.teams[team].api_key, search);
         let (attempt, body) = self.attempt(node, &call, patience).await;
         let mut page = Page { attempt, ..Page::default() };
         if !page.attempt.succeeded() {
-            return (page, None);
+            return (page, Reply::default());
         }
         let reply: Reply = serde_json::from_slice(&body).unwrap_or_else(|error| {
             page.garbled.push(error.to_string());
             Reply::default()
         });
-        self.add_hits(&mut page, &reply.hits, search.snippets);
+        self.add_hits(&mut page, &reply.hits);
         if reply.hits.len() > search.limit || reply.total.is_some() != search.count {
             page.garbled.push(format!("{} hits and total {:?} for {search:?}", reply.hits.len(), reply.total));
         }
         (page.total, page.more) = (reply.total, reply.hits.len() == search.limit && reply.next_cursor.is_some());
-        (page, reply.next_cursor)
+        (page, reply)
     }
 
     /// One attempt at the first page of a search.
@@ -74,7 +71,13 @@ impl Load {
         node: usize,
         patience: Duration,
     ) -> Attempt {
-        let (page, _) = self.page(team, &scope.search(limit), node, patience).await;
+        let (search, excerpt) = (scope.search(limit), scope.excerpt());
+        let (mut page, reply) = self.page(team, &search, node, patience).await;
+        for hit in reply.hits.iter().filter(|_| search.snippets) {
+            if !hit.snippets.iter().any(|snippet| snippet.text.contains(&excerpt)) {
+                page.garbled.push(format!("the hit {:?} has no snippet of its match", hit.name));
+            }
+        }
         let attempt = page.attempt.clone();
         self.history.lock().reads.push(Read { team, scope, pages: vec![page] });
         attempt
@@ -85,14 +88,14 @@ impl Load {
         let (mut search, mut pages) = (scope.search(limit), Vec::new());
         let (opened, mut deadline) = (Instant::now(), Instant::now() + PAGE_PATIENCE);
         let finished = loop {
-            let (page, cursor) = self.page(team, &search, rng.below(self.nodes()), SILENCE).await;
+            let (page, reply) = self.page(team, &search, rng.below(self.nodes()), SILENCE).await;
             let (answered, again, more) = (page.attempt.succeeded(), page.attempt.is_passing_failure(), page.more);
             pages.push(page);
             if !(more || again) || Instant::now() > deadline {
                 break answered && !more;
             }
             if answered {
-                search.cursor = cursor;
+                search.cursor = reply.next_cursor;
                 let rested = Instant::now() + Duration::from_millis(rng.below(rest + 1) as u64);
                 while self.is_running() && Instant::now() < rested.min(opened + LONGEST_REST) {
                     nap(rng, rest.min(200)).await;
@@ -119,7 +122,7 @@ impl Load {
             page.attempt.status = 200;
         } else if page.attempt.succeeded() && outline {
             match serde_json::from_slice::<Outline>(&body) {
-                Ok(outline) => self.add_hits(&mut page, &outline.spans, false),
+                Ok(outline) => self.add_hits(&mut page, &outline.spans),
                 Err(error) => page.garbled.push(error.to_string()),
             }
         } else {
@@ -150,16 +153,17 @@ impl Load {
                 trace: None,
                 quote: None,
                 running: *rng.pick(&[None, None, Some(true), Some(false)]),
+                wording: rng.below(spans::WHILE_RUNNING.len()),
                 oldest_first: rng.chance(0.5),
             };
             match rng.below(10) {
                 _ if let Some(rest) = rest => {
                     _ = self.search_all(team, scope, rng.between(100, 300), rest, &mut rng).await;
                 }
-                0..3 => _ = self.search_once(team, scope, 10_000, node, SILENCE).await,
+                0..3 => _ = self.search_once(team, scope, *rng.pick(&[20, 10_000, 10_000]), node, SILENCE).await,
                 3 => _ = self.search_all(team, scope, rng.between(100, 300), 10, &mut rng).await,
                 4 => _ = self.search_once(team, Scope { chapters: None, ..scope }, 200, node, SILENCE).await,
-                5..7 => self.count(team, rng.pick::<&str>(&["", spans::EVERYWHERE]), node).await,
+                5..7 => self.count(team, rng.pick::<&str>(&spans::ALWAYS), node).await,
                 kind => _ = self.read_trace(team, chapter, rng.below(TRACES.into()) as u8, kind == 7, node).await,
             }
         }
@@ -178,14 +182,16 @@ impl Load {
             };
             let Some(draft) = draft else { continue };
             let scope = Scope::quote(Quote { draft, seed: rng.bits() });
-            self.search_once(team, scope, rng.between(99, 100), rng.below(self.nodes()), SILENCE).await;
+            self.search_once(team, scope, *rng.pick(&[19, 20, 99, 100]), rng.below(self.nodes()), SILENCE).await;
         }
     }
 
     /// Counts every team's spans on every node, and then reads them all.
     pub async fn sweep(&self) {
         for team in 0..self.teams.len() {
-            futures::future::join_all((0..self.nodes()).map(|node| self.count(team, "", node))).await;
+            for query in spans::ALWAYS {
+                futures::future::join_all((0..self.nodes()).map(|node| self.count(team, query, node))).await;
+            }
             let read = async |first: u32| {
                 let scope = Scope { chapters: Some((first, first + 7)), ..Scope::default() };
                 if !self.search_all(team, scope, 10_000, 0, &mut Rng::new(&[first.into()])).await {
