@@ -25,7 +25,7 @@ Each was a one-line change, run with three nodes for 170 s (`--seed 1`, every ki
 
 | Bug | The change | Result |
 |---|---|---|
-| Acknowledging before the majority | `Core::replicate` waits for one holder | `Recovers` at the 21st fault, `lag-and-wipe`. No holder had some acknowledged batches, so the wiped node never became ready and searches were refused. |
+| Acknowledging before the majority | `Writing::replicate` waits for one holder | `Recovers` at the 21st fault, `lag-and-wipe`. No holder had some acknowledged batches, so the wiped node never became ready and searches were refused. |
 | Skipping the read barrier | A Raft leader answers queries without confirming that it leads | 88 violations in 32 faults: 39 `Majority`, from 28 s on; 42 reads without acknowledged spans; 7 `Deleted`. |
 | Swapping twice | The ledger accepts the outputs of a job that it has already given up or finished | 6,764 violations in 33 faults, from 34 s on: 6,748 `Once`, 9 `Exact`, 3 `Whole`, 3 `Fresh`, 1 `LastCopy`. |
 

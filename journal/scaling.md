@@ -162,7 +162,7 @@ out many small things and does nothing for a few large ones.
 |---|---|
 | A busy searcher sends the question back, and the next in rank takes it | Not built. It also handles a slow machine, but the next is cold just when speed matters, and when all are busy it only adds calls |
 | More owners while the team's coordinators are crowded | Not built. Also cold, for the whole of a 3 s burst |
-| An owner for each searcher's share of the team's bytes that the segment holds (`read/catalog.rs`) | Kept. It needs no signal, and tables are fetched ahead. Where nodes hold many segments each, it changes nothing |
+| An owner for each searcher's share of the team's bytes that the segment holds (`views/catalog.rs`) | Kept. It needs no signal, and tables are fetched ahead. Where nodes hold many segments each, it changes nothing |
 
 | p99, ms; two runs on the same machines | 600 | 1,800 | 3,600 |
 |---|---|---|---|

@@ -9,6 +9,7 @@
 mod api;
 mod base;
 mod bucket;
+mod duplicates;
 mod ledger;
 mod ledger_client;
 mod members;
@@ -17,6 +18,7 @@ mod read;
 mod tails;
 mod upkeep;
 mod views;
+mod worker;
 mod write;
 
 pub use api::*;

@@ -19,11 +19,13 @@
 
 pub mod backup;
 pub mod epochs;
+mod guard;
 pub mod restore;
 
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub use guard::Bucket;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::{Addr, Disk};

@@ -14,11 +14,9 @@ use super::{
     commit::Context,
     epoch::{self, Epoch},
     object_maker,
+    policy::{self, Caps},
 };
-use crate::{
-    TeamStatus,
-    upkeep::policy::{self, Caps},
-};
+use crate::TeamStatus;
 
 /// How long the names of replaced objects are kept for the collector. What it misses, a sweep of the bucket finds.
 pub const RETIRED_MS: u64 = 5 * 60_000;

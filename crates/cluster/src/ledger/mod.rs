@@ -10,6 +10,7 @@ mod group;
 mod identities;
 mod jobs;
 mod paged;
+pub mod policy;
 mod recent;
 mod records;
 pub mod retention;

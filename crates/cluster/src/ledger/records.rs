@@ -10,8 +10,8 @@ use tidewrack_index::{Mark, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
-use super::{Change, Checkpoint, Content, Job, Listing, TeamId, View, epoch::Epoch, retention::Now};
-use crate::{Scope, TeamStatus, upkeep::policy::Caps};
+use super::{Change, Checkpoint, Content, Job, Listing, TeamId, View, epoch::Epoch, policy::Caps, retention::Now};
+use crate::{Scope, TeamStatus};
 
 /// A command to a team group.
 #[derive(Debug, Clone, Serialize, Deserialize)]

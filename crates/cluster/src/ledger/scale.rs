@@ -4,12 +4,11 @@ use bytes::Bytes;
 use tidewrack_index::{Keep, Object, Output, Segment, Tail, directory::Directory};
 use tidewrack_mesh::raft::Machine;
 
-use super::*;
-use crate::{
-    bucket,
-    upkeep::policy::{self, Caps},
-    views::Catalog,
+use super::{
+    policy::{self, Caps},
+    *,
 };
+use crate::{bucket, views::Catalog};
 
 /// Counts the bytes of an object.
 struct Discard(u64);

@@ -10,7 +10,7 @@ use tidewrack_spans::TraceId;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Core, join::left_of};
+use super::{Parts, join::left_of};
 use crate::{
     Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest,
     base::fault::{Fault, Outcome},
@@ -19,8 +19,9 @@ use crate::{
         retention::{Now, cutoff},
         root::{RootCommand, Standing},
     },
-    upkeep::{Assign, Checkpointed},
+    upkeep::Checkpointed,
     views::hash,
+    worker::Assign,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -61,7 +62,7 @@ impl Node {
 
     /// Makes a team and its first key.
     pub async fn create_team(&self, name: &str) -> Result<NewKey> {
-        let core = &self.0;
+        let parts = &self.0;
         if name.is_empty() || name.len() > MAX_NAME || name.contains(char::is_control) {
             return Err(Error::Invalid(format!("a team's name is 1 to {MAX_NAME} bytes, with no control characters")));
         }
@@ -69,14 +70,15 @@ impl Node {
         if matches!(name, "." | "..") {
             return Err(Error::Invalid(format!("a team's name can't be `{name}`")));
         }
-        if !*core.members.formed.borrow() {
+        if !*parts.members.formed.borrow() {
             return Err(Error::Unavailable("this node has not joined its cluster yet".into()));
         }
-        let command = Command::CreateTeam { name: name.into(), nonce: core.cx.random.number() };
-        let created = match core.ledger.groups.propose(core.group_of_name(name), command).await.map_err(Fault::from)? {
-            Ok(Done::Id(team)) => core.add_key(team as TeamId, Scope::Full, None, true).await,
-            other => Err(other.map_or_else(Fault::from, |_| Fault::garbled())),
-        };
+        let command = Command::CreateTeam { name: name.into(), nonce: parts.cx.random.number() };
+        let created =
+            match parts.ledger.groups.propose(parts.group_of_name(name), command).await.map_err(Fault::from)? {
+                Ok(Done::Id(team)) => parts.add_key(team as TeamId, Scope::Full, None, true).await,
+                other => Err(other.map_or_else(Fault::from, |_| Fault::garbled())),
+            };
         match created {
             Err(Fault::Ledger(Refusal::Taken)) => Err(Error::Conflict("a team has that name already".into())),
             outcome => Ok(outcome?),
@@ -160,9 +162,10 @@ impl Node {
 
     /// The cluster's nodes and teams.
     pub async fn status(&self) -> Result<ClusterStatus> {
-        let core = &self.0;
-        let roster = core.ledger.root.query(0, ()).map(|roster| Ok(roster?));
-        let (roster, answers) = futures::try_join!(roster, core.ledger.query_all(Query::Teams(core.merge_caps())))?;
+        let parts = &self.0;
+        let roster = parts.ledger.root.query(0, ()).map(|roster| Ok(roster?));
+        let (roster, answers) =
+            futures::try_join!(roster, parts.ledger.query_all(Query::Teams(parts.upkeep.merge_caps())))?;
         let mut teams = Vec::new();
         for answer in answers {
             let Answer::Teams(more) = answer else { return Err(Fault::garbled().into()) };
@@ -184,43 +187,45 @@ impl Node {
 
     /// Returns once everything saved before the call is sealed, and can be restored from the bucket alone.
     pub async fn flush(&self) -> Result<()> {
-        let core = &self.0;
-        core.seal_all(None).await?;
-        try_join_all((0..core.ledger.group_count).map(|group| core.wait_for_checkpoint(group))).await?;
+        let parts = &self.0;
+        parts.seal_all(None).await?;
+        try_join_all((0..parts.ledger.group_count).map(|group| parts.wait_for_checkpoint(group))).await?;
         Ok(())
     }
 
     /// Flushes, and starts merging each team's segments into as few as the caps allow.
     pub async fn compact(&self) -> Result<()> {
-        let core = &self.0;
-        core.seal_all(None).await?;
-        let start = (0..core.ledger.group_count).map(|group| core.ledger.groups.propose(group, Command::Compact));
+        let parts = &self.0;
+        parts.seal_all(None).await?;
+        let start = (0..parts.ledger.group_count).map(|group| parts.ledger.groups.propose(group, Command::Compact));
         try_join_all(start).await.map_err(Fault::from)?;
         Ok(())
     }
 
     /// Moves a node's work to others. Once this returns, the node can be switched off for good.
     pub async fn drain(&self, node: &str) -> Result<()> {
-        let core = &self.0;
-        let roster = core.ledger.root.query(0, ()).await.map_err(Fault::from)?;
+        let parts = &self.0;
+        let roster = parts.ledger.root.query(0, ()).await.map_err(Fault::from)?;
         let mut members = roster.members.iter();
         let found = members
             .find(|(address, member)| address.as_str() == node || member.profile.url == node.trim_end_matches('/'));
         let (address, _) = found.ok_or_else(|| Error::NotFound("no node has that URL or peer address".into()))?;
-        let propose = async |command| core.ledger.root.propose(0, command).await.map_err(Fault::from);
-        if !propose(RootCommand::Drain { node: address.clone(), least: core.charter.replicas.unwrap_or(3) }).await? {
+        let propose = async |command| parts.ledger.root.propose(0, command).await.map_err(Fault::from);
+        if !propose(RootCommand::Drain { node: address.clone(), least: parts.bucket.charter.replicas.unwrap_or(3) })
+            .await?
+        {
             return Err(Error::Invalid(
                 "too few working nodes would be left for the replicas; add a node first".into(),
             ));
         }
-        core.wait_until_unseated(address).await?;
-        core.seal_all(Some(address.clone())).await?;
+        parts.wait_until_unseated(address).await?;
+        parts.seal_all(Some(address.clone())).await?;
         propose(RootCommand::Drained(address.clone())).await?;
         Ok(())
     }
 }
 
-impl Core {
+impl Parts {
     fn group_of_name(&self, name: &str) -> u32 {
         (xxh3_64(name.as_bytes()) % u64::from(self.ledger.group_count)) as u32
     }
@@ -264,7 +269,7 @@ impl Core {
             // Once an extent is closed, its group's leader sees to it.
             if round % 10 == 0 {
                 let seal = async |held: &Held| {
-                    drop(self.assign(Assign::seal(held.team, held.extent), held.replicas.clone()).await)
+                    drop(self.upkeep.assign(Assign::seal(held.team, held.extent), held.replicas.clone()).await)
                 };
                 stream::iter(waiting.iter().filter(|held| !held.closed)).for_each_concurrent(64, seal).boxed().await;
             }

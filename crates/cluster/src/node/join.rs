@@ -8,7 +8,7 @@ use futures::{
 };
 use tokio::time::sleep;
 
-use super::Core;
+use super::Parts;
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::{Held, TeamCommand},
@@ -20,31 +20,34 @@ const GROUPS_AT_ONCE: usize = 4;
 const UNLISTED: &str = "joining the roster, which needs a majority of the ledger's nodes; if they are lost for good, see \
                         `tidewrack accept-loss`, and if every data folder is, `tidewrack restore`";
 
-pub async fn join(core: Arc<Core>) {
-    core.persist(|| core.members.form()).await;
-    core.members.formed.send_replace(true);
+pub(super) async fn join(parts: Arc<Parts>) {
+    parts.persist(|| parts.members.form()).await;
+    parts.members.formed.send_replace(true);
     let recover = async {
-        core.persist(|| ready(core.members.is_listed().then_some(()).ok_or_else(|| Fault::unavailable(UNLISTED))))
+        parts
+            .persist(|| ready(parts.members.is_listed().then_some(()).ok_or_else(|| Fault::unavailable(UNLISTED))))
             .await;
         // The disk may be old or empty, so the node may lack batches that it once confirmed. Closing those extents
         // fixes what they hold; sealing them is the repair.
-        let mut doubtful = core.held_extents().await;
+        let mut doubtful = parts.held_extents().await;
         for extents in doubtful.chunks(32) {
-            let close = |held: &Held| core.ledger.propose(held.team, TeamCommand::Close { extent: held.extent });
-            core.persist(|| try_join_all(extents.iter().map(close))).await;
+            let close = |held: &Held| parts.ledger.propose(held.team, TeamCommand::Close { extent: held.extent });
+            parts.persist(|| try_join_all(extents.iter().map(close))).await;
         }
         while !doubtful.is_empty() {
-            doubtful = left_of(&doubtful, core.held_extents().await);
-            doubtful.retain(|held| core.replica.journal.len(stream(held.team, held.extent)) < held.batches);
-            core.members
+            doubtful = left_of(&doubtful, parts.held_extents().await);
+            doubtful.retain(|held| parts.replica.journal.len(stream(held.team, held.extent)) < held.batches);
+            parts
+                .members
                 .note_starting(format!("waiting for {} extents that this disk lacks to be sealed", doubtful.len()));
-            let holders = doubtful.iter().flat_map(|held| &held.replicas).filter(|node| !core.cx.network.suspect(node));
-            futures::join!(core.hurry_seals(holders.collect::<BTreeSet<_>>()), sleep(RETRY));
+            let holders =
+                doubtful.iter().flat_map(|held| &held.replicas).filter(|node| !parts.cx.network.suspect(node));
+            futures::join!(parts.upkeep.hurry_seals(holders.collect::<BTreeSet<_>>()), sleep(RETRY));
         }
-        core.members.note_started();
+        parts.members.note_started();
         tracing::info!("joined the cluster");
     };
-    futures::join!(recover, core.members.follow_roster());
+    futures::join!(recover, parts.members.follow_roster());
 }
 
 /// Those of the extents that there are `now` which were there `before` too.
@@ -54,7 +57,7 @@ pub fn left_of(before: &[Held], mut now: Vec<Held>) -> Vec<Held> {
     now
 }
 
-impl Core {
+impl Parts {
     async fn persist<T, F: Future<Output = Outcome<T>>>(&self, step: impl Fn() -> F) -> T {
         loop {
             match step().await {

@@ -17,14 +17,16 @@ use tidewrack_mesh::Journal;
 use crate::{
     Config, Host, StartError,
     base::{Context, random::Random},
-    bucket::Charter,
+    bucket::{Bucket, Charter},
+    duplicates::Checkers,
     ledger_client::LedgerClient,
     members::{self, Members},
-    read::{self, Reading},
+    read::Reading,
     tails::{Replica, Tails},
-    upkeep::{self, Upkeep},
+    upkeep::Upkeep,
     views::Views,
-    write::{self, Writing},
+    worker::Worker,
+    write::Writing,
 };
 
 /// How long a stopping node tries to leave nothing for others to repair.
@@ -32,20 +34,20 @@ const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(8);
 
 /// One member of a cluster. Any node answers any request, and stops working on it when its future is dropped.
 #[derive(Clone)]
-pub struct Node(pub(crate) Arc<Core>);
+pub struct Node(Arc<Parts>);
 
-/// The parts of a node.
-pub struct Core {
-    pub cx: Arc<Context>,
-    pub charter: Charter,
-    pub ledger: Arc<LedgerClient>,
-    pub members: Arc<Members>,
-    pub views: Arc<Views>,
-    pub tails: Arc<Tails>,
-    pub replica: Arc<Replica>,
-    pub writing: Writing,
-    pub reading: Reading,
-    pub upkeep: Upkeep,
+/// The parts that a node's own requests go to. Only this folder sees them all.
+struct Parts {
+    cx: Arc<Context>,
+    bucket: Arc<Bucket>,
+    ledger: Arc<LedgerClient>,
+    members: Arc<Members>,
+    views: Arc<Views>,
+    replica: Arc<Replica>,
+
+    writing: Arc<Writing>,
+    reading: Arc<Reading>,
+    upkeep: Arc<Upkeep>,
     /// Held while this node carries out an `accept-loss`.
     rescuing: tokio::sync::Mutex<()>,
 }
@@ -68,29 +70,27 @@ impl Node {
         )?;
         let ledger = Arc::new(ledger);
         let tails = Arc::new(Tails::new(&cx.engine, cx.metrics.tail_bytes.clone()));
-        let upkeep = Upkeep::new(&cx.config, charter.groups, &cx.engine);
-        let core = Arc::new(Core {
-            members: Arc::new(Members::new(cx.clone(), ledger.clone(), charter.clone(), disk, upkeep.caps.memory)),
-            views: Arc::new(Views::new(ledger.clone())),
-            replica: Arc::new(Replica::new(cx.clone(), journal, tails.clone())),
-            writing: Writing::new(&cx.engine),
-            reading: Reading::default(),
-            upkeep,
-            rescuing: Default::default(),
-            cx,
-            charter,
-            ledger,
-            tails,
-        });
-        core.cx.serve::<rescue::AcceptLoss>(&core);
-        let resting = core.clone();
-        core.members.start(join::join(core.clone()), move || _ = resting.retire_open());
-        write::start(&core);
-        read::start(&core);
-        upkeep::start(&core);
-        core.ledger.start();
-        core.cx.tasks.keep_running(upkeep::sweeper::sweep(core.clone()));
-        Ok(Self(core))
+        let merge_memory = Worker::merge_memory(&cx.engine);
+        let members = Arc::new(Members::new(cx.clone(), ledger.clone(), charter.clone(), disk, merge_memory));
+        let bucket = Arc::new(Bucket::new(charter, cx.engine.store().clone()));
+        let views = Arc::new(Views::new(ledger.clone()));
+        let replica = Arc::new(Replica::new(cx.clone(), journal, tails.clone()));
+        let reading = Arc::new(Reading::new(&cx, &members, &views, &replica));
+        let checkers = Arc::new(Checkers::new(&cx, &views));
+        let worker = Arc::new(Worker::new(&cx, &bucket, &ledger, &members, &views, &replica, &checkers));
+        let writing = Arc::new(Writing::new(&cx, &ledger, &members, &views, &replica, &checkers, &worker));
+        let upkeep = Arc::new(Upkeep::new(&cx, &bucket, &ledger, &members, &views, &checkers, &worker, &writing));
+        let rescuing = Default::default();
+        let parts = Arc::new(Parts { cx, bucket, ledger, members, views, replica, writing, reading, upkeep, rescuing });
+
+        parts.cx.serve::<rescue::AcceptLoss>(&parts);
+        let writing = parts.writing.clone();
+        parts.members.start(join::join(parts.clone()), move || _ = writing.retire_open());
+        parts.writing.start();
+        parts.reading.start();
+        parts.upkeep.start(&parts.reading, &tails);
+        parts.ledger.start();
+        Ok(Self(parts))
     }
 
     /// The budgets that requests pass through.
@@ -120,16 +120,16 @@ impl Node {
 
     /// Seals what the node was writing and hands over what it leads, then stops. None of that is needed for safety.
     pub async fn shutdown(&self) {
-        let core = &self.0;
-        core.cx.stopping.store(true, Ordering::Relaxed);
+        let parts = &self.0;
+        parts.cx.stopping.store(true, Ordering::Relaxed);
         let tidy = async {
-            core.retire_all().await;
-            core.members.hand_over_all().await;
+            parts.writing.retire_all().await;
+            parts.members.hand_over_all().await;
         };
         if tokio::time::timeout(SHUTDOWN_PATIENCE, tidy).await.is_err() {
             tracing::warn!("stopping with unsealed extents, which their other holders will seal");
         }
-        core.cx.tasks.abort_all();
-        futures::join!(core.ledger.root.shutdown(), core.ledger.groups.shutdown());
+        parts.cx.tasks.abort_all();
+        futures::join!(parts.ledger.root.shutdown(), parts.ledger.groups.shutdown());
     }
 }

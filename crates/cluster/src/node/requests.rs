@@ -1,9 +1,10 @@
 //! The requests of a team's clients. Each is handed to the part that serves it.
 
 use tidewrack_engine::{Overloaded, Work};
+use tidewrack_spans::{SpanId, TraceId, otlp::Span};
 
 use super::Node;
-use crate::{Caller, Error, Scope};
+use crate::{Caller, Error, FieldCursor, Packed, Scope, SearchReply, SearchRequest, TraceReader, write::Writing};
 
 impl Node {
     /// Finds whose key this is, and checks that its scope covers the request.
@@ -24,5 +25,60 @@ impl Node {
     /// Refuses a mass of spans while the ledgers are past their share. Parsing it would take as much memory again.
     pub fn has_room_for(&self, spans: usize) -> Result<(), Error> {
         self.0.ledger.has_room_for(spans)
+    }
+
+    /// Passes the ingest door with a request whose body of `bytes` is on its way, trying for a few seconds.
+    pub async fn admit_upload(&self, caller: &Caller, bytes: usize) -> Result<Work, Overloaded> {
+        self.0.writing.admit_upload(caller, bytes).await
+    }
+
+    /// Notes an upload that was refused only after it had been read. Reading takes the thread that serves every team's
+    /// sockets, so after a large one the team's next are kept for a while.
+    pub fn read_in_vain(&self, caller: &Caller, bytes: usize) {
+        self.0.writing.read_in_vain(caller, bytes)
+    }
+
+    /// The memory that parsing and saving a request takes, beside the request itself.
+    pub fn ingest_memory(bytes: usize, spans: usize) -> usize {
+        Writing::ingest_memory(bytes, spans)
+    }
+
+    /// Saves all of the spans or none. On success, a majority of replicas has them on disk and searches find them.
+    ///
+    /// Returns how many were left out for being past the team's retention. `packed` is the request that they were parsed from, if it is at hand in that form.
+    pub async fn ingest(
+        &self,
+        caller: &Caller,
+        work: &Work,
+        spans: Vec<Span>,
+        packed: Option<Packed>,
+    ) -> Result<u64, Error> {
+        self.0.writing.ingest(caller, work, spans, packed).await
+    }
+
+    /// Searches one snapshot, which holds every span acknowledged before this call.
+    pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply, Error> {
+        self.0.reading.search(caller, work, request).await
+    }
+
+    /// A page of the fields of the team's spans, in order, and where the next one starts. All are of one snapshot.
+    pub async fn fields(
+        &self,
+        caller: &Caller,
+        work: &Work,
+        cursor: FieldCursor,
+    ) -> Result<(Vec<String>, Option<FieldCursor>), Error> {
+        self.0.reading.fields(caller, work, cursor).await
+    }
+
+    /// Starts reading a trace, or only its spans with one id.
+    pub async fn read_trace(
+        &self,
+        caller: &Caller,
+        work: &Work,
+        trace: TraceId,
+        span: Option<SpanId>,
+    ) -> Result<TraceReader, Error> {
+        self.0.reading.read_trace(caller, work, trace, span).await
     }
 }

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 
-use super::Core;
+use super::Parts;
 use crate::{
     Node, Result,
     base::{
@@ -26,8 +26,8 @@ use crate::{
 impl Node {
     /// Goes on without the nodes that don't answer, even if they are a majority. Unless `confirmed`, it only reports.
     pub async fn accept_loss(&self, confirmed: bool) -> Result<String> {
-        let core = &self.0;
-        let (answering, silent) = core.call_the_roll().await;
+        let parts = &self.0;
+        let (answering, silent) = parts.call_the_roll().await;
         if !confirmed {
             return Ok(format!(
                 "Nodes that don't answer: {}.\n\
@@ -38,7 +38,7 @@ impl Node {
             ));
         }
         // Two at once could each found a group anew, so all go to one node.
-        Ok(core.cx.call(answering.first().unwrap_or(&core.cx.me), &AcceptLoss).await?)
+        Ok(parts.cx.call(answering.first().unwrap_or(&parts.cx.me), &AcceptLoss).await?)
     }
 }
 
@@ -48,17 +48,17 @@ fn names(nodes: &[Addr]) -> String {
 
 /// Asks a node to go on without those that don't answer it.
 #[derive(Serialize, Deserialize)]
-pub struct AcceptLoss;
+pub(super) struct AcceptLoss;
 
 impl Call for AcceptLoss {
     const SERVICE: Service = Service::AcceptLoss;
-    type Server = Core;
+    type Server = Parts;
     type Reply = String;
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(String, Vec<u8>)> {
-        let _turn = core.rescuing.lock().await;
-        let (_, silent) = core.call_the_roll().await;
-        let lost = core.go_on_without(&silent).await?;
+    async fn serve(self, parts: Arc<Parts>, _: Bytes) -> Outcome<(String, Vec<u8>)> {
+        let _turn = parts.rescuing.lock().await;
+        let (_, silent) = parts.call_the_roll().await;
+        let lost = parts.go_on_without(&silent).await?;
         let removed = names(&silent);
         Ok((
             format!("Removed nodes: {removed}.\nGave up {lost} unsealed batches that no remaining node holds."),
@@ -67,7 +67,7 @@ impl Call for AcceptLoss {
     }
 }
 
-impl Core {
+impl Parts {
     /// The members that answer, and those that don't, in order.
     async fn call_the_roll(&self) -> (Vec<Addr>, Vec<Addr>) {
         let roster = self.members.placement().roster.clone();
@@ -84,7 +84,7 @@ impl Core {
         let epoch = epochs::claim(store, &self.cx.random).await?;
         let force = async |group: u32| {
             // The survivors' log may end before a checkpoint, which may have let objects be deleted.
-            let leap = Command::Leap { epoch, checkpoint: self.charter.newest_checkpoint(store, group).await? };
+            let leap = Command::Leap { epoch, checkpoint: self.bucket.charter.newest_checkpoint(store, group).await? };
             let voters = self.ledger.groups.force(group, epoch, &leap, &Ledger::new(group, groups)).await?;
             // A group that kept its majority has not leapt yet, and its cursors may name batches that are given up.
             self.ledger.groups.propose(group, Command::Leap { epoch, checkpoint: None }).await??;

@@ -12,6 +12,7 @@ use tidewrack_spans::query::{Fields, Query};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
+    Reading,
     cursor::{Cursor, Signer},
     matches::Matches,
     plan::Plan,
@@ -19,9 +20,8 @@ use super::{
     snapshot::Snapshot,
 };
 use crate::{
-    Caller, CountBy, FieldCursor, Node, Result, SearchReply, SearchRequest, Totals,
+    Caller, CountBy, FieldCursor, Result, SearchReply, SearchRequest, Totals,
     base::fault::{Fault, Outcome},
-    node::Core,
 };
 
 /// What a hit and its snippets usually take, while it is merged and sent.
@@ -34,15 +34,15 @@ pub fn plain_search(query: Query, filter: Filter, order: Order, limit: usize) ->
     Search { filter, order, ..Search::new(query, limit) }
 }
 
-impl Node {
-    /// A page of the fields of the team's spans, in order, and where the next one starts. All are of one snapshot.
+impl Reading {
+    /// See [`Node::fields`](crate::Node::fields).
     pub async fn fields(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         work: &Work,
         cursor: FieldCursor,
     ) -> Result<(Vec<String>, Option<FieldCursor>)> {
-        let (core, caller, inner) = (self.0.clone(), *caller, work.clone());
+        let (reading, caller, inner) = (self.clone(), *caller, work.clone());
         let page = async move {
             let page = async |snapshot: Arc<Snapshot>| {
                 let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()));
@@ -51,13 +51,11 @@ impl Node {
                 let next = cut.map(|first| FieldCursor { snapshot: Some(snapshot.sequence), first });
                 Ok((names.into_iter().map(|(name, _)| name).collect(), next))
             };
-            Snapshot::read(&core, &caller, &inner, cursor.snapshot, page).await
+            Snapshot::read(&reading, &caller, &inner, cursor.snapshot, page).await
         };
         Ok(work.within(work.run(page)).await??)
     }
-}
 
-impl Core {
     pub(super) async fn coordinate(
         self: &Arc<Self>,
         caller: &Caller,
@@ -142,7 +140,7 @@ impl Snapshot {
     }
 
     async fn unknown_fields(&self, request: &SearchRequest) -> Outcome<Vec<String>> {
-        let (known, team) = (&self.core.reading.known_fields, self.current.view.team);
+        let (known, team) = (&self.reading.known_fields, self.current.view.team);
         let CountBy { values, sums, .. } = &request.count_by;
         let fields = request.query.fields().into_iter().chain(&request.fields).chain(values).chain(sums);
         let names: BTreeSet<_> = fields.filter(|fields| !fields.is_alias()).map(|fields| fields.name()).collect();

@@ -136,7 +136,7 @@ impl<'a> Parts<'a> {
 
     async fn page(&self) -> Outcome<Hits> {
         let (mut best, mut next) = (Best::new(&self.search), self.first.next.filter(|_| self.search.limit > 0));
-        let mut room = Room::new(&self.snapshot.core.cx.engine, &self.snapshot.work, self.search.limit);
+        let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, self.search.limit);
         best.add(self.first.plan.page().await?);
         while let Some(first) = next {
             room.cover(hits_memory(best.kept()))?;
@@ -149,7 +149,7 @@ impl<'a> Parts<'a> {
 
     async fn tally(&self, asked: Option<Breakdown>) -> Outcome<(u64, Facets)> {
         let ((mut total, mut facets), mut next) = (self.first.plan.tally(asked.clone()).await?, self.first.next);
-        let mut room = Room::new(&self.snapshot.core.cx.engine, &self.snapshot.work, 0);
+        let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, 0);
         while let Some(first) = next {
             room.cover(facets.memory())?;
             let part = self.snapshot.part(&self.search, first).await?;
@@ -189,7 +189,7 @@ impl Snapshot {
     /// Finds the traces of each of a search's conditions from `first` on, as far as they fit in memory.
     async fn part(&self, search: &Search, first: TraceId) -> Outcome<Part<'_>> {
         let conditions = search.query.trace_conditions();
-        let (mut room, keys) = (Room::new(&self.core.cx.engine, &self.work, 0), self.room_for_keys());
+        let (mut room, keys) = (Room::new(&self.reading.cx.engine, &self.work, 0), self.room_for_keys());
         let asked = Breakdown { trace: Some(first), room: keys / conditions.len().max(1), ..Breakdown::default() };
         let mut searches = Vec::new();
         for &condition in &conditions {

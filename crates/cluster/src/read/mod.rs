@@ -26,8 +26,9 @@ use std::{
 use recent::Recent;
 use tokio::sync::Semaphore;
 pub use trace::TraceReader;
+pub use warm::warm;
 
-use crate::{ledger::TeamId, node::Core};
+use crate::{base::Context, ledger::TeamId, members::Members, tails::Replica, views::Views};
 
 /// Hedges that one node has under way at most, so that they can't double the load of a cluster that is slow all over.
 const HEDGES: usize = 16;
@@ -37,6 +38,11 @@ const KNOWN_FIELDS: usize = 100_000;
 
 /// The read path's state on one node.
 pub struct Reading {
+    cx: Arc<Context>,
+    members: Arc<Members>,
+    views: Arc<Views>,
+    replica: Arc<Replica>,
+
     hedges: Semaphore,
     /// Hashes of fields that a team is known to have sent.
     known_fields: Recent<(TeamId, u64)>,
@@ -46,9 +52,14 @@ pub struct Reading {
     pub searched: AtomicUsize,
 }
 
-impl Default for Reading {
-    fn default() -> Self {
+impl Reading {
+    pub fn new(cx: &Arc<Context>, members: &Arc<Members>, views: &Arc<Views>, replica: &Arc<Replica>) -> Self {
         Self {
+            cx: cx.clone(),
+            members: members.clone(),
+            views: views.clone(),
+            replica: replica.clone(),
+
             hedges: Semaphore::new(HEDGES),
             known_fields: Recent::new(KNOWN_FIELDS, Duration::MAX),
             routes: route::Routes::default(),
@@ -56,11 +67,11 @@ impl Default for Reading {
             searched: AtomicUsize::new(0),
         }
     }
-}
 
-pub fn start(core: &Arc<Core>) {
-    core.cx.serve::<route::Coordinate>(core);
-    core.cx.serve::<searcher::Asked>(core);
-    core.cx.serve::<warm::Warm>(core);
-    core.cx.tasks.keep_running(warm::prefetch(core.clone()));
+    pub fn start(self: &Arc<Self>) {
+        self.cx.serve::<route::Coordinate>(self);
+        self.cx.serve::<searcher::Asked>(self);
+        self.cx.serve::<warm::Warm>(self);
+        self.cx.tasks.keep_running(warm::prefetch(self.clone()));
+    }
 }

@@ -62,7 +62,7 @@ impl<'a> Plan<'a> {
     async fn first_hits(&self, search: Search) -> Outcome<Vec<(u32, Hit)>> {
         let sources = self.extents.iter().chain(&self.segments).filter_map(|&id| self.source(id, &search));
         let (mut waves, mut best) = (Waves::new(&search, sources.collect()), Best::new(&search));
-        let mut room = Room::new(&self.snapshot.core.cx.engine, &self.snapshot.work, self.search.limit);
+        let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, self.search.limit);
         let ask = async |wave: Vec<u32>, search| {
             let told = self.snapshot.scatter(Operation::Search(search), &wave).await?;
             Outcome::Ok((wave, told.hits))

@@ -12,8 +12,9 @@ use tidewrack_engine::{Permit, Share, Work};
 use tidewrack_mesh::Lane;
 use tokio::time::Instant;
 
+use super::Reading;
 use crate::{
-    Caller, Node, Result, SearchReply, SearchRequest,
+    Caller, Result, SearchReply, SearchRequest,
     base::{
         delegate::Delegation,
         fault::{Fault, Outcome},
@@ -21,7 +22,6 @@ use crate::{
         peer::{Call, Reserved, Service},
     },
     ledger::TeamId,
-    node::Core,
 };
 
 /// The coordinators of a team that is not busy, and of any team's scans, whose cost is with the searchers.
@@ -74,62 +74,63 @@ pub struct Coordinate {
 impl Call for Coordinate {
     const SERVICE: Service = Service::Coordinate;
     /// With how many of the team's searches the coordinator had.
-    type Server = Core;
+    type Server = Reading;
     type Reply = (Outcome<Reserved<SearchReply>>, usize);
 
     fn permit(reply: &mut Self::Reply) -> Option<Permit> {
         reply.0.as_mut().ok()?.1.take()
     }
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let (team, (_place, crowd)) = (self.caller.team, core.reading.routes.enter(self.caller.team));
+    async fn serve(self, reading: Arc<Reading>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let (team, (_place, crowd)) = (self.caller.team, reading.routes.enter(self.caller.team));
         let answer = async {
             if self.is_first_try && !self.request.is_scan() && crowd > 2 * CROWD {
                 return Err(Fault::elsewhere("the team needs more coordinators"));
             }
-            let node = Node(core.clone());
+
             let caller = Caller { past: self.delegation.past, ..self.caller };
-            let work = core.cx.admit_read(&caller, self.request.is_scan()).await?;
+            let work = reading.cx.admit_read(&caller, self.request.is_scan()).await?;
             let search = work.run({
-                let work = work.clone();
+                let (reading, work) = (reading.clone(), work.clone());
                 async move {
-                    let reply = node.0.coordinate(&caller, &self.request, &work).await?;
+                    let reply = reading.coordinate(&caller, &self.request, &work).await?;
                     Reserved::new(&work, (Share::Search, None), reply, &[]).await
                 }
             });
-            let search = core.members.health.needing_bucket(core.cx.serve_delegated(self.delegation, &work, search));
-            core.members.unless_cut_off(team, search).await
+            let search =
+                reading.members.health.needing_bucket(reading.cx.serve_delegated(self.delegation, &work, search));
+            reading.members.unless_cut_off(team, search).await
         };
         Ok(((answer.await, crowd), Vec::new()))
     }
 }
 
-impl Node {
-    /// Searches one snapshot, which holds every span acknowledged before this call.
-    pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply> {
+impl Reading {
+    /// See [`Node::search`](crate::Node::search).
+    pub async fn search(self: &Arc<Self>, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply> {
         Ok(work.within(self.route(caller, work, request)).await??)
     }
 
-    async fn route(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Outcome<SearchReply> {
-        let (core, placement, request) = (&self.0, self.0.members.placement(), Arc::new(request));
-        let (routes, team) = (&core.reading.routes, caller.team);
+    async fn route(self: &Arc<Self>, caller: &Caller, work: &Work, request: SearchRequest) -> Outcome<SearchReply> {
+        let (placement, request) = (self.members.placement(), Arc::new(request));
+        let (routes, team) = (&self.routes, caller.team);
         let (ranked, mut tried) = (placement.searchers(team), Vec::new());
         let count = || ranked.len().min(if request.is_scan() { FEWEST } else { routes.coordinators(team) });
         let learn = |among, crowd| routes.learn(team, among, if request.is_scan() { 0 } else { crowd });
         while tried.len() < TRIES {
             let among = count();
-            let fit = ranked[..among].iter().filter(|node| core.members.fit(&placement, node) && !tried.contains(node));
+            let fit = ranked[..among].iter().filter(|node| self.members.fit(&placement, node) && !tried.contains(node));
             let fit: Vec<_> = fit.collect();
-            if fit.is_empty() || fit.contains(&&core.cx.me) {
+            if fit.is_empty() || fit.contains(&&self.cx.me) {
                 break;
             }
-            let node = fit[core.cx.random.number() as usize % fit.len()];
+            let node = fit[self.cx.random.number() as usize % fit.len()];
             let call = async |delegation| {
                 let (request, is_first_try) = (request.clone(), tried.is_empty());
                 let call = Coordinate { caller: *caller, delegation, request, is_first_try };
-                core.cx.call_for(work, node, Lane::Call, &call).await.map(|(reply, _)| reply)
+                self.cx.call_for(work, node, Lane::Call, &call).await.map(|(reply, _)| reply)
             };
-            let outcome = core.cx.delegate(node, (work, work.past()), call).await;
+            let outcome = self.cx.delegate(node, (work, work.past()), call).await;
             match outcome.inspect(|&(_, crowd)| learn(among, crowd)).and_then(|(reply, _)| Ok(reply?.0)) {
                 Err(Fault::Elsewhere(_)) => tried.push(node),
                 outcome => return outcome.inspect(|reply| work.charge_remote(reply.stats)),
@@ -137,7 +138,7 @@ impl Node {
         }
         let (_place, crowd) = routes.enter(team);
         learn(count(), crowd);
-        core.coordinate(caller, &request, work).await
+        self.coordinate(caller, &request, work).await
     }
 }
 

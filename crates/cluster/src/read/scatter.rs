@@ -45,7 +45,7 @@ impl Snapshot {
         if let [only] = &groups[..] {
             return ask(only).await;
         }
-        let mut gathered = Gathered::new(&self.core.cx.engine, &self.work, &question.operation, 0);
+        let mut gathered = Gathered::new(&self.reading.cx.engine, &self.work, &question.operation, 0);
         for group in &groups {
             gathered.add(ask(group).await?)?;
         }
@@ -78,7 +78,8 @@ impl Snapshot {
         tried: Vec<Addr>,
     ) -> BoxFuture<'_, Outcome<Told>> {
         async move {
-            let mut gathered = Gathered::new(&self.core.cx.engine, &self.work, &question.operation, places(&targets));
+            let mut gathered =
+                Gathered::new(&self.reading.cx.engine, &self.work, &question.operation, places(&targets));
             let groups = self.assign(targets, &tried)?.into_iter();
             let is_first_choice = tried.is_empty();
             let ask = |targets| Ask { question: question.clone(), targets, is_first_choice };
@@ -95,18 +96,19 @@ impl Snapshot {
     /// Groups segments by searcher, and extents by writer. They go apart, since only segments are worth hedging. Any
     /// other holder gets each extent alone: it may have one and lack another.
     fn assign(&self, targets: Vec<Arc<Target>>, tried: &[Addr]) -> Outcome<Vec<(Addr, Vec<Arc<Target>>)>> {
-        let healthy = |node: &Addr| self.core.members.healthy(&self.placement, node);
+        let healthy = |node: &Addr| self.reading.members.healthy(&self.placement, node);
         let mut searchers = self.searchers();
         if !tried.is_empty() {
-            searchers =
-                Arc::new(searchers.only(|node| !tried.contains(node) && self.core.members.fit(&self.placement, node)));
+            searchers = Arc::new(
+                searchers.only(|node| !tried.contains(node) && self.reading.members.fit(&self.placement, node)),
+            );
         }
         let (mut alone, mut tails, mut segments) =
             (Vec::new(), BTreeMap::<Addr, Vec<_>>::new(), BTreeMap::<Addr, Vec<_>>::new());
         for target in targets {
             match &target.stored {
                 Stored::Segment(segment) => {
-                    let itself = Some(&self.core.cx.me).filter(|me| !tried.contains(me));
+                    let itself = Some(&self.reading.cx.me).filter(|me| !tried.contains(me));
                     let owner = searchers.owner(segment.object, self.turn).or(itself);
                     let owner = owner.ok_or_else(|| Fault::elsewhere("no searcher is left to try"))?;
                     segments.entry(owner.clone()).or_default().push(target);
@@ -134,24 +136,22 @@ impl Snapshot {
         let began = Instant::now();
         let pass_on =
             || self.send(ask.question.clone(), ask.targets.clone(), [tried, std::slice::from_ref(&node)].concat());
-        let mut asked = pin!(self.core.ask(&node, &ask, &self.work));
+        let mut asked = pin!(self.reading.ask(&node, &ask, &self.work));
         let has_large = ask.segments().any(|segment| is_large(&segment.hot()));
         let outcome = match timeout(if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER }, &mut asked).await {
             Ok(outcome) => outcome,
-            Err(_) => {
-                match self.core.reading.hedges.try_acquire().ok().filter(|_| tried.is_empty() && is_light(&ask)) {
-                    None => asked.await,
-                    Some(_turn) => {
-                        self.core.cx.metrics.hedges.inc();
-                        return match select(asked, pass_on()).await {
-                            Either::Left((Ok(told), _)) | Either::Right((Ok(told), _)) => Ok(told),
-                            Either::Left((Err(Fault::Elsewhere(_)), hedge)) => hedge.await,
-                            Either::Left((Err(fault), _)) => Err(fault),
-                            Either::Right((Err(_), asked)) => asked.await,
-                        };
-                    }
+            Err(_) => match self.reading.hedges.try_acquire().ok().filter(|_| tried.is_empty() && is_light(&ask)) {
+                None => asked.await,
+                Some(_turn) => {
+                    self.reading.cx.metrics.hedges.inc();
+                    return match select(asked, pass_on()).await {
+                        Either::Left((Ok(told), _)) | Either::Right((Ok(told), _)) => Ok(told),
+                        Either::Left((Err(Fault::Elsewhere(_)), hedge)) => hedge.await,
+                        Either::Left((Err(fault), _)) => Err(fault),
+                        Either::Right((Err(_), asked)) => asked.await,
+                    };
                 }
-            }
+            },
         };
         if began.elapsed() > SLOW {
             let (kind, targets, remote) = (ask.kind(), ask.targets.len(), outcome.as_ref().map(|told| told.remote));

@@ -20,7 +20,7 @@ use tidewrack_spans::{
     query::{Fields, Query},
 };
 
-use super::{gathered::Gathered, pace::Pace, warm::is_large};
+use super::{Reading, gathered::Gathered, pace::Pace, warm::is_large};
 use crate::{
     base::{
         delegate::Delegation,
@@ -29,7 +29,6 @@ use crate::{
         peer::{Call, Reserved, Service},
     },
     ledger::TeamId,
-    node::Core,
 };
 
 /// Sources that one request has under way on one node. The engine's budgets decide how many of them really run.
@@ -164,20 +163,20 @@ pub struct Asked(Ask, Delegation);
 
 impl Call for Asked {
     const SERVICE: Service = Service::Ask;
-    type Server = Core;
+    type Server = Reading;
     type Reply = Reserved<Told>;
 
     fn permit(reply: &mut Self::Reply) -> Option<Permit> {
         reply.1.take()
     }
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+    async fn serve(self, reading: Arc<Reading>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(ask, delegation) = self;
-        core.cx.engine.note_search(ask.question.team);
-        let work = core.cx.engine.work(ask.question.team, Class::Search).inherit(delegation.past);
+        reading.cx.engine.note_search(ask.question.team);
+        let work = reading.cx.engine.work(ask.question.team, Class::Search).inherit(delegation.past);
         // With so little to gather, a turn on the pool would cost more than it shares out.
         let is_small = ask.targets.len() <= 2 && !ask.is_bulky();
-        let (node, inner) = (core.clone(), work.clone());
+        let (node, inner) = (reading.clone(), work.clone());
         let answer = async move {
             // Gathering covers other results as they grow.
             let spans: u64 = ask.targets.iter().map(|target| target.span_bytes).sum();
@@ -190,7 +189,7 @@ impl Call for Asked {
             Ok((Reserved::new(&inner, (Share::Replies, permit), told, &payload).await?, payload))
         };
         let answer = async { if is_small { answer.await } else { work.run(answer).await } };
-        let (mut reply, payload) = core.cx.serve_delegated(delegation, &work, answer).await?;
+        let (mut reply, payload) = reading.cx.serve_delegated(delegation, &work, answer).await?;
         reply.0.remote = work.stats();
         Ok((reply, payload))
     }
@@ -206,7 +205,7 @@ fn encode_in_any_order(mut spans: Vec<Span>) -> Vec<u8> {
     otlp::encode(&spans)
 }
 
-impl Core {
+impl Reading {
     pub(super) async fn ask(self: &Arc<Self>, node: &Addr, ask: &Ask, work: &Work) -> Outcome<Told> {
         if *node == self.cx.me {
             return self.answer(ask, work).await;
@@ -225,9 +224,9 @@ impl Core {
         if ask.is_first_choice && matches!(&ask.question.operation, Operation::Search(search) if search.limit > 0) {
             // Tables that are missing would cost every search a round each, so the first has them all fetched.
             let large = ask.segments().filter(|segment| is_large(&segment.hot()));
-            large.for_each(|segment| self.reading.warming.hurry(segment.into()));
+            large.for_each(|segment| self.warming.hurry(segment.into()));
         }
-        self.reading.searched.fetch_add(ask.targets.len(), Relaxed);
+        self.searched.fetch_add(ask.targets.len(), Relaxed);
         let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.cx.config.cores);
         let each = stream::iter(&ask.targets).map(|target| {
             self.answer_one(&ask.question, target, work).inspect_ok(|_| pace.finished(target.stored_bytes()))

@@ -8,7 +8,7 @@ use tidewrack_index::{Filter, Hit};
 use tokio::time::sleep;
 
 use super::{
-    MARKS,
+    MARKS, Reading,
     searcher::{Operation, Question, Stored, Target},
 };
 use crate::{
@@ -16,7 +16,6 @@ use crate::{
     base::fault::{Fault, Outcome},
     ledger::{Bounds, Extent, Refusal},
     members::Placement,
-    node::Core,
     views::{Current, Searchers},
 };
 
@@ -30,7 +29,7 @@ const FEW_MARKS: usize = 4_096;
 ///
 /// Sources are numbered: the catalog's segments first, then the extents.
 pub struct Snapshot {
-    pub core: Arc<Core>,
+    pub reading: Arc<Reading>,
     pub work: Work,
     pub sequence: u64,
     pub current: Current,
@@ -47,9 +46,9 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Takes the newest snapshot, or an earlier one that a cursor names.
-    pub async fn take(core: &Arc<Core>, caller: &Caller, work: &Work, sequence: Option<u64>) -> Outcome<Self> {
-        let current = core.views.view_for(caller).await?;
-        let (view, placement) = (&current.view, core.members.placement());
+    pub async fn take(reading: &Arc<Reading>, caller: &Caller, work: &Work, sequence: Option<u64>) -> Outcome<Self> {
+        let current = reading.views.view_for(caller).await?;
+        let (view, placement) = (&current.view, reading.members.placement());
         let sequence = sequence.unwrap_or(view.sequence);
         if !(view.settings.horizon..=view.sequence).contains(&sequence) {
             return Err(Error::CursorExpired.into());
@@ -58,10 +57,10 @@ impl Snapshot {
             return Err(Refusal::Repairing.into());
         }
         Ok(Self {
-            core: core.clone(),
+            reading: reading.clone(),
             work: work.clone(),
             sequence,
-            turn: core.cx.random.number(),
+            turn: reading.cx.random.number(),
             extents: view.extents.iter().map(|(&id, extent)| (id, extent.clone(), extent.bounds())).collect(),
             caller: *caller,
             read: Mutex::default(),
@@ -73,13 +72,13 @@ impl Snapshot {
 
     /// Takes a snapshot and reads it, again whenever data has moved meanwhile.
     pub async fn read<T, F: Future<Output = Outcome<T>>>(
-        core: &Arc<Core>,
+        reading: &Arc<Reading>,
         caller: &Caller,
         work: &Work,
         sequence: Option<u64>,
         read: impl Fn(Arc<Self>) -> F,
     ) -> Outcome<T> {
-        let mut snapshot = Arc::new(Self::take(core, caller, work, sequence).await?);
+        let mut snapshot = Arc::new(Self::take(reading, caller, work, sequence).await?);
         for replans in 0.. {
             match read(snapshot.clone()).await {
                 Err(fault) => snapshot = Arc::new(snapshot.replan(fault, replans).await?),
@@ -94,8 +93,8 @@ impl Snapshot {
         if !matches!(fault, Fault::Moved(_)) || replans >= REPLANS {
             return Err(fault);
         }
-        self.core.cx.metrics.replans.inc();
-        let newer = Self::take(&self.core, &self.caller, &self.work, Some(self.sequence)).await?;
+        self.reading.cx.metrics.replans.inc();
+        let newer = Self::take(&self.reading, &self.caller, &self.work, Some(self.sequence)).await?;
         if newer.current.view.layout == self.current.view.layout {
             if self.work.arrived().elapsed() > PATIENCE {
                 return Err(fault);
@@ -107,7 +106,7 @@ impl Snapshot {
 
     /// The team's searchers, of which the fit ones may be asked.
     pub fn searchers(&self) -> Arc<Searchers> {
-        self.current.catalog().searchers(&self.core.members, &self.placement)
+        self.current.catalog().searchers(&self.reading.members, &self.placement)
     }
 
     pub fn segments(&self) -> u32 {

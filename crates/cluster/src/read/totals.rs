@@ -15,7 +15,7 @@ const MAX_COUNTED_VALUES: usize = 1_000;
 impl Snapshot {
     /// The memory for one page of keys. A search holds a few at a time, and so does each searcher for it.
     pub(super) fn room_for_keys(&self) -> usize {
-        self.core.cx.engine.shares().search / 10
+        self.reading.cx.engine.shares().search / 10
     }
 
     pub(super) async fn totals(&self, matches: &Matches<'_>, search: &Search, by: &CountBy) -> Outcome<Totals> {
@@ -29,7 +29,7 @@ impl Snapshot {
             sums: by.sums.clone(),
             room: 0,
         };
-        let (mut totals, mut room) = (Totals::default(), Room::new(&self.core.cx.engine, &self.work, 0));
+        let (mut totals, mut room) = (Totals::default(), Room::new(&self.reading.cx.engine, &self.work, 0));
         let mut traces = 0;
         loop {
             let unbounded = [next.service.is_some(), next.name.is_some(), next.trace.is_some()];

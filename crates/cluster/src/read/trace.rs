@@ -8,9 +8,9 @@ use tidewrack_index::{Filter, Hit, Order, Search};
 use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
+use super::{Reading, coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
 use crate::{
-    Caller, Node, Result, TraceChunk,
+    Caller, Result, TraceChunk,
     base::fault::{Fault, Outcome},
 };
 
@@ -34,10 +34,10 @@ pub struct TraceReader {
     delivered: Option<SpanKey>,
 }
 
-impl Node {
-    /// Starts reading a trace, or only its spans with one id.
+impl Reading {
+    /// See [`Node::read_trace`](crate::Node::read_trace).
     pub async fn read_trace(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         work: &Work,
         trace: TraceId,
@@ -45,7 +45,7 @@ impl Node {
     ) -> Result<TraceReader> {
         let filter = Filter { trace: Some(trace), span, ..Filter::default() };
         Ok(TraceReader {
-            snapshot: Arc::new(work.within(Snapshot::take(&self.0, caller, work, None)).await??),
+            snapshot: Arc::new(work.within(Snapshot::take(self, caller, work, None)).await??),
             search: plain_search(Query::And(Vec::new()), filter, Order::Oldest, PAGE),
             located: VecDeque::new(),
             more: Some(None),

@@ -21,14 +21,15 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{recent::Recent, snapshot::Snapshot};
+use super::{Reading, recent::Recent, snapshot::Snapshot};
 use crate::{
     base::{
+        Context,
         fault::Outcome,
         peer::{Call, Service},
     },
     ledger::{TeamId, object_maker},
-    node::Core,
+    members::Members,
     views::Catalog,
 };
 
@@ -92,11 +93,11 @@ pub struct Warm {
 
 impl Call for Warm {
     const SERVICE: Service = Service::Warm;
-    type Server = Core;
+    type Server = Reading;
     type Reply = ();
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        let queue = &core.reading.warming;
+    async fn serve(self, reading: Arc<Reading>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        let queue = &reading.warming;
         if self.is_urgent {
             self.segments.into_iter().rev().for_each(|tables| queue.hurry(tables));
         } else {
@@ -109,8 +110,8 @@ impl Call for Warm {
     }
 }
 
-pub async fn prefetch(core: Arc<Core>) {
-    let queue = &core.reading.warming;
+pub async fn prefetch(reading: Arc<Reading>) {
+    let queue = &reading.warming;
     // When the work so far would be done at the steady pace.
     let mut due = Instant::now();
     loop {
@@ -120,7 +121,7 @@ pub async fn prefetch(core: Arc<Core>) {
             continue;
         };
         let [hot, hottest] = ends.map(|end| len.saturating_sub(end));
-        let bytes = core.cx.engine.prefetch(object_maker(id).0, (id, len), hot..len, hottest);
+        let bytes = reading.cx.engine.prefetch(object_maker(id).0, (id, len), hot..len, hottest);
         let cost = Duration::from_micros((1_000_000 / PACE.0).max(bytes * 1_000_000 / PACE.1));
         if bytes > 0 {
             due = due.max(Instant::now()) + cost;
@@ -132,41 +133,45 @@ pub async fn prefetch(core: Arc<Core>) {
     }
 }
 
-impl Core {
-    /// Tells the searchers of these segments to prefetch them. It is only a hint, so failures are ignored.
-    pub async fn warm(&self, catalog: &Catalog, segments: impl Iterator<Item = &Segment>) {
-        self.tell_searchers(catalog, segments, false).await;
-    }
+/// Has the segments' searchers fetch their tables, in their own time.
+pub async fn warm(members: &Members, cx: &Context, catalog: &Catalog, segments: impl Iterator<Item = &Segment>) {
+    tell_searchers(members, cx, catalog, segments, false).await;
+}
 
-    async fn tell_searchers(&self, catalog: &Catalog, segments: impl Iterator<Item = &Segment>, is_urgent: bool) {
-        let searchers = catalog.searchers(&self.members, &self.members.placement());
-        let mut lists = BTreeMap::<_, Vec<_>>::new();
-        for segment in segments {
-            for owner in searchers.owners(segment.object) {
-                lists.entry(owner).or_default().push(segment.into());
-            }
+async fn tell_searchers(
+    members: &Members,
+    cx: &Context,
+    catalog: &Catalog,
+    segments: impl Iterator<Item = &Segment>,
+    is_urgent: bool,
+) {
+    let searchers = catalog.searchers(members, &members.placement());
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    for segment in segments {
+        for owner in searchers.owners(segment.object) {
+            lists.entry(owner).or_default().push(segment.into());
         }
-        let calls: Vec<_> = lists.into_iter().map(|(node, segments)| (node, Warm { segments, is_urgent })).collect();
-        join_all(calls.iter().map(|(node, warm)| self.cx.call(node, warm))).await;
     }
+    let calls: Vec<_> = lists.into_iter().map(|(node, segments)| (node, Warm { segments, is_urgent })).collect();
+    join_all(calls.iter().map(|(node, warm)| cx.call(node, warm))).await;
 }
 
 impl Snapshot {
     /// If some of the team's searchers have failed, has their segments' tables fetched by those that stand in.
     pub fn warm_stand_ins(&self) {
-        let (core, team) = (&self.core, self.current.view.team);
+        let (reading, team) = (&self.reading, self.current.view.team);
         let searchers = self.searchers();
         let failed: Vec<_> = searchers.failed().cloned().collect();
-        if failed.is_empty() || !core.reading.warming.failovers.insert((team, failed.clone())) {
+        if failed.is_empty() || !reading.warming.failovers.insert((team, failed.clone())) {
             return;
         }
-        let (core, current) = (core.clone(), self.current.clone());
+        let (reading, current) = (reading.clone(), self.current.clone());
         tokio::spawn(async move {
             let (catalog, usual) = (current.catalog(), searchers.only(|_| true));
             let has_moved =
                 |segment: &&Segment| usual.owners(segment.object).into_iter().all(|node| failed.contains(node));
             let moved: Vec<_> = catalog.segments.iter().map(|sealed| &sealed.segment).filter(has_moved).collect();
-            core.tell_searchers(catalog, moved.into_iter(), true).await;
+            tell_searchers(&reading.members, &reading.cx, catalog, moved.into_iter(), true).await;
         });
     }
 }

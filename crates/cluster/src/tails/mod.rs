@@ -33,6 +33,8 @@ use crate::ledger::TeamId;
 
 /// Nothing signals that a tail has become spare by its age.
 const SPARE_POLL: Duration = Duration::from_millis(100);
+/// When no seal has ended for this long, sealing is stuck, and retired tails may be dropped from memory.
+pub const SEAL_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Names an extent in the journal and among the tails.
 pub fn stream(team: TeamId, extent: u64) -> u128 {
@@ -151,11 +153,16 @@ impl Tails {
     }
 
     /// Keeps a tail for longer, unless it is spare already. Searches rebuild any number of those, whatever the budget.
-    pub fn prolong(&self, stream: u128, by: Duration) {
+    fn prolong(&self, stream: u128, by: Duration) {
         let (mut entries, now) = (self.entries.lock(), Instant::now());
         if let Some(at) = entries.get_mut(&stream).and_then(|entry| entry.spare_from.as_mut()).filter(|at| **at > now) {
             *at = now + by;
         }
+    }
+
+    /// Keeps a retired extent's tail for its seal. Dropping it from a queue that moves would only add a rebuild.
+    pub fn keep_for_seal(&self, team: TeamId, extent: u64) {
+        self.prolong(stream(team, extent), SEAL_PATIENCE);
     }
 
     pub fn remove(&self, stream: u128) {

@@ -30,7 +30,7 @@ const GIANT_PATIENCE: Duration = Duration::from_secs(30);
 pub struct Replica {
     cx: Arc<Context>,
     pub journal: Journal,
-    tails: Arc<Tails>,
+    pub tails: Arc<Tails>,
 }
 
 impl Replica {

@@ -14,13 +14,14 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
-use super::credit::Credit;
+use super::{Upkeep, credit::Credit};
 use crate::{
     base::{
         fault::Outcome,
         peer::{Call, Service},
     },
-    node::Core,
+    read::Reading,
+    tails::Tails,
 };
 
 const ROUND: Duration = Duration::from_millis(100);
@@ -61,32 +62,32 @@ pub struct Hurry;
 
 impl Call for Hurry {
     const SERVICE: Service = Service::Hurry;
-    type Server = Core;
+    type Server = Upkeep;
     type Reply = ();
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        *core.upkeep.hurried.lock() = Some(Instant::now());
+    async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        *upkeep.hurried.lock() = Some(Instant::now());
         Ok(((), Vec::new()))
     }
 }
 
-impl Core {
+impl Upkeep {
     /// It is only a hint, so failures are ignored.
     pub async fn hurry_seals(&self, nodes: impl IntoIterator<Item = &Addr>) {
         join_all(nodes.into_iter().map(|node| self.cx.call(node, &Hurry))).await;
     }
 }
 
-pub async fn defer_seals(core: Arc<Core>) {
+pub async fn defer_seals(upkeep: Arc<Upkeep>, reading: Arc<Reading>, tails: Arc<Tails>) {
     let mut burst = Burst::new();
     loop {
         sleep(ROUND).await;
-        let is_busy = core.reading.searched.swap(0, Relaxed) >= SOURCES * core.cx.config.cores;
+        let is_busy = reading.searched.swap(0, Relaxed) >= SOURCES * upkeep.cx.config.cores;
         // Only sealing frees tails.
-        let has_room = core.tails.memory() < core.tails.budget / 2;
-        let is_hurried = core.upkeep.hurried.lock().is_some_and(|at| at.elapsed() < HURRIED);
+        let has_room = tails.memory() < tails.budget / 2;
+        let is_hurried = upkeep.hurried.lock().is_some_and(|at| at.elapsed() < HURRIED);
         let defers = burst.defers(is_busy) && has_room && !is_hurried;
-        core.upkeep.bursting.send_if_modified(|was| std::mem::replace(was, defers) != defers);
+        upkeep.worker.bursting.send_if_modified(|was| std::mem::replace(was, defers) != defers);
     }
 }
 

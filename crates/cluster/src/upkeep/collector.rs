@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::Upkeep;
 use crate::{
     base::{
         fault::{Fault, Outcome},
@@ -24,7 +25,6 @@ use crate::{
     },
     bucket,
     ledger::{Ledger, RETIRED_MS, TeamCommand, TeamId, object_maker},
-    node::Core,
 };
 
 const ROUND: Duration = Duration::from_secs(5);
@@ -34,7 +34,6 @@ const GRACE_MS: u64 = 15_000;
 const PURGING_GRACE_MS: u64 = 2_000;
 /// The bucket is swept this long after a job was given up, when its uploads have probably ended; and now and then anyway.
 const SWEEP_AFTER: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(3_600));
-const BUCKET_CHECK: Duration = Duration::from_secs(10);
 
 /// Asks a group's leader to answer once the bucket has a checkpoint with at least this number.
 #[derive(Serialize, Deserialize)]
@@ -45,12 +44,12 @@ pub struct Checkpointed {
 
 impl Call for Checkpointed {
     const SERVICE: Service = Service::Checkpoint;
-    type Server = Core;
+    type Server = Upkeep;
     type Reply = ();
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        let ledger = core.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
-        core.checkpoint(self.group, &ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?).await?;
+    async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        let ledger = upkeep.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
+        upkeep.checkpoint(self.group, &ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?).await?;
         Ok(((), Vec::new()))
     }
 }
@@ -82,7 +81,7 @@ impl Cleared {
 
 /// What a leader remembers from round to round.
 struct Collector {
-    core: Arc<Core>,
+    upkeep: Arc<Upkeep>,
     group: u32,
     /// Objects retired before this reading of the group's clock are deleted.
     collected: u64,
@@ -95,10 +94,10 @@ struct Collector {
     purged: BTreeMap<TeamId, u64>,
 }
 
-pub async fn collect(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
+pub async fn collect(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
     let (sweeps, purged) = Default::default();
     let mut collector =
-        Collector { core, group, collected: 0, abandoned: u64::MAX, sweeps, unswept: true, cleared, purged };
+        Collector { upkeep, group, collected: 0, abandoned: u64::MAX, sweeps, unswept: true, cleared, purged };
     loop {
         sleep(ROUND).await;
         if let Err(fault) = collector.round().await {
@@ -109,7 +108,7 @@ pub async fn collect(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
 
 impl Collector {
     async fn round(&mut self) -> Outcome<()> {
-        let Some(ledger) = self.core.ledger.groups.leading(self.group) else { return Ok(()) };
+        let Some(ledger) = self.upkeep.ledger.groups.leading(self.group) else { return Ok(()) };
         let now = Instant::now();
         if std::mem::replace(&mut self.abandoned, ledger.abandoned) != ledger.abandoned {
             // The second is for a worker that was only paused, and uploads late.
@@ -119,7 +118,7 @@ impl Collector {
             self.unswept = true;
         }
         self.unswept |= self.collected + RETIRED_MS < ledger.clock;
-        self.core.checkpoint(self.group, &ledger).await?;
+        self.upkeep.checkpoint(self.group, &ledger).await?;
 
         let (through, due) = (ledger.clock.saturating_sub(GRACE_MS), self.cleared.due(ledger.clock));
         let mut purged = self.purged.clone();
@@ -136,7 +135,7 @@ impl Collector {
             let waiting: BTreeSet<_> = waiting.into_iter().map(|&(_, id)| id).collect();
             let orphan = |id: &u128| ledger.is_garbage(*id) && !waiting.contains(id);
             if ledger.has_had_teams() {
-                let listed = self.core.cx.engine.store().list();
+                let listed = self.upkeep.cx.engine.store().list();
                 self.delete(listed.try_filter(|id| ready(orphan(id))).try_collect().await?).await?;
             }
             self.sweeps.retain(|&due| due > now);
@@ -144,7 +143,7 @@ impl Collector {
             self.unswept = false;
         }
         for (team, (through, _)) in due {
-            self.core.ledger.propose(team, TeamCommand::Purged { through }).await?;
+            self.upkeep.ledger.propose(team, TeamCommand::Purged { through }).await?;
             self.cleared.forget(team, through);
         }
         Ok(())
@@ -152,50 +151,35 @@ impl Collector {
 
     async fn delete(&self, ids: Vec<u128>) -> Outcome<()> {
         if !ids.is_empty() {
-            self.core.check_bucket().await?;
-            self.core.cx.engine.store().delete(&ids).await?;
-            self.core.cx.metrics.deleted_objects.inc_by(ids.len() as u64);
+            self.upkeep.bucket.check().await?;
+            self.upkeep.cx.engine.store().delete(&ids).await?;
+            self.upkeep.cx.metrics.deleted_objects.inc_by(ids.len() as u64);
         }
         Ok(())
     }
 }
 
-impl Core {
+impl Upkeep {
     /// Returns once the bucket's newest checkpoint needs no object that this state doesn't.
     async fn checkpoint(&self, group: u32, ledger: &Ledger) -> Outcome<()> {
-        let mut stored = self.upkeep.checkpoints.get(group as usize).ok_or_else(Fault::garbled)?.lock().await;
+        let mut stored = self.checkpoints.get(group as usize).ok_or_else(Fault::garbled)?.lock().await;
         if stored.is_some_and(|stored| stored >= ledger.durable) {
             return Ok(());
         }
-        self.check_bucket().await?;
+        self.bucket.check().await?;
         let (store, checkpoint) = (self.cx.engine.store(), ledger.checkpoint());
         let work = self.cx.engine.work(0, tidewrack_engine::Class::Upkeep);
         let bytes = work.run(async move { bucket::encode(&checkpoint) }).await;
         // Any with this number needs the same objects, and one that is whole must not be put at risk.
-        store.create_named(&self.charter.checkpoint_name(group, ledger.durable), bytes).await?;
-        let numbers = self.charter.checkpoints(store, group).await?;
+        store.create_named(&self.bucket.charter.checkpoint_name(group, ledger.durable), bytes).await?;
+        let numbers = self.bucket.charter.checkpoints(store, group).await?;
         if numbers.last().is_some_and(|&newest| newest > ledger.durable) {
             return Err(Fault::elsewhere("the bucket has a newer checkpoint than this node's ledger"));
         }
         for &older in numbers.iter().filter(|&&number| number < ledger.durable) {
-            store.delete_named(&self.charter.checkpoint_name(group, older)).await?;
+            store.delete_named(&self.bucket.charter.checkpoint_name(group, older)).await?;
         }
         *stored = Some(ledger.durable);
-        Ok(())
-    }
-
-    /// Keeps a node from changing a bucket that is not its cluster's, or no longer is after a restore.
-    pub(super) async fn check_bucket(&self) -> Outcome<()> {
-        let mut checked = self.upkeep.bucket_checked.lock().await;
-        if checked.is_none_or(|at| at.elapsed() > BUCKET_CHECK) {
-            if !self.charter.owns(self.cx.engine.store()).await? {
-                return Err(Fault::unavailable("the bucket belongs to another cluster"));
-            }
-            if checked.is_none() && !bucket::endpoints_in_order(self.cx.engine.store()).await? {
-                return Err(Fault::unavailable(bucket::OUT_OF_ORDER));
-            }
-            *checked = Some(Instant::now());
-        }
         Ok(())
     }
 }

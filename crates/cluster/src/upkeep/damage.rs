@@ -9,60 +9,60 @@ use futures::{FutureExt, StreamExt, stream};
 use tidewrack_engine::{StoreError, Suspect};
 use tokio::time::sleep;
 
+use super::Upkeep;
 use crate::{
     base::fault::Outcome,
     ledger::{TeamCommand, TeamId, object_maker},
-    node::Core,
 };
 
 const ROUND: Duration = Duration::from_secs(2);
 const LOOKS: u32 = 3;
 const LOOKS_AT_ONCE: usize = 4;
 
-pub async fn confirm(core: Arc<Core>) {
+pub async fn confirm(upkeep: Arc<Upkeep>) {
     // Each with the number of looks that it has failed.
     let mut suspects = BTreeMap::<u128, (Suspect, u32)>::new();
     loop {
         sleep(ROUND).await;
-        for suspect in core.cx.engine.take_suspects() {
+        for suspect in upkeep.cx.engine.take_suspects() {
             suspects.entry(suspect.id).or_insert((suspect, 0));
         }
-        if let Err(fault) = look_again(&core, &mut suspects).await {
+        if let Err(fault) = look_again(&upkeep, &mut suspects).await {
             tracing::warn!(%fault, "can't tell yet whether objects that failed to be read are damaged");
             suspects.values_mut().for_each(|(_, failed)| *failed = 0);
         }
-        let views = (0..core.ledger.group_count).flat_map(|group| core.ledger.led_views(group));
+        let views = (0..upkeep.ledger.group_count).flat_map(|group| upkeep.ledger.led_views(group));
         let damaged = views.map(|view| view.segments.values().filter(|sealed| sealed.damaged).count());
-        core.cx.metrics.damaged_objects.set(damaged.sum::<usize>() as i64);
+        upkeep.cx.metrics.damaged_objects.set(damaged.sum::<usize>() as i64);
     }
 }
 
-async fn look_again(core: &Core, suspects: &mut BTreeMap<u128, (Suspect, u32)>) -> Outcome<()> {
+async fn look_again(upkeep: &Upkeep, suspects: &mut BTreeMap<u128, (Suspect, u32)>) -> Outcome<()> {
     let looks = stream::iter(std::mem::take(suspects)).map(|(id, (suspect, failed))| async move {
         // If there is no telling, the next read will raise the suspicion again.
-        fails(core, &suspect).await.unwrap_or(false).then_some((id, (suspect, failed + 1)))
+        fails(upkeep, &suspect).await.unwrap_or(false).then_some((id, (suspect, failed + 1)))
     });
     *suspects = looks.buffered(LOOKS_AT_ONCE).filter_map(std::future::ready).collect().boxed().await;
-    if !suspects.is_empty() && !core.charter.owns(core.cx.engine.store()).await? {
+    if !suspects.is_empty() && !upkeep.bucket.charter.owns(upkeep.cx.engine.store()).await? {
         suspects.clear();
     }
     let mut confirmed = BTreeMap::<TeamId, Vec<u128>>::new();
     for (id, _) in suspects.extract_if(.., |_, (_, failed)| *failed >= LOOKS) {
         confirmed.entry(object_maker(id).0).or_default().push(id);
         tracing::error!(team = object_maker(id).0, object = format!("{id:032x}"), "an object is missing or corrupt");
-        core.cx.metrics.damage_found.inc();
+        upkeep.cx.metrics.damage_found.inc();
     }
     for (team, objects) in confirmed {
-        core.ledger.propose(team, TeamCommand::Damaged { objects }).await?;
+        upkeep.ledger.propose(team, TeamCommand::Damaged { objects }).await?;
     }
     Ok(())
 }
 
 /// Whether the team needs the object, does not know it to be damaged, and can't read it.
-async fn fails(core: &Core, Suspect { id, range }: &Suspect) -> Outcome<bool> {
-    let view = core.views.latest(object_maker(*id).0).await?.view;
+async fn fails(upkeep: &Upkeep, Suspect { id, range }: &Suspect) -> Outcome<bool> {
+    let view = upkeep.views.latest(object_maker(*id).0).await?.view;
     let known = view.segments.get(id).is_some_and(|sealed| sealed.damaged);
     let Some(object) = view.object(*id).filter(|_| !known) else { return Ok(false) };
-    let checked = core.cx.engine.store().check(*id, object.len, range.clone()).await;
+    let checked = upkeep.cx.engine.store().check(*id, object.len, range.clone()).await;
     Ok(matches!(checked, Err(StoreError::Gone(_) | StoreError::Corrupt(_))))
 }

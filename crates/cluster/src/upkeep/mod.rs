@@ -1,8 +1,9 @@
-//! Sealing, compaction, checkpoints and the collection of garbage.
+//! Decides when to seal and merge, checkpoints the ledger, and collects garbage.
 //!
 //! A group's leader decides what is due, and other nodes do it. Every step is checked by the ledger, so a leader that
 //! is deposed or a worker that is presumed dead can waste effort and nothing more.
 
+mod assign;
 mod burst;
 mod collector;
 mod credit;
@@ -10,97 +11,81 @@ mod damage;
 mod deferral;
 mod leader;
 mod planner;
-pub mod policy;
 mod purge;
 mod suspects;
-pub mod sweeper;
-mod worker;
+mod sweeper;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 pub use collector::Checkpointed;
 use parking_lot::Mutex;
-use tidewrack_engine::Engine;
-use tokio::{
-    sync::{Semaphore, watch},
-    time::Instant,
-};
-pub use worker::Assign;
+use tokio::time::Instant;
 
 use crate::{
-    Config,
-    base::{headcount::Headcount, objects::UPLOAD_MEMORY},
-    ledger::{Inputs, TeamId},
-    node::Core,
+    base::Context,
+    bucket::Bucket,
+    duplicates::Checkers,
+    ledger_client::LedgerClient,
+    members::Members,
+    read::Reading,
+    tails::Tails,
+    views::Views,
+    worker::{Assign, Running, Worker},
+    write::Writing,
 };
 
 /// Upkeep's state on one node.
 pub struct Upkeep {
-    pub caps: policy::Caps,
-    /// The jobs that this node has taken on, with their tickets.
-    running: Mutex<BTreeMap<(TeamId, Inputs), u64>>,
-    /// Those that failed here lately.
-    failed: Mutex<BTreeMap<(TeamId, Inputs), Instant>>,
-    /// The KiB of upkeep's memory that merges may take. The rest is sealing's own, since only sealing frees tails.
-    merging: Semaphore,
-    merging_bytes: usize,
-    /// Seals that wait for more than sealing's own memory, and so perhaps for a merge to end.
-    large_seals_waiting: Headcount,
-    /// For light merges and for heavy ones. A node with none free refuses, and the merge goes to another.
-    merge_slots: [Arc<Semaphore>; 2],
-    /// Whether merges stand aside for writes.
-    deferring: watch::Sender<bool>,
-    /// Whether seals stand aside for searches.
-    bursting: watch::Sender<bool>,
-    /// When they were last told not to.
+    cx: Arc<Context>,
+    bucket: Arc<Bucket>,
+    ledger: Arc<LedgerClient>,
+    members: Arc<Members>,
+    views: Arc<Views>,
+    checkers: Arc<Checkers>,
+    worker: Arc<Worker>,
+    writing: Arc<Writing>,
+    /// When seals were last told not to stand aside.
     hurried: Mutex<Option<Instant>>,
-    /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
-    seal_slots: [Semaphore; 2],
     /// For each group, the last checkpoint that this node stored.
     checkpoints: Vec<tokio::sync::Mutex<Option<u64>>>,
-    /// When the bucket was last seen to be this cluster's.
-    bucket_checked: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Upkeep {
-    pub fn new(config: &Config, groups: u32, engine: &Engine) -> Self {
-        let merging = engine.shares().upkeep * 3 / 5;
+    #[expect(clippy::too_many_arguments, reason = "it is handed each part that it uses")]
+    pub fn new(
+        cx: &Arc<Context>,
+        bucket: &Arc<Bucket>,
+        ledger: &Arc<LedgerClient>,
+        members: &Arc<Members>,
+        views: &Arc<Views>,
+        checkers: &Arc<Checkers>,
+        worker: &Arc<Worker>,
+        writing: &Arc<Writing>,
+    ) -> Self {
         Self {
-            caps: policy::Caps {
-                spans: config.segment_max_spans.max(1),
-                memory: merging.saturating_sub(UPLOAD_MEMORY).max(merging / 2),
-            },
-            running: Mutex::default(),
-            failed: Mutex::default(),
-            merging: Semaphore::new(merging >> 10),
-            merging_bytes: merging,
-            large_seals_waiting: Headcount::default(),
-            merge_slots: [2 * config.cores + 2, (config.cores - 1).max(1)].map(|slots| Arc::new(Semaphore::new(slots))),
-            deferring: watch::Sender::new(false),
-            bursting: watch::Sender::new(false),
+            cx: cx.clone(),
+            bucket: bucket.clone(),
+            ledger: ledger.clone(),
+            members: members.clone(),
+            views: views.clone(),
+            checkers: checkers.clone(),
+            worker: worker.clone(),
+            writing: writing.clone(),
             hurried: Mutex::default(),
-            seal_slots: [32, config.cores + 1].map(Semaphore::new),
-            checkpoints: (0..groups).map(|_| tokio::sync::Mutex::default()).collect(),
-            bucket_checked: tokio::sync::Mutex::default(),
+            checkpoints: (0..ledger.group_count).map(|_| tokio::sync::Mutex::default()).collect(),
         }
     }
 
-    pub fn is_sealing(&self) -> bool {
-        self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Extent(_)))
+    /// Seals stand aside for a burst of `reading`, for as long as `tails` have room.
+    pub fn start(self: &Arc<Self>, reading: &Arc<Reading>, tails: &Arc<Tails>) {
+        self.cx.serve::<Assign>(self);
+        self.cx.serve::<Running>(&self.worker);
+        self.cx.serve::<burst::Hurry>(self);
+        self.cx.serve::<Checkpointed>(self);
+        self.cx.tasks.keep_running(deferral::defer_merges(self.clone()));
+        self.cx.tasks.keep_running(burst::defer_seals(self.clone(), reading.clone(), tails.clone()));
+        self.cx.tasks.keep_running(damage::confirm(self.clone()));
+        self.cx.tasks.keep_running(leader::lead(self.clone()));
+        self.cx.tasks.keep_running(sweeper::sweep(self.clone()));
     }
-
-    fn is_merging(&self) -> bool {
-        self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Segments(_)))
-    }
-}
-
-pub fn start(core: &Arc<Core>) {
-    core.cx.serve::<worker::Assign>(core);
-    core.cx.serve::<worker::Running>(core);
-    core.cx.serve::<burst::Hurry>(core);
-    core.cx.serve::<Checkpointed>(core);
-    core.cx.tasks.keep_running(deferral::defer_merges(core.clone()));
-    core.cx.tasks.keep_running(burst::defer_seals(core.clone()));
-    core.cx.tasks.keep_running(damage::confirm(core.clone()));
-    core.cx.tasks.keep_running(leader::lead(core.clone()));
 }

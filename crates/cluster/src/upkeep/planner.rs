@@ -10,15 +10,15 @@ use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
-use super::{
-    policy::{self, Caps},
-    worker::{Assign, Running},
-};
+use super::Upkeep;
 use crate::{
     base::fault::{Fault, Outcome},
-    ledger::{Extent, Inputs, Job, TeamCommand, TeamId, View},
+    ledger::{
+        Extent, Inputs, Job, TeamCommand, TeamId, View,
+        policy::{self, Caps},
+    },
     members::Placement,
-    node::Core,
+    worker::{Assign, Running},
 };
 
 const ROUND: Duration = Duration::from_millis(400);
@@ -31,19 +31,23 @@ const MERGES_PER_TEAM: usize = 8;
 /// may, so restarts could otherwise pile extents up until the ledger refuses the team's writes.
 const BACKLOG: usize = 8;
 
-pub async fn plan(core: Arc<Core>, group: u32) {
+pub async fn plan(upkeep: Arc<Upkeep>, group: u32) {
     let seals = async {
         let mut silent = BTreeMap::new();
         loop {
             sleep(ROUND).await;
-            futures::join!(core.start_seals(group), core.check_jobs(group, &mut silent), core.hurry_repairs(group));
+            futures::join!(
+                upkeep.start_seals(group),
+                upkeep.check_jobs(group, &mut silent),
+                upkeep.hurry_repairs(group)
+            );
         }
     };
     let merges = async {
         let mut settled = BTreeMap::new();
         loop {
             sleep(ROUND).await;
-            core.start_merges(group, &mut settled).await;
+            upkeep.start_merges(group, &mut settled).await;
         }
     };
     futures::join!(seals, merges);
@@ -57,7 +61,7 @@ fn is_at_risk(extent: &Extent, placement: &Placement) -> bool {
     extent.replicas.len() < placement.replicas || extent.replicas.iter().any(troubled)
 }
 
-impl Core {
+impl Upkeep {
     async fn start_seals(&self, group: u32) {
         let (placement, mut due) = (self.members.placement(), Vec::new());
         let Some(ledger) = self.ledger.groups.leading(group) else { return };
@@ -110,7 +114,7 @@ impl Core {
 
     /// The limits on the merges that this node plans. They follow the nodes that will do them.
     pub fn merge_caps(&self) -> Caps {
-        let own = self.upkeep.caps;
+        let own = self.worker.caps;
         Caps { memory: self.members.placement().merge_memory().unwrap_or(own.memory), ..own }
     }
 

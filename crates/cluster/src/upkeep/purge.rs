@@ -14,7 +14,7 @@ use tidewrack_spans::{SpanKey, TraceId};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Assign,
+    Upkeep,
     collector::Cleared,
     suspects::{Step, Suspects},
 };
@@ -23,9 +23,9 @@ use crate::{
         fault::{Fault, Outcome},
         objects::{USUAL_MEMORY, metered},
     },
+    duplicates::sealed_copies,
     ledger::{Inputs, TeamCommand, TeamId, View},
-    node::Core,
-    write::sealed_copies,
+    worker::Assign,
 };
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -51,19 +51,19 @@ fn deleted(view: &View, since: u64, through: u64) -> Arc<[TraceId]> {
     view.purging.iter().filter(|&(_, &number)| since < number && number <= through).map(|(&trace, _)| trace).collect()
 }
 
-pub async fn purge(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
+pub async fn purge(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
     let (mut progress, mut retried) = (BTreeMap::new(), Instant::now());
     loop {
         if retried.elapsed() > RETRY_DAMAGED {
-            for view in core.ledger.led_views(group) {
-                core.retry_damaged(&view).await;
+            for view in upkeep.ledger.led_views(group) {
+                upkeep.retry_damaged(&view).await;
             }
             retried = Instant::now();
         }
-        for view in core.ledger.led_views(group) {
+        for view in upkeep.ledger.led_views(group) {
             let outcome = match (view.settings.lost.is_empty(), view.purging.is_empty()) {
-                (false, _) => core.repair(view.team).await,
-                (true, false) => core.purge(view.team, progress.entry(view.team).or_default(), &cleared).await,
+                (false, _) => upkeep.repair(view.team).await,
+                (true, false) => upkeep.purge(view.team, progress.entry(view.team).or_default(), &cleared).await,
                 (true, true) => {
                     progress.remove(&view.team);
                     Ok(())
@@ -77,7 +77,7 @@ pub async fn purge(core: Arc<Core>, group: u32, cleared: Arc<Cleared>) {
     }
 }
 
-impl Core {
+impl Upkeep {
     /// An operator may have put an object back. If so its segment can be rewritten, and the new one is not damaged.
     async fn retry_damaged(&self, view: &View) {
         for sealed in view.segments.values().filter(|sealed| sealed.damaged && view.settings.lost.is_empty()) {

@@ -13,20 +13,18 @@ use futures::future::join_all;
 use tidewrack_engine::Class;
 use tokio::time::sleep;
 
-use crate::{
-    ledger::{Answer, Query, object_maker},
-    node::Core,
-};
+use super::Upkeep;
+use crate::ledger::{Answer, Query, object_maker};
 
 const ROUND: Duration = Duration::from_secs(15);
 
-pub async fn sweep(core: Arc<Core>) {
+pub async fn sweep(upkeep: Arc<Upkeep>) {
     let mut garbage = BTreeSet::new();
     loop {
         sleep(ROUND).await;
-        core.writing.checkers.forget_idle();
-        core.cx.metrics.fingerprint_bytes.set(core.writing.checkers.memory() as i64);
-        let (engine, work) = (core.cx.engine.clone(), core.cx.engine.work(0, Class::Upkeep));
+        upkeep.checkers.forget_idle();
+        upkeep.cx.metrics.fingerprint_bytes.set(upkeep.checkers.memory() as i64);
+        let (engine, work) = (upkeep.cx.engine.clone(), upkeep.cx.engine.work(0, Class::Upkeep));
         let cached = work.run(async move {
             // A round later than it could be, for the searches that planned before the swap.
             if !garbage.is_empty() {
@@ -34,15 +32,15 @@ pub async fn sweep(core: Arc<Core>) {
             }
             engine.cached_objects()
         });
-        garbage = garbage_among(&core, cached.await).await;
+        garbage = garbage_among(&upkeep, cached.await).await;
     }
 }
 
 /// The objects of a group that does not answer are asked about again in the next round.
-async fn garbage_among(core: &Core, objects: BTreeSet<u128>) -> BTreeSet<u128> {
+async fn garbage_among(upkeep: &Upkeep, objects: BTreeSet<u128>) -> BTreeSet<u128> {
     let mut groups = BTreeMap::<u32, Vec<_>>::new();
-    objects.into_iter().for_each(|id| groups.entry(core.ledger.group_of(object_maker(id).0)).or_default().push(id));
-    let ask = async |(group, objects)| match core.ledger.query(group, Query::Garbage(objects)).await {
+    objects.into_iter().for_each(|id| groups.entry(upkeep.ledger.group_of(object_maker(id).0)).or_default().push(id));
+    let ask = async |(group, objects)| match upkeep.ledger.query(group, Query::Garbage(objects)).await {
         Ok(Answer::Garbage(objects)) => objects,
         _ => Vec::new(),
     };

@@ -19,6 +19,7 @@ use tokio::{
 };
 
 use super::{
+    Writing,
     extent::{Holder, Own},
     replica::Append,
 };
@@ -27,7 +28,6 @@ use crate::{
         fault::{Fault, Outcome},
         peer::frame,
     },
-    node::Core,
     tails::stream,
 };
 
@@ -79,8 +79,8 @@ impl Parcel {
         stream(self.own.team, self.own.id)
     }
 
-    async fn save_here(&self, core: &Core) -> Outcome<()> {
-        Ok(core.replica.journal.append(self.stream(), self.batch, self.record.clone()).await?)
+    async fn save_here(&self, writing: &Writing) -> Outcome<()> {
+        Ok(writing.replica.journal.append(self.stream(), self.batch, self.record.clone()).await?)
     }
 
     fn is_lost(&self) -> bool {
@@ -113,22 +113,22 @@ impl Courier {
     }
 
     /// Queues a record, to leave with the next that is hurried.
-    pub fn add(self: &Arc<Self>, core: &Arc<Core>, parcel: Parcel) {
+    pub fn add(self: &Arc<Self>, writing: &Arc<Writing>, parcel: Parcel) {
         let Some(parcel) = self.accept(parcel) else { return };
         let mut state = self.state.lock();
         state.queue.push_back(parcel);
         state.due.get_or_insert_with(|| Instant::now() + LEISURE);
         if !std::mem::replace(&mut state.running, true) {
-            tokio::spawn(self.clone().run(core.clone()));
+            tokio::spawn(self.clone().run(writing.clone()));
         }
     }
 
     /// Sends a record in a call of its own, beside whatever else is under way. This node's journal needs no `message`.
-    pub async fn send_alone(&self, core: &Core, parcel: Parcel, message: Option<Bytes>) {
+    pub async fn send_alone(&self, writing: &Writing, parcel: Parcel, message: Option<Bytes>) {
         let Some(parcel) = self.accept(parcel) else { return };
         // It may follow a record that is still here.
         self.hurry();
-        self.deliver(core, vec![parcel], message).await;
+        self.deliver(writing, vec![parcel], message).await;
     }
 
     fn accept(&self, parcel: Parcel) -> Option<Parcel> {
@@ -145,7 +145,7 @@ impl Courier {
         Fault::elsewhere(format!("{} is too slow, or missed an earlier record", self.node))
     }
 
-    async fn run(self: Arc<Self>, core: Arc<Core>) {
+    async fn run(self: Arc<Self>, writing: Arc<Writing>) {
         while let Some(due) = self.next_departure() {
             if due > Instant::now() && timeout_at(due, self.hurried.notified()).await.is_ok() {
                 continue;
@@ -156,7 +156,7 @@ impl Courier {
             }
             let (began, message) = (Instant::now(), message(&parcels, false));
             self.state.lock().calling_since = Some(began);
-            let answered = self.deliver(&core, parcels, Some(message)).await;
+            let answered = self.deliver(&writing, parcels, Some(message)).await;
             let mut state = self.state.lock();
             if !answered {
                 // Those that queued meanwhile would only wait as long again.
@@ -191,12 +191,12 @@ impl Courier {
     }
 
     /// Returns whether the holder answered.
-    async fn deliver(&self, core: &Core, parcels: Vec<Parcel>, message: Option<Bytes>) -> bool {
+    async fn deliver(&self, writing: &Writing, parcels: Vec<Parcel>, message: Option<Bytes>) -> bool {
         let patience = PATIENCE + Duration::from_secs((self.state.lock().owed / SLOWEST) as u64);
         let saving = async {
             match message {
-                Some(message) => Ok(core.cx.send::<Append>(&self.node, message).await?.0),
-                None => Ok(join_all(parcels.iter().map(|parcel| parcel.save_here(core))).await),
+                Some(message) => Ok(writing.cx.send::<Append>(&self.node, message).await?.0),
+                None => Ok(join_all(parcels.iter().map(|parcel| parcel.save_here(writing))).await),
             }
         };
         let reply = timeout(patience, saving).await.unwrap_or_else(|_| Err(self.left_behind()));

@@ -14,13 +14,12 @@ use tidewrack_index::Tail;
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
-use super::courier::Courier;
+use super::{Writing, courier::Courier};
 use crate::{
     base::fault::Outcome,
     ledger::{TeamCommand, TeamId},
-    node::Core,
-    tails::{Held, stream},
-    upkeep::Assign,
+    tails::{Held, SEAL_PATIENCE, stream},
+    worker::Assign,
 };
 
 /// Distinct text in one extent. The longer an extent lasts, the more of a trace's history it has seen already; but
@@ -35,8 +34,6 @@ const MAX_SPANS: usize = 32_768;
 const MAX_SEGMENTS: usize = 256;
 /// How long a retired extent waits for its last batches to be committed: ordinarily, and for staged requests.
 const COMMIT_PATIENCE: (Duration, Duration) = (Duration::from_millis(1_200), Duration::from_secs(300));
-/// When no seal has ended for this long, sealing is stuck, and retired tails may be dropped from memory.
-const SEAL_PATIENCE: Duration = Duration::from_secs(20);
 
 /// An extent that this node writes.
 pub struct Own {
@@ -100,7 +97,7 @@ impl Drop for Claim {
     }
 }
 
-impl Core {
+impl Writing {
     pub(super) async fn open_extent(&self, team: TeamId) -> Outcome<Arc<Own>> {
         let placement = self.members.placement();
         let replicas = placement.holders(&self.cx.me, team, |node| self.members.healthy(&placement, node));
@@ -126,13 +123,13 @@ impl Core {
             life,
             state: Mutex::default(),
         });
-        self.writing.own.lock().insert(stream(team, id), own.clone());
+        self.own.lock().insert(stream(team, id), own.clone());
         Ok(own)
     }
 
     fn holder(&self, node: Addr) -> Holder {
         let new = || Arc::new(Courier::new(node.clone()));
-        let courier = self.writing.couriers.lock().entry(node.clone()).or_insert_with(new).clone();
+        let courier = self.couriers.lock().entry(node.clone()).or_insert_with(new).clone();
         Holder { node, courier, lost: AtomicBool::new(false), alone: AtomicUsize::new(0) }
     }
 
@@ -160,20 +157,15 @@ impl Core {
         }
         let stream = stream(own.team, own.id);
         self.tails.spare(stream, if state.staged.is_empty() { SEAL_PATIENCE } else { Duration::ZERO });
-        let (core, own) = (self.clone(), own.clone());
+        let (writing, own) = (self.clone(), own.clone());
         tokio::spawn(async move {
-            core.wait_for_commits(&own).await;
-            if core.begin_job(Assign::seal(own.team, own.id)).await.is_err() {
+            writing.wait_for_commits(&own).await;
+            if writing.worker.begin_job(Assign::seal(own.team, own.id)).await.is_err() {
                 // The group's leader has another holder seal an extent that is closed, or else once it is overdue.
-                core.ledger.propose(own.team, TeamCommand::Close { extent: own.id }).await.ok();
+                writing.ledger.propose(own.team, TeamCommand::Close { extent: own.id }).await.ok();
             }
-            core.writing.own.lock().remove(&stream);
+            writing.own.lock().remove(&stream);
         });
-    }
-
-    /// Keeps a retired extent's tail for its seal. Dropping it from a queue that moves would only add a rebuild.
-    pub fn keep_for_seal(&self, team: TeamId, extent: u64) {
-        self.tails.prolong(stream(team, extent), SEAL_PATIENCE);
     }
 
     async fn wait_for_commits(&self, own: &Own) {
@@ -202,56 +194,52 @@ impl Core {
 
     /// Retires an extent if this node is its writer, and says whether it is.
     pub fn retire_if_own(self: &Arc<Self>, team: TeamId, extent: u64) -> bool {
-        let own = self.writing.own.lock().get(&stream(team, extent)).cloned();
+        let own = self.own.lock().get(&stream(team, extent)).cloned();
         own.inspect(|own| self.retire(own)).is_some()
     }
 
     /// Learns from the ledger what made it refuse a part: an extent that another node closed, or new segments.
     pub(super) async fn notice_changes(self: &Arc<Self>, team: TeamId) -> Outcome<()> {
-        let own: Vec<_> = self
-            .writing
-            .own
-            .lock()
-            .range(stream(team, 0)..=stream(team, u64::MAX))
-            .map(|(_, own)| own.clone())
-            .collect();
+        let own: Vec<_> =
+            self.own.lock().range(stream(team, 0)..=stream(team, u64::MAX)).map(|(_, own)| own.clone()).collect();
         let current = self.views.latest(team).await?;
         let closed = own.iter().filter(|own| current.view.extents.get(&own.id).is_none_or(|extent| extent.closed));
         closed.for_each(|own| self.retire(own));
-        self.writing.checkers.publish(&current.view);
+        self.checkers.publish(&current.view);
         Ok(())
     }
 
     /// Retires every extent that this node writes, and says whether there were any.
     pub fn retire_open(self: &Arc<Self>) -> bool {
-        let own: Vec<_> = self.writing.own.lock().values().cloned().collect();
+        let own: Vec<_> = self.own.lock().values().cloned().collect();
         own.iter().for_each(|own| self.retire(own));
         !own.is_empty()
     }
 
     pub async fn retire_all(self: &Arc<Self>) {
-        while self.retire_open() || self.upkeep.is_sealing() {
+        while self.retire_open() || self.worker.is_sealing() {
             sleep(Duration::from_millis(20)).await;
         }
     }
 }
 
 /// Retires extents that are old or broken, and more while the open ones together are too large.
-pub async fn retire_when_due(core: Arc<Core>) {
+pub async fn retire_when_due(writing: Arc<Writing>) {
     loop {
         sleep(Duration::from_millis(250)).await;
-        let all: Vec<_> = core.writing.own.lock().values().cloned().collect();
+        let all: Vec<_> = writing.own.lock().values().cloned().collect();
         let size =
             |own: &Own| Some(own.state.lock()).filter(|state| !state.retired).map(|state| (state.text, state.memory));
         let mut open: Vec<_> = all.iter().filter_map(|own| Some((own, size(own)?))).collect();
         // By size alone, busy teams would never see a trace twice. By age alone, quiet ones would make tiny segments.
         open.sort_by_cached_key(|(own, (_, memory))| *memory as u128 * own.opened.elapsed().as_millis());
-        let most_text = OPEN_TEXT_PER_CORE * core.cx.config.cores * (core.members.placement().replicas - 1).max(1);
+        let most_text =
+            OPEN_TEXT_PER_CORE * writing.cx.config.cores * (writing.members.placement().replicas - 1).max(1);
         let (mut text, mut memory) = (0, 0);
         for (own, size) in open {
-            let crowded = text + size.0 > most_text || memory + size.1 > core.tails.budget / 3 * 2;
-            if crowded || own.opened.elapsed() >= own.life || core.is_broken(own) {
-                core.retire(own);
+            let crowded = text + size.0 > most_text || memory + size.1 > writing.tails.budget / 3 * 2;
+            if crowded || own.opened.elapsed() >= own.life || writing.is_broken(own) {
+                writing.retire(own);
             } else {
                 (text, memory) = (text + size.0, memory + size.1);
             }

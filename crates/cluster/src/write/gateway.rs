@@ -19,18 +19,20 @@ use tokio::{
 };
 
 use super::{
-    Packed, cpu_if,
+    Packed, Writing,
     pressure::Pressure,
     split::{self, PART_BYTES, Piece},
     uploads,
     writer::Write,
 };
 use crate::{
-    Caller, Error, Node, Result,
-    base::fault::{Fault, Outcome},
+    Caller, Error, Result,
+    base::{
+        cpu::cpu_if,
+        fault::{Fault, Outcome},
+    },
     ledger::{Advice, Answer, Done, Part, Query, Refusal, TeamCommand, TeamId},
     members::Placement,
-    node::Core,
 };
 
 /// Bytes of one team that a gateway has with writers at once, so that a flood can't fill the links between nodes.
@@ -59,7 +61,7 @@ pub struct Gate {
 
 /// One try at saving a request.
 struct Attempt {
-    core: Arc<Core>,
+    writing: Arc<Writing>,
     caller: Caller,
     work: Work,
     gate: Arc<Gate>,
@@ -74,26 +76,24 @@ struct Attempt {
     company: RwLock<()>,
 }
 
-impl Node {
-    /// The memory that parsing and saving a request takes, beside the request itself.
+impl Writing {
+    /// See [`Node::ingest_memory`](crate::Node::ingest_memory).
     pub fn ingest_memory(bytes: usize, spans: usize) -> usize {
         // Sorting spans takes half as much again as holding them. The parts under way have copies of theirs.
         let for_spans = (spans * 3 / 2 + spans.min(1 << 16)) * size_of::<Span>();
         2 * bytes.min(PARTS_AT_ONCE * 2 * PART_BYTES) + for_spans + (32 << 10)
     }
 
-    /// Saves all of the spans or none. On success, a majority of replicas has them on disk and searches find them.
-    ///
-    /// Returns how many were left out for being past the team's retention. `packed` is the request that they were parsed from, if it is at hand in that form.
+    /// See [`Node::ingest`](crate::Node::ingest).
     pub async fn ingest(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         work: &Work,
         mut spans: Vec<Span>,
         packed: Option<Packed>,
     ) -> Result<u64> {
         if spans.is_empty() {
-            return Ok(work.within(self.0.views.view_for(caller)).await?.map(|_| 0)?);
+            return Ok(work.within(self.views.view_for(caller)).await?.map(|_| 0)?);
         }
         // Its waits so far count toward the five seconds. The time that a slow client took to send it does not.
         work.limit_age(uploads::PATIENCE + work.stats().queued);
@@ -103,7 +103,7 @@ impl Node {
             (Arc::new(spans), repeats)
         });
         let (spans, repeats) = spans.await;
-        let (saved, gate) = (work.within(self.0.save(caller, work, &spans, packed)).await, self.0.gate(caller.team));
+        let (saved, gate) = (work.within(self.save(caller, work, &spans, packed)).await, self.gate(caller.team));
         if !matches!(saved, Ok(Ok(_))) {
             gate.advised.store(false, Ordering::Relaxed);
         }
@@ -113,12 +113,10 @@ impl Node {
         }
         let retain_from = saved??;
         let expired = spans.partition_point(|span| span.key.start < retain_from);
-        self.0.cx.metrics.saved_spans.inc_by((spans.len() - expired) as u64);
+        self.cx.metrics.saved_spans.inc_by((spans.len() - expired) as u64);
         Ok((expired + repeats.partition_point(|&start| start < retain_from)) as u64)
     }
-}
 
-impl Core {
     fn gate(&self, team: TeamId) -> Arc<Gate> {
         let new = || Gate {
             advice: Mutex::default(),
@@ -127,7 +125,7 @@ impl Core {
             in_flight: Semaphore::new(IN_FLIGHT),
             saving: Pressure::default(),
         };
-        self.writing.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
+        self.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
     }
 
     /// How long the team's requests are taking to be saved.
@@ -155,9 +153,9 @@ impl Core {
         }
         let mut again = false;
         loop {
-            let (core, request) = (self.clone(), self.cx.random.number());
+            let (writing, request) = (self.clone(), self.cx.random.number());
             let mut attempt = Attempt {
-                core,
+                writing,
                 caller: *caller,
                 work: work.clone(),
                 gate: gate.clone(),
@@ -187,19 +185,23 @@ impl Core {
 
 impl Attempt {
     async fn run(&mut self, spans: &Arc<Vec<Span>>) -> Outcome<u64> {
-        let placement = self.core.members.placement();
+        let placement = self.writing.members.placement();
         let (mut writers, advice) = (placement.writers(self.caller.team), self.gate.advice.lock().clone());
         // A team that needs most of the nodes has nowhere better to go.
         let choosy = advice.avoid.len() + (advice.width as usize) < writers.len();
         let avoided = |node: &Addr| choosy && advice.avoid.contains(&Placement::hash(node));
         let unfit = |node: &Addr| {
-            (!self.core.members.fit(&placement, node), !self.core.members.healthy(&placement, node), avoided(node))
+            (
+                !self.writing.members.fit(&placement, node),
+                !self.writing.members.healthy(&placement, node),
+                avoided(node),
+            )
         };
         writers.sort_by_cached_key(unfit);
         let fit = writers.partition_point(|node| !unfit(node).0);
         let usable = writers.get(..fit.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
         let (slots, shared) = (split::slots(&placement, usable, &advice), spans.clone());
-        let part_spans = self.core.cx.config.part_spans;
+        let part_spans = self.writing.cx.config.part_spans;
         let pieces =
             cpu_if(spans.len() > 256, &self.work, async move { split::split(&shared, &slots, part_spans) }).await;
 
@@ -218,19 +220,19 @@ impl Attempt {
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let began = Instant::now();
         let commit = TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts };
-        let Done::Saved { advice, retain_from } = self.core.ledger.propose(self.caller.team, commit).await? else {
+        let Done::Saved { advice, retain_from } = self.writing.ledger.propose(self.caller.team, commit).await? else {
             return Err(Fault::garbled());
         };
         *self.gate.advice.lock() = advice;
         if began.elapsed() > SLOW {
-            tracing::debug!(group = self.core.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
+            tracing::debug!(group = self.writing.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }
         self.staged = false;
         Ok(retain_from)
     }
 
     async fn propose(&self, command: TeamCommand) -> Outcome<()> {
-        let Done::Write(advice) = self.core.ledger.propose(self.caller.team, command).await? else {
+        let Done::Write(advice) = self.writing.ledger.propose(self.caller.team, command).await? else {
             return Err(Fault::garbled());
         };
         *self.gate.advice.lock() = advice;
@@ -285,7 +287,7 @@ impl Attempt {
             outcome = self.write_at(node, write(), &spans).await;
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
             // next writer has none of the traces' earlier text.
-            let spill = is_refused(&outcome) && tries == 0 && self.core.writing.at_all_writers.usual() < CROWDED;
+            let spill = is_refused(&outcome) && tries == 0 && self.writing.at_all_writers.usual() < CROWDED;
             if !spill && !matches!(outcome, Err(Fault::Elsewhere(_))) {
                 break;
             }
@@ -298,13 +300,13 @@ impl Attempt {
     /// slow writer would turn away the requests of all the others.
     async fn write_at(&self, node: &Addr, write: Write, spans: &Arc<Vec<Span>>) -> Outcome<Part> {
         let (began, bytes, before) = (Instant::now(), write.bytes, self.work.stats().queued);
-        let outcome = self.core.write_at(node, write, spans, self.packed.as_ref(), &self.work).await;
+        let outcome = self.writing.write_at(node, write, spans, self.packed.as_ref(), &self.work).await;
         let waited = match &outcome {
             Ok((_, stages)) => stages.stats.queued,
             Err(Fault::Final(Error::Overloaded(wait))) => began.elapsed().max(*wait),
             Err(_) => return outcome.map(|(part, _)| part),
         };
-        let pressure = &self.core.writing.at_all_writers;
+        let pressure = &self.writing.at_all_writers;
         pressure.note(waited);
         let cost = outcome.as_ref().map_or_else(|_| Stats::default(), |(_, stages)| stages.stats);
         self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..cost });
@@ -324,8 +326,8 @@ impl Drop for Attempt {
     /// A stage would expire by itself, but until then it holds memory and delays sealing.
     fn drop(&mut self) {
         if let (true, Ok(runtime)) = (self.staged, tokio::runtime::Handle::try_current()) {
-            let (core, team, request) = (self.core.clone(), self.caller.team, self.request);
-            runtime.spawn(async move { core.ledger.propose(team, TeamCommand::Unstage { request }).await });
+            let (writing, team, request) = (self.writing.clone(), self.caller.team, self.request);
+            runtime.spawn(async move { writing.ledger.propose(team, TeamCommand::Unstage { request }).await });
         }
     }
 }

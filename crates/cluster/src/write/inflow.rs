@@ -6,11 +6,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::Writing;
 use crate::{
     Error,
     base::fault::Outcome,
     ledger::{TeamCommand, TeamId},
-    node::Core,
 };
 
 /// The bytes a second that one writer should take from one team: for each of its cores, and at most. Less would
@@ -47,21 +47,21 @@ impl Inflow {
     }
 }
 
-impl Core {
+impl Writing {
     pub fn writer_rate(&self) -> u64 {
         self.cx.config.writer_rate.unwrap_or((WRITER_RATE.0 * self.cx.config.cores as u64).min(WRITER_RATE.1))
     }
 
     /// Lets a part of a team that has `width` writers into a lane, where it counts until the result is dropped.
     pub(super) fn let_in(self: &Arc<Self>, lane: (TeamId, u32), width: u32, bytes: usize) -> Outcome<impl Sized> {
-        let (inflow, team, writer_rate) = (&self.writing.inflow, lane.0, self.writer_rate());
+        let (inflow, team, writer_rate) = (&self.inflow, lane.0, self.writer_rate());
         if let Some(rate) = inflow.count(team, bytes).filter(|&rate| rate > SURGE.0 * writer_rate) {
             let writers = u64::from(width.max(1)).min(self.members.placement().roster.members.len() as u64);
             let rate = rate * writers;
             if rate > 2 * writer_rate * u64::from(width) {
-                let core = self.clone();
+                let writing = self.clone();
                 tokio::spawn(
-                    async move { core.ledger.propose(team, TeamCommand::Offered { rate, writer_rate }).await },
+                    async move { writing.ledger.propose(team, TeamCommand::Offered { rate, writer_rate }).await },
                 );
             }
         }

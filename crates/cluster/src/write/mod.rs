@@ -3,9 +3,7 @@
 
 mod balance;
 mod courier;
-mod duplicates;
 mod extent;
-mod fingerprints;
 mod gateway;
 mod inflow;
 mod pressure;
@@ -17,18 +15,32 @@ mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-pub use duplicates::sealed_copies;
 use parking_lot::Mutex;
 pub use replica::Holds;
-use tidewrack_engine::{Engine, Work};
 use tidewrack_mesh::Addr;
 pub use wire::Packed;
 
-use crate::{ledger::TeamId, node::Core};
+use crate::{
+    base::Context,
+    duplicates::Checkers,
+    ledger::TeamId,
+    ledger_client::LedgerClient,
+    members::Members,
+    tails::{Replica, Tails},
+    views::Views,
+    worker::Worker,
+};
 
 /// The write path's state on one node.
-#[derive(Default)]
 pub struct Writing {
+    cx: Arc<Context>,
+    ledger: Arc<LedgerClient>,
+    members: Arc<Members>,
+    views: Arc<Views>,
+    replica: Arc<Replica>,
+    checkers: Arc<Checkers>,
+    worker: Arc<Worker>,
+    tails: Arc<Tails>,
     gates: Mutex<BTreeMap<TeamId, Arc<gateway::Gate>>>,
     lanes: Mutex<BTreeMap<(TeamId, u32), writer::Lane>>,
     /// The extents that this node writes, until their seal has begun.
@@ -36,7 +48,6 @@ pub struct Writing {
     /// For the holders of those.
     couriers: Mutex<BTreeMap<Addr, Arc<courier::Courier>>>,
     uploads: uploads::Kept,
-    pub checkers: duplicates::Checkers,
     inflow: inflow::Inflow,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     pub at_this_writer: pressure::Pressure,
@@ -44,21 +55,41 @@ pub struct Writing {
 }
 
 impl Writing {
-    pub fn new(engine: &Engine) -> Self {
-        Self { checkers: duplicates::Checkers::new(engine), ..Self::default() }
+    pub fn new(
+        cx: &Arc<Context>,
+        ledger: &Arc<LedgerClient>,
+        members: &Arc<Members>,
+        views: &Arc<Views>,
+        replica: &Arc<Replica>,
+        checkers: &Arc<Checkers>,
+        worker: &Arc<Worker>,
+    ) -> Self {
+        Self {
+            cx: cx.clone(),
+            ledger: ledger.clone(),
+            members: members.clone(),
+            views: views.clone(),
+            replica: replica.clone(),
+            checkers: checkers.clone(),
+            worker: worker.clone(),
+            tails: replica.tails.clone(),
+            gates: Default::default(),
+            lanes: Default::default(),
+            own: Default::default(),
+            couriers: Default::default(),
+            uploads: Default::default(),
+            inflow: Default::default(),
+            at_this_writer: Default::default(),
+            at_all_writers: Default::default(),
+        }
     }
-}
 
-/// Small steps are cheaper than the hop to the CPU pool.
-async fn cpu_if<T: Send + 'static>(large: bool, work: &Work, step: impl Future<Output = T> + Send + 'static) -> T {
-    if large { work.run(step).await } else { step.await }
-}
-
-pub fn start(core: &Arc<Core>) {
-    core.cx.serve::<writer::Forward>(core);
-    core.cx.serve::<replica::Append>(core);
-    core.cx.serve::<Holds>(core);
-    core.cx.tasks.keep_running(extent::retire_when_due(core.clone()));
-    core.cx.tasks.keep_running(balance::balance(core.clone()));
-    core.cx.tasks.keep_running(replica::drop_sealed(core.clone()));
+    pub fn start(self: &Arc<Self>) {
+        self.cx.serve::<writer::Forward>(self);
+        self.cx.serve::<replica::Append>(&self.replica);
+        self.cx.serve::<Holds>(&self.replica);
+        self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
+        self.cx.tasks.keep_running(balance::balance(self.clone()));
+        self.cx.tasks.keep_running(replica::drop_sealed(self.clone()));
+    }
 }

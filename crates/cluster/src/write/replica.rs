@@ -16,6 +16,7 @@ use tokio::{
 };
 
 use super::{
+    Writing,
     courier::{self, Parcel},
     extent::Own,
 };
@@ -26,8 +27,7 @@ use crate::{
     },
     ledger::{Answer, Query},
     members::Placement,
-    node::Core,
-    tails::{stream, team_of},
+    tails::{Replica, stream, team_of},
 };
 
 /// Only a majority of the holders gets a record at once. The rest are hurried too when those have taken this many times
@@ -50,11 +50,11 @@ pub struct Append {
 
 impl Call for Append {
     const SERVICE: Service = Service::Append;
-    type Server = Core;
+    type Server = Replica;
     type Reply = Vec<Outcome<()>>;
 
-    async fn serve(self, core: Arc<Core>, mut payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let (journal, mut appends, mut next) = (&core.replica.journal, Vec::new(), BTreeMap::new());
+    async fn serve(self, replica: Arc<Replica>, mut payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let (journal, mut appends, mut next) = (&replica.journal, Vec::new(), BTreeMap::new());
         for (stream, batch, len) in self.records {
             let record = (len <= payload.len()).then(|| payload.split_to(len)).ok_or_else(Fault::garbled)?;
             // The journal would wait for the missing record, and keep the other extents of the call waiting too.
@@ -75,11 +75,11 @@ pub struct Holds(pub u128);
 
 impl Call for Holds {
     const SERVICE: Service = Service::Holds;
-    type Server = Core;
+    type Server = Replica;
     type Reply = u32;
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(u32, Vec<u8>)> {
-        Ok((core.replica.journal.len(self.0), Vec::new()))
+    async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(u32, Vec<u8>)> {
+        Ok((replica.journal.len(self.0), Vec::new()))
     }
 }
 
@@ -136,7 +136,7 @@ impl Replicating {
     }
 }
 
-impl Core {
+impl Writing {
     /// Puts a record on its way. An extent's records must come here in order.
     pub(super) fn replicate(self: &Arc<Self>, own: Arc<Own>, batch: u32, record: Bytes) -> Replicating {
         let ((receipt, receipts), record) = (mpsc::channel(own.holders.len()), self.cx.counted(record));
@@ -150,11 +150,11 @@ impl Core {
                 continue;
             }
             holder.alone.fetch_add(1, Ordering::Relaxed);
-            let (core, own, parcel) = (self.clone(), own.clone(), parcel(at));
+            let (writing, own, parcel) = (self.clone(), own.clone(), parcel(at));
             let framed = || self.cx.counted(courier::message(std::slice::from_ref(&parcel), true));
             let message = (holder.node != self.cx.me).then(|| message.get_or_insert_with(framed).clone());
             tokio::spawn(async move {
-                own.holders[at].courier.send_alone(&core, parcel, message).await;
+                own.holders[at].courier.send_alone(&writing, parcel, message).await;
                 own.holders[at].alone.fetch_sub(1, Ordering::Release);
             });
         }
@@ -169,17 +169,20 @@ impl Core {
     }
 }
 
-pub async fn drop_sealed(core: Arc<Core>) {
+pub async fn drop_sealed(writing: Arc<Writing>) {
     let mut sealed = Vec::new();
     loop {
         sleep(DROP_EVERY).await;
         // A round later than it could be, for the searches that planned before the swap.
-        sealed.drain(..).for_each(|stream| core.drop_extent(stream));
+        sealed.drain(..).for_each(|stream| writing.drop_extent(stream));
         let mut groups = BTreeMap::<u32, BTreeSet<_>>::new();
-        for stream in core.replica.journal.streams().into_iter().chain(core.tails.streams()) {
-            groups.entry(core.ledger.group_of(team_of(stream))).or_default().insert((team_of(stream), stream as u64));
+        for stream in writing.replica.journal.streams().into_iter().chain(writing.tails.streams()) {
+            groups
+                .entry(writing.ledger.group_of(team_of(stream)))
+                .or_default()
+                .insert((team_of(stream), stream as u64));
         }
-        let sealed_in = async |(group, held): (u32, BTreeSet<_>)| match core
+        let sealed_in = async |(group, held): (u32, BTreeSet<_>)| match writing
             .ledger
             .query(group, Query::Sealed(Vec::from_iter(held)))
             .await
@@ -190,10 +193,10 @@ pub async fn drop_sealed(core: Arc<Core>) {
         sealed.extend(join_all(groups.into_iter().map(sealed_in)).await.into_iter().flatten());
         // A writer that had no write to learn of the new segments from would load their fingerprints during the next.
         let teams: BTreeSet<_> = sealed.iter().map(|&stream| team_of(stream)).collect();
-        teams.into_iter().for_each(|team| core.refresh_checker(team));
-        core.writing.couriers.lock().retain(|_, courier| Arc::strong_count(courier) > 1);
-        core.tails.trim();
-        core.views.forget_idle();
-        core.cx.metrics.journal_bytes.set(core.replica.journal.bytes() as i64);
+        teams.into_iter().for_each(|team| writing.checkers.refresh(team));
+        writing.couriers.lock().retain(|_, courier| Arc::strong_count(courier) > 1);
+        writing.tails.trim();
+        writing.views.forget_idle();
+        writing.cx.metrics.journal_bytes.set(writing.replica.journal.bytes() as i64);
     }
 }

@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use tidewrack_engine::{LAST_TURN, Overloaded, Past, Work};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Caller, Node, base::headcount::Headcount, ledger::TeamId};
+use super::Writing;
+use crate::{Caller, base::headcount::Headcount, ledger::TeamId};
 
 /// An upload that has not passed the door by then is refused, which leaves it time to be saved within five seconds.
 pub const PATIENCE: Duration = Duration::from_millis(2_500);
@@ -35,36 +36,35 @@ impl Kept {
     }
 }
 
-impl Node {
-    /// Notes an upload that was refused only after it had been read. Reading takes the thread that serves every team's
-    /// sockets, so after a large one the team's next are kept for a while.
+impl Writing {
+    /// See [`Node::read_in_vain`](crate::Node::read_in_vain).
     pub fn read_in_vain(&self, caller: &Caller, bytes: usize) {
         if bytes >= WASTE.0 {
-            let (mut paused, now) = (self.0.writing.uploads.paused_until.lock(), Instant::now());
+            let (mut paused, now) = (self.uploads.paused_until.lock(), Instant::now());
             paused.retain(|_, until| now < *until);
             let until = paused.entry(caller.team).or_insert(now);
             *until = (*until + Duration::from_secs_f64(bytes as f64 / WASTE.1)).min(now + PATIENCE - LONGEST_PAUSE);
         }
     }
 
-    /// Passes the ingest door with a request whose body of `bytes` is on its way, trying for a few seconds.
+    /// See [`Node::admit_upload`](crate::Node::admit_upload).
     pub async fn admit_upload(&self, caller: &Caller, bytes: usize) -> Result<Work, Overloaded> {
-        let (kept, began) = (&self.0.writing.uploads, Instant::now());
+        let (kept, began) = (&self.uploads, Instant::now());
         // One that is let in too late would be written in part, and refused all the same.
-        let patience = LAST_TURN.saturating_sub(self.0.time_to_save(caller.team)).clamp(LONGEST_PAUSE, PATIENCE);
+        let patience = LAST_TURN.saturating_sub(self.time_to_save(caller.team)).clamp(LONGEST_PAUSE, PATIENCE);
         let deadline = began + patience.saturating_sub(caller.past.age);
         let mut refusal = Overloaded { retry_after: LONGEST_PAUSE };
         loop {
             let age = caller.past.age + began.elapsed();
             let caller = Caller { past: Past { waited: age.saturating_sub(UNCOUNTED), ..Past::aged(age) }, ..*caller };
             if !kept.is_paused(caller.team, bytes) {
-                match timeout_at(deadline, self.admit_write(&caller)).await.or(Err(refusal))? {
+                match timeout_at(deadline, self.cx.admit_write(&caller)).await.or(Err(refusal))? {
                     Ok(work) => return Ok(work),
                     Err(newest) => refusal = newest,
                 }
             }
             let _counted = kept.count.enter();
-            if kept.count.get() > self.engine().shares().ingest / MEMORY_EACH {
+            if kept.count.get() > self.cx.engine.shares().ingest / MEMORY_EACH {
                 return Err(refusal);
             }
             timeout_at(deadline, sleep(refusal.retry_after.min(LONGEST_PAUSE))).await.or(Err(refusal))?;

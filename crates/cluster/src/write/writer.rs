@@ -16,18 +16,18 @@ use tokio::{
 };
 
 use super::{
-    cpu_if,
+    Writing,
     extent::{Claim, Own},
     wire::{self, Form, Packed},
 };
 use crate::{
     base::{
+        cpu::cpu_if,
         delegate::Delegation,
         fault::{Fault, Outcome},
         peer::{Call, Service, frame},
     },
     ledger::{Advice, Part, TeamId, Version},
-    node::Core,
     tails::Turn,
 };
 
@@ -83,23 +83,23 @@ pub struct Forward(Write, Form, Delegation);
 
 impl Call for Forward {
     const SERVICE: Service = Service::Write;
-    type Server = Core;
+    type Server = Writing;
     type Reply = (Part, Stages);
 
-    async fn serve(self, core: Arc<Core>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+    async fn serve(self, writing: Arc<Writing>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(write, form, delegation) = self;
-        let _place = core.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-        let (team, work) = (write.team, core.cx.engine.work(write.team, Class::Ingest).inherit(delegation.past));
+        let _place = writing.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
+        let (team, work) = (write.team, writing.cx.engine.work(write.team, Class::Ingest).inherit(delegation.past));
         let part = async {
             let _memory = work.reserve_from(Share::Parts, form.inflated().unwrap_or(0)).await?;
             let spans = Arc::new(work.run(async move { wire::unpack(form, payload) }).await?);
-            core.members.unless_cut_off(team, core.write(write, &spans, &work)).await
+            writing.members.unless_cut_off(team, writing.write(write, &spans, &work)).await
         };
-        Ok((core.cx.serve_delegated(delegation, &work, part).await?, Vec::new()))
+        Ok((writing.cx.serve_delegated(delegation, &work, part).await?, Vec::new()))
     }
 }
 
-impl Core {
+impl Writing {
     pub(super) async fn write_at(
         self: &Arc<Self>,
         node: &Addr,
@@ -145,7 +145,7 @@ impl Core {
                 keys.sort_unstable();
                 keys.into()
             });
-            let checking = self.find_sealed(work, &write.advice, keys.await);
+            let checking = self.checkers.find_sealed(work, &write.advice, keys.await);
             Outcome::Ok((self.members.health.needing_bucket(checking).await?, began.elapsed()))
         };
         let append = async {
@@ -163,13 +163,13 @@ impl Core {
                 other => other,
             })?;
         let stages = Stages { checking, stats: work.stats(), ..stages };
-        self.writing.at_this_writer.note(stages.stats.queued);
+        self.at_this_writer.note(stages.stats.queued);
         Ok((Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, checked_in, sealed }, stages))
     }
 
     async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Appended> {
         let began = Instant::now();
-        let lane = self.writing.lanes.lock().entry((write.team, write.lane)).or_default().clone();
+        let lane = self.lanes.lock().entry((write.team, write.lane)).or_default().clone();
         let mut lane = work.turn(lane.lock_owned()).await?;
         work.turn(self.tails.room_for(write.team)).await?;
         let waited = began.elapsed();
@@ -201,7 +201,7 @@ impl Core {
     ) {
         let (own, held, began) = (claim.own.clone(), claim.held.clone(), Instant::now());
         // The tail is locked for writing only in short steps, so that its searches never wait for a large span.
-        let (core, shared) = (self.clone(), (own.clone(), held.tail.clone(), work.clone()));
+        let (writing, shared) = (self.clone(), (own.clone(), held.tail.clone(), work.clone()));
         let added = work.run(async move {
             let (own, tail, work) = shared;
             let large = spans.iter().map(|span| span.body.len()).sum::<usize>() > LARGE_PART;
@@ -214,7 +214,7 @@ impl Core {
                 tail.batches() - 1
             };
             let cut = Instant::now();
-            let replicate = async move { core.replicate(own, batch, draft.finish().await) };
+            let replicate = async move { writing.replicate(own, batch, draft.finish().await) };
             let index = async move {
                 while !tail.write().await.index_some() {
                     tidewrack_index::pause().await;

@@ -3,6 +3,8 @@
 //! Only segments whose start times cover a span can hold it, and one block of fingerprints rules each of those out. So
 //! the store is read before an acknowledgment only for a true resend, or for a block that is not in memory.
 
+mod fingerprints;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
@@ -13,17 +15,16 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewrack_engine::{Class, Engine, Past, Share, Work};
+use tidewrack_engine::{Class, Past, Share, Work};
 use tidewrack_index::{Fingerprint, Io, Object, Reuse, Saved, pause};
 use tidewrack_spans::SpanKey;
 use tokio::time::Instant;
 
-use super::{
-    cpu_if,
-    fingerprints::{Cached, Fingerprints, cost},
-};
+use self::fingerprints::{Cached, Fingerprints, cost};
 use crate::{
     base::{
+        Context,
+        cpu::cpu_if,
         fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, metered},
     },
@@ -32,7 +33,7 @@ use crate::{
         epoch::{self, Epoch},
         object_maker,
     },
-    node::Core,
+    views::Views,
 };
 
 /// Fingerprints get this part of the memory for tails, on top of it.
@@ -64,8 +65,9 @@ pub struct Checker {
 /// The sequence number checked through and its epoch, and the standing sealed copy of each span that has one.
 type Checked = (u64, Epoch, Vec<(u32, Copy)>);
 
-#[derive(Default)]
 pub struct Checkers {
+    cx: Arc<Context>,
+    views: Arc<Views>,
     /// Each with the time that a write last used it.
     published: Mutex<BTreeMap<TeamId, (Arc<Checker>, Instant)>>,
     refreshing: Mutex<BTreeSet<TeamId>>,
@@ -73,9 +75,16 @@ pub struct Checkers {
 }
 
 impl Checkers {
-    pub fn new(engine: &Engine) -> Self {
+    pub fn new(cx: &Arc<Context>, views: &Arc<Views>) -> Self {
+        let engine = &cx.engine;
         let (budget, charge) = (engine.shares().tails / SHARE_OF_TAILS, engine.charge(Share::Ledger, 0));
-        Self { fingerprints: Fingerprints::new(budget, charge), ..Self::default() }
+        Self {
+            fingerprints: Fingerprints::new(budget, charge),
+            cx: cx.clone(),
+            views: views.clone(),
+            published: Mutex::default(),
+            refreshing: Mutex::default(),
+        }
     }
 
     /// Returns the team's newest checker, which may be of a later view.
@@ -140,29 +149,22 @@ impl Checkers {
                 || published.get(&team).is_some_and(|(checker, _)| checker.segments.contains_key(&segment))
         });
     }
-}
 
-impl Core {
-    pub(super) async fn find_sealed(
-        self: &Arc<Self>,
-        part: &Work,
-        advice: &Advice,
-        keys: Arc<[SpanKey]>,
-    ) -> Outcome<Checked> {
+    pub async fn find_sealed(self: &Arc<Self>, part: &Work, advice: &Advice, keys: Arc<[SpanKey]>) -> Outcome<Checked> {
         let (team, past) = (part.team(), Past::aged(part.arrived().elapsed()));
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
-        let (checkers, work) = (&self.writing.checkers, &self.cx.engine.work(team, Class::Search).inherit(past));
-        if let Some(checker) = checkers.for_write(team).filter(|checker| checker.through >= advice.floor) {
+        let work = &self.cx.engine.work(team, Class::Search).inherit(past);
+        if let Some(checker) = self.for_write(team).filter(|checker| checker.through >= advice.floor) {
             if checker.layout < advice.layout {
-                self.refresh_checker(team);
+                self.refresh(team);
             }
             match self.check(&checker, &keys, part, work).await {
                 Err(Fault::Moved(_)) => {}
                 outcome => return outcome,
             }
         }
-        let checker = checkers.publish(&self.views.latest(team).await?.view);
-        self.refresh_checker(team);
+        let checker = self.publish(&self.views.latest(team).await?.view);
+        self.refresh(team);
         self.check(&checker, &keys, part, work).await
     }
 
@@ -183,9 +185,9 @@ impl Core {
         if near.is_empty() {
             return Ok((checker.through, epoch::of(checker.layout), Vec::new()));
         }
-        let (core, shared) = (self.clone(), keys.clone());
+        let (checkers, shared) = (self.clone(), keys.clone());
         let probing = cpu_if(near.len() * keys.len() > FEW_PROBES, part, async move {
-            let (probes, in_memory) = (Probes::new(shared), Cached(&core.writing.checkers.fingerprints, None));
+            let (probes, in_memory) = (Probes::new(shared), Cached(&checkers.fingerprints, None));
             let (mut doubtful, mut looks) = (Vec::new(), 0);
             for sealed in near {
                 if !sealed.segment.suspects(&in_memory, &probes.fingerprints).await.is_ok_and(|it| it.is_empty()) {
@@ -221,9 +223,9 @@ impl Core {
         work: &Work,
     ) -> Outcome<Vec<(u32, Copy)>> {
         let look_up = |io: Arc<Reader>| {
-            let (core, sealed, probes) = (self.clone(), sealed.clone(), probes.clone());
+            let (checkers, sealed, probes) = (self.clone(), sealed.clone(), probes.clone());
             async move {
-                let cached = Cached(&core.writing.checkers.fingerprints, Some(io.clone()));
+                let cached = Cached(&checkers.fingerprints, Some(io.clone()));
                 let suspects = sealed.segment.suspects(&cached, &probes.fingerprints).await?;
                 io.claim(suspects.len() * SUSPECT_MEMORY)?;
                 let indexes: Vec<_> = suspects.into_iter().map(|at| probes.indexes[at]).collect();
@@ -236,14 +238,14 @@ impl Core {
     }
 
     async fn load_ahead(self: &Arc<Self>, view: &View, known: Arc<Checker>) -> Outcome<()> {
-        let (core, segments, work) =
+        let (checkers, segments, work) =
             (self.clone(), view.segments.clone(), self.cx.engine.work(view.team, Class::Search));
-        let missing = work.run(async move { core.writing.checkers.missing(&segments, &known) }).await;
+        let missing = work.run(async move { checkers.missing(&segments, &known) }).await;
         let load = async |(object, ranges): (Object, Vec<Range<u64>>)| {
             let read = |io| {
-                let (core, ranges) = (self.clone(), ranges.clone());
+                let (checkers, ranges) = (self.clone(), ranges.clone());
                 async move {
-                    let cached = Cached(&core.writing.checkers.fingerprints, Some(io));
+                    let cached = Cached(&checkers.fingerprints, Some(io));
                     cached.read(object, &ranges, Reuse::Never).await.map(drop)
                 }
             };
@@ -253,16 +255,15 @@ impl Core {
     }
 
     /// Loads the fingerprints of the team's new segments in the background, and only then checks against them.
-    pub fn refresh_checker(self: &Arc<Self>, team: TeamId) {
-        let checkers = &self.writing.checkers;
-        let Some(known) = checkers.get(team).filter(|_| checkers.refreshing.lock().insert(team)) else { return };
-        let core = self.clone();
+    pub fn refresh(self: &Arc<Self>, team: TeamId) {
+        let Some(known) = self.get(team).filter(|_| self.refreshing.lock().insert(team)) else { return };
+        let checkers = self.clone();
         tokio::spawn(async move {
-            if let Ok(current) = core.views.latest(team).await {
-                core.load_ahead(&current.view, known).await.ok();
-                core.writing.checkers.publish(&current.view);
+            if let Ok(current) = checkers.views.latest(team).await {
+                checkers.load_ahead(&current.view, known).await.ok();
+                checkers.publish(&current.view);
             }
-            core.writing.checkers.refreshing.lock().remove(&team);
+            checkers.refreshing.lock().remove(&team);
         });
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_engine::Upload;
 use tidewrack_index::{Segment, directory::Directory, merge_memory};
 
-use crate::ledger::{Inputs, Listing, Sealed, View};
+use super::{Inputs, Listing, Sealed, View};
 
 /// The distinct text of the largest segment. Positions within one are 32 bits.
 const MAX_TEXT: u64 = 3 << 30;

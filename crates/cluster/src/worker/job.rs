@@ -8,10 +8,7 @@ use tidewrack_engine::{Class, Permit, Work};
 use tidewrack_index::{self as index, Keep, Mark, Source, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
-use super::{
-    deferral::Deferring,
-    policy::{self, live_columns},
-};
+use super::{Deferring, Worker};
 use crate::{
     Error,
     base::{
@@ -19,8 +16,11 @@ use crate::{
         objects::{UPLOAD_MEMORY, Uploader, metered},
         peer::{Call, Service},
     },
-    ledger::{Bounds, Inputs, Job, Listing, Outputs, Refusal, TeamCommand, TeamId, View},
-    node::Core,
+    ledger::{
+        Bounds, Inputs, Job, Listing, Outputs, Refusal, TeamCommand, TeamId, View,
+        policy::{self, live_columns},
+    },
+    read::warm,
     tails::{InUse, stream},
 };
 
@@ -52,37 +52,23 @@ impl Assign {
     }
 }
 
-impl Call for Assign {
-    const SERVICE: Service = Service::Assign;
-    type Server = Core;
-    type Reply = ();
-
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        if !matches!(self.inputs, Inputs::Extent(extent) if core.retire_if_own(self.team, extent)) {
-            // A task of its own, so that a job which has begun is also done.
-            tokio::spawn(async move { core.begin_job(self).await }).await.map_err(Fault::elsewhere)??;
-        }
-        Ok(((), Vec::new()))
-    }
-}
-
 /// Asks a node for the tickets of its jobs.
 #[derive(Serialize, Deserialize)]
 pub struct Running;
 
 impl Call for Running {
     const SERVICE: Service = Service::Running;
-    type Server = Core;
+    type Server = Worker;
     type Reply = BTreeSet<u64>;
 
-    async fn serve(self, core: Arc<Core>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        Ok((core.upkeep.running.lock().values().copied().collect(), Vec::new()))
+    async fn serve(self, worker: Arc<Worker>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        Ok((worker.running.lock().values().copied().collect(), Vec::new()))
     }
 }
 
 /// A job that this node answers for, until this is dropped.
 struct Taken {
-    core: Arc<Core>,
+    worker: Arc<Worker>,
     team: TeamId,
     inputs: Inputs,
     work: Work,
@@ -90,39 +76,41 @@ struct Taken {
 
 impl Drop for Taken {
     fn drop(&mut self) {
-        self.core.upkeep.running.lock().remove(&(self.team, self.inputs.clone()));
+        self.worker.running.lock().remove(&(self.team, self.inputs.clone()));
     }
 }
 
-impl Core {
+impl Worker {
     /// Claims the inputs in the ledger, and leaves the rest of the job running.
     pub async fn begin_job(self: &Arc<Self>, Assign { team, inputs, heavy, .. }: Assign) -> Outcome<()> {
         let (key, ticket) = ((team, inputs.clone()), self.cx.random.number());
-        self.upkeep.failed.lock().retain(|_, at| at.elapsed() < REST);
-        if self.upkeep.failed.lock().contains_key(&key) {
+        self.failed.lock().retain(|_, at| at.elapsed() < REST);
+        if self.failed.lock().contains_key(&key) {
             return Err(Fault::elsewhere("the job has just failed here"));
         }
         self.members.health.has_bucket()?;
-        if *self.upkeep.running.lock().entry(key).or_insert(ticket) != ticket {
+        if *self.running.lock().entry(key).or_insert(ticket) != ticket {
             return Ok(());
         }
-        let taken =
-            Taken { core: self.clone(), team, inputs: inputs.clone(), work: self.cx.engine.work(team, Class::Upkeep) };
+        let taken = Taken {
+            worker: self.clone(),
+            team,
+            inputs: inputs.clone(),
+            work: self.cx.engine.work(team, Class::Upkeep),
+        };
         let slot = match inputs {
             Inputs::Extent(_) => None,
             _ if heavy && (self.members.load.is_above_mean(10) || self.members.lag.is_strained()) => {
                 return Err(Fault::elsewhere("busy with writes"));
             }
-            _ => Some(
-                self.upkeep.merge_slots[usize::from(heavy)].clone().try_acquire_owned().map_err(Fault::elsewhere)?,
-            ),
+            _ => Some(self.merge_slots[usize::from(heavy)].clone().try_acquire_owned().map_err(Fault::elsewhere)?),
         };
         let job = self
             .ledger
             .propose_new(team, TeamCommand::Begin(Job { inputs, worker: self.cx.me.clone(), ticket }))
             .await?;
         tokio::spawn(async move {
-            if let Err(fault) = taken.core.members.health.needing_bucket(taken.run(job)).await {
+            if let Err(fault) = taken.worker.members.health.needing_bucket(taken.run(job)).await {
                 taken.fail(job, fault).await;
             }
             drop(slot);
@@ -133,9 +121,9 @@ impl Core {
 
 impl Taken {
     async fn run(&self, job: u64) -> Outcome<()> {
-        let core = &self.core;
-        let view = core.views.latest(self.team).await?.view;
-        core.check_bucket().await?;
+        let worker = &self.worker;
+        let view = worker.views.latest(self.team).await?.view;
+        worker.bucket.check().await?;
         let outputs = match &self.inputs {
             Inputs::Extent(extent) => self.seal(job, &view, *extent).await?,
             Inputs::Segments(ids) => self.merge_segments(job, &view, ids).await?,
@@ -143,7 +131,7 @@ impl Taken {
         };
         // The work is worth keeping through a change of leader.
         let finish = TeamCommand::Finish { job, outputs: outputs.clone() };
-        while let Err(fault) = core.ledger.propose(self.team, finish.clone()).await {
+        while let Err(fault) = worker.ledger.propose(self.team, finish.clone()).await {
             match fault {
                 Fault::Final(Error::Unavailable(_)) => sleep(Duration::from_millis(200)).await,
                 // An earlier try got through, or the job was given up.
@@ -152,37 +140,37 @@ impl Taken {
             }
         }
         if let Inputs::Extent(extent) = self.inputs {
-            core.cx.metrics.seals.inc();
-            for (team, inputs) in core.upkeep.running.lock().keys() {
+            worker.cx.metrics.seals.inc();
+            for (team, inputs) in worker.running.lock().keys() {
                 if let Inputs::Extent(waiting) = inputs {
-                    core.keep_for_seal(*team, *waiting);
+                    worker.replica.tails.keep_for_seal(*team, *waiting);
                 }
             }
             // Searches that planned before the swap are still to come. Without the tail, another holder would rebuild it.
-            core.tails.spare(stream(self.team, extent), Duration::ZERO);
+            worker.replica.tails.spare(stream(self.team, extent), Duration::ZERO);
         } else {
-            core.cx.metrics.merges.inc();
+            worker.cx.metrics.merges.inc();
         }
-        if let (Outputs::Segments { segments, .. }, Ok(current)) = (outputs, core.views.latest(self.team).await) {
+        if let (Outputs::Segments { segments, .. }, Ok(current)) = (outputs, worker.views.latest(self.team).await) {
             if !matches!(self.inputs, Inputs::Extent(_)) {
-                core.cx.metrics.merged_bytes.inc_by(segments.iter().map(|(segment, _)| segment.object.len).sum());
+                worker.cx.metrics.merged_bytes.inc_by(segments.iter().map(|(segment, _)| segment.object.len).sum());
             }
-            core.refresh_checker(self.team);
-            core.warm(current.catalog(), segments.iter().map(|(segment, _)| segment)).await;
+            worker.checkers.refresh(self.team);
+            warm(&worker.members, &worker.cx, current.catalog(), segments.iter().map(|(segment, _)| segment)).await;
         }
         Ok(())
     }
 
     async fn fail(&self, job: u64, fault: Fault) {
-        let core = &self.core;
+        let worker = &self.worker;
         tracing::warn!(team = self.team, job, %fault, "a seal or merge failed, and will be tried again");
-        core.cx.metrics.failed_jobs.inc();
-        core.upkeep.failed.lock().insert((self.team, self.inputs.clone()), Instant::now());
-        core.ledger.propose(self.team, TeamCommand::Abort { job }).await.ok();
+        worker.cx.metrics.failed_jobs.inc();
+        worker.failed.lock().insert((self.team, self.inputs.clone()), Instant::now());
+        worker.ledger.propose(self.team, TeamCommand::Abort { job }).await.ok();
     }
 
     fn uploader(&self, job: u64) -> Uploader {
-        Uploader::new(&self.work, self.team, job, self.core.cx.random.number())
+        Uploader::new(&self.work, self.team, job, self.worker.cx.random.number())
     }
 
     /// What a job on sources with these bounds keeps, and the sequence number through which it applies all marks.
@@ -203,9 +191,9 @@ impl Taken {
             horizon: view.settings.horizon,
             retain_from: view.settings.retain_from,
             former_cutoffs: view.settings.former_cutoffs.clone(),
-            ahead_after: (self.core.cx.wall_clock)().saturating_add(AHEAD.as_nanos() as u64),
-            max_spans: self.core.upkeep.caps.spans,
-            memory: self.core.upkeep.caps.memory,
+            ahead_after: (self.worker.cx.wall_clock)().saturating_add(AHEAD.as_nanos() as u64),
+            max_spans: self.worker.caps.spans,
+            memory: self.worker.caps.memory,
             gram_bytes: None,
         };
         (keep, unsealed.first().map_or(view.sequence, |first| first - 1))
@@ -217,10 +205,10 @@ impl Taken {
         if extent.sequences().next().is_none() {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
         }
-        let _slot = self.core.upkeep.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
-        let mut bursting = self.core.upkeep.bursting.subscribe();
+        let _slot = self.worker.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
+        let mut bursting = self.worker.bursting.subscribe();
         bursting.wait_for(|bursting| !bursting).await.ok();
-        let tail = async || self.core.replica.tail(self.team, id, extent.saved.len() as u32).await;
+        let tail = async || self.worker.replica.tail(self.team, id, extent.saved.len() as u32).await;
         if extent.outdated {
             return Ok(outputs(
                 self.rewrite_tail(job, tail().await?, extent.visible(), keep).await?,
@@ -242,7 +230,7 @@ impl Taken {
 
     /// Seals an extent of an earlier release, in sealing's own memory.
     async fn rewrite_tail(&self, job: u64, tail: InUse, saved: Vec<u64>, keep: Keep) -> Outcome<Written> {
-        let own = self.core.cx.engine.shares().upkeep - self.core.upkeep.merging_bytes;
+        let own = self.worker.cx.engine.shares().upkeep - self.worker.merging_bytes;
         let memory = index::rewrite_memory(tail.spans(), tail.text_bytes(), own.saturating_sub(UPLOAD_MEMORY));
         let inputs = Arc::new((tail, saved, keep));
         let rewrite = |io: Arc<_>| {
@@ -257,9 +245,9 @@ impl Taken {
     }
 
     async fn reserve_for_seal(&self, memory: usize) -> Outcome<Permit> {
-        let upkeep = &self.core.upkeep;
-        let is_large = memory > self.core.cx.engine.shares().upkeep - upkeep.merging_bytes;
-        let _waiting = is_large.then(|| upkeep.large_seals_waiting.enter());
+        let worker = &self.worker;
+        let is_large = memory > self.worker.cx.engine.shares().upkeep - worker.merging_bytes;
+        let _waiting = is_large.then(|| worker.large_seals_waiting.enter());
         Ok(self.work.reserve_step(memory).await?)
     }
 
@@ -271,7 +259,7 @@ impl Taken {
         let stored = segments.iter().map(|segment| segment.object.len).sum();
         // The marks are gathered, sorted and reported, which makes three copies.
         let marks: usize = bounds.iter().map(|&bounds| view.marks_within(bounds).count()).sum();
-        let allowance = self.core.upkeep.caps.memory;
+        let allowance = self.worker.caps.memory;
         let (is_rewrite, memory) = match &segments[..] {
             [old] if old.is_outdated() => {
                 (true, index::rewrite_memory(old.spans as usize, old.text_bytes as usize, allowance))
@@ -280,7 +268,7 @@ impl Taken {
         };
         let merge = |io: Arc<_>| {
             let (segments, (keep, marked_through)) = (segments.clone(), self.keep(view, &bounds, None));
-            let mut out = Deferring(self.uploader(job), self.core.upkeep.deferring.subscribe());
+            let mut out = Deferring(self.uploader(job), self.worker.deferring.subscribe());
             async move {
                 let written = match is_rewrite {
                     true => Source::Segment(&segments[0]).rewrite(&*io, &keep, memory, &mut out).await?,
@@ -327,8 +315,8 @@ impl Taken {
         F: Future<Output = index::Result<T>> + Send + 'static,
     {
         let memory = memory + UPLOAD_MEMORY.min(2 * stored as usize);
-        let upkeep = &self.core.upkeep;
-        let _share = upkeep.merging.acquire_many((memory.min(upkeep.merging_bytes) >> 10) as u32).await;
+        let worker = &self.worker;
+        let _share = worker.merging.acquire_many((memory.min(worker.merging_bytes) >> 10) as u32).await;
         metered(&self.work, memory, merge).await
     }
 }

@@ -1,0 +1,106 @@
+//! Does the seals and merges that this node has taken on. Its writer starts the seals, and a group's leader the rest.
+
+mod deferring;
+mod job;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub use deferring::Deferring;
+pub use job::{Assign, Running};
+use parking_lot::Mutex;
+use tidewrack_engine::Engine;
+use tokio::{
+    sync::{Semaphore, watch},
+    time::Instant,
+};
+
+use crate::{
+    base::{Context, headcount::Headcount, objects::UPLOAD_MEMORY},
+    bucket::Bucket,
+    duplicates::Checkers,
+    ledger::{Inputs, TeamId, policy},
+    ledger_client::LedgerClient,
+    members::Members,
+    tails::Replica,
+    views::Views,
+};
+
+pub struct Worker {
+    cx: Arc<Context>,
+    bucket: Arc<Bucket>,
+    ledger: Arc<LedgerClient>,
+    members: Arc<Members>,
+    views: Arc<Views>,
+    replica: Arc<Replica>,
+    checkers: Arc<Checkers>,
+    pub caps: policy::Caps,
+    /// The jobs that this node has taken on, with their tickets.
+    running: Mutex<BTreeMap<(TeamId, Inputs), u64>>,
+    /// Those that failed here lately.
+    failed: Mutex<BTreeMap<(TeamId, Inputs), Instant>>,
+    /// The KiB of upkeep's memory that merges may take. The rest is sealing's own, since only sealing frees tails.
+    merging: Semaphore,
+    merging_bytes: usize,
+    /// Seals that wait for more than sealing's own memory, and so perhaps for a merge to end.
+    pub large_seals_waiting: Headcount,
+    /// For light merges and for heavy ones. A node with none free refuses, and the merge goes to another.
+    merge_slots: [Arc<Semaphore>; 2],
+    /// Whether merges stand aside for writes.
+    pub deferring: watch::Sender<bool>,
+    /// Whether seals stand aside for searches.
+    pub bursting: watch::Sender<bool>,
+    /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
+    seal_slots: [Semaphore; 2],
+}
+
+impl Worker {
+    pub fn new(
+        cx: &Arc<Context>,
+        bucket: &Arc<Bucket>,
+        ledger: &Arc<LedgerClient>,
+        members: &Arc<Members>,
+        views: &Arc<Views>,
+        replica: &Arc<Replica>,
+        checkers: &Arc<Checkers>,
+    ) -> Self {
+        let (config, engine) = (&cx.config, &cx.engine);
+        let merging = Self::merging_bytes(engine);
+        Self {
+            cx: cx.clone(),
+            bucket: bucket.clone(),
+            ledger: ledger.clone(),
+            members: members.clone(),
+            views: views.clone(),
+            replica: replica.clone(),
+            checkers: checkers.clone(),
+            caps: policy::Caps { spans: config.segment_max_spans.max(1), memory: Self::merge_memory(engine) },
+            running: Mutex::default(),
+            failed: Mutex::default(),
+            merging: Semaphore::new(merging >> 10),
+            merging_bytes: merging,
+            large_seals_waiting: Headcount::default(),
+            merge_slots: [2 * config.cores + 2, (config.cores - 1).max(1)].map(|slots| Arc::new(Semaphore::new(slots))),
+            deferring: watch::Sender::new(false),
+            bursting: watch::Sender::new(false),
+            seal_slots: [32, config.cores + 1].map(Semaphore::new),
+        }
+    }
+
+    fn merging_bytes(engine: &Engine) -> usize {
+        engine.shares().upkeep * 3 / 5
+    }
+
+    /// The most that one merge may take on a node with this engine, beside its upload.
+    pub fn merge_memory(engine: &Engine) -> usize {
+        let merging = Self::merging_bytes(engine);
+        merging.saturating_sub(UPLOAD_MEMORY).max(merging / 2)
+    }
+
+    pub fn is_sealing(&self) -> bool {
+        self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Extent(_)))
+    }
+
+    pub fn is_merging(&self) -> bool {
+        self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Segments(_)))
+    }
+}
