@@ -28,6 +28,8 @@ use crate::base::fault::Outcome;
 const FEW: [usize; 2] = [64, 4096];
 /// How many conditions are searched at once.
 const AT_ONCE: usize = 4;
+/// All copies of a part's traces take at most so many pages of keys.
+const COPIED: usize = 5;
 
 type Hits = Vec<(u32, Hit)>;
 
@@ -190,6 +192,9 @@ impl Snapshot {
     async fn part(&self, search: &Search, first: TraceId) -> Outcome<Part<'_>> {
         let conditions = search.query.trace_conditions();
         let (mut room, keys) = (Room::new(&self.reading.cx.engine, &self.work, 0), self.room_for_keys());
+        // Each other node is sent a copy of the traces for its tails, and one for its segments.
+        let copies = 1 + 2 * self.placement.roster.members.len().saturating_sub(1);
+        let keys = keys.min(COPIED * keys / copies);
         let asked = Breakdown { trace: Some(first), room: keys / conditions.len().max(1), ..Breakdown::default() };
         let mut searches = Vec::new();
         for &condition in &conditions {
@@ -200,7 +205,7 @@ impl Snapshot {
         while let Some((_, facets)) = searches.try_next().await? {
             let (traces, cut) = facets.trace.into_page();
             found.push(Arc::<[TraceId]>::from_iter(traces.into_iter().map(|(trace, _)| trace)));
-            room.cover(found.iter().map(|traces| size_of_val(&traces[..])).sum())?;
+            room.cover(found.iter().map(|traces| copies * size_of_val(&traces[..])).sum())?;
             next = next.into_iter().chain(cut).min();
         }
         let known = |condition: &Query| {

@@ -8,13 +8,15 @@ import itertools
 import json
 import runpy
 import sys
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 reference = runpy.run_path(sys.argv[1])
 queries = [reference["parse"](text) for text in json.loads(Path(sys.argv[2]).read_bytes())]
 
 
-def spans():
+def spans() -> Iterator[tuple[str, Any]]:
     for line in Path(sys.argv[3]).read_bytes().splitlines():
         for group in json.loads(line)["resourceSpans"]:
             for scope in group["scopeSpans"]:
@@ -22,7 +24,7 @@ def spans():
                     yield span["traceId"], reference["searchable"](span, group["resource"])
 
 
-def settled(query, trace):
+def settled(query: Any, trace: list[Any]) -> Any:
     """The query with each TRACE(...) replaced by its answer, which is the same for all of a trace's spans."""
     if query[0] == "trace":
         return ("and" if reference["matches"](query, trace[0], trace) else "or", [])

@@ -59,6 +59,9 @@ fn common_conditions_are_exact_for_pages_and_counts_and_in_parts() {
         (format!("right NOT TRACE(odd){absent}"), &|trace| late(trace) == "right" && trace % 2 == 0),
     ];
     SHARED.fresh_and_sealed(|| {
+        // The newest few traces would fill this page, but with their early spans.
+        let newest = Vec::from_iter((1..=TRACES).rev().filter(|trace| trace % 2 == 1).take(40).map(|n| TRACES + n));
+        assert_eq!(team.find(json!({"q": "TRACE(odd)", "limit": 40})), newest);
         for (q, matches) in &cases {
             let expected = Vec::from_iter((1..=TRACES).rev().filter(|&trace| matches(trace)).map(|n| TRACES + n));
             let first = team.search(json!({"q": q, "limit": 5}));
