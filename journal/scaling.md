@@ -148,7 +148,7 @@ Passed over: caching each team's ranking of the nodes. It looked wasteful in the
 
 With 900 processes on one machine the cluster formed in 7 s and a node idled at 0.2% of a core, but the root leader took 30%. It got 900
 heartbeats a second, and weighed every member for every seat in every round. Beyond 128 members, sections of 32 now report through a deputy
-(`members/beat.rs`), and a node whose deputy is silent or out of touch goes to the leader itself. Gossip would spread the cost further, but
+(`members/heartbeat.rs`), and a node whose deputy is silent or out of touch goes to the leader itself. Gossip would spread the cost further, but
 the roster has one author anyway, and a failure would take several rounds to reach it.
 
 ## 10. One owner for the largest segment

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, raft::Machine};
 
 use super::{
-    Answer, Change, Command, Done, Held, Query, Refusal, TeamCommand, TeamId, Tick, View,
+    Answer, Change, Command, Done, ExtentSummary, Query, Refusal, TeamCommand, TeamId, Tick, View,
     account::{Account, Deleted},
     commit::Context,
     epoch::{self, Epoch},
@@ -59,7 +59,7 @@ impl Ledger {
     pub fn restored(group: u32, groups: u32, epoch: Epoch, checkpoint: Option<Checkpoint>) -> Self {
         let mut ledger = Self::new(group, groups);
         ledger.leap(epoch, checkpoint);
-        for Held { team, extent, .. } in ledger.extents(None) {
+        for ExtentSummary { team, extent, .. } in ledger.extents(None) {
             ledger.edit(team, |account| account.give_up(extent, 0));
         }
         ledger
@@ -244,10 +244,10 @@ impl Ledger {
         self.accounts.get(&object_maker(object).0).is_some_and(|account| !account.view.may_need(object))
     }
 
-    fn extents(&self, holder: Option<&Addr>) -> Vec<Held> {
+    fn extents(&self, holder: Option<&Addr>) -> Vec<ExtentSummary> {
         let all = self.views().flat_map(|(view, _)| view.extents.iter().map(|(&id, extent)| (view.team, id, extent)));
         all.filter(|(_, _, extent)| holder.is_none_or(|holder| extent.replicas.contains(holder)))
-            .map(|(team, id, extent)| Held {
+            .map(|(team, id, extent)| ExtentSummary {
                 team,
                 extent: id,
                 replicas: extent.replicas.clone(),

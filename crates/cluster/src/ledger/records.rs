@@ -270,7 +270,7 @@ pub enum Answer {
     Advice(Advice),
     Find(TeamId),
     Teams(Vec<TeamStatus>),
-    Extents(Vec<Held>),
+    Extents(Vec<ExtentSummary>),
     Durable(u64),
     Sealed(Vec<(TeamId, u64)>),
     Garbage(Vec<u128>),
@@ -278,7 +278,7 @@ pub enum Answer {
 
 /// An extent, in brief.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Held {
+pub struct ExtentSummary {
     pub team: TeamId,
     pub extent: u64,
     pub replicas: Vec<Addr>,

@@ -14,7 +14,7 @@ use crate::{
         fault::{Fault, Outcome},
         peer::Service,
     },
-    ledger::{Answer, Command, Done, Held, Ledger, Query, TeamCommand, TeamId, View, root::Roster},
+    ledger::{Answer, Command, Done, ExtentSummary, Ledger, Query, TeamCommand, TeamId, View, root::Roster},
 };
 
 pub struct LedgerClient {
@@ -70,12 +70,12 @@ impl LedgerClient {
     }
 
     /// Every group's extents, or those of one holder.
-    pub async fn extents(&self, holder: Option<Addr>) -> Outcome<Vec<Held>> {
+    pub async fn extents(&self, holder: Option<Addr>) -> Outcome<Vec<ExtentSummary>> {
         let each = try_join_all((0..self.group_count).map(|group| self.extents_in(group, holder.clone()))).await?;
         Ok(each.into_iter().flatten().collect())
     }
 
-    pub async fn extents_in(&self, group: u32, holder: Option<Addr>) -> Outcome<Vec<Held>> {
+    pub async fn extents_in(&self, group: u32, holder: Option<Addr>) -> Outcome<Vec<ExtentSummary>> {
         let Answer::Extents(extents) = self.query(group, Query::Extents { holder }).await? else {
             return Err(Fault::garbled());
         };

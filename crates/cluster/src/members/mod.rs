@@ -1,16 +1,16 @@
 //! Who is in the cluster, and which of them does what.
 
-mod beat;
 mod clocks;
+mod discovery;
 mod founding;
 mod health;
+mod heartbeat;
 mod lag;
+mod leader;
 mod load;
 mod placement;
 mod readiness;
 mod seats;
-mod signpost;
-mod steward;
 mod voters;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -51,16 +51,16 @@ pub struct Members {
     /// The first step of starting that is not done yet.
     starting: Mutex<Option<String>>,
     /// The root group's voters according to the bucket, if the node had to look.
-    signposted: Mutex<Vec<Addr>>,
+    discovered: Mutex<Vec<Addr>>,
     /// When the root leader, or a deputy in touch with it, last answered.
     answered: Mutex<Instant>,
     pub health: health::Health,
     pub lag: lag::Lag,
     pub load: Load,
     /// What the root leader has heard from each node.
-    heard: Mutex<BTreeMap<Addr, beat::Heard>>,
+    heard: Mutex<BTreeMap<Addr, heartbeat::Heard>>,
     /// What a deputy has heard since its own last report.
-    to_relay: Mutex<BTreeMap<Addr, beat::Beat>>,
+    to_relay: Mutex<BTreeMap<Addr, heartbeat::Heartbeat>>,
 }
 
 impl Members {
@@ -75,7 +75,7 @@ impl Members {
         Self {
             placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
             starting: Mutex::new(Some("starting".into())),
-            signposted: Mutex::default(),
+            discovered: Mutex::default(),
             answered: Mutex::new(Instant::now()),
             heard: Mutex::default(),
             to_relay: Mutex::default(),
@@ -98,7 +98,7 @@ impl Members {
         join: impl Future<Output = ()> + Send + 'static,
         on_rest: impl Fn() + Send + 'static,
     ) {
-        self.cx.serve::<beat::Report>(self);
+        self.cx.serve::<heartbeat::Report>(self);
         self.cx.serve::<seats::Seats>(self);
         self.cx.serve::<health::Echo>(self);
         self.cx.serve::<health::Test>(self);
@@ -106,15 +106,15 @@ impl Members {
         founding::serve_hello(self);
         self.point_at_voters();
         self.cx.tasks.keep_running(join);
-        self.cx.tasks.keep_running(signpost::tend(self.clone()));
-        self.cx.tasks.keep_running(beat::beat(self.clone()));
+        self.cx.tasks.keep_running(discovery::tend(self.clone()));
+        self.cx.tasks.keep_running(heartbeat::send(self.clone()));
         let endpoints = (0..self.cx.engine.store().each_endpoint().len()).map(health::Test::Bucket);
         endpoints
             .chain([health::Test::Links, health::Test::Cpu])
             .for_each(|test| self.cx.tasks.keep_running(health::watch(self.clone(), test)));
         self.cx.tasks.keep_running(health::stand_aside(self.clone()));
         self.cx.tasks.keep_running(lag::watch(self.clone(), on_rest));
-        self.cx.tasks.keep_running(steward::steward(self.clone()));
+        self.cx.tasks.keep_running(leader::keep_roster(self.clone()));
     }
 
     pub fn placement(&self) -> Arc<Placement> {

@@ -11,7 +11,7 @@ use tidewrack_mesh::{
 };
 use tokio::time::sleep;
 
-use super::{Members, beat::BEAT};
+use super::{Members, heartbeat::HEARTBEAT};
 use crate::base::{
     fault::Outcome,
     peer::{Call, Service},
@@ -53,7 +53,7 @@ impl Members {
     /// Moves each group that this node leads toward the voters that the roster gives it.
     pub async fn follow_roster(&self) {
         loop {
-            sleep(BEAT / 2).await;
+            sleep(HEARTBEAT / 2).await;
             let roster = self.placement().roster.clone();
             let Some((root, groups)) = roster.voters.split_last().filter(|_| roster.version > 0) else { continue };
             let groups = (0..)

@@ -15,7 +15,7 @@ use crate::{
     Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest,
     base::fault::{Fault, Outcome},
     ledger::{
-        Answer, Command, Done, Held, Query, Refusal, TeamCommand, TeamId,
+        Answer, Command, Done, ExtentSummary, Query, Refusal, TeamCommand, TeamId,
         retention::{Now, cutoff},
         root::{RootCommand, Standing},
     },
@@ -268,7 +268,7 @@ impl Parts {
             }
             // Once an extent is closed, its group's leader sees to it.
             if round % 10 == 0 {
-                let seal = async |held: &Held| {
+                let seal = async |held: &ExtentSummary| {
                     drop(self.upkeep.assign(Assign::seal(held.team, held.extent), held.replicas.clone()).await)
                 };
                 stream::iter(waiting.iter().filter(|held| !held.closed)).for_each_concurrent(64, seal).boxed().await;

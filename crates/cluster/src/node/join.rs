@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::Parts;
 use crate::{
     base::fault::{Fault, Outcome},
-    ledger::{Held, TeamCommand},
+    ledger::{ExtentSummary, TeamCommand},
     tails::stream,
 };
 
@@ -31,7 +31,8 @@ pub(super) async fn join(parts: Arc<Parts>) {
         // fixes what they hold; sealing them is the repair.
         let mut doubtful = parts.held_extents().await;
         for extents in doubtful.chunks(32) {
-            let close = |held: &Held| parts.ledger.propose(held.team, TeamCommand::Close { extent: held.extent });
+            let close =
+                |held: &ExtentSummary| parts.ledger.propose(held.team, TeamCommand::Close { extent: held.extent });
             parts.persist(|| try_join_all(extents.iter().map(close))).await;
         }
         while !doubtful.is_empty() {
@@ -51,7 +52,7 @@ pub(super) async fn join(parts: Arc<Parts>) {
 }
 
 /// Those of the extents that there are `now` which were there `before` too.
-pub fn left_of(before: &[Held], mut now: Vec<Held>) -> Vec<Held> {
+pub fn left_of(before: &[ExtentSummary], mut now: Vec<ExtentSummary>) -> Vec<ExtentSummary> {
     let before: BTreeSet<_> = before.iter().map(|held| (held.team, held.extent)).collect();
     now.retain(|held| before.contains(&(held.team, held.extent)));
     now
@@ -69,7 +70,7 @@ impl Parts {
     }
 
     /// The extents that this node holds. It asks a few groups at a time, and none again that has answered.
-    async fn held_extents(&self) -> Vec<Held> {
+    async fn held_extents(&self) -> Vec<ExtentSummary> {
         let ask = |group| self.persist(move || self.ledger.extents_in(group, Some(self.cx.me.clone())));
         futures::stream::iter(0..self.ledger.group_count).map(ask).buffered(GROUPS_AT_ONCE).concat().await
     }

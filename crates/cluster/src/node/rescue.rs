@@ -16,7 +16,7 @@ use crate::{
     },
     bucket::epochs,
     ledger::{
-        Command, Held, Ledger, TeamCommand,
+        Command, ExtentSummary, Ledger, TeamCommand,
         root::{RootCommand, Standing},
     },
     tails::stream,
@@ -103,7 +103,7 @@ impl Parts {
         Ok(lost)
     }
 
-    async fn give_up_missing(&self, held: &Held, silent: &[Addr]) -> Outcome<u32> {
+    async fn give_up_missing(&self, held: &ExtentSummary, silent: &[Addr]) -> Outcome<u32> {
         let (roster, holds) = (self.ledger.root.query(0, ()).await?, Holds(stream(held.team, held.extent)));
         let remains = |node: &&Addr| {
             !silent.contains(node) && roster.members.get(node).is_some_and(|member| member.standing != Standing::Left)

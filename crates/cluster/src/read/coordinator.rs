@@ -121,8 +121,8 @@ impl Snapshot {
     /// Fetches the snippets that the hits didn't come with.
     async fn with_snippets(&self, query: &Query, hits: Vec<(u32, Hit)>) -> Outcome<Vec<(Hit, Vec<Snippet>)>> {
         let lacking: Vec<_> = hits.iter().filter(|(_, hit)| hit.snippets.is_none()).collect();
-        let told = self.scatter_hits(Operation::Snippets(query.clone()), &lacking).await?;
-        let mut by_source = by_source(told.snippets);
+        let response = self.scatter_hits(Operation::Snippets(query.clone()), &lacking).await?;
+        let mut by_source = by_source(response.snippets);
         let with_snippets = |(source, mut hit): (u32, Hit)| {
             let snippets = hit.snippets.take().or_else(|| by_source(source));
             Ok((hit, snippets.ok_or_else(Fault::garbled)?))
@@ -134,8 +134,8 @@ impl Snapshot {
         if fields.is_empty() {
             return Ok(Vec::new());
         }
-        let told = Box::pin(self.scatter_hits(Operation::Values(fields.to_vec()), &Vec::from_iter(hits))).await?;
-        let mut by_source = by_source(told.values);
+        let response = Box::pin(self.scatter_hits(Operation::Values(fields.to_vec()), &Vec::from_iter(hits))).await?;
+        let mut by_source = by_source(response.values);
         hits.iter().map(|(source, _)| by_source(*source).ok_or_else(Fault::garbled)).collect()
     }
 

@@ -12,7 +12,7 @@ use tidewrack_spans::otlp::Span;
 
 use super::{
     best::Best,
-    searcher::{Operation, Told},
+    searcher::{Operation, Response},
 };
 use crate::{Error, base::fault::Outcome};
 
@@ -63,7 +63,7 @@ impl<'a> Room<'a> {
 
 /// The results so far. Of the hits it keeps only those that can still enter the page.
 pub struct Gathered<'a> {
-    told: Told,
+    response: Response,
     best: Option<Best<u32>>,
     room: Room<'a>,
     /// Their size when last measured, and all that was added since.
@@ -76,26 +76,26 @@ impl<'a> Gathered<'a> {
         let search = if let Operation::Search(search) = operation { Some(search) } else { None };
         // A hit has up to three snippets.
         let room = Room::new(engine, work, search.map_or(3 * places, |search| search.limit).min(COVERED_HITS));
-        Self { told: Told::default(), best: search.map(Best::new), room, measured: 0, added: 0 }
+        Self { response: Response::default(), best: search.map(Best::new), room, measured: 0, added: 0 }
     }
 
-    pub fn add(&mut self, mut one: Told) -> Outcome<()> {
+    pub fn add(&mut self, mut one: Response) -> Outcome<()> {
         self.added += memory(&one);
         self.best.iter_mut().for_each(|best| best.add(std::mem::take(&mut one.hits)));
-        self.told.add(one);
+        self.response.add(one);
         // Sources mostly repeat each other's names, and measuring after each would take quadratic time.
         // One span is always let through, however large its origin.
-        if self.added > self.measured / 8 + COVERED.0 / 2 && self.told.spans.len() != 1 {
-            self.measured = memory(&self.told) + self.best.as_ref().map_or(0, |best| hits_memory(best.kept()));
+        if self.added > self.measured / 8 + COVERED.0 / 2 && self.response.spans.len() != 1 {
+            self.measured = memory(&self.response) + self.best.as_ref().map_or(0, |best| hits_memory(best.kept()));
             self.added = 0;
             self.room.cover(self.measured + self.measured / 8)?;
         }
         Ok(())
     }
 
-    pub fn finish(self) -> Told {
+    pub fn finish(self) -> Response {
         self.room.permit.iter().for_each(|permit| self.room.work.keep_results(permit.bytes()));
-        Told { hits: self.best.map(Best::into_hits).unwrap_or_default(), ..self.told }
+        Response { hits: self.best.map(Best::into_hits).unwrap_or_default(), ..self.response }
     }
 }
 
@@ -121,13 +121,13 @@ fn origins_memory(spans: &[Span]) -> usize {
     origins.map(|origin| origin.resource.len() + origin.scope.len()).sum()
 }
 
-fn memory(told: &Told) -> usize {
-    let snippets = told.snippets.iter().flat_map(|(_, places)| places).flatten();
-    hits_memory(&told.hits)
-        + origins_memory(&told.spans)
-        + told.values.iter().map(|(_, places)| values_memory(places)).sum::<usize>()
-        + told.facets.memory()
-        + told.fields.memory()
+fn memory(response: &Response) -> usize {
+    let snippets = response.snippets.iter().flat_map(|(_, places)| places).flatten();
+    hits_memory(&response.hits)
+        + origins_memory(&response.spans)
+        + response.values.iter().map(|(_, places)| values_memory(places)).sum::<usize>()
+        + response.facets.memory()
+        + response.fields.memory()
         + snippets_memory(snippets)
 }
 
@@ -145,12 +145,13 @@ mod tests {
         let resource = bytes::Bytes::from([&[3 << 3 | 2, 0x80, 0x80, 0x40][..], &vec![b'x'; 1 << 20]].concat());
         let origin = || Arc::new(Origin::new(resource.clone(), bytes::Bytes::new()).unwrap());
         let body = [&[1 << 3 | 2, 16][..], &[1; 16], &[2 << 3 | 2, 8], &[1; 8]].concat();
-        let told = |origin| Told { spans: vec![Span::new(origin, body.clone().into()).unwrap()], ..Told::default() };
+        let response =
+            |origin| Response { spans: vec![Span::new(origin, body.clone().into()).unwrap()], ..Response::default() };
         let (engine, shared) = (engine(), origin());
         let work = engine.work(1, Class::Search);
         let mut gathered = Gathered::new(&engine, &work, &Operation::Spans, 400);
-        assert!((0..200).try_for_each(|_| gathered.add(told(shared.clone()))).is_ok());
-        assert!((0..200).try_for_each(|_| gathered.add(told(origin()))).is_err());
+        assert!((0..200).try_for_each(|_| gathered.add(response(shared.clone()))).is_ok());
+        assert!((0..200).try_for_each(|_| gathered.add(response(origin()))).is_err());
     }
 
     #[tokio::test]
@@ -162,7 +163,7 @@ mod tests {
             let snippets =
                 |source| vec![(source, vec![vec![Snippet { field: "x".repeat(1 << 20), text: String::new() }]])];
             (0..megabytes)
-                .try_for_each(|source| gathered.add(Told { snippets: snippets(source), ..Told::default() }))?;
+                .try_for_each(|source| gathered.add(Response { snippets: snippets(source), ..Response::default() }))?;
             Outcome::Ok(gathered)
         };
         assert!(matches!(gather(200), Err(Fault::Final(Error::Invalid(cause))) if cause.contains("--memory-limit")));

@@ -2,13 +2,13 @@
 //! holders search exactly those, and keep no state but caches.
 
 mod best;
+mod bounded_set;
 mod coordinator;
 mod cursor;
 mod gathered;
 mod matches;
 mod pace;
 mod plan;
-mod recent;
 mod route;
 mod scatter;
 mod searcher;
@@ -23,7 +23,7 @@ use std::{
     time::Duration,
 };
 
-use recent::Recent;
+use bounded_set::BoundedSet;
 use tokio::sync::Semaphore;
 pub use trace::TraceReader;
 pub use warm::warm;
@@ -45,7 +45,7 @@ pub struct Reading {
 
     hedges: Semaphore,
     /// Hashes of fields that a team is known to have sent.
-    known_fields: Recent<(TeamId, u64)>,
+    known_fields: BoundedSet<(TeamId, u64)>,
     routes: route::Routes,
     warming: warm::Queue,
     /// How many sources were searched here since upkeep last looked.
@@ -61,7 +61,7 @@ impl Reading {
             replica: replica.clone(),
 
             hedges: Semaphore::new(HEDGES),
-            known_fields: Recent::new(KNOWN_FIELDS, Duration::MAX),
+            known_fields: BoundedSet::new(KNOWN_FIELDS, Duration::MAX),
             routes: route::Routes::default(),
             warming: warm::Queue::default(),
             searched: AtomicUsize::new(0),

@@ -64,8 +64,8 @@ impl<'a> Plan<'a> {
         let (mut waves, mut best) = (Waves::new(&search, sources.collect()), Best::new(&search));
         let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, self.search.limit);
         let ask = async |wave: Vec<u32>, search| {
-            let told = self.snapshot.scatter(Operation::Search(search), &wave).await?;
-            Outcome::Ok((wave, told.hits))
+            let response = self.snapshot.scatter(Operation::Search(search), &wave).await?;
+            Outcome::Ok((wave, response.hits))
         };
         let look_up = async |directory| Outcome::Ok((directory, self.look_up(directory).await?));
         let (mut running, mut listing) = (FuturesUnordered::new(), FuturesUnordered::new());
@@ -124,9 +124,9 @@ impl<'a> Plan<'a> {
             Search { limit: 0, after: None, count: true, by_trace: false, facets, ..Search::clone(&self.search) };
         let count = async |sources: &[u32]| self.snapshot.scatter(Operation::Search(search.clone()), sources).await;
         let segments = async { count(&self.candidates().await?).await };
-        let (mut told, more) = futures::try_join!(count(&self.extents), segments)?;
-        told.add(more);
-        Ok((told.total, told.facets))
+        let (mut response, more) = futures::try_join!(count(&self.extents), segments)?;
+        response.add(more);
+        Ok((response.total, response.facets))
     }
 
     /// The segments that the directories leave in.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     gathered::Gathered,
-    searcher::{Ask, Operation, Question, Stored, Target, Told, places},
+    searcher::{Ask, Operation, Question, Response, Stored, Target, places},
     snapshot::Snapshot,
     warm::is_large,
 };
@@ -32,7 +32,7 @@ const SLOW: Duration = Duration::from_millis(300);
 const HEDGE_TARGETS: usize = 64;
 
 impl Snapshot {
-    pub async fn scatter(&self, operation: Operation, sources: &[u32]) -> Outcome<Told> {
+    pub async fn scatter(&self, operation: Operation, sources: &[u32]) -> Outcome<Response> {
         self.read.lock().extend(sources.iter().filter(|&&source| source < self.segments()));
         let (question, groups) = (self.question(operation), self.by_marks(sources));
         let ask = async |&(sources, marks): &(&[u32], usize)| {
@@ -53,22 +53,22 @@ impl Snapshot {
     }
 
     /// Asks about hits, each of the source that found it. A source's places keep the order of its hits.
-    pub async fn scatter_hits(&self, operation: Operation, hits: &[&(u32, Hit)]) -> Outcome<Told> {
+    pub async fn scatter_hits(&self, operation: Operation, hits: &[&(u32, Hit)]) -> Outcome<Response> {
         let mut by_source = BTreeMap::<u32, Vec<&Hit>>::new();
         hits.iter().for_each(|(source, hit)| by_source.entry(*source).or_default().push(hit));
         let targets = by_source.into_iter().map(|(source, hits)| self.target(source, &hits)).collect();
         self.gather(&self.question(operation), targets).await
     }
 
-    async fn gather(&self, question: &Arc<Question>, targets: Vec<Arc<Target>>) -> Outcome<Told> {
+    async fn gather(&self, question: &Arc<Question>, targets: Vec<Arc<Target>>) -> Outcome<Response> {
         if targets.is_empty() {
-            return Ok(Told::default());
+            return Ok(Response::default());
         }
         let rounds = self.stats().read_rounds;
-        let told = self.send(question.clone(), targets, Vec::new()).await?;
+        let response = self.send(question.clone(), targets, Vec::new()).await?;
         // Other nodes' rounds of reads come after those made so far.
-        self.remote.lock().add(Stats { read_rounds: rounds + told.remote.read_rounds, ..told.remote });
-        Ok(told)
+        self.remote.lock().add(Stats { read_rounds: rounds + response.remote.read_rounds, ..response.remote });
+        Ok(response)
     }
 
     fn send(
@@ -76,7 +76,7 @@ impl Snapshot {
         question: Arc<Question>,
         targets: Vec<Arc<Target>>,
         tried: Vec<Addr>,
-    ) -> BoxFuture<'_, Outcome<Told>> {
+    ) -> BoxFuture<'_, Outcome<Response>> {
         async move {
             let mut gathered =
                 Gathered::new(&self.reading.cx.engine, &self.work, &question.operation, places(&targets));
@@ -132,7 +132,7 @@ impl Snapshot {
         Ok(alone.into_iter().chain(tails).chain(segments).collect())
     }
 
-    async fn ask_or_pass_on(&self, node: Addr, ask: Ask, tried: &[Addr]) -> Outcome<Told> {
+    async fn ask_or_pass_on(&self, node: Addr, ask: Ask, tried: &[Addr]) -> Outcome<Response> {
         let began = Instant::now();
         let pass_on =
             || self.send(ask.question.clone(), ask.targets.clone(), [tried, std::slice::from_ref(&node)].concat());
@@ -145,7 +145,7 @@ impl Snapshot {
                 Some(_turn) => {
                     self.reading.cx.metrics.hedges.inc();
                     return match select(asked, pass_on()).await {
-                        Either::Left((Ok(told), _)) | Either::Right((Ok(told), _)) => Ok(told),
+                        Either::Left((Ok(response), _)) | Either::Right((Ok(response), _)) => Ok(response),
                         Either::Left((Err(Fault::Elsewhere(_)), hedge)) => hedge.await,
                         Either::Left((Err(fault), _)) => Err(fault),
                         Either::Right((Err(_), asked)) => asked.await,
@@ -154,7 +154,8 @@ impl Snapshot {
             },
         };
         if began.elapsed() > SLOW {
-            let (kind, targets, remote) = (ask.kind(), ask.targets.len(), outcome.as_ref().map(|told| told.remote));
+            let (kind, targets, remote) =
+                (ask.kind(), ask.targets.len(), outcome.as_ref().map(|response| response.remote));
             tracing::debug!(%node, kind, targets, took = ?began.elapsed(), ?remote, "a searcher was slow");
         }
         match outcome {

@@ -128,7 +128,7 @@ impl Ask {
 
 /// The results of any number of targets.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Told {
+pub struct Response {
     pub hits: Vec<(u32, Hit)>,
     pub total: u64,
     pub facets: Facets,
@@ -144,7 +144,7 @@ pub struct Told {
     pub remote: Stats,
 }
 
-impl Told {
+impl Response {
     pub fn add(&mut self, other: Self) {
         self.hits.extend(other.hits);
         self.total += other.total;
@@ -164,7 +164,7 @@ pub struct Asked(Ask, Delegation);
 impl Call for Asked {
     const SERVICE: Service = Service::Ask;
     type Server = Reading;
-    type Reply = Reserved<Told>;
+    type Reply = Reserved<Response>;
 
     fn permit(reply: &mut Self::Reply) -> Option<Permit> {
         reply.1.take()
@@ -184,9 +184,9 @@ impl Call for Asked {
                 Operation::Spans => Some(inner.reserve_from(Share::Replies, 2 * spans as usize).await?),
                 _ => None,
             };
-            let mut told = node.answer(&ask, &inner).await?;
-            let payload = encode_in_any_order(std::mem::take(&mut told.spans));
-            Ok((Reserved::new(&inner, (Share::Replies, permit), told, &payload).await?, payload))
+            let mut response = node.answer(&ask, &inner).await?;
+            let payload = encode_in_any_order(std::mem::take(&mut response.spans));
+            Ok((Reserved::new(&inner, (Share::Replies, permit), response, &payload).await?, payload))
         };
         let answer = async { if is_small { answer.await } else { work.run(answer).await } };
         let (mut reply, payload) = reading.cx.serve_delegated(delegation, &work, answer).await?;
@@ -206,21 +206,21 @@ fn encode_in_any_order(mut spans: Vec<Span>) -> Vec<u8> {
 }
 
 impl Reading {
-    pub(super) async fn ask(self: &Arc<Self>, node: &Addr, ask: &Ask, work: &Work) -> Outcome<Told> {
+    pub(super) async fn ask(self: &Arc<Self>, node: &Addr, ask: &Ask, work: &Work) -> Outcome<Response> {
         if *node == self.cx.me {
             return self.answer(ask, work).await;
         }
         let lane = if ask.is_bulky() { Lane::Bulk } else { Lane::Call };
         let call = async |delegation| self.cx.call_for(work, node, lane, &Asked(ask.clone(), delegation)).await;
-        let (Reserved(mut told, _), payload) = self.cx.delegate(node, (work, work.past()), call).await?;
-        work.charge_remote(told.remote);
+        let (Reserved(mut response, _), payload) = self.cx.delegate(node, (work, work.past()), call).await?;
+        work.charge_remote(response.remote);
         if !payload.is_empty() {
-            told.spans = work.run(async move { otlp::parse(payload) }).await.map_err(Fault::elsewhere)?.spans;
+            response.spans = work.run(async move { otlp::parse(payload) }).await.map_err(Fault::elsewhere)?.spans;
         }
-        Ok(told)
+        Ok(response)
     }
 
-    async fn answer(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Told> {
+    async fn answer(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Response> {
         if ask.is_first_choice && matches!(&ask.question.operation, Operation::Search(search) if search.limit > 0) {
             // Tables that are missing would cost every search a round each, so the first has them all fetched.
             let large = ask.segments().filter(|segment| is_large(&segment.hot()));
@@ -245,7 +245,7 @@ impl Reading {
         };
         tokio::select! {
             biased;
-            told = all => told,
+            response = all => response,
             late = pace.too_slow(work) => Err(late.into()),
         }
     }
@@ -255,7 +255,7 @@ impl Reading {
         question: &Arc<Question>,
         target: &Arc<Target>,
         work: &Work,
-    ) -> Outcome<Told> {
+    ) -> Outcome<Response> {
         let tail = match &target.stored {
             Stored::Extent { id, saved } => Some(Arc::new(self.replica.pin_tail(work, *id, saved.len() as u32).await?)),
             Stored::Segment(_) => None,
@@ -280,10 +280,10 @@ impl Reading {
     }
 }
 
-async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &Reader) -> index::Result<Told> {
+async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &Reader) -> index::Result<Response> {
     let visible =
         || Visible { snapshot: question.snapshot, marks: target.marks.clone(), deleted: question.deleted.clone() };
-    let mut told = Told::default();
+    let mut response = Response::default();
     match &question.operation {
         Operation::Search(search) => {
             let mut search = Cow::Borrowed(search);
@@ -291,19 +291,21 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
                 search.to_mut().filter.start = target.retain_from;
             }
             let found = source.search(io, &search, &visible()).await?;
-            told.hits = found.hits.into_iter().map(|hit| (target.tag, hit)).collect();
-            (told.total, told.facets) = (found.total, found.facets);
+            response.hits = found.hits.into_iter().map(|hit| (target.tag, hit)).collect();
+            (response.total, response.facets) = (found.total, found.facets);
         }
         Operation::Snippets(query) => {
-            told.snippets.push((target.tag, source.snippets(io, query, &target.places).await?))
+            response.snippets.push((target.tag, source.snippets(io, query, &target.places).await?))
         }
-        Operation::Values(fields) => told.values.push((target.tag, source.values(io, fields, &target.places).await?)),
-        Operation::Spans => told.spans = source.spans(io, &target.places).await?,
+        Operation::Values(fields) => {
+            response.values.push((target.tag, source.values(io, fields, &target.places).await?))
+        }
+        Operation::Spans => response.spans = source.spans(io, &target.places).await?,
         Operation::Fields { first, room } => {
-            told.fields = source.fields(io, &visible(), target.retain_from, first, *room).await?
+            response.fields = source.fields(io, &visible(), target.retain_from, first, *room).await?
         }
     }
-    Ok(told)
+    Ok(response)
 }
 
 #[cfg(test)]

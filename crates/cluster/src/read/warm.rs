@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Reading, recent::Recent, snapshot::Snapshot};
+use super::{Reading, bounded_set::BoundedSet, snapshot::Snapshot};
 use crate::{
     base::{
         Context,
@@ -60,14 +60,14 @@ pub fn is_large(tables: &Range<u64>) -> bool {
 pub struct Queue {
     waiting: Mutex<VecDeque<Tables>>,
     added: Notify,
-    hurried: Recent<u128>,
+    hurried: BoundedSet<u128>,
     /// Each team with the failed searchers whose stand-ins were told.
-    failovers: Recent<(TeamId, Vec<Addr>)>,
+    failovers: BoundedSet<(TeamId, Vec<Addr>)>,
 }
 
 impl Default for Queue {
     fn default() -> Self {
-        let (hurried, failovers) = (Recent::new(QUEUE, REMEMBERED), Recent::new(QUEUE, REMEMBERED));
+        let (hurried, failovers) = (BoundedSet::new(QUEUE, REMEMBERED), BoundedSet::new(QUEUE, REMEMBERED));
         Self { waiting: Mutex::default(), added: Notify::new(), hurried, failovers }
     }
 }

@@ -45,7 +45,7 @@ pub fn team_of(stream: u128) -> TeamId {
     (stream >> 64) as TeamId
 }
 
-pub struct Held {
+pub struct SharedTail {
     pub tail: Arc<RwLock<Tail>>,
     memory: Charge,
     /// Whether its replay is waiting to index a giant text.
@@ -54,7 +54,7 @@ pub struct Held {
 
 /// A tail that can't be dropped while this is held. It still takes writes.
 pub struct Pinned {
-    held: Arc<Held>,
+    held: Arc<SharedTail>,
     batches: u32,
     /// Dropped after the tail.
     _release: ScopeGuard<Arc<Notify>, fn(Arc<Notify>)>,
@@ -85,7 +85,7 @@ impl Deref for InUse {
 }
 
 struct Entry {
-    held: Arc<Held>,
+    held: Arc<SharedTail>,
     used: Instant,
     /// When it may be dropped to make room. An open extent's never may.
     spare_from: Option<Instant>,
@@ -131,10 +131,10 @@ impl Tails {
     }
 
     /// An extent's tail, which is empty if the node had none. An `open` one stays until [`Self::spare`].
-    pub fn entry(&self, stream: u128, open: bool) -> Arc<Held> {
+    pub fn entry(&self, stream: u128, open: bool) -> Arc<SharedTail> {
         let (mut entries, now) = (self.entries.lock(), Instant::now());
         let empty =
-            || Held { tail: Arc::default(), memory: self.engine.charge(Share::Tails, 0), waiting: false.into() };
+            || SharedTail { tail: Arc::default(), memory: self.engine.charge(Share::Tails, 0), waiting: false.into() };
         let entry = entries.entry(stream).or_insert_with(|| Entry {
             held: Arc::new(empty()),
             used: now,
@@ -187,7 +187,7 @@ impl Tails {
         let memory = |entry: &Entry| entry.held.memory.bytes();
         let mut total: usize = entries.values().map(memory).sum();
         while total > self.budget {
-            let unused = |held: &Arc<Held>| Arc::strong_count(held) == 1 && Arc::strong_count(&held.tail) == 1;
+            let unused = |held: &Arc<SharedTail>| Arc::strong_count(held) == 1 && Arc::strong_count(&held.tail) == 1;
             let spare =
                 entries.iter().filter(|(_, entry)| entry.spare_from.is_some_and(|at| at <= now) && unused(&entry.held));
             let Some((&stream, _)) = spare.min_by_key(|(_, entry)| entry.used) else { break };
@@ -199,7 +199,7 @@ impl Tails {
     }
 
     /// Records a tail's size after it grew.
-    pub fn weigh(&self, held: &Held, tail: &Tail) {
+    pub fn weigh(&self, held: &SharedTail, tail: &Tail) {
         held.memory.set(tail.memory());
         self.gauge.set(self.memory() as i64);
         if self.memory() > self.budget {

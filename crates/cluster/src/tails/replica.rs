@@ -11,7 +11,7 @@ use tidewrack_index::Tail;
 use tidewrack_mesh::Journal;
 use tokio::time::timeout;
 
-use super::{Held, InUse, Pinned, Tails, stream};
+use super::{InUse, Pinned, SharedTail, Tails, stream};
 use crate::{
     base::{
         Context,
@@ -59,7 +59,7 @@ impl Replica {
         Ok(Pinned { held, batches, _release: guard(self.tails.released.clone(), |all| all.notify_waiters()) })
     }
 
-    async fn replay(self: Arc<Self>, work: Work, stream: u128, held: Arc<Held>, batches: u32) -> Outcome<()> {
+    async fn replay(self: Arc<Self>, work: Work, stream: u128, held: Arc<SharedTail>, batches: u32) -> Outcome<()> {
         let mut tail = held.tail.clone().write_owned().await;
         if tail.indexed_batches() >= batches {
             return Ok(());

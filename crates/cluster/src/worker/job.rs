@@ -67,14 +67,14 @@ impl Call for Running {
 }
 
 /// A job that this node answers for, until this is dropped.
-struct Taken {
+struct RunningJob {
     worker: Arc<Worker>,
     team: TeamId,
     inputs: Inputs,
     work: Work,
 }
 
-impl Drop for Taken {
+impl Drop for RunningJob {
     fn drop(&mut self) {
         self.worker.running.lock().remove(&(self.team, self.inputs.clone()));
     }
@@ -92,7 +92,7 @@ impl Worker {
         if *self.running.lock().entry(key).or_insert(ticket) != ticket {
             return Ok(());
         }
-        let taken = Taken {
+        let taken = RunningJob {
             worker: self.clone(),
             team,
             inputs: inputs.clone(),
@@ -119,7 +119,7 @@ impl Worker {
     }
 }
 
-impl Taken {
+impl RunningJob {
     async fn run(&self, job: u64) -> Outcome<()> {
         let worker = &self.worker;
         let view = worker.views.latest(self.team).await?.view;

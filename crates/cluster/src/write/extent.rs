@@ -14,11 +14,11 @@ use tidewrack_index::Tail;
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
-use super::{Writing, courier::Courier};
+use super::{Writing, batcher::Batcher};
 use crate::{
     base::fault::Outcome,
     ledger::{TeamCommand, TeamId},
-    tails::{Held, SEAL_PATIENCE, stream},
+    tails::{SEAL_PATIENCE, SharedTail, stream},
     worker::Assign,
 };
 
@@ -36,12 +36,12 @@ const MAX_SEGMENTS: usize = 256;
 const COMMIT_PATIENCE: (Duration, Duration) = (Duration::from_millis(1_200), Duration::from_secs(300));
 
 /// An extent that this node writes.
-pub struct Own {
+pub struct OwnExtent {
     pub team: TeamId,
     pub id: u64,
     /// The writer is the first.
     pub holders: Vec<Holder>,
-    held: Weak<Held>,
+    held: Weak<SharedTail>,
     opened: Instant,
     life: Duration,
     state: Mutex<State>,
@@ -50,7 +50,7 @@ pub struct Own {
 /// A node that keeps a copy of an extent, as the extent's writer sees it.
 pub struct Holder {
     pub node: Addr,
-    pub courier: Arc<Courier>,
+    pub batcher: Arc<Batcher>,
     /// Whether it has missed a record, and so can take no more.
     pub lost: AtomicBool,
     /// How many records are on their way to it in calls of their own.
@@ -70,11 +70,11 @@ struct State {
 
 /// The right to add one batch.
 pub struct Claim {
-    pub own: Arc<Own>,
-    pub held: Arc<Held>,
+    pub own: Arc<OwnExtent>,
+    pub held: Arc<SharedTail>,
 }
 
-impl Own {
+impl OwnExtent {
     /// `None` once the extent is retired.
     pub fn claim(self: &Arc<Self>, staged: Option<u64>) -> Option<Claim> {
         let mut state = self.state.lock();
@@ -98,7 +98,7 @@ impl Drop for Claim {
 }
 
 impl Writing {
-    pub(super) async fn open_extent(&self, team: TeamId) -> Outcome<Arc<Own>> {
+    pub(super) async fn open_extent(&self, team: TeamId) -> Outcome<Arc<OwnExtent>> {
         let placement = self.members.placement();
         let replicas = placement.holders(&self.cx.me, team, |node| self.members.healthy(&placement, node));
         let id = self
@@ -114,7 +114,7 @@ impl Writing {
             .await?;
         // Extents that opened together should not all be sealed together.
         let life = self.cx.config.seal_after.mul_f64(1.0 - (self.cx.random.number() % 400) as f64 / 1_000.0);
-        let own = Arc::new(Own {
+        let own = Arc::new(OwnExtent {
             team,
             id,
             holders: replicas.into_iter().map(|node| self.holder(node)).collect(),
@@ -128,19 +128,19 @@ impl Writing {
     }
 
     fn holder(&self, node: Addr) -> Holder {
-        let new = || Arc::new(Courier::new(node.clone()));
-        let courier = self.couriers.lock().entry(node.clone()).or_insert_with(new).clone();
-        Holder { node, courier, lost: AtomicBool::new(false), alone: AtomicUsize::new(0) }
+        let new = || Arc::new(Batcher::new(node.clone()));
+        let batcher = self.batchers.lock().entry(node.clone()).or_insert_with(new).clone();
+        Holder { node, batcher, lost: AtomicBool::new(false), alone: AtomicUsize::new(0) }
     }
 
     /// Whether an extent has lost holders, and too few of the rest seem to be up for a majority.
-    pub(super) fn is_broken(&self, own: &Own) -> bool {
+    pub(super) fn is_broken(&self, own: &OwnExtent) -> bool {
         let left = || own.holders.iter().filter(|holder| !holder.lost.load(Ordering::Relaxed));
         left().count() < own.holders.len()
             && left().filter(|holder| !self.cx.network.suspect(&holder.node)).count() <= own.holders.len() / 2
     }
 
-    pub(super) fn is_full(&self, own: &Own, tail: &Tail) -> bool {
+    pub(super) fn is_full(&self, own: &OwnExtent, tail: &Tail) -> bool {
         let mut state = own.state.lock();
         (state.text, state.memory) = (tail.text_bytes(), tail.memory());
         state.text >= MAX_TEXT
@@ -150,7 +150,7 @@ impl Writing {
     }
 
     /// Stops writing to an extent, and seals it once its last batches have had their chance to be committed.
-    pub(super) fn retire(self: &Arc<Self>, own: &Arc<Own>) {
+    pub(super) fn retire(self: &Arc<Self>, own: &Arc<OwnExtent>) {
         let mut state = own.state.lock();
         if std::mem::replace(&mut state.retired, true) {
             return;
@@ -168,7 +168,7 @@ impl Writing {
         });
     }
 
-    async fn wait_for_commits(&self, own: &Own) {
+    async fn wait_for_commits(&self, own: &OwnExtent) {
         let mut pause = Duration::from_millis(4);
         while own.state.lock().in_flight > 0 {
             sleep(pause).await;
@@ -228,8 +228,9 @@ pub async fn retire_when_due(writing: Arc<Writing>) {
     loop {
         sleep(Duration::from_millis(250)).await;
         let all: Vec<_> = writing.own.lock().values().cloned().collect();
-        let size =
-            |own: &Own| Some(own.state.lock()).filter(|state| !state.retired).map(|state| (state.text, state.memory));
+        let size = |own: &OwnExtent| {
+            Some(own.state.lock()).filter(|state| !state.retired).map(|state| (state.text, state.memory))
+        };
         let mut open: Vec<_> = all.iter().filter_map(|own| Some((own, size(own)?))).collect();
         // By size alone, busy teams would never see a trace twice. By age alone, quiet ones would make tiny segments.
         open.sort_by_cached_key(|(own, (_, memory))| *memory as u128 * own.opened.elapsed().as_millis());

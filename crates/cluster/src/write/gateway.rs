@@ -21,7 +21,7 @@ use tokio::{
 use super::{
     Packed, Writing,
     pressure::Pressure,
-    split::{self, PART_BYTES, Piece},
+    split::{self, PART_BYTES, PartPlan},
     uploads,
     writer::Write,
 };
@@ -202,20 +202,20 @@ impl Attempt {
         let usable = writers.get(..fit.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
         let (slots, shared) = (split::slots(&placement, usable, &advice), spans.clone());
         let part_spans = self.writing.cx.config.part_spans;
-        let pieces =
+        let plans =
             cpu_if(spans.len() > 256, &self.work, async move { split::split(&shared, &slots, part_spans) }).await;
 
         // One record of a million identities would stall the group's other teams, and a slow request could never
         // pass a floor that keeps rising. Staging answers both.
-        let bytes: usize = pieces.iter().map(|piece| piece.bytes).sum();
-        self.packed.take_if(|packed| pieces.len() > 1 || !packed.is_mostly(bytes));
+        let bytes: usize = plans.iter().map(|plan| plan.bytes).sum();
+        self.packed.take_if(|packed| plans.len() > 1 || !packed.is_mostly(bytes));
         let request = self.request;
         if spans.len() > part_spans || bytes > 2 * PART_BYTES {
             self.staged = true;
             self.propose(TeamCommand::Stage { request, spans: spans.len() as u64, parts: Vec::new() }).await?;
         }
-        let (count, at_once) = (pieces.len(), if self.staged { PARTS_AT_ONCE } else { pieces.len() });
-        let written = stream::iter(pieces).map(|piece| self.save_piece(piece, count > 1, spans, &writers));
+        let (count, at_once) = (plans.len(), if self.staged { PARTS_AT_ONCE } else { plans.len() });
+        let written = stream::iter(plans).map(|plan| self.save_part(plan, count > 1, spans, &writers));
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let began = Instant::now();
@@ -239,19 +239,19 @@ impl Attempt {
         Ok(())
     }
 
-    /// Has a piece written. Returns its part, unless that was staged.
-    async fn save_piece(
+    /// Has a part written, and returns it unless it was staged.
+    async fn save_part(
         &self,
-        piece: Piece,
+        plan: PartPlan,
         has_others: bool,
         spans: &[Span],
         writers: &[Addr],
     ) -> Outcome<Option<Arc<Part>>> {
         if !self.staged {
-            return Ok(Some(self.write(&piece, spans, writers).await?));
+            return Ok(Some(self.write(&plan, spans, writers).await?));
         }
         let beside_others = self.company.read().await;
-        let mut outcome = self.write(&piece, spans, writers).await;
+        let mut outcome = self.write(&plan, spans, writers).await;
         drop(beside_others);
         // Giving up would waste all the other parts, and it may be only those that this one waited for.
         if has_others
@@ -261,27 +261,27 @@ impl Attempt {
             let until = Instant::now() + PERSISTENCE.0;
             while is_refused(&outcome) && Instant::now() < until {
                 self.work.leaving_time(sleep(PERSISTENCE.1)).await?;
-                outcome = self.write(&piece, spans, writers).await;
+                outcome = self.write(&plan, spans, writers).await;
             }
         }
         self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![outcome?] }).await?;
         Ok(None)
     }
 
-    /// Offers a piece to its own writer, or else the next.
-    async fn write(&self, piece: &Piece, spans: &[Span], writers: &[Addr]) -> Outcome<Arc<Part>> {
-        let turn = self.gate.in_flight.acquire_many(piece.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
+    /// Offers a part to its own writer, or else the next.
+    async fn write(&self, plan: &PartPlan, spans: &[Span], writers: &[Addr]) -> Outcome<Arc<Part>> {
+        let turn = self.gate.in_flight.acquire_many(plan.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
         let turn = self.work.leaving_time(turn).await?;
         let write = || Write {
             team: self.caller.team,
-            lane: piece.slot.lane,
-            bytes: piece.bytes,
+            lane: plan.slot.lane,
+            bytes: plan.bytes,
             advice: self.gate.advice.lock().clone(),
             staged: self.staged.then_some(self.request),
             again: self.again,
         };
-        let spans = Arc::new(piece.spans.iter().map(|&at| spans[at as usize].clone()).collect());
-        let first = writers.iter().position(|node| *node == piece.slot.node).unwrap_or(0);
+        let spans = Arc::new(plan.spans.iter().map(|&at| spans[at as usize].clone()).collect());
+        let first = writers.iter().position(|node| *node == plan.slot.node).unwrap_or(0);
         let mut outcome = Err(Fault::unavailable("no node takes writes"));
         for (tries, node) in writers.iter().cycle().skip(first).take(writers.len().min(4)).enumerate() {
             outcome = self.write_at(node, write(), &spans).await;

@@ -2,7 +2,7 @@
 //! majority of replicas, and one ledger record commits them all.
 
 mod balance;
-mod courier;
+mod batcher;
 mod extent;
 mod gateway;
 mod inflow;
@@ -44,9 +44,9 @@ pub struct Writing {
     gates: Mutex<BTreeMap<TeamId, Arc<gateway::Gate>>>,
     lanes: Mutex<BTreeMap<(TeamId, u32), writer::Lane>>,
     /// The extents that this node writes, until their seal has begun.
-    own: Mutex<BTreeMap<u128, Arc<extent::Own>>>,
+    own: Mutex<BTreeMap<u128, Arc<extent::OwnExtent>>>,
     /// For the holders of those.
-    couriers: Mutex<BTreeMap<Addr, Arc<courier::Courier>>>,
+    batchers: Mutex<BTreeMap<Addr, Arc<batcher::Batcher>>>,
     uploads: uploads::Kept,
     inflow: inflow::Inflow,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
@@ -76,7 +76,7 @@ impl Writing {
             gates: Default::default(),
             lanes: Default::default(),
             own: Default::default(),
-            couriers: Default::default(),
+            batchers: Default::default(),
             uploads: Default::default(),
             inflow: Default::default(),
             at_this_writer: Default::default(),

@@ -17,8 +17,8 @@ use tokio::{
 
 use super::{
     Writing,
-    courier::{self, Parcel},
-    extent::Own,
+    batcher::{self, Entry},
+    extent::OwnExtent,
 };
 use crate::{
     base::{
@@ -86,9 +86,9 @@ impl Call for Holds {
 /// Hurries the holders that a record's majority should come from, and says how long they should take.
 ///
 /// Unless they are slow, they are those that searches turn to first if the writer fails.
-fn hurry_the_quickest(own: &Own) -> Duration {
+fn hurry_the_quickest(own: &OwnExtent) -> Duration {
     let others = own.holders[1..].iter().filter(|holder| !holder.lost.load(Ordering::Relaxed));
-    let mut others: Vec<_> = others.map(|holder| (holder.courier.delay(), holder)).collect();
+    let mut others: Vec<_> = others.map(|holder| (holder.batcher.delay(), holder)).collect();
     others.sort_by_key(|&(delay, _)| delay);
     // The writer is one of the majority.
     let prompt = own.holders.len() / 2;
@@ -96,13 +96,13 @@ fn hurry_the_quickest(own: &Own) -> Duration {
     others.sort_by_key(|(delay, holder)| {
         (*delay > 2 * needed + SLOW_MARGIN, Placement::succession(&holder.node, own.id))
     });
-    others.iter().take(prompt).for_each(|(_, holder)| holder.courier.hurry());
+    others.iter().take(prompt).for_each(|(_, holder)| holder.batcher.hurry());
     needed
 }
 
 /// A record on its way to its extent's holders, each of which gives a receipt.
 pub struct Replicating {
-    own: Arc<Own>,
+    own: Arc<OwnExtent>,
     receipts: mpsc::Receiver<Outcome<()>>,
     /// When to hurry them all.
     hedge: Instant,
@@ -128,7 +128,7 @@ impl Replicating {
                 Ok(None) => {}
                 Err(_) => {
                     hedge = None;
-                    own.holders.iter().for_each(|holder| holder.courier.hurry());
+                    own.holders.iter().for_each(|holder| holder.batcher.hurry());
                 }
             }
         }
@@ -138,23 +138,23 @@ impl Replicating {
 
 impl Writing {
     /// Puts a record on its way. An extent's records must come here in order.
-    pub(super) fn replicate(self: &Arc<Self>, own: Arc<Own>, batch: u32, record: Bytes) -> Replicating {
+    pub(super) fn replicate(self: &Arc<Self>, own: Arc<OwnExtent>, batch: u32, record: Bytes) -> Replicating {
         let ((receipt, receipts), record) = (mpsc::channel(own.holders.len()), self.cx.counted(record));
-        let parcel =
-            |holder| Parcel { own: own.clone(), holder, batch, record: record.clone(), receipt: receipt.clone() };
+        let entry =
+            |holder| Entry { own: own.clone(), holder, batch, record: record.clone(), receipt: receipt.clone() };
         let mut message = None;
         for (at, holder) in own.holders.iter().enumerate() {
             // A record that overtook one would wait for it in the holder's journal, and its company with it.
             if record.len() <= LARGE_RECORD && holder.alone.load(Ordering::Acquire) == 0 && holder.node != self.cx.me {
-                holder.courier.add(self, parcel(at));
+                holder.batcher.add(self, entry(at));
                 continue;
             }
             holder.alone.fetch_add(1, Ordering::Relaxed);
-            let (writing, own, parcel) = (self.clone(), own.clone(), parcel(at));
-            let framed = || self.cx.counted(courier::message(std::slice::from_ref(&parcel), true));
+            let (writing, own, entry) = (self.clone(), own.clone(), entry(at));
+            let framed = || self.cx.counted(batcher::message(std::slice::from_ref(&entry), true));
             let message = (holder.node != self.cx.me).then(|| message.get_or_insert_with(framed).clone());
             tokio::spawn(async move {
-                own.holders[at].courier.send_alone(&writing, parcel, message).await;
+                own.holders[at].batcher.send_alone(&writing, entry, message).await;
                 own.holders[at].alone.fetch_sub(1, Ordering::Release);
             });
         }
@@ -194,7 +194,7 @@ pub async fn drop_sealed(writing: Arc<Writing>) {
         // A writer that had no write to learn of the new segments from would load their fingerprints during the next.
         let teams: BTreeSet<_> = sealed.iter().map(|&stream| team_of(stream)).collect();
         teams.into_iter().for_each(|team| writing.checkers.refresh(team));
-        writing.couriers.lock().retain(|_, courier| Arc::strong_count(courier) > 1);
+        writing.batchers.lock().retain(|_, batcher| Arc::strong_count(batcher) > 1);
         writing.tails.trim();
         writing.views.forget_idle();
         writing.cx.metrics.journal_bytes.set(writing.replica.journal.bytes() as i64);

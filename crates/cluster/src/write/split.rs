@@ -25,7 +25,8 @@ pub struct Slot {
     pub lane: u32,
 }
 
-pub struct Piece {
+/// The spans that will make one part, and where they go.
+pub struct PartPlan {
     pub slot: Slot,
     /// Places among the request's spans, ordered by origin and then by key.
     pub spans: Vec<u32>,
@@ -54,7 +55,7 @@ pub fn settle(spans: &mut Vec<Span>) -> Vec<u64> {
 }
 
 /// Splits settled spans among the slots, of which there must be one at least.
-pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
+pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan> {
     let slot_hashes: Vec<_> = slots.iter().map(|slot| mix(Placement::hash(&slot.node), slot.lane.into())).collect();
     let mut origins = HashMap::new();
     let mut order: Vec<((u32, bool), u32, u32)> = (0..)
@@ -72,28 +73,28 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<Piece> {
         .collect();
     order.sort_unstable();
 
-    let (mut pieces, mut last) = (Vec::<Piece>::new(), None);
+    let (mut plans, mut last) = (Vec::<PartPlan>::new(), None);
     for (slot, origin, at) in order {
         let span = &spans[at as usize];
         let origin_bytes = span.origin.resource.len() + span.origin.scope.len();
         let added = span.body.len() + if last == Some((slot, origin)) { 0 } else { origin_bytes };
         // A huge origin would otherwise be sent again with every span.
         let fits =
-            |piece: &&mut Piece| piece.spans.len() < part_spans && piece.bytes + added <= PART_BYTES + origin_bytes;
-        match pieces.last_mut().filter(|_| last.is_some_and(|(last, _)| last == slot)).filter(fits) {
-            Some(piece) => {
-                piece.spans.push(at);
-                piece.bytes += added;
+            |plan: &&mut PartPlan| plan.spans.len() < part_spans && plan.bytes + added <= PART_BYTES + origin_bytes;
+        match plans.last_mut().filter(|_| last.is_some_and(|(last, _)| last == slot)).filter(fits) {
+            Some(plan) => {
+                plan.spans.push(at);
+                plan.bytes += added;
             }
             None => {
                 let (Slot { node, lane }, large) = (slots[slot.0 as usize].clone(), slot.1);
                 let slot = Slot { node, lane: if large { lane | LARGE_SPAN.1 } else { lane } };
-                pieces.push(Piece { slot, spans: vec![at], bytes: span.body.len() + origin_bytes });
+                plans.push(PartPlan { slot, spans: vec![at], bytes: span.body.len() + origin_bytes });
             }
         }
         last = Some((slot, origin));
     }
-    pieces
+    plans
 }
 
 #[cfg(test)]
@@ -111,8 +112,8 @@ mod tests {
     fn a_large_span_does_not_share_a_lane_with_small_ones() {
         let slot = Slot { node: "a".into(), lane: 1 };
         let spans = [span(1, 20_000), span(2, 1_500_000), span(3, 900_000)];
-        let pieces = split(&spans, std::slice::from_ref(&slot), 100);
-        let lane_of = |at| &pieces.iter().find(|piece| piece.spans.contains(&at)).expect("every span is in one").slot;
+        let plans = split(&spans, std::slice::from_ref(&slot), 100);
+        let lane_of = |at| &plans.iter().find(|plan| plan.spans.contains(&at)).expect("every span is in one").slot;
         assert_eq!([lane_of(0), lane_of(2)], [&slot; 2]);
         assert!(lane_of(1).node == slot.node && lane_of(1).lane != slot.lane);
     }

@@ -17,7 +17,7 @@ use tokio::{
 
 use super::{
     Writing,
-    extent::{Claim, Own},
+    extent::{Claim, OwnExtent},
     wire::{self, Form, Packed},
 };
 use crate::{
@@ -37,7 +37,7 @@ const SMALL_PART: usize = 256 << 10;
 const LARGE_PART: usize = 1 << 20;
 
 /// Parts go through a lane one at a time, into its open extent.
-pub type Lane = Arc<tokio::sync::Mutex<Option<Arc<Own>>>>;
+pub type Lane = Arc<tokio::sync::Mutex<Option<Arc<OwnExtent>>>>;
 
 /// What a writer is told of a part.
 #[derive(Serialize, Deserialize)]
@@ -193,7 +193,7 @@ impl Writing {
 
     async fn append_claimed(
         self: Arc<Self>,
-        mut lane: OwnedMutexGuard<Option<Arc<Own>>>,
+        mut lane: OwnedMutexGuard<Option<Arc<OwnExtent>>>,
         (claim, turn): (Claim, Turn),
         spans: Arc<Vec<Span>>,
         work: Work,

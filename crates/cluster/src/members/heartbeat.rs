@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Members, Placement, steward::SILENCE};
+use super::{Members, Placement, leader::SILENCE};
 use crate::{
     base::{
         fault::Outcome,
@@ -20,7 +20,7 @@ use crate::{
     ledger::root::{Profile, Roster},
 };
 
-pub const BEAT: Duration = Duration::from_secs(1);
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// The pause while a node is looking for the leader, or waiting to be listed.
 const EAGER: Duration = Duration::from_millis(150);
 /// The members that share a deputy, once there are more than so many.
@@ -29,7 +29,7 @@ const SECTION: (usize, usize) = (32, 128);
 const OUT_OF_TOUCH: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Beat {
+pub struct Heartbeat {
     from: Addr,
     pub profile: Profile,
     /// The groups that the node leads, with the voters that they have now.
@@ -42,16 +42,16 @@ pub struct Beat {
 
 #[derive(Serialize, Deserialize)]
 pub struct Report {
-    own: Beat,
-    /// The beats of others that it has taken as their deputy.
-    relayed: Vec<Beat>,
+    own: Heartbeat,
+    /// The heartbeats of others that it has taken as their deputy.
+    relayed: Vec<Heartbeat>,
     roster: u64,
     /// Whether a node that does not lead should take it too.
     for_deputy: bool,
 }
 
 pub struct Heard {
-    pub beat: Beat,
+    pub heartbeat: Heartbeat,
     pub at: Instant,
 }
 
@@ -73,17 +73,21 @@ impl Call for Report {
         let Self { own, relayed, roster: known, for_deputy } = self;
         let news = if let Some(roster) = members.ledger.root.leading(0) {
             let (mut heard, at) = (members.heard.lock(), Instant::now());
-            for beat in relayed {
+            for heartbeat in relayed {
                 // It may be from before a restart.
-                let outdates = |last: &Heard| last.beat.profile.boot != beat.profile.boot && at - last.at < SILENCE;
-                if !heard.get(&beat.from).is_some_and(outdates) {
-                    heard.insert(beat.from.clone(), Heard { beat, at });
+                let outdates =
+                    |last: &Heard| last.heartbeat.profile.boot != heartbeat.profile.boot && at - last.at < SILENCE;
+                if !heard.get(&heartbeat.from).is_some_and(outdates) {
+                    heard.insert(heartbeat.from.clone(), Heard { heartbeat, at });
                 }
             }
-            heard.insert(own.from.clone(), Heard { beat: own, at });
+            heard.insert(own.from.clone(), Heard { heartbeat: own, at });
             roster.since(known)
         } else if for_deputy && members.answered.lock().elapsed() < OUT_OF_TOUCH {
-            members.to_relay.lock().extend(relayed.into_iter().chain([own]).map(|beat| (beat.from.clone(), beat)));
+            members
+                .to_relay
+                .lock()
+                .extend(relayed.into_iter().chain([own]).map(|heartbeat| (heartbeat.from.clone(), heartbeat)));
             let roster = &members.placement().roster;
             roster.since(known.min(roster.version))
         } else {
@@ -113,7 +117,7 @@ impl Members {
         let load = self.load.own.load(Ordering::Relaxed);
         let lag = self.lag.own.load(Ordering::Relaxed);
         Report {
-            own: Beat { from: self.cx.me.clone(), profile, led, load, lag },
+            own: Heartbeat { from: self.cx.me.clone(), profile, led, load, lag },
             relayed: std::mem::take(&mut *self.to_relay.lock()).into_values().collect(),
             roster: self.placement().roster.version,
             for_deputy,
@@ -148,10 +152,10 @@ impl Members {
     /// How long the search for a leader may rest, so that a crowd of nodes doesn't keep the voters from electing one.
     fn longest_pause(&self) -> Duration {
         if self.is_listed() || self.cx.config.seeds.contains(&self.cx.me) {
-            BEAT.min(EAGER * (1 + self.placement().roster.members.len() / SECTION.1) as u32)
+            HEARTBEAT.min(EAGER * (1 + self.placement().roster.members.len() / SECTION.1) as u32)
         } else {
             // It can't know how many others are waiting.
-            2 * BEAT
+            2 * HEARTBEAT
         }
     }
 
@@ -165,7 +169,7 @@ impl Members {
     }
 }
 
-pub async fn beat(members: Arc<Members>) {
+pub async fn send(members: Arc<Members>) {
     // Whom to try, from the back.
     let mut candidates: Vec<Addr> = Vec::new();
     let mut told: Vec<Addr> = Vec::new();
@@ -175,12 +179,12 @@ pub async fn beat(members: Arc<Members>) {
         if let Some(deputy) = members.deputy(&members.placement())
             && members.report_to(&deputy, true, &mut told).await
         {
-            rest(BEAT).await;
+            rest(HEARTBEAT).await;
             continue;
         }
         let Some(node) = candidates.pop() else {
             let placement = members.placement();
-            told.extend(members.ledger.root.voters(0).into_iter().flatten().chain(members.signposted.lock().clone()));
+            told.extend(members.ledger.root.voters(0).into_iter().flatten().chain(members.discovered.lock().clone()));
             let known = placement.roster.voters.last().into_iter().flatten().chain(&members.cx.config.seeds);
             for node in std::mem::take(&mut told).iter().chain(known) {
                 if !candidates.contains(node) {
@@ -196,7 +200,7 @@ pub async fn beat(members: Arc<Members>) {
         if members.report_to(&node, false, &mut told).await {
             (candidates, pause) = (vec![node], EAGER);
             let forming = !members.is_listed() || members.starting.lock().is_some();
-            rest(if forming && members.placement().roster.members.len() < 20 { EAGER } else { BEAT }).await;
+            rest(if forming && members.placement().roster.members.len() < 20 { EAGER } else { HEARTBEAT }).await;
         }
     }
 }

@@ -6,14 +6,14 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// What was done lately, so that it need not be done again.
-pub struct Recent<T> {
+pub struct BoundedSet<T> {
     /// With the time that it was last emptied.
     done: Mutex<(BTreeSet<T>, Instant)>,
     most: usize,
     longest: Duration,
 }
 
-impl<T: Ord> Recent<T> {
+impl<T: Ord> BoundedSet<T> {
     /// An insertion first empties it if it has the `most` entries, or has held them for the `longest` time.
     pub fn new(most: usize, longest: Duration) -> Self {
         Self { done: Mutex::new((BTreeSet::new(), Instant::now())), most, longest }

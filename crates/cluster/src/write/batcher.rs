@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     Writing,
-    extent::{Holder, Own},
+    extent::{Holder, OwnExtent},
     replica::Append,
 };
 use crate::{
@@ -42,15 +42,15 @@ const SLOWEST: usize = 8 << 20;
 const MAX_OWED: usize = 48 << 20;
 
 /// One record for one holder.
-pub struct Parcel {
-    pub own: Arc<Own>,
+pub struct Entry {
+    pub own: Arc<OwnExtent>,
     pub holder: usize,
     pub batch: u32,
     pub record: Bytes,
     pub receipt: mpsc::Sender<Outcome<()>>,
 }
 
-pub struct Courier {
+pub struct Batcher {
     node: Addr,
     state: Mutex<State>,
     hurried: Notify,
@@ -58,7 +58,7 @@ pub struct Courier {
 
 #[derive(Default)]
 struct State {
-    queue: VecDeque<Parcel>,
+    queue: VecDeque<Entry>,
     /// When the queue should leave.
     due: Option<Instant>,
     /// Whether a task is working through it.
@@ -70,7 +70,7 @@ struct State {
     usual: Duration,
 }
 
-impl Parcel {
+impl Entry {
     fn holder(&self) -> &Holder {
         &self.own.holders[self.holder]
     }
@@ -93,7 +93,7 @@ impl Parcel {
     }
 }
 
-impl Courier {
+impl Batcher {
     pub fn new(node: Addr) -> Self {
         Self { node, state: Mutex::default(), hurried: Notify::new() }
     }
@@ -113,10 +113,10 @@ impl Courier {
     }
 
     /// Queues a record, to leave with the next that is hurried.
-    pub fn add(self: &Arc<Self>, writing: &Arc<Writing>, parcel: Parcel) {
-        let Some(parcel) = self.accept(parcel) else { return };
+    pub fn add(self: &Arc<Self>, writing: &Arc<Writing>, entry: Entry) {
+        let Some(entry) = self.accept(entry) else { return };
         let mut state = self.state.lock();
-        state.queue.push_back(parcel);
+        state.queue.push_back(entry);
         state.due.get_or_insert_with(|| Instant::now() + LEISURE);
         if !std::mem::replace(&mut state.running, true) {
             tokio::spawn(self.clone().run(writing.clone()));
@@ -124,21 +124,21 @@ impl Courier {
     }
 
     /// Sends a record in a call of its own, beside whatever else is under way. This node's journal needs no `message`.
-    pub async fn send_alone(&self, writing: &Writing, parcel: Parcel, message: Option<Bytes>) {
-        let Some(parcel) = self.accept(parcel) else { return };
+    pub async fn send_alone(&self, writing: &Writing, entry: Entry, message: Option<Bytes>) {
+        let Some(entry) = self.accept(entry) else { return };
         // It may follow a record that is still here.
         self.hurry();
-        self.deliver(writing, vec![parcel], message).await;
+        self.deliver(writing, vec![entry], message).await;
     }
 
-    fn accept(&self, parcel: Parcel) -> Option<Parcel> {
+    fn accept(&self, entry: Entry) -> Option<Entry> {
         let mut state = self.state.lock();
-        if parcel.is_lost() || state.owed > MAX_OWED {
-            parcel.settle(Err(self.left_behind()));
+        if entry.is_lost() || state.owed > MAX_OWED {
+            entry.settle(Err(self.left_behind()));
             return None;
         }
-        state.owed += parcel.record.len();
-        Some(parcel)
+        state.owed += entry.record.len();
+        Some(entry)
     }
 
     fn left_behind(&self) -> Fault {
@@ -150,17 +150,17 @@ impl Courier {
             if due > Instant::now() && timeout_at(due, self.hurried.notified()).await.is_ok() {
                 continue;
             }
-            let parcels = self.load();
-            if parcels.is_empty() {
+            let entries = self.load();
+            if entries.is_empty() {
                 continue;
             }
-            let (began, message) = (Instant::now(), message(&parcels, false));
+            let (began, message) = (Instant::now(), message(&entries, false));
             self.state.lock().calling_since = Some(began);
-            let answered = self.deliver(&writing, parcels, Some(message)).await;
+            let answered = self.deliver(&writing, entries, Some(message)).await;
             let mut state = self.state.lock();
             if !answered {
                 // Those that queued meanwhile would only wait as long again.
-                state.queue.iter().for_each(|parcel| parcel.holder().lost.store(true, Ordering::Relaxed));
+                state.queue.iter().for_each(|entry| entry.holder().lost.store(true, Ordering::Relaxed));
                 state.due = state.due.map(|_| Instant::now());
             }
             (state.calling_since, state.usual) = (None, (state.usual * 7 + began.elapsed()) / 8);
@@ -174,35 +174,35 @@ impl Courier {
     }
 
     /// Takes the records for one call.
-    fn load(&self) -> Vec<Parcel> {
+    fn load(&self) -> Vec<Entry> {
         let mut state = self.state.lock();
-        let (mut parcels, mut bytes) = (Vec::new(), 0);
-        while let Some(parcel) = state.queue.pop_front_if(|_| bytes < CALL_BYTES) {
-            if parcel.is_lost() {
-                state.owed -= parcel.record.len();
-                parcel.settle(Err(self.left_behind()));
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while let Some(entry) = state.queue.pop_front_if(|_| bytes < CALL_BYTES) {
+            if entry.is_lost() {
+                state.owed -= entry.record.len();
+                entry.settle(Err(self.left_behind()));
             } else {
-                bytes += parcel.record.len();
-                parcels.push(parcel);
+                bytes += entry.record.len();
+                entries.push(entry);
             }
         }
         state.due = state.due.filter(|_| !state.queue.is_empty());
-        parcels
+        entries
     }
 
     /// Returns whether the holder answered.
-    async fn deliver(&self, writing: &Writing, parcels: Vec<Parcel>, message: Option<Bytes>) -> bool {
+    async fn deliver(&self, writing: &Writing, entries: Vec<Entry>, message: Option<Bytes>) -> bool {
         let patience = PATIENCE + Duration::from_secs((self.state.lock().owed / SLOWEST) as u64);
         let saving = async {
             match message {
                 Some(message) => Ok(writing.cx.send::<Append>(&self.node, message).await?.0),
-                None => Ok(join_all(parcels.iter().map(|parcel| parcel.save_here(writing))).await),
+                None => Ok(join_all(entries.iter().map(|entry| entry.save_here(writing))).await),
             }
         };
         let reply = timeout(patience, saving).await.unwrap_or_else(|_| Err(self.left_behind()));
-        self.state.lock().owed -= parcels.iter().map(|parcel| parcel.record.len()).sum::<usize>();
-        for (at, parcel) in parcels.into_iter().enumerate() {
-            parcel.settle(match &reply {
+        self.state.lock().owed -= entries.iter().map(|entry| entry.record.len()).sum::<usize>();
+        for (at, entry) in entries.into_iter().enumerate() {
+            entry.settle(match &reply {
                 Ok(outcomes) => outcomes.get(at).cloned().unwrap_or_else(|| Err(Fault::garbled())),
                 Err(fault) => Err(fault.clone()),
             });
@@ -212,10 +212,10 @@ impl Courier {
 }
 
 /// The call that carries these records.
-pub fn message(parcels: &[Parcel], may_overtake: bool) -> Bytes {
-    let entry = |parcel: &Parcel| (parcel.stream(), parcel.batch, parcel.record.len());
+pub fn message(entries: &[Entry], may_overtake: bool) -> Bytes {
+    let header = |entry: &Entry| (entry.stream(), entry.batch, entry.record.len());
     // With room for the header, so that framing copies nothing.
-    let mut payload = Vec::with_capacity(parcels.iter().map(|parcel| parcel.record.len() + 48).sum());
-    parcels.iter().for_each(|parcel| payload.extend_from_slice(&parcel.record));
-    frame(&Append { records: parcels.iter().map(entry).collect(), may_overtake }, payload)
+    let mut payload = Vec::with_capacity(entries.iter().map(|entry| entry.record.len() + 48).sum());
+    entries.iter().for_each(|entry| payload.extend_from_slice(&entry.record));
+    frame(&Append { records: entries.iter().map(header).collect(), may_overtake }, payload)
 }

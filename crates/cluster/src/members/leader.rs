@@ -9,7 +9,7 @@ use std::{
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
-use super::{Members, Placement, beat::BEAT, seats::same, voters};
+use super::{Members, Placement, heartbeat::HEARTBEAT, seats::same, voters};
 use crate::ledger::root::{RootCommand, Roster};
 
 const ROUND: Duration = Duration::from_millis(250);
@@ -29,7 +29,7 @@ struct Term {
     chosen: (u64, Instant),
 }
 
-pub async fn steward(members: Arc<Members>) {
+pub async fn keep_roster(members: Arc<Members>) {
     let mut term = None;
     loop {
         let round = Instant::now();
@@ -39,7 +39,7 @@ pub async fn steward(members: Arc<Members>) {
             continue;
         };
         // After a stall of its own, the leader can't tell who was silent.
-        if round.elapsed() > ROUND + BEAT {
+        if round.elapsed() > ROUND + HEARTBEAT {
             term = None;
         }
         members.find_norms();
@@ -55,11 +55,12 @@ impl Members {
     /// Works out what is normal among the nodes that take writes.
     fn find_norms(&self) {
         let heard = self.heard.lock();
-        let beats = heard.values().filter(|heard| heard.at.elapsed() < SILENCE).map(|heard| &heard.beat);
-        let writers: Vec<_> = beats.filter(|beat| beat.profile.roles.ingest && !beat.profile.resting).collect();
-        let mean = writers.iter().map(|beat| beat.load).sum::<u32>() / writers.len().max(1) as u32;
+        let heartbeats = heard.values().filter(|heard| heard.at.elapsed() < SILENCE).map(|heard| &heard.heartbeat);
+        let writers: Vec<_> =
+            heartbeats.filter(|heartbeat| heartbeat.profile.roles.ingest && !heartbeat.profile.resting).collect();
+        let mean = writers.iter().map(|heartbeat| heartbeat.load).sum::<u32>() / writers.len().max(1) as u32;
         self.load.mean.store(mean, Ordering::Relaxed);
-        let mut lags: Vec<_> = writers.iter().map(|beat| beat.lag).filter(|&lag| lag > 0).collect();
+        let mut lags: Vec<_> = writers.iter().map(|heartbeat| heartbeat.lag).filter(|&lag| lag > 0).collect();
         lags.sort_unstable();
         self.lag.median.store(lags.get(lags.len() / 2).copied().unwrap_or(0), Ordering::Relaxed);
     }
@@ -74,10 +75,10 @@ impl Members {
         let heard = self.heard.lock();
         let mut recent: Vec<_> = heard.iter().filter(|(_, heard)| heard.at.elapsed() < SILENCE / 2).collect();
         // Of those that ask to rest, the slowest may.
-        recent.sort_by_key(|(_, heard)| Reverse(heard.beat.lag));
+        recent.sort_by_key(|(_, heard)| Reverse(heard.heartbeat.lag));
         let (mut spare, mut newcomers) = (None, 0);
         for (node, heard) in recent {
-            let (listed, mut profile) = (roster.members.get(node), heard.beat.profile.clone());
+            let (listed, mut profile) = (roster.members.get(node), heard.heartbeat.profile.clone());
             if listed.is_none_or(|member| member.profile.boot != profile.boot) {
                 newcomers += 1;
                 if newcomers > NEWCOMERS {
@@ -105,14 +106,14 @@ impl Members {
         // Choosing weighs every member for every seat, so a large cluster that is at rest does it less often.
         let at_rest =
             term.chosen.0 == roster.version && term.changed.1.elapsed() > self.cx.config.replace_after + 4 * CALM;
-        if term.chosen.1.elapsed() < if at_rest { 4 * CALM } else { BEAT } {
+        if term.chosen.1.elapsed() < if at_rest { 4 * CALM } else { HEARTBEAT } {
             return None;
         }
         term.chosen = (roster.version, Instant::now());
         let mut led = vec![(self.ledger.group_count, self.ledger.root.voters(0)?)];
         let heard = self.heard.lock();
         led.extend(
-            heard.values().filter(|heard| heard.at.elapsed() < SILENCE).flat_map(|heard| heard.beat.led.clone()),
+            heard.values().filter(|heard| heard.at.elapsed() < SILENCE).flat_map(|heard| heard.heartbeat.led.clone()),
         );
         drop(heard);
         let settled = |group: usize| {

@@ -27,7 +27,7 @@ pub async fn tend(members: Arc<Members>) {
         if members.answered.lock().elapsed() > LOST_AFTER
             && let Ok(Some(voters)) = bucket::get(store, &name).await
         {
-            *members.signposted.lock() = voters;
+            *members.discovered.lock() = voters;
         }
     }
 }
