@@ -52,9 +52,9 @@ impl World {
 }
 
 /// Plays a scenario with many segments, cold caches and a slow store.
-fn play_with_many_segments(scenario: impl AsyncFnOnce(&World)) {
+fn play_with_many_segments(segments: u64, scenario: impl AsyncFnOnce(&World)) {
     play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
-        for first in (1..SEGMENTS).step_by(100) {
+        for first in (1..segments).step_by(100) {
             world.save(TEAM, &Vec::from_iter((first..first + 100).map(span))).await;
             world.flush().await;
         }
@@ -67,7 +67,9 @@ fn play_with_many_segments(scenario: impl AsyncFnOnce(&World)) {
 
 #[test]
 fn a_scan_that_makes_progress_on_other_nodes_outlasts_the_usual_deadline() {
-    play_with_many_segments(async |world| {
+    // So many that the scan takes well over what a request has without progress.
+    let segments = 3 * SEGMENTS / 2;
+    play_with_many_segments(segments, async |world| {
         for (at, via) in world.machines().into_iter().enumerate() {
             world.restart_all().await;
             wait(2_000).await;
@@ -76,14 +78,14 @@ fn a_scan_that_makes_progress_on_other_nodes_outlasts_the_usual_deadline() {
             drop(taken.remove(at));
             world.bucket.set_weather(380..400, 0.0);
             let (total, took) = world.count_via(&via).await;
-            assert!(total == Ok(SEGMENTS) && took > seconds(8), "{total:?} after {took:?}");
+            assert!(total == Ok(segments) && took > seconds(8), "{total:?} after {took:?}");
         }
     });
 }
 
 #[test]
 fn a_scan_that_cannot_finish_within_its_limit_is_refused_on_its_estimate() {
-    play_with_many_segments(async |world| {
+    play_with_many_segments(SEGMENTS, async |world| {
         let _taken = world.take_step_memory(256 << 10).await;
         let (total, took) = world.count_via(&world.any()).await;
         let names_the_limit = matches!(&total, Err(Error::Unavailable(why)) if why.contains("60 s"));
@@ -93,7 +95,7 @@ fn a_scan_that_cannot_finish_within_its_limit_is_refused_on_its_estimate() {
 
 #[test]
 fn a_large_team_gets_no_more_time_for_searchers_that_do_not_answer() {
-    play_with_many_segments(async |world| {
+    play_with_many_segments(SEGMENTS, async |world| {
         world.sim.intercept(|message| only_if(is(message, Service::Ask), Verdict::Hold));
         let (total, took) = world.count_via(&world.any()).await;
         assert!(matches!(total, Err(Error::Unavailable(_))) && took < seconds(5), "{total:?} after {took:?}");
