@@ -104,7 +104,7 @@ impl Suspects {
         let mut values: Vec<_> = self.numbers.iter().collect();
         values.sort_unstable_by_key(|&(extents, &number)| (extents[0].start, number));
         let (bulky, usual): (Vec<_>, Vec<_>) =
-            values.into_iter().partition(|(extents, _)| extents.iter().any(|extent| reader.is_costly(extent)));
+            values.into_iter().partition(|(extents, _)| extents.iter().any(|extent| reader.is_bulky(extent)));
         let (mut equal, mut pace) = (vec![false; self.numbers.len()], Pace::default());
         let mut tokenizer = Tokenizer::new();
         for group in usual.chunks(GROUP).chain(bulky.chunks(1)) {

@@ -249,9 +249,13 @@ pub(crate) trait Reader: Sync {
     /// The text of the pieces that overlap these positions.
     fn pieces(&self, ranges: &[Range<u32>]) -> impl Future<Output = Result<Pieces<'_, Self::Io>>> + Send;
 
-    /// Whether the text at these positions is much more than a snippet needs, or would take a round more than what was
-    /// read ahead.
-    fn is_costly(&self, range: &Range<u32>) -> bool;
+    /// Whether the text at these positions is much more than a snippet needs.
+    fn is_bulky(&self, range: &Range<u32>) -> bool;
+
+    /// Whether it is bulky, or would take a round more than what was read ahead.
+    fn is_costly(&self, range: &Range<u32>) -> bool {
+        self.is_bulky(range)
+    }
 
     /// Readies rows that may become hits, and the text that their snippets will need, if that spares rounds.
     fn read_ahead(&self, _rows: &[u32], _text: &[Range<u32>]) -> impl Future<Output = Result<()>> + Send {

@@ -410,12 +410,15 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.read_text(ranges).await
     }
 
+    fn is_bulky(&self, range: &Range<u32>) -> bool {
+        let index = self.footer.index(Table::Text);
+        index.covering(std::slice::from_ref(range)).into_iter().any(|block| index.first_extra(block) > BULKY_BLOCK)
+    }
+
     fn is_costly(&self, range: &Range<u32>) -> bool {
         let (index, ahead) = (self.footer.index(Table::Text), &self.ahead.lock().blocks);
-        let is_costly = |block| {
-            index.first_extra(block) > BULKY_BLOCK || !(ahead.is_empty() || ahead.contains_key(&(Table::Text, block)))
-        };
-        index.covering(std::slice::from_ref(range)).into_iter().any(is_costly)
+        let is_unread = |block| !ahead.is_empty() && !ahead.contains_key(&(Table::Text, block));
+        self.is_bulky(range) || index.covering(std::slice::from_ref(range)).into_iter().any(is_unread)
     }
 
     async fn read_ahead(&self, rows: &[u32], text: &[Range<u32>]) -> Result<()> {

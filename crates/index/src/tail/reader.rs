@@ -324,7 +324,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
         Ok(Pieces { claim, list })
     }
 
-    fn is_costly(&self, range: &Range<u32>) -> bool {
+    fn is_bulky(&self, range: &Range<u32>) -> bool {
         self.pieces_in(range).any(|piece| self.tail.text(piece.text).0.len() > BULKY_TEXT)
     }
 

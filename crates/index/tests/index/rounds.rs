@@ -128,6 +128,21 @@ fn rows_and_recipes_that_are_not_cached_cost_no_round_and_change_no_hit() {
 }
 
 #[test]
+fn whole_values_are_compared_together_after_reading_ahead() {
+    let large = large();
+    let (shelf, segment) = (&large.shelf, &large.segment);
+    // Every other span has a value of this length, and they lie in many blocks.
+    let query = Query::parse(&format!("NOT id000000004321 OR @input.value:=\"{}\"", "w1 ".repeat(750))).unwrap();
+    let [plain, ahead] = [false, true].map(|snippets| {
+        let search = Search { snippets, ..Search::new(query.clone(), 200) };
+        large.ask(&search);
+        shelf.cache_only(Some((segment.object, segment.hottest())));
+        shelf.measure(Source::Segment(segment).search(shelf, &search, &everything())).1.rounds
+    });
+    assert!(ahead < plain, "{ahead} rounds with reading ahead, and {plain} without");
+}
+
+#[test]
 fn deleted_traces_slow_only_the_segments_that_hold_them() {
     let Large { shelf, segment, copies, .. } = &*large();
     let (source, count) = (Source::Segment(segment), Search { count: true, limit: 0, ..newest("") });
