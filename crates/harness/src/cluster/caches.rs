@@ -30,7 +30,7 @@ impl Caches {
     pub const CONFLICTS: [&str; 4] = ["memory_cache", "disk_cache", "attach", "urls"];
 
     /// The setup with memory caches that add up to the share, and no disk caches. It prints their size.
-    pub fn apply(self, setup: &Setup, stored: u64, input: u64) -> Setup {
+    pub(super) fn apply(self, setup: &Setup, stored: u64, input: u64) -> Setup {
         let all = (self.share * if self.of_input { input } else { stored } as f64) as u64;
         let percent_of = |whole: u64| 100.0 * all as f64 / whole as f64;
         println!(

@@ -407,9 +407,9 @@ impl Cluster {
         self.start().await
     }
 
-    /// Starts the cluster again with another setup, and with empty caches.
-    pub async fn restart_as(&mut self, setup: Setup) -> anyhow::Result<()> {
-        self.setup = setup;
+    /// Starts the cluster again with empty caches of another size, and otherwise as it was.
+    pub async fn restart_with(&mut self, caches: Caches, stored: u64, input: u64) -> anyhow::Result<()> {
+        self.setup = caches.apply(&self.setup, stored, input);
         self.restart_all(true).await
     }
 

@@ -115,7 +115,7 @@ async fn one_size(options: &Options, size: u64) -> anyhow::Result<(Point, Vec<Sh
     phases.end("drawing");
 
     let stored = bench.cluster.status().await?.sum().stored_bytes;
-    bench.cluster.restart_as(options.caches.apply(&setup, stored, bench.size.bytes)).await?;
+    bench.cluster.restart_with(options.caches, stored, bench.size.bytes).await?;
     let pinned = bench.cluster.pin_load()?;
     let mut shots = volley::open_loop(&bench.cluster.client, &bench.teams, &bursts[..BURST.0], BURST.1).await?;
     sleep(Duration::from_secs(options.rest)).await;
