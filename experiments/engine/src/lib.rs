@@ -6,12 +6,17 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewrack_engine::{Engine, Limits, Store};
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An engine without caches, on all the cores that the process may use.
 pub fn engine(memory: usize, store: Store) -> std::io::Result<Engine> {
+    Engine::new(limits(memory)?, store)
+}
+
+/// The limits of that engine.
+pub fn limits(memory: usize) -> std::io::Result<Limits> {
     let cores = std::thread::available_parallelism()?.get();
-    Engine::new(Limits { memory, cores, disk_cache: None, memory_cache: Some(0), inline: false, seed: 1 }, store)
+    Ok(Limits { memory, cores, disk_cache: None, memory_cache: Some(0), inline: false, seed: 1 })
 }
 
 /// The CPU time of the whole process, or of this thread.

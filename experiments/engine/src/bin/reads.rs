@@ -1,16 +1,17 @@
 //! Rounds of uncached reads against a test store: their latency, and the CPU and requests that they cost.
 
-use std::time::Instant;
+use std::{path::PathBuf, time::Instant};
 
 use anyhow::Context;
 use clap::Parser;
-use engine_experiments::{cpu, engine, peak_mib, summary};
+use engine_experiments::{cpu, limits, peak_mib, summary};
 use futures::future::try_join_all;
 use object_store::{RetryConfig, aws::AmazonS3Builder};
 use rustix::time::ClockId;
-use tidewrack_engine::{Class, PAGE, Reuse, Stats, Store, StoreConfig};
+use tidewrack_engine::{Class, Credentials, Engine, Limits, PAGE, Reuse, Stats, Store, StoreConfig};
 
-const OBJECTS: u128 = 32;
+const KEY: &str = "test";
+const OBJECTS: u128 = 128;
 const LEN: u64 = 16 << 20;
 
 #[derive(Parser, Clone)]
@@ -23,6 +24,9 @@ struct Options {
     /// Read through `object_store`, and not the ranged client
     #[arg(long)]
     general: bool,
+    /// Keep what is read in a small memory cache, and in a disk cache in this folder
+    #[arg(long)]
+    cache: Option<PathBuf>,
     #[arg(long, default_value_t = 30)]
     clients: u32,
     #[arg(long, default_value_t = 50)]
@@ -47,8 +51,8 @@ fn general(config: &StoreConfig) -> anyhow::Result<Store> {
         .with_endpoint(endpoint)
         .with_allow_http(true)
         .with_bucket_name(bucket)
-        .with_access_key_id(&config.access_key)
-        .with_secret_access_key(&config.secret_key)
+        .with_access_key_id(KEY)
+        .with_secret_access_key(KEY)
         .with_unsigned_payload(true)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     Ok(Store::with_parts(std::sync::Arc::new(s3.build()?)))
@@ -57,9 +61,16 @@ fn general(config: &StoreConfig) -> anyhow::Result<Store> {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    let (access_key, secret_key, region) = ("test".into(), "test".into(), "us-east-1".into());
-    let config = StoreConfig { urls: vec![options.url.clone()], access_key, secret_key, session_token: None, region };
-    let engine = engine(2 << 30, if options.general { general(&config)? } else { Store::s3(&config)? })?;
+    let credentials = Credentials::Keys { access_key: KEY.into(), secret_key: KEY.into(), session_token: None };
+    let config = StoreConfig { urls: vec![options.url.clone()], credentials, region: "us-east-1".into() };
+    let limits = match &options.cache {
+        Some(folder) => {
+            Limits { disk_cache: Some((folder.clone(), 8 << 30)), memory_cache: Some(16 << 20), ..limits(2 << 30)? }
+        }
+        None => limits(2 << 30)?,
+    };
+    let reuse = if options.cache.is_some() { Reuse::Maybe } else { Reuse::Never };
+    let engine = Engine::new(limits, if options.general { general(&config)? } else { Store::s3(&config)? })?;
     for id in (0..OBJECTS).filter(|_| options.load) {
         let mut upload = engine.work(0, Class::Upkeep).upload(id);
         upload.write(vec![id as u8; LEN as usize].into()).await?;
@@ -77,7 +88,7 @@ async fn main() -> anyhow::Result<()> {
                     let first = fastrand::u64(..(LEN - options.ranges * stride) / PAGE as u64) * PAGE as u64;
                     let starts = (0..options.ranges).map(|index| first + index * stride);
                     let ranges: Vec<_> = starts.map(|start| start..start + options.pages * PAGE as u64).collect();
-                    work.read(fastrand::u128(..OBJECTS), LEN, &ranges, Reuse::Never).await
+                    work.read(fastrand::u128(..OBJECTS), LEN, &ranges, reuse).await
                 });
                 try_join_all(reads).await?;
                 latencies.push(start.elapsed());
