@@ -5,11 +5,12 @@
 
 use std::{
     fs::{File, OpenOptions},
-    io,
+    io::{self, IoSlice, Seek, SeekFrom, Write as _},
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
     sync::{Arc, mpsc},
+    thread::{self, Thread},
     time::Duration,
 };
 
@@ -30,8 +31,10 @@ use crate::{
 
 /// The most bytes waiting to be written. Past it, pages go uncached.
 const WRITE_BACKLOG: usize = 8 << 20;
-/// Writes gather for this long. Waking the thread for each would cost twice as much as the write.
-const BETWEEN_WRITES: Duration = Duration::from_millis(2);
+/// Writes gather for this long, or until they have this many bytes. A waking and a system call for each would cost more
+/// than copying it. See `journal/read-cost.md`.
+const BETWEEN_WRITES: Duration = Duration::from_millis(8);
+const BATCH: usize = 512 << 10;
 /// A read that takes longer would have been quicker from the store.
 const READ_PATIENCE: Duration = Duration::from_millis(100);
 const READERS: Size = Size { main: 12, headroom: 4, light: 2, heavy: usize::MAX };
@@ -45,6 +48,14 @@ struct Write {
     _backlog: OwnedSemaphorePermit,
 }
 
+/// Pages of a write, and their place in the file.
+struct Piece<'a> {
+    id: u128,
+    pages: Range<u64>,
+    offset: u64,
+    stored: &'a [u8],
+}
+
 struct Shared {
     file: File,
     ring: Mutex<Ring>,
@@ -53,6 +64,7 @@ struct Shared {
 pub(crate) struct DiskCache {
     shared: Arc<Shared>,
     writes: mpsc::Sender<Write>,
+    writer: Thread,
     backlog: Arc<Semaphore>,
     readers: Arc<Budget>,
     pub capacity: u64,
@@ -70,14 +82,9 @@ impl DiskCache {
         let shared = Arc::new(Shared { file, ring: Mutex::new(Ring::new(capacity / STORED_PAGE as u64, most_runs)) });
         let (writes, queued) = mpsc::channel();
         let writer = shared.clone();
-        std::thread::Builder::new().name("disk-cache".into()).spawn(move || {
-            while let Ok(first) = queued.recv() {
-                std::iter::once(first).chain(queued.try_iter()).for_each(|write| writer.write(write));
-                std::thread::sleep(BETWEEN_WRITES);
-            }
-        })?;
+        let writer = thread::Builder::new().name("disk-cache".into()).spawn(move || writer.serve(&queued))?;
         let (backlog, readers) = (Arc::new(Semaphore::new(WRITE_BACKLOG)), Budget::new(READERS));
-        Ok(Self { shared, writes, backlog, readers, capacity })
+        Ok(Self { shared, writes, writer: writer.thread().clone(), backlog, readers, capacity })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -138,26 +145,70 @@ impl DiskCache {
         if let Ok(_backlog) = self.backlog.clone().try_acquire_many_owned(stored.len().max(STORED_PAGE) as u32) {
             _ = self.writes.send(Write { run, stored, team, reuse, now: Instant::now(), _backlog });
         }
+        if WRITE_BACKLOG - self.backlog.available_permits() >= BATCH {
+            self.writer.unpark();
+        }
     }
 }
 
 impl Shared {
-    fn write(&self, Write { run, stored, team, reuse, now, _backlog }: Write) {
-        let mut next = run.pages.start;
-        loop {
-            let mut ring = self.ring.lock();
-            let Some(pages) = ring.first_absent(run.id, next..run.pages.end) else { return };
-            let Some(slot) = ring.make_room(pages.end - pages.start, team, reuse, now) else { return };
-            drop(ring);
-            let offset = |page: u64| ((page - run.pages.start) as usize * STORED_PAGE).min(stored.len());
-            let bytes = &stored[offset(pages.start)..offset(pages.end)];
-            if let Err(error) = self.file.write_all_at(bytes, slot * STORED_PAGE as u64) {
-                return tracing::debug!(%error, "could not write to the disk cache");
+    fn serve(&self, queued: &mpsc::Receiver<Write>) {
+        while let Ok(first) = queued.recv() {
+            let (mut bytes, mut batch) = (first.stored.len(), vec![first]);
+            while bytes < BATCH
+                && let Ok(next) = queued.try_recv()
+            {
+                bytes += next.stored.len();
+                batch.push(next);
             }
-            next = pages.end;
-            self.ring.lock().insert(slot, run.id, pages, team, reuse, now);
+            self.write(&batch);
+            drop(batch);
+            if bytes < BATCH {
+                thread::park_timeout(BETWEEN_WRITES);
+            }
         }
     }
+
+    /// Writes the pages that are not here yet, with one call for each stretch of the file that they fill.
+    fn write(&self, batch: &[Write]) {
+        let mut pieces = Vec::new();
+        batch.iter().for_each(|write| self.place(write, &mut pieces));
+        for stretch in pieces.chunk_by(|a, b| a.offset + a.stored.len() as u64 == b.offset) {
+            let mut slices: Vec<_> = stretch.iter().map(|piece| IoSlice::new(piece.stored)).collect();
+            if let Err(error) = write_all_at(&self.file, &mut slices, stretch[0].offset) {
+                tracing::debug!(%error, "could not write to the disk cache");
+                stretch.iter().for_each(|piece| self.ring.lock().forget(piece.id, piece.pages.clone()));
+            }
+        }
+        self.ring.lock().publish();
+    }
+
+    /// Gives slots to the pages that have none.
+    fn place<'a>(&self, write: &'a Write, pieces: &mut Vec<Piece<'a>>) {
+        let &Write { ref run, ref stored, team, reuse, now, .. } = write;
+        let within = |page: u64| ((page - run.pages.start) as usize * STORED_PAGE).min(stored.len());
+        let (mut ring, mut next) = (self.ring.lock(), run.pages.start);
+        while let Some(pages) = ring.first_absent(run.id, next..run.pages.end)
+            && let Some(slot) = ring.make_room(pages.end - pages.start, team, reuse, now)
+        {
+            next = pages.end;
+            ring.insert(slot, run.id, pages.clone(), team, reuse, now);
+            let stored = &stored[within(pages.start)..within(pages.end)];
+            pieces.push(Piece { id: run.id, pages, offset: slot * STORED_PAGE as u64, stored });
+        }
+    }
+}
+
+fn write_all_at(mut file: &File, mut slices: &mut [IoSlice], offset: u64) -> io::Result<()> {
+    // Readers name their offsets, so the file's position is the writer's alone.
+    file.seek(SeekFrom::Start(offset))?;
+    while !slices.is_empty() {
+        match file.write_vectored(slices)? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut slices, written),
+        }
+    }
+    Ok(())
 }
 
 #[cfg(target_os = "linux")]
@@ -169,4 +220,67 @@ fn read_if_ready(file: &File, buffer: &mut [u8], offset: u64) -> bool {
 #[cfg(not(target_os = "linux"))]
 fn read_if_ready(_: &File, _: &mut [u8], _: u64) -> bool {
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{PAGE, page::checksum};
+
+    /// It ends in a short page.
+    const LEN: u64 = 19 * PAGE as u64 + 100;
+
+    fn run(id: u128, pages: Range<u64>) -> Run {
+        Run { id, len: LEN, pages }
+    }
+
+    fn write(id: u128, pages: Range<u64>) -> Write {
+        let mut stored = Vec::new();
+        for page in pages.clone() {
+            let payload = vec![page as u8; PAGE.min(LEN as usize - page as usize * PAGE)];
+            stored.extend_from_slice(&payload);
+            stored.extend(checksum(id, page, &payload));
+        }
+        let _backlog = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        Write {
+            run: run(id, pages),
+            stored: stored.into(),
+            team: 0,
+            reuse: Reuse::Maybe,
+            now: Instant::now(),
+            _backlog,
+        }
+    }
+
+    proptest! {
+        /// A batch may repeat pages, and may go round the ring more than once.
+        #[test]
+        fn every_page_that_is_found_after_a_batch_is_in_its_slot(
+            batch in prop::collection::vec((0..3u128, 0..20u64, 1..6u64), 1..30),
+            slots in prop_oneof![8..30u64, Just(60)],
+        ) {
+            let shared = Shared { file: tempfile::tempfile()?, ring: Mutex::new(Ring::new(slots, 100)) };
+            let batch: Vec<_> = batch.into_iter().map(|(id, first, len)| write(id, first..20.min(first + len))).collect();
+            shared.write(&batch);
+            for (id, page) in batch.iter().flat_map(|write| write.run.pages.clone().map(|page| (write.run.id, page))) {
+                let found = shared.ring.lock().find(id, page, Instant::now());
+                prop_assert!(found.is_some() || slots < 60);
+                let Some((slot, _)) = found else { continue };
+                let run = run(id, page..page + 1);
+                let mut stored = vec![0; run.stored_len()];
+                shared.file.read_exact_at(&mut stored, slot * STORED_PAGE as u64)?;
+                prop_assert!(run.verify(&stored));
+            }
+        }
+    }
+
+    #[test]
+    fn pages_that_could_not_be_written_are_not_kept() {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        let read_only = Shared { file: File::open(&path).unwrap(), ring: Mutex::new(Ring::new(60, 100)) };
+        read_only.write(&[write(1, 0..3), write(2, 18..20), write(1, 5..6)]);
+        assert_eq!(read_only.ring.lock().used_slots(), 0);
+    }
 }

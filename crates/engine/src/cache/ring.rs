@@ -18,6 +18,7 @@ struct Entry {
     always: bool,
     read_again: bool,
     used: Instant,
+    batch: u64,
 }
 
 impl Entry {
@@ -37,12 +38,14 @@ pub(super) struct Ring {
     by_team: Map<u32, u64>,
     always: u64,
     used: u64,
+    /// The number of the batch of runs that is being written.
+    batch: u64,
 }
 
 impl Ring {
     pub fn new(slots: u64, most_runs: usize) -> Self {
         let (by_slot, by_page, by_team) = Default::default();
-        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, always: 0, used: 0 }
+        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, always: 0, used: 0, batch: 0 }
     }
 
     pub fn used_slots(&self) -> u64 {
@@ -62,7 +65,7 @@ impl Ring {
     /// The slot of a page, and the end of the pages that follow it there.
     pub fn find(&mut self, id: u128, page: u64, now: Instant) -> Option<(u64, u64)> {
         let (slot, _) = self.holding(id, page)?;
-        let entry = self.by_slot.get_mut(&slot)?;
+        let entry = self.by_slot.get_mut(&slot).filter(|entry| entry.batch < self.batch)?;
         (entry.read_again, entry.used) = (true, now);
         Some((slot + page - entry.pages.start, entry.pages.end))
     }
@@ -110,14 +113,20 @@ impl Ring {
         None
     }
 
-    /// Records absent pages as written to slots from [`Self::make_room`].
+    /// Gives absent pages slots from [`Self::make_room`]. They are not found there before [`Self::publish`].
     pub fn insert(&mut self, slot: u64, id: u128, pages: Range<u64>, team: u32, reuse: Reuse, now: Instant) {
-        let entry = Entry { id, pages, team, always: reuse == Reuse::Always, read_again: false, used: now };
+        let (always, batch) = (reuse == Reuse::Always, self.batch);
+        let entry = Entry { id, pages, team, always, read_again: false, used: now, batch };
         self.used += entry.len();
         self.always += if entry.always { entry.len() } else { 0 };
         *self.by_team.entry(team).or_default() += entry.len();
         self.by_page.insert((id, entry.pages.start), slot);
         self.by_slot.insert(slot, entry);
+    }
+
+    /// Notes that every run is in the file.
+    pub fn publish(&mut self) {
+        self.batch += 1;
     }
 
     fn remove(&mut self, slot: u64) {

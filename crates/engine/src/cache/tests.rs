@@ -97,6 +97,8 @@ fn write(ring: &mut Ring, team: u32, pages: Range<u64>, reuse: Reuse, now: Insta
     let pages = ring.first_absent(team.into(), pages)?;
     let slot = ring.make_room(pages.end - pages.start, team, reuse, now)?;
     ring.insert(slot, team.into(), pages.clone(), team, reuse, now);
+    assert_eq!(ring.find(team.into(), pages.start, now), None);
+    ring.publish();
     Some((slot, pages))
 }
 
