@@ -56,7 +56,7 @@ page. So nothing is synced or locked: a slot that was overwritten during a read,
 the pages, they are read without leaving the thread. A read that takes 100 ms goes to the store instead, and writes are
 dropped when 8 MiB are waiting.
 
-Writes gather for 2 ms, since waking the thread for each cost twice as much as the write. That, and filling an evicted
+Writes gathered for 2 ms (now in [batches](read-cost.md)), since waking the thread for each cost twice as much as the write. That, and filling an evicted
 page's buffer in place of a new one in memory, saved a tenth of a burst's CPU.
 
 The price is that a restart empties the disk cache. The cold path has to meet its target anyway.
