@@ -9,6 +9,7 @@ disk cache. Reading the code suggested that this was much of a burst's CPU.
 
 Bursts of 600 searches over 3 GB on three nodes, without ingest, sampled with call graphs. One run each, on a shared machine of
 32 cores that has no instruction counter. The figures are shares of the nodes' CPU.
+In the first column the first of three bursts, soon after a restart, overloaded the nodes (p99 8 s); the others had a p99 of 0.5 s.
 
 | | 14,000 segments, a tenth cached in memory, 2 cores a node | the same, all cores shared | 136 segments, default caches, empty at first |
 |---|---|---|---|
