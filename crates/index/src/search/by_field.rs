@@ -10,6 +10,7 @@ use tidewrack_spans::otlp::{STATUS_MESSAGE, Value};
 use tidewrack_spans::query::Fields;
 use tidewrack_spans::text::{Mode, Number};
 
+use super::groups::next_group;
 use super::selection::{Selection, Selections};
 use super::whole::Whole;
 use super::{NumberTerms, PieceText, Reader};
@@ -20,13 +21,12 @@ use crate::form::{Joiner, Role};
 use crate::names::NameList;
 use crate::recipe::{Owner, Run, values_of};
 use crate::row::Row;
-use crate::term::coalesce;
 use crate::{Breakdown, Facets, Io, Result, Sum, scalar};
 
 /// So many matches have their values read together.
 const BATCH: usize = 16 << 10;
-/// About how many tokens of text are in memory together. A value counts for some more.
-const GROUP_TOKENS: (usize, usize) = (1 << 20, 64);
+/// A value takes about as much memory as so many more tokens.
+const VALUE_TOKENS: usize = 64;
 
 /// What is asked about one `@name`.
 struct Column<'a> {
@@ -190,15 +190,11 @@ impl<'a> FieldTally<'a> {
         unread.sort_unstable_by_key(|&((extents, _), &number)| (extents[0].start, number));
         let mut rest = &unread[..];
         while !rest.is_empty() {
-            let mut tokens = 0;
-            let fitting = rest.iter().take_while(|((extents, _), _)| {
-                tokens += GROUP_TOKENS.1 + extents.iter().map(Range::len).sum::<usize>();
-                tokens <= GROUP_TOKENS.0
-            });
+            let (values, mut claim_of_ranges) =
+                (rest.iter().map(|((extents, _), _)| &extents[..]), Claim::empty(reader.io()));
+            let (count, ranges) = next_group(values, VALUE_TOKENS, &mut claim_of_ranges).await?;
             let group;
-            (group, rest) = rest.split_at(fitting.count().max(1));
-            let mut ranges = group.iter().flat_map(|((extents, _), _)| extents.iter().cloned()).collect();
-            coalesce(&mut ranges, 0);
+            (group, rest) = rest.split_at(count);
             let pieces = reader.pieces(&ranges).await?;
             for &((extents, is_counted), &number) in group {
                 let pieces = extents.iter().flat_map(|extent| pieces.overlapping(extent.clone()));

@@ -17,6 +17,7 @@ mod fetch;
 mod fields;
 mod findings;
 mod gate;
+mod groups;
 mod lookups;
 mod numbers;
 mod plan;

@@ -3,9 +3,9 @@
 use std::sync::{LazyLock, Mutex};
 
 use fastrand::Rng;
-use tidewrack_index::{Error, Filter, Keep, Order, Search, Segment, Source, Visible, merge};
+use tidewrack_index::{Breakdown, Error, Filter, Keep, Order, Search, Segment, Source, Visible, merge};
 use tidewrack_spans::otlp::Span;
-use tidewrack_spans::query::Query;
+use tidewrack_spans::query::{Fields, Query};
 
 use crate::corpus::{draft, json_array, sealed, spans, tail_of, text};
 use crate::oracle::{Copy, check, everything, phrase};
@@ -309,4 +309,26 @@ fn a_search_that_outgrows_its_memory_says_so() {
     shelf.limit_memory(needed - 1);
     let found = shelf.run(Source::Segment(&segment).search(&shelf, &search, &everything()));
     assert!(matches!(found, Err(Error::Outgrown(bytes)) if bytes >= needed), "{found:?}");
+}
+
+#[test]
+fn text_that_values_share_counts_once_towards_a_round() {
+    // Conversations that are sent again with each new message: 12 million tokens, of which 400,000 are distinct.
+    let (shelf, mut rng, mut conversation) = (Shelf::default(), Rng::with_seed(11), Vec::new());
+    let span = |start: u64| {
+        conversation.truncate(start as usize % 60);
+        conversation.push((0..330).map(|_| format!("w{} ", rng.u32(..3000))).collect::<String>());
+        draft(start / 60, start, vec![text("input.value", json_array(&conversation))])
+    };
+    let spans = spans((0..1200).map(span).collect());
+    let copies: Vec<Copy> = spans.iter().map(|span| Copy::new(span, 1)).collect();
+    let (segment, input) = (sealed(&shelf, spans, 1), Fields::new("input"));
+    let asked = Breakdown { room: usize::MAX, ..Breakdown::default() };
+    let counted = Breakdown { values: [(input.clone(), String::new())].into(), ..asked.clone() };
+    for facets in [counted, Breakdown { sums: [input].into(), ..asked }] {
+        let search = Search { facets: Some(facets), limit: 0, ..newest("") };
+        check(&shelf, Source::Segment(&segment), &copies, &search, &everything());
+        let [cost, _] = costs(&shelf, &segment, &search);
+        assert!(cost.rounds <= 2 && cost.memory < 20 << 20, "{cost:?}");
+    }
 }

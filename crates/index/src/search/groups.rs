@@ -1,0 +1,40 @@
+//! Divides values into groups, each of which has its text read in one round.
+
+use std::ops::Range;
+
+use crate::budget::{Claim, Pace};
+use crate::term::coalesce;
+use crate::{Io, Result};
+
+/// About how many tokens of text are in memory together.
+const GROUP_TOKENS: usize = 2 << 20;
+
+/// How many of the first values make a group, at least one, and the positions of their text, which `claim` grows to cover.
+///
+/// Text that they share counts once: each call to a model repeats the conversation so far. A value counts for `extra`
+/// more tokens than it has.
+pub(super) async fn next_group<'a>(
+    values: impl Iterator<Item = &'a [Range<u32>]>,
+    extra: usize,
+    claim: &mut Claim<'_, impl Io>,
+) -> Result<(usize, Vec<Range<u32>>)> {
+    let len = |ranges: &[Range<u32>]| ranges.iter().map(Range::len).sum::<usize>();
+    let (mut count, mut ranges, mut tokens, mut pace) = (0, Vec::new(), 0, Pace::default());
+    for extents in values {
+        let more = extra + len(extents);
+        if count > 0 && tokens + more > GROUP_TOKENS {
+            pace.spent(30 * ranges.len()).await;
+            coalesce(&mut ranges, 0);
+            tokens = count * extra + len(&ranges);
+            // The last of the room isn't worth sorting again for.
+            if tokens + more > GROUP_TOKENS / 8 * 7 {
+                break;
+            }
+        }
+        claim.reserve(&mut ranges, extents.len())?;
+        ranges.extend_from_slice(extents);
+        (count, tokens) = (count + 1, tokens + more);
+    }
+    coalesce(&mut ranges, 0);
+    Ok((count, ranges))
+}
