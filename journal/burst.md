@@ -160,3 +160,28 @@ deserve a trial of their own at a moderate rate.
 writes there and waited 6 s before it tried another. For a short while the limit was raised to 11 s, which would also have
 excused the cluster. Now the limit is 5 s again, and only a write that has waited 1 s on the frozen node, since it froze,
 goes elsewhere. The slowest acknowledgment then took 1.3 s, so the delay had been the client's.
+
+## The builds before release 0.1.0
+
+All of these are on 30 GB with 3,000 segments. Commit `8547c37` ran in turn with `2e816ba` (seed 9103), and was as slow, so the
+code between them does not explain the misses. An earlier build, about `b364c0a`, ran once on the quiet machine, with `--seed 631`.
+
+| p99 of top 20 / with a count, ms | `2e816ba`, shared | `8547c37`, shared | the earlier build, quiet |
+|---|---|---|---|
+| running nodes | 866 / 1,071 | 859 / 1,078 | |
+| empty caches | 4,477 / 3,573 and 2,477 / 2,698 | 2,772 / 3,145 and 3,416 / 3,687 | 906 / 1,364 |
+| a node killed | 2,548 / 4,333 | 2,565 / 4,687 | 1,195 / 1,590 |
+| a node frozen (goals 1,500 and 2,000) | | | 1,415 / **6,488** |
+
+The next two pairs of builds each ran in turn on running nodes, on the quiet machine. Small segments have no lists of pairs, and gain
+nothing over `5d6e356`: with them the p99 was 3-7% higher in each turn. So **expect a top-20 p99 of 0.4-0.6 s on a quiet host, and up to 1 s
+on a busy one**.
+
+| three bursts | `--seed 862`: about `303ffe8` | `5d6e356` | on another day (`--seed 701`): about `5d6e356` | `baseline` |
+|---|---|---|---|---|
+| top-20 p99, ms (goal 500) | 462, 429, 455 | 445, 416, 427 | **610**, 473, 493 | 671, 610, 667 |
+| p99 with a count, ms | 622, 543, 579 | 523, 556, 563 | 707, 569, 626 | 804, 718, 768 |
+| store requests, thousands | 141, 148, 148 | 143, 146, 171 | 133, 129, 133 | 159, 159, 161 |
+| CPU-seconds, ingest included | 49.1, 48.5, 50.0 | 47.4, 46.3, 53.0 | 47.5, 41.2, 45.1 | 57.4, 56.1, 63.8 |
+
+In the run that took 610 ms, the host kept the machine waiting for 131 s of CPU. On the large segments the baseline did not finish.

@@ -36,3 +36,26 @@ Three nodes on a shared machine took 550 s to load 200 GB, 324 s to compact it a
 Checking a sample of the answers would have saved little, since the scan reads all the text for any number of them. But the corpus and the searches follow from seeds,
 and a search has only one right answer, so digests of the answers that passed are kept. Snippets may rightly differ between builds, and are checked each time
 against the hits' own spans.
+
+## What it showed
+
+The same command on 200 GB, before and after [rare-phrases.md](rare-phrases.md), [counts.md](counts.md), [tables.md](tables.md) and
+[planner.md](planner.md). Release 0.1.0's figures are from a busy machine, so its CPU is overstated. On the quiet one its run stopped at 20 GB,
+where the oracle, with the newer matching rules, rejected one of its answers.
+
+| requests / bytes / CPU, for ten times the data | 0.1.0 | `03cb075` |
+|---|---|---|
+| rare phrase | 2.0 / 4.0 / 3.9 | 1.4 / 2.1 / 1.8 |
+| passage | 2.0 / 3.3 / 2.3 | 1.5 / 3.2 / 1.8 |
+| 7-12 common words | 3.1 / 6.7 / 5.8 | 1.5 / 2.8 / 1.9 |
+| near miss | 2.8 / 4.6 / 5.8 | 1.1 / 1.8 / 1.5 |
+| a count, for each TB: requests, MB, CPU-seconds | 124 / 31.8 / 1.11 | 100 / 8.6 / 0.15 |
+| the burst at 400 TB: requests, GB, CPU-seconds | 156,000 / 29.5 / 784 | 119,000 / 8.5 / 129 |
+
+One pair of runs was on the quiet machine for both, with caches of 0.05% of the input. A count of a common phrase fell from 87 MB and 489 ms of CPU
+to 9 MB and 31 ms, a rare phrase's top 20 from 23 MB to 2.6, and the burst's p99 from 1,017 ms to 723. An id got worse there, from 0.9 MB to 2.1.
+
+- **Latency with ample caches hardly moved**, from 391 ms to 374. It is three rounds of the store's slowest reads either way.
+- **Passages gained least.** Their bytes still triple, and we have not found which reads grow.
+- **The two extrapolations still disagree**, by 16 times in the top 20s' requests. That is the largest doubt about 400 TB, and a third size of
+  2 TB is the way to end it.
