@@ -236,13 +236,19 @@ impl<'a> FieldTally<'a> {
 }
 
 impl Share {
+    /// The memory for so many keys. Most shares have one, which is allocated to fit; a longer list is copied as it doubles.
+    fn room(keys: usize, bytes: usize) -> usize {
+        if keys <= 1 { bytes + 40 * keys } else { 3 * (bytes + keys * size_of::<usize>()) }
+    }
+
     fn add(&mut self, value: Value, is_counted: bool, claim: &mut Claim<impl Io>) -> Result<()> {
         if !is_counted {
             value.number().into_iter().for_each(|number| self.sum.push(number));
         } else if let Some(key) = scalar::key(value)
             && self.keys.len().checked_sub(1).is_none_or(|last| self.keys.get(last) != key)
         {
-            claim.grow(3 * (key.len() + size_of::<usize>()))?;
+            let (keys, bytes) = (self.keys.len() as usize, self.keys.bytes());
+            claim.grow(Share::room(keys + 1, bytes + key.len()) - Share::room(keys, bytes))?;
             self.keys.push(&key);
         }
         Ok(())
