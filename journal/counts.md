@@ -50,3 +50,13 @@ the holders joins the masks into rows, and a transposition gives the bitmaps. Th
 - **A passage of boilerplate** is checked on the recipe of each span that may hold it: 7 ms and 1.2 MB for 3.3 GB of real traces, with a p99 of
   80 ms. A phrase of four common words or more has no set either, and costs what any did before.
 - **A histogram** reads the row of every match, for its name, service and status. Columns of those beside the sets would end that.
+
+## Counting by a field of conversations
+
+`exact --real` drew `count_by @input.value` over most of 3.3 GB, and got no answer in 30 s: alone it took 43 s, in 471 rounds. Values are read in
+groups, and a group's size counted shared text again for each value, so with conversations a round read almost nothing new. Counting it once
+(`search/groups.rs`) gave 7 s and 63 rounds, on ten segments where the first figure had eight.
+
+A count by `@gen_ai.input.messages` still got a 429 on every try. It has 48,000 distinct keys of 2 KB, a batch holds 16,384, and each was charged three times
+over, for a list that might double. A lone key is now charged at its size, and the search was answered after two refusals, though on 13 segments. It takes about
+18 s, because the keys need four passes. Counting by hash, and reading the text of only the commonest thousand, would make that one. It is not built.
