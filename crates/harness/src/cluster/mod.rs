@@ -5,7 +5,6 @@ pub mod process;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -84,6 +83,18 @@ pub struct Setup {
     pub up_arg: Vec<String>,
 }
 
+/// Whether a server could listen on this local port now.
+///
+/// It binds without listening. A process that another thread spawns meanwhile holds a copy of the socket until it starts its
+/// program, and a copy that listened would keep the port taken.
+pub fn port_is_free(port: u16) -> bool {
+    let bind = |socket: tokio::net::TcpSocket| {
+        socket.set_reuseaddr(true)?;
+        socket.bind(([127, 0, 0, 1], port).into())
+    };
+    tokio::net::TcpSocket::new_v4().and_then(bind).is_ok()
+}
+
 impl Setup {
     /// The command line's defaults, with this binary and these ports.
     pub fn new(binary: impl Into<PathBuf>, base_port: u16) -> Setup {
@@ -96,7 +107,7 @@ impl Setup {
         static TAKEN: AtomicU32 = AtomicU32::new(0);
         // Below the range of outgoing connections, so that a restarted node finds its port again.
         let block = |_| 28_400 + BLOCK * ((std::process::id() * 7 + TAKEN.fetch_add(1, Relaxed)) % 20) as u16;
-        let is_free = |&base: &u16| (base..base + BLOCK).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+        let is_free = |&base: &u16| (base..base + BLOCK).all(port_is_free);
         Ok(Setup::new(binary, (0..20).map(block).find(is_free).context("no ports are free in 28400-28999")?))
     }
 

@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     path::PathBuf,
     process::{Child, Command, Output},
     sync::atomic::{AtomicU16, Ordering},
@@ -13,6 +12,7 @@ use std::{
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewrack_harness::cluster::port_is_free;
 
 pub fn tidewrack() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewrack"));
@@ -54,7 +54,7 @@ pub fn free_ports() -> u16 {
         let slot = (std::process::id() as u16 % 40 * 7 + TAKEN.fetch_add(1, Ordering::Relaxed)) % 40;
         21_100 + 20 * slot
     });
-    let is_free = |base: &u16| (*base..base + 20).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    let is_free = |base: &u16| (*base..base + 20).all(port_is_free);
     bases.by_ref().take(400).find(is_free).expect("free ports")
 }
 
