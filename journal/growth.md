@@ -59,3 +59,6 @@ to 9 MB and 31 ms, a rare phrase's top 20 from 23 MB to 2.6, and the burst's p99
 - **Passages gained least.** Their bytes still triple, and we have not found which reads grow.
 - **The two extrapolations still disagree**, by 16 times in the top 20s' requests. That is the largest doubt about 400 TB, and a third size of
   2 TB is the way to end it.
+- **Tiny segments got dearer.** On 3,000 of them a burst and its ingest take 46-54 CPU-seconds where 0.1.0 takes 39-43, at the same requests and
+  top-20 latency. A histogram of every span takes twice the CPU. We measured both last, and have profiled neither. The suspects are the checks and
+  claims that each visit to a segment now makes, the compressed holders, and the longer keys that each seal builds.
