@@ -2,10 +2,13 @@
 
 use std::{ops::Range, sync::Arc};
 
-use tidewrack_index::Object;
+use tidewrack_index::{Object, directory::Directory};
 
 use super::*;
-use crate::{ledger::scale::some_directory, members::mix};
+use crate::{
+    ledger::{Listing, scale::some_directory},
+    members::mix,
+};
 
 /// The spans of a segment of 11 GB, which here are the cap that binds.
 const FULL: u32 = 225_000;

@@ -1,0 +1,76 @@
+//! Which directories to merge.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewrack_engine::Upload;
+use tidewrack_index::directory::Directory;
+
+use super::Caps;
+use crate::ledger::{Inputs, Listing, View};
+
+/// How many directories a team keeps in each level, and of segments that will be merged again. A search reads each.
+const DIRECTORIES: (usize, usize) = (3, 10);
+/// The sizes at which the levels of directories end. One that is past them all is not merged with others.
+const LEVELS: [u64; 3] = [8 << 30, 32 << 30, 128 << 30];
+const MAX_DIRECTORY_INPUTS: usize = 64;
+/// A merge is one job, and this much takes hours.
+const MAX_DIRECTORY_BYTES: u64 = 256 << 30;
+
+/// Directories of final segments are merged within levels that grow fourfold. The higher its level, the older one is.
+pub(super) fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) -> Vec<Inputs> {
+    let (mut due, mut pools) = (Vec::new(), BTreeMap::<Option<usize>, Vec<_>>::new());
+    for (&id, listing) in view.directories.iter().filter(|(id, _)| !busy.contains(id)) {
+        let live: Vec<_> = listing.segments.iter().filter_map(|id| Some(&view.segments.get(id)?.segment)).collect();
+        let len = listing.directory.object.len;
+        let level = LEVELS.partition_point(|&end| end <= len);
+        if 2 * live.len() <= listing.segments.len() {
+            due.push(Inputs::Directories(vec![id]));
+        } else if level < LEVELS.len() {
+            let is_settled = level > 0 || 2 * live.iter().filter(|segment| caps.is_final(segment)).count() > live.len();
+            // Those of about one size go by time, in case there are too many for one merge.
+            let rank = (len.max(1).ilog2(), live.iter().map(|segment| segment.last_start).max());
+            pools.entry(is_settled.then_some(level)).or_default().push((rank, &**listing));
+        }
+    }
+    for (level, mut pool) in pools {
+        let most = if level.is_some() { DIRECTORIES.0 } else { DIRECTORIES.1 };
+        pool.sort_by_key(|&(rank, _)| rank);
+        let pool: Vec<_> = pool.into_iter().map(|(_, listing)| listing).collect();
+        let mut pool = &pool[..];
+        while pool.len() > most {
+            let count = smallest(view, pool, pool.len() - most + 1, caps);
+            if count < 2 {
+                break;
+            }
+            due.push(Inputs::Directories(pool[..count].iter().map(|listing| listing.directory.object.id).collect()));
+            pool = &pool[count..];
+        }
+    }
+    due
+}
+
+/// How many of the smallest directories to merge: `wanted`, and more while the next is no larger than those together.
+fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize {
+    let (mut inputs, mut bytes) = (Vec::new(), 0);
+    for listing in pool.iter().take(MAX_DIRECTORY_INPUTS) {
+        let len = listing.directory.object.len;
+        inputs.push(live_columns(view, listing));
+        let worthwhile = inputs.len() <= wanted || len <= bytes.max(256 << 10);
+        if !worthwhile || bytes + len > MAX_DIRECTORY_BYTES || directory_memory(&inputs) > caps.memory {
+            return inputs.len() - 1;
+        }
+        bytes += len;
+    }
+    inputs.len()
+}
+
+/// What merging these directories takes, beyond a usual upload.
+pub fn directory_memory(inputs: &[(Directory, Vec<bool>)]) -> usize {
+    let len = inputs.iter().map(|(directory, _)| directory.object.len).sum();
+    Directory::merge_memory(inputs) + Upload::memory(len) - Upload::MEMORY
+}
+
+/// A directory, and which of its columns still have a segment.
+pub fn live_columns(view: &View, listing: &Listing) -> (Directory, Vec<bool>) {
+    (listing.directory.clone(), listing.segments.iter().map(|id| view.segments.contains_key(id)).collect())
+}
