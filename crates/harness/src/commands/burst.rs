@@ -112,6 +112,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             None => {}
         }
     }
+    bench.cluster.check_store(&options.setup).await?;
     let (health, peak) = (bench.cluster.check_health(), bench.cluster.peak_memory());
     let started = Instant::now();
     let samples = bench.judge(&shots)?;

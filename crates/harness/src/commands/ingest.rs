@@ -90,6 +90,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let spans: Vec<_> = bench.spans.iter().collect();
     let asks = block_in_place(|| queries::incident(&spans, &queries::Kind::ALL, 60, 0))?;
     figures::require_exact(&bench.judge(&volley::closed_loop(&bench.cluster.client, &bench.teams, &asks, 16).await)?)?;
+    bench.cluster.check_store(&options.setup).await?;
     bench.cluster.check_health()?;
     println!("stored {:.1}% of the input, at {:.1} MB per CPU-second", 100.0 * mb(stored) / megabytes, megabytes / cpu);
     Ok(())

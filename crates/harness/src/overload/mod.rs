@@ -139,7 +139,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         Some(minutes) => soak(&stage, scenarios, Duration::from_secs_f64(minutes * 60.0)).await?,
     }
     println!("peak memory of a node {} MiB", bench.cluster.peak_memory() >> 20);
-    Ok(())
+    bench.cluster.check_store(&options.setup).await
 }
 
 async fn round(stage: &Stage<'_>, scenarios: &[Scenario]) -> anyhow::Result<()> {

@@ -361,6 +361,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     readings.print_ingest(report.acknowledged.bytes, seconds, &options.burst_at);
     let late: Vec<u64> = options.burst_at.iter().copied().filter(|&at| at >= seconds).collect();
     readings.print_searches(&late, &Vec::from_iter(late.iter().flat_map(|&at| &report.samples[&burst_name(at)])));
+    cluster.check_store(&options.setup).await?;
     report::print(&[report])?;
     cluster.check_health()
 }

@@ -86,6 +86,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         removal::run(&mut bench).await?;
     }
     println!("peak memory of a node {} MiB", bench.cluster.peak_memory() >> 20);
+    bench.cluster.check_store(&options.setup).await?;
     bench.cluster.check_health()
 }
 

@@ -1,0 +1,68 @@
+//! Measures the test store, since a figure is worthless if the store was kinder than the benchmark says.
+
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, stream};
+
+use super::Setup;
+use crate::client::{Call, Client, Failure};
+use crate::figures::{ms, percentile};
+
+/// Enough requests for 40 failures at the usual rate, so that none at all can't be chance.
+const MOST_PROBES: f64 = 8000.0;
+const IN_FLIGHT: usize = 400;
+
+/// What a store did with some requests.
+struct Observed {
+    /// The milliseconds of those that it served.
+    times: Vec<f64>,
+    failures: usize,
+}
+
+/// Times reads of the store at this client's first URL, and fails unless it behaves as the setup says.
+pub async fn check(store: &Client, stated: &Setup) -> anyhow::Result<()> {
+    // The store delays and fails a request before it looks at the signature, so these need none.
+    let call = Call { headers: Vec::new(), ..Call::get("/probe/absent", "") };
+    let probe = |_| async {
+        let sent = Instant::now();
+        let served = matches!(store.call_at(0, &call).await, Err(Failure::Rejected { status: 403 | 404, .. }));
+        served.then(|| ms(sent.elapsed()))
+    };
+    let probes = if stated.fail_rate > 0.0 { (40.0 / stated.fail_rate).clamp(400.0, MOST_PROBES) } else { 400.0 };
+    let outcomes: Vec<_> = stream::iter(0..probes as usize).map(probe).buffer_unordered(IN_FLIGHT).collect().await;
+    let times: Vec<f64> = outcomes.iter().flatten().copied().collect();
+    println!("{}", Observed { failures: outcomes.len() - times.len(), times }.compare(stated)?);
+    Ok(())
+}
+
+impl Observed {
+    fn compare(&self, stated: &Setup) -> anyhow::Result<String> {
+        let Setup { latency_ms, fail_rate, .. } = stated;
+        let (least, most) = latency_ms.split_once('-').unwrap_or((latency_ms, latency_ms));
+        let [least, most] = [least, most].map(|ms| ms.parse::<f64>().context("reading --latency-ms"));
+        let (least, most) = (least?, most?);
+        let [quickest, median] = [0.0, 0.5].map(|p| percentile(self.times.iter().copied(), p));
+        let probes = (self.times.len() + self.failures) as f64;
+        let seen = format!(
+            "the store took {quickest:.0} ms at least and {median:.0} at the median, and failed {:.2}% of {probes} reads",
+            100.0 * self.failures as f64 / probes
+        );
+        // A busy machine can only add to the times, so they have no upper limit.
+        let slow_enough = quickest >= least && median >= least + 0.35 * (most - least);
+        let expected = probes * fail_rate;
+        let fails_enough = (self.failures as f64 - expected).abs() <= 5.0 * expected.sqrt();
+        ensure!(slow_enough && fails_enough, "{seen}, not --latency-ms {latency_ms} and --fail-rate {fail_rate}");
+        Ok(seen)
+    }
+}
+
+#[test]
+fn a_store_without_its_latency_or_its_failures_is_found_out() {
+    let passes = |times: std::ops::Range<u32>, failures| {
+        let times = times.cycle().take(8000).map(f64::from).collect();
+        Observed { times, failures }.compare(&Setup::new("", 0)).is_ok()
+    };
+    assert!(passes(30..100, 40) && passes(35..140, 25));
+    assert!(!passes(0..2, 40) && !passes(30..40, 40) && !passes(30..100, 0) && !passes(30..100, 400));
+}
