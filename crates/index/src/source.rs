@@ -3,7 +3,7 @@
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Query};
 
-use crate::search::{self, Gate, Reader};
+use crate::search::{self, Gate};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
 use crate::{Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Values, Visible, Written};
@@ -45,7 +45,6 @@ impl Source<'_> {
         if matches!(self, Source::Segment(segment) if gate.shuts_out(segment)) {
             return Ok(Found::default());
         }
-        let gate = Gate { any_deleted: !search.count || self.may_hold_deleted(io, visible).await?, ..gate };
         with_reader!(self, io, |reader| search::search(reader, search, &gate).await)
     }
 
@@ -79,7 +78,7 @@ impl Source<'_> {
     ) -> Result<Counts<String>> {
         let mut everything = Search::new(Query::And(Vec::new()), usize::MAX);
         everything.filter.start = from;
-        let gate = Gate { any_deleted: self.may_hold_deleted(io, visible).await?, ..Gate::new(&everything, visible) };
+        let gate = Gate::new(&everything, visible);
         with_reader!(self, io, |reader| search::fields(reader, &gate, first, room).await)
     }
 
@@ -87,17 +86,5 @@ impl Source<'_> {
     /// [`rewrite_memory`](crate::rewrite_memory), and decides how many they are.
     pub async fn rewrite(&self, io: &impl Io, keep: &Keep, memory: usize, out: &mut impl Output) -> Result<Written> {
         with_reader!(self, io, |reader| crate::rewrite::rewrite(reader, keep, memory, out).await)
-    }
-
-    /// A deleted trace is in few segments, and the others can then be counted without a look at each row.
-    async fn may_hold_deleted(&self, io: &impl Io, Visible { deleted, .. }: &Visible) -> Result<bool> {
-        match self {
-            Source::Segment(segment) if !deleted.is_empty() => Ok(SegmentReader::open(io, segment)
-                .await?
-                .rows_near(deleted)
-                .await?
-                .is_none_or(|rows| !rows.is_empty())),
-            _ => Ok(!deleted.is_empty()),
-        }
     }
 }

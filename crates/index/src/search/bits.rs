@@ -17,21 +17,60 @@ impl Bits {
     pub fn of_ranges(ranges: &[Range<u32>], within: &Range<u32>) -> Bits {
         let mut bits = Bits::with_size(within.len() as u32);
         for range in ranges {
-            let mut at = range.start.saturating_sub(within.start);
-            let end = range.end.min(within.end).saturating_sub(within.start);
-            while at < end {
-                let count = (64 - at % 64).min(end - at);
-                bits.0[at as usize / 64] |= u64::MAX >> (64 - count) << (at % 64);
-                at += count;
-            }
+            bits.fill(range.start.saturating_sub(within.start)..range.end.min(within.end).saturating_sub(within.start));
         }
         bits
+    }
+
+    /// Adds a range of numbers, which must be within its size.
+    pub fn fill(&mut self, Range { start, end }: Range<u32>) {
+        if start < end {
+            let words = &mut self.0[start as usize / 64..=(end - 1) as usize / 64];
+            let (head, tail) = (u64::MAX << (start % 64), u64::MAX >> (63 - (end - 1) % 64));
+            match words {
+                [only] => *only |= head & tail,
+                [first, middle @ .., last] => {
+                    (*first, *last) = (*first | head, *last | tail);
+                    middle.fill(u64::MAX);
+                }
+                [] => {}
+            }
+        }
+    }
+
+    /// Its numbers that lie in a range, counted from the start of that.
+    pub fn within(&self, range: &Range<u32>) -> Bits {
+        let mut bits = Bits::with_size(range.len() as u32);
+        bits.add(self, range);
+        bits
+    }
+
+    /// Keeps the numbers that are also in another set.
+    pub fn keep(&mut self, other: &Bits) {
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= other);
+        self.0.iter_mut().skip(other.0.len()).for_each(|word| *word = 0);
+    }
+
+    pub fn subtract(&mut self, other: &Bits) {
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= !other);
+    }
+
+    /// Adds the numbers of a set that is no larger.
+    pub fn unite(&mut self, other: &Bits) {
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&word| word == 0)
     }
 
     /// Adds the numbers of another set that lie in `within`, counted from its start.
     pub fn add(&mut self, other: &Bits, within: &Range<u32>) {
         let (first, shift) = (within.start as usize / 64, within.start % 64);
-        for (index, word) in self.0.iter_mut().enumerate().take(within.len().div_ceil(64)) {
+        // A count has all the rows, so its words line up.
+        let aligned = if shift == 0 { within.len() / 64 } else { 0 };
+        self.0.iter_mut().zip(other.0.iter().skip(first)).take(aligned).for_each(|(word, other)| *word |= other);
+        for (index, word) in self.0.iter_mut().enumerate().take(within.len().div_ceil(64)).skip(aligned) {
             let bits = other.word(first + index) >> shift | other.word(first + index + 1).unbounded_shl(64 - shift);
             *word |= bits & !u64::MAX.unbounded_shl((within.len() - 64 * index).min(64) as u32);
         }

@@ -13,8 +13,9 @@ const BATCH: u32 = 4096;
 /// The names from `first` on, as far as `room` bytes allow.
 pub(crate) async fn fields<R: Reader>(reader: &R, gate: &Gate<'_>, first: &str, room: usize) -> Result<Counts<String>> {
     let (all, mut claim) = (std::slice::from_ref(&(0..u32::MAX)), Claim::empty(reader.io()));
+    claim.grow(reader.rows() as usize)?;
     // A segment lists only fields that its rows use.
-    let all_visible = reader.settled(gate).first().is_some_and(|rows| *rows == (0..reader.rows()));
+    let all_visible = reader.sift(gate).await?.is_some_and(|rows| rows.admitted.count() == reader.rows() as usize);
     let mut unused = Vec::new();
     if !all_visible {
         let mut count = 0;

@@ -9,8 +9,6 @@ use crate::{Filter, Order, Search, Segment, Visible};
 pub(crate) struct Gate<'a> {
     pub filter: &'a Filter,
     pub visible: &'a Visible,
-    /// False if the source is known to hold none of the deleted traces.
-    pub any_deleted: bool,
     /// Start times outside these are of no use to the search. It may be empty.
     pub times: RangeInclusive<u64>,
 }
@@ -28,7 +26,7 @@ impl<'a> Gate<'a> {
             first = low.map_or(first, |key| key.start.max(first));
             last = high.map_or(last, |key| key.start.min(last));
         }
-        Gate { filter, visible, any_deleted: true, times: first..=last }
+        Gate { filter, visible, times: first..=last }
     }
 
     #[inline]
@@ -52,20 +50,8 @@ impl<'a> Gate<'a> {
         segment.first_saved > self.visible.snapshot || !segment.may_start_within(&self.times)
     }
 
-    /// Whether it admits every row of a segment that starts within `times` and that the segment holds as standing.
-    pub fn admits_all(&self, segment: &Segment, times: RangeInclusive<u64>) -> bool {
-        let Filter { trace: None, span: None, status: None, name: None, service: None, min_duration_ns: 0, .. } =
-            self.filter
-        else {
-            return false;
-        };
-        let Visible { snapshot, marks, deleted } = self.visible;
-        let marks = &marks[marks.partition_point(|mark| mark.key.start < *times.start())..];
-        let saved = segment.first_saved..=segment.last_saved;
-        segment.last_saved <= *snapshot
-            && (deleted.is_empty() || !self.any_deleted)
-            && self.times.contains(times.start())
-            && self.times.contains(times.end())
-            && !marks.iter().take_while(|mark| mark.key.start <= *times.end()).any(|mark| saved.contains(&mark.saved))
+    /// Whether it asks for a name, a service or a status.
+    pub fn asks_for_labels(&self) -> bool {
+        self.filter.name.is_some() || self.filter.service.is_some() || self.filter.status.is_some()
     }
 }

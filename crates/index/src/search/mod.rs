@@ -7,11 +7,12 @@
 //! 2. looks up who holds the runs that they lie in, which makes each row a sure match of the phrase, a possible one,
 //!    or none ([`findings`]);
 //! 3. walks the rows that may match the whole query, and settles the unsure ones as it meets them ([`walk`],
-//!    [`verify`]).
+//!    [`verify`]). A [`count`] reads as few of them as it can.
 
 mod bits;
 mod by_field;
 mod candidates;
+mod count;
 mod equality;
 mod fetch;
 mod fields;
@@ -38,6 +39,7 @@ use std::ops::Range;
 
 pub(crate) use self::bits::Bits;
 pub(crate) use self::candidates::Judge;
+pub(crate) use self::count::Sifted;
 pub(crate) use self::fetch::spans;
 pub(crate) use self::fields::fields;
 pub(crate) use self::findings::{Evidence, Findings};
@@ -85,10 +87,8 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     if plan.plenty() == 0 {
         return Ok(Some(Found::default()));
     }
-    if let Some(set) = plan.only_set().filter(|_| search.count && search.limit == 0 && search.facets.is_none())
-        && reader.settled(gate).first() == Some(&(0..reader.rows()))
-    {
-        return Ok(Some(Found { total: reader.set_len(set), ..Found::default() }));
+    if let Some(found) = count::stored(reader, search, gate, plan).await? {
+        return Ok(Some(found));
     }
     let mut scope = plan.narrow(reader.scope(gate).await?, reader.rows());
     let mut walk = Walk::new(reader, search, gate, plan);

@@ -9,9 +9,10 @@ use foldhash::HashMap;
 use tidewrack_spans::TraceId;
 use tidewrack_spans::text::{Mode, Tokenizer, strings};
 
-use super::{Bits, Findings, Gate, Judge, NumberTerms, Union};
+use super::{Bits, Findings, Gate, Judge, NumberTerms, Sifted, Union};
 use crate::budget::Claim;
 use crate::codec::{corrupt, utf8};
+use crate::counts::FacetCounter;
 use crate::form::Form;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
@@ -156,8 +157,20 @@ pub(crate) trait Reader: Sync {
     /// Rows among which are all that the search needs.
     fn scope(&self, gate: &Gate) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
 
-    /// Rows that are known, without reading them, to pass the gate.
-    fn settled(&self, gate: &Gate) -> Vec<Range<u32>>;
+    /// Which rows pass the gate, if that is known of any without reading them.
+    fn sift(&self, _gate: &Gate) -> impl Future<Output = Result<Option<Sifted>>> + Send {
+        async { Ok(None) }
+    }
+
+    /// Counts the facets of some rows, which are numbered from `first`, and returns those that would have to be read for it.
+    fn count_facets(
+        &self,
+        _first: u32,
+        rows: &Bits,
+        _facets: &mut FacetCounter,
+    ) -> impl Future<Output = Result<Bits>> + Send {
+        async { Ok(rows.clone()) }
+    }
 
     /// Positions among which are all that these rows and their origins hold, as far as that is known without a read.
     fn zones(&self, rows: &[Range<u32>]) -> Vec<Range<u32>>;
@@ -178,9 +191,9 @@ pub(crate) trait Reader: Sync {
         None
     }
 
-    /// How many rows such a set has.
-    fn set_len(&self, _set: u32) -> u64 {
-        0
+    /// How many rows of such a set pass the gate, if that is known without reading it.
+    fn stored_count(&self, _set: u32, _gate: &Gate) -> impl Future<Output = Result<Option<u64>>> + Send {
+        async { Ok(None) }
     }
 
     /// Reads such sets in one round, and adds them to `claim`.

@@ -7,17 +7,15 @@ use super::bits::Bits;
 use super::by_field::FieldTally;
 use super::findings::Possible;
 use super::plan::Plan;
-use super::{Findings, Gate, Reader, verify};
+use super::{Findings, Gate, Reader, count, verify};
 use crate::budget::{Claim, Pace};
 use crate::counts::FacetCounter;
 use crate::recipe::Owner;
 use crate::row::Row;
-use crate::{Found, Hit, Order, Place, Result, Search};
+use crate::{Found, Hit, Place, Result, Search};
 
 /// The most rows that are read together.
 const MAX_BATCH: usize = 4096;
-/// The most that are settled together only to be counted.
-const MAX_COUNTED: usize = 16 << 10;
 /// The most rows that are read ahead, and so kept until the search ends.
 const MOST_AHEAD: usize = 256;
 /// A batch of hits whose names are shorter takes little memory before it is claimed.
@@ -78,20 +76,23 @@ impl<'a, R: Reader> Walk<'a, R> {
     pub async fn through(
         &mut self,
         mut findings: Findings<'_, R::Io>,
-        possible: Possible,
+        mut rows_left: Possible,
         batches: usize,
     ) -> Result<()> {
-        let Possible { first, all: mut possible, mut sure } = possible;
         let mut pace = Pace::default();
-        let (mut spare, mut counted_settled) = (4, false);
+        let (mut spare, mut counted_unread) = (4, false);
         for _ in 0..batches {
             if !self.wants_more() {
                 break;
             }
             let missing = self.tally.missing();
-            if missing == 0 && self.tally.search.facets.is_none() && !std::mem::replace(&mut counted_settled, true) {
-                self.count_settled(&mut possible, &mut sure, &mut findings).await?;
+            if missing == 0 && self.tally.by_field.is_none() && !std::mem::replace(&mut counted_unread, true) {
+                let (asked, facets) = ((self.plan, self.gate), self.tally.facets.as_mut());
+                let count = count::unread(self.reader, asked, &mut findings, &mut rows_left, facets).await?;
+                self.tally.found.total += if self.tally.search.count { count } else { 0 };
+                self.claim.cover(self.tally.memory())?;
             }
+            let (first, Possible { all: possible, sure, .. }) = (rows_left.first, &mut rows_left);
             let wanted = if missing == 0 { MAX_BATCH } else { missing.saturating_add(spare).min(MAX_BATCH) };
             spare = (32 * spare).min(MAX_BATCH);
             let mut slots = possible.take(wanted, self.tally.search.order);
@@ -111,7 +112,7 @@ impl<'a, R: Reader> Walk<'a, R> {
             // A hit that is sure through a NOT still needs the phrases that it may hold, for its snippets.
             let is_open = |slot: u32| !sure.has(slot) || (missing > 0 && findings.is_unsure(slot));
             if slots.iter().any(|&slot| is_open(slot)) {
-                rows = self.settle(&rows, &sure, &mut findings).await?;
+                rows = self.settle(&rows, sure, &mut findings).await?;
             }
             let (gate, tally, claim, mut covered) = (self.gate, &mut self.tally, &mut self.claim, Ok(()));
             let visit = |number: u32, row: &Row| {
@@ -135,38 +136,6 @@ impl<'a, R: Reader> Walk<'a, R> {
             }
             self.claim.cover(self.tally.memory())?;
             pace.spent(100 * rows.len() + std::mem::take(&mut self.tally.nanos)).await;
-        }
-        Ok(())
-    }
-
-    /// Counts the rows that are known to pass the gate, which need not be read, and takes them out of the possible ones.
-    async fn count_settled(
-        &mut self,
-        possible: &mut Bits,
-        sure: &mut Bits,
-        findings: &mut Findings<'_, R::Io>,
-    ) -> Result<()> {
-        if possible.count() == 0 {
-            return Ok(());
-        }
-        let (first, settled) = (findings.rows.start, Bits::of_ranges(&self.reader.settled(self.gate), &findings.rows));
-        let is_unsure = |(index, word): (usize, &u64)| word & settled.word(index) & !sure.word(index);
-        let mut unsure = Bits(possible.0.iter().enumerate().map(is_unsure).collect());
-        while let slots = unsure.take(MAX_COUNTED, Order::Oldest)
-            && !slots.is_empty()
-        {
-            let _claim = Claim::new(self.reader.io(), 64 * slots.len())?;
-            let recipes = self.reader.recipes_of(&Vec::from_iter(slots.iter().map(|slot| first + slot))).await?;
-            let owners: Vec<_> = slots.iter().copied().zip(recipes.into_iter().map(Owner::Span)).collect();
-            verify::settle(self.reader, self.plan, findings, &owners).await?;
-            for slots in slots.chunk_by(|a, b| a / 64 == b / 64) {
-                let index = slots[0] as usize / 64;
-                sure.0[index] |= findings.truth(self.plan, index).sure & possible.word(index);
-            }
-        }
-        for (index, word) in possible.0.iter_mut().enumerate() {
-            self.tally.found.total += u64::from((*word & sure.word(index) & settled.word(index)).count_ones());
-            *word &= !settled.word(index);
         }
         Ok(())
     }

@@ -32,6 +32,7 @@ mod reader;
 mod recipes;
 mod rows;
 mod sets;
+mod sift;
 mod stretch;
 mod terms;
 mod text;

@@ -16,7 +16,7 @@ use crate::codec::{Cursor, corrupt, decompress, first_frame};
 use crate::recipe::{Owner, Run, read_parts};
 use crate::row::Row;
 use crate::search::{
-    Bits, Blocks, Check, Findings, Gate, Judge, List, NumberTerms, Pieces, Reader, Union, recipes_in_rows,
+    Bits, Blocks, Check, Findings, Gate, Judge, List, NumberTerms, Pieces, Reader, Sifted, Union, recipes_in_rows,
 };
 use crate::term::{CONTEXT, Term, TermRange, coalesce};
 use crate::{Io, Result};
@@ -188,15 +188,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         Ok(self.rows_of(self.trace_blocks(&[trace]).await?.into_iter().filter(|block| in_time.contains(block))))
     }
 
-    fn settled(&self, gate: &Gate) -> Vec<Range<u32>> {
-        let (index, segment) = (self.footer.index(Table::Rows), self.segment);
-        if segment.last_replaced == 0 && gate.admits_all(segment, segment.first_start..=segment.last_start) {
-            return std::iter::once(0..segment.spans).collect();
-        }
-        self.rows_of((0..index.blocks()).filter(|&block| {
-            let last = if block + 1 < index.blocks() { index.first_extra(block + 1) } else { segment.last_start };
-            index.second_extra(block) == 0 && gate.admits_all(segment, index.first_extra(block)..=last)
-        }))
+    async fn sift(&self, gate: &Gate<'_>) -> Result<Option<Sifted>> {
+        self.sift_rows(gate).await
     }
 
     fn zones(&self, rows: &[Range<u32>]) -> Vec<Range<u32>> {
@@ -229,8 +222,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.find_set(words)
     }
 
-    fn set_len(&self, set: u32) -> u64 {
-        self.footer.index(Table::Sets).second_extra(set)
+    async fn stored_count(&self, set: u32, gate: &Gate<'_>) -> Result<Option<u64>> {
+        Ok(self.admits_counted(gate).await?.then(|| self.footer.index(Table::Sets).second_extra(set)))
     }
 
     async fn sets(&self, sets: &[u32], claim: &mut Claim<'_, I>) -> Result<Vec<Bits>> {

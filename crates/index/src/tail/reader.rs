@@ -157,10 +157,6 @@ impl<I: Io> Reader for TailReader<'_, I> {
         Ok(Some(first as u32..end as u32).into_iter().filter(|rows| !rows.is_empty()).collect())
     }
 
-    fn settled(&self, _: &Gate) -> Vec<Range<u32>> {
-        Vec::new()
-    }
-
     fn zones(&self, _: &[Range<u32>]) -> Vec<Range<u32>> {
         std::iter::once(0..self.positions()).collect()
     }

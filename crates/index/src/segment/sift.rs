@@ -1,0 +1,79 @@
+//! Applies a gate to all of a segment's rows at once, from what the record, the footer and the small tables say.
+
+use std::ops::Range;
+
+use super::{SegmentReader, Table};
+use crate::budget::Pace;
+use crate::search::{Bits, Gate, Reader, Sifted};
+use crate::{Filter, Io, Mark, Result};
+
+impl<I: Io> SegmentReader<'_, I> {
+    /// `None` if every row must be read to tell.
+    pub(super) async fn sift_rows(&self, gate: &Gate<'_>) -> Result<Option<Sifted>> {
+        if !self.can_sift(gate) || gate.asks_for_labels() {
+            return Ok(None);
+        }
+        let (index, all) = (self.footer.index(Table::Rows), 0..self.rows());
+        let rows_of = |blocks: Range<u32>| self.first_row(blocks.start)..self.first_row(blocks.end);
+        let (in_time, mut unknown, mut pace) =
+            (self.row_blocks(&gate.times), Bits::with_size(all.end), Pace::default());
+        if in_time.is_empty() {
+            return Ok(Some(Sifted::default()));
+        }
+        if *gate.times.start() > self.segment.first_start {
+            unknown.fill(rows_of(in_time.start..in_time.start + 1));
+        }
+        if *gate.times.end() < self.segment.last_start {
+            unknown.fill(rows_of(in_time.end - 1..in_time.end));
+        }
+        for mark in self.marks_in_force(gate) {
+            unknown.fill(rows_of(self.row_blocks(&(mark.key.start..=mark.key.start))));
+            pace.spent(200).await;
+        }
+        if !gate.visible.deleted.is_empty() {
+            let Some(near) = self.rows_near(&gate.visible.deleted).await? else { return Ok(None) };
+            near.into_iter().for_each(|rows| unknown.fill(rows));
+        }
+        if self.segment.last_replaced > 0 {
+            let with_replaced = (0..index.blocks()).filter(|&block| index.second_extra(block) != 0);
+            with_replaced.for_each(|block| unknown.fill(rows_of(block..block + 1)));
+        }
+
+        let mut admitted = Bits::of_ranges(&[rows_of(in_time)], &all);
+        unknown.keep(&admitted);
+        admitted.subtract(&unknown);
+        Ok(Some(Sifted { admitted, unknown }))
+    }
+
+    /// Whether a gate admits just the rows that the sizes of the sets count.
+    pub(super) async fn admits_counted(&self, gate: &Gate<'_>) -> Result<bool> {
+        let (segment, deleted) = (self.segment, &gate.visible.deleted);
+        Ok(self.can_sift(gate)
+            && !gate.asks_for_labels()
+            && [segment.first_start, segment.last_start].iter().all(|start| gate.times.contains(start))
+            && segment.last_replaced == 0
+            && self.marks_in_force(gate).next().is_none()
+            && (deleted.is_empty() || self.rows_near(deleted).await?.is_some_and(|rows| rows.is_empty())))
+    }
+
+    fn can_sift(&self, gate: &Gate) -> bool {
+        matches!(gate.filter, Filter { trace: None, span: None, min_duration_ns: 0, .. })
+            && self.segment.last_saved <= gate.visible.snapshot
+    }
+
+    /// The marks that may hide one of its rows from the gate's snapshot.
+    fn marks_in_force<'g>(&self, gate: &'g Gate) -> impl Iterator<Item = &'g Mark> {
+        let (segment, marks) = (self.segment, &gate.visible.marks);
+        let from = &marks[marks.partition_point(|mark| mark.key.start < segment.first_start)..];
+        let in_time = from.iter().take_while(|mark| mark.key.start <= segment.last_start);
+        in_time.filter(|mark| {
+            (segment.first_saved..=segment.last_saved).contains(&mark.saved) && mark.replaced <= gate.visible.snapshot
+        })
+    }
+
+    /// The first row of a block, or the number of rows for one past the last.
+    fn first_row(&self, block: u32) -> u32 {
+        let index = self.footer.index(Table::Rows);
+        if block < index.blocks() { index.key(block).min(self.rows()) } else { self.rows() }
+    }
+}
