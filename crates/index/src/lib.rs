@@ -21,6 +21,7 @@ mod seal;
 mod search;
 mod segment;
 mod source;
+pub mod stored;
 mod sum;
 mod tail;
 mod term;
@@ -38,5 +39,5 @@ pub use source::Source;
 pub use sum::Sum;
 pub use tail::{Draft, Prepared, Tail};
 
-/// The format of the segments and log records that this build writes. It also reads those of format 1.
-pub const FORMAT: u8 = 2;
+/// The format of the segments and log records that this build writes. It also reads the earlier ones.
+pub const FORMAT: u8 = 3;

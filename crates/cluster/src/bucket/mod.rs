@@ -11,7 +11,7 @@
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
 //!
-//! Each record is a format version byte, now 2, and postcard. A node's data folder has a copy of `charter`, followed
+//! Each record is a format version byte, now 3, and postcard. A node's data folder has a copy of `charter`, followed
 //! by its XXH3-64.
 //!
 //! The charter's version stands for the whole cluster's. A node refuses to start on a later one, and a running node
@@ -28,6 +28,7 @@ use bytes::Bytes;
 pub use guard::Bucket;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewrack_engine::{Store, StoreError};
+use tidewrack_index::{FORMAT, stored::in_format};
 use tidewrack_mesh::{Addr, Disk};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -37,7 +38,6 @@ use crate::{
     ledger::{Checkpoint, v1},
 };
 
-const FORMAT: u8 = 2;
 pub const PLACE: &str = "place";
 pub const CHARTER: &str = "charter";
 pub const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
@@ -97,7 +97,7 @@ pub fn encode(record: &impl Serialize) -> Bytes {
 pub fn decode<T: Record>(name: &str, bytes: &[u8]) -> Result<T, StoreError> {
     let corrupt = |error| StoreError::Corrupt(format!("{name}: {error}"));
     match bytes.split_first() {
-        Some((&FORMAT, rest)) => postcard::from_bytes(rest).map_err(corrupt),
+        Some((&format @ 2..=FORMAT, rest)) => in_format(format, || postcard::from_bytes(rest)).map_err(corrupt),
         Some((1, rest)) => postcard::from_bytes::<T::Former>(rest).map(Into::into).map_err(corrupt),
         Some((found, _)) => Err(StoreError::UnknownFormat(format!(
             "{name} has format {found}, and this build reads only up to {FORMAT}; run a later release"
@@ -304,7 +304,7 @@ mod tests {
         let (store, charter) = (Store::new(vec![Arc::new(InMemory::new())]), Charter::new(1, 8, None, "secret"));
         store.put_named(CHARTER, [&[FORMAT + 1], &encode(&charter)[1..]].concat().into()).await.unwrap();
         assert!(matches!(charter.owns(&store).await, Err(StoreError::UnknownFormat(_))));
-        assert!(charter.confirm(&store).await.unwrap_err().to_string().contains("format 3"));
+        assert!(charter.confirm(&store).await.unwrap_err().to_string().contains("format 4"));
     }
 
     #[tokio::test]

@@ -265,6 +265,10 @@ impl Machine for Ledger {
     type Answer = Result<Answer, Refusal>;
     type Former = super::v1::Ledger;
 
+    fn in_format<T>(format: u8, decode: impl FnOnce() -> T) -> T {
+        tidewrack_index::stored::in_format(format, decode)
+    }
+
     fn apply(&mut self, command: Command) -> Self::Outcome {
         match command {
             Command::CreateTeam { name, nonce } => return self.create_team(name, nonce),

@@ -20,6 +20,8 @@ pub mod v1;
 mod view;
 
 #[cfg(test)]
+mod format_2;
+#[cfg(test)]
 pub mod scale;
 #[cfg(test)]
 mod tests;

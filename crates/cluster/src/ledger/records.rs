@@ -1,7 +1,8 @@
 //! What can be asked of a team group: commands, which Raft stores, and queries, which it does not.
 //!
 //! Commands and states are stored as postcard, under the format version of the cluster's charter. A new variant may go at
-//! the end of its enum; once the format is released, any other change needs a new one, as `v1/` shows.
+//! the end of its enum, and a new field as [`tidewrack_index::stored`] says. What a released command does must not change
+//! (`format_2.rs`).
 
 use std::{sync::Arc, time::Duration};
 

@@ -128,6 +128,10 @@ impl Machine for Roster {
     type Answer = Self;
     type Former = super::v1::root::Roster;
 
+    fn in_format<T>(format: u8, decode: impl FnOnce() -> T) -> T {
+        tidewrack_index::stored::in_format(format, decode)
+    }
+
     fn apply(&mut self, command: RootCommand) -> bool {
         let mut version = self.version + 1;
         match command {

@@ -1,6 +1,6 @@
-//! Starts today's nodes on what three nodes of release 0.1.0 left, and goes on with their clients' history.
+//! Starts today's nodes on what three nodes of an earlier release left, and goes on with their clients' history.
 //!
-//! The sample comes from this simulation at that release. Two teams had the usual workload, with resends and deletions.
+//! Each sample comes from this simulation at its release. Two teams had the usual workload, with resends and deletions.
 //! The power was cut in the middle of it, when one node had been cut off for some seconds, so the three have snapshots
 //! and logs that end at different entries. A third team has a revoked key, one sealed span and one unsealed.
 
@@ -21,6 +21,9 @@ use crate::{
     workload,
     world::{World, busy_config, seconds},
 };
+
+const FORMAT_1: &[u8] = include_bytes!("../samples/simulation-v1");
+const FORMAT_2: &[u8] = include_bytes!("../samples/simulation-v2");
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -47,8 +50,8 @@ struct Team {
 type StoredVersion = (SpanKey, u64, u64);
 
 /// A world whose machines are switched off.
-async fn left_by_the_first_release(sim: &Sim, config: Config) -> (World, Sample) {
-    let stored = zstd::decode_all(&include_bytes!("../samples/simulation-v1")[..]).unwrap();
+async fn left_in(format: &[u8], sim: &Sim, config: Config) -> (World, Sample) {
+    let stored = zstd::decode_all(format).unwrap();
     let sample: Sample = postcard::from_bytes(&stored).unwrap();
     let world = World::new(sim, "n", 3, Config { ledger_groups: 2, ..config }, Bucket::new(sim.rng()));
     for (machine, files) in world.machines().iter().zip(&sample.disks) {
@@ -110,7 +113,7 @@ async fn check_rewritten(world: &World, sample: &Sample) {
 fn the_first_release_is_searched_while_it_waits_to_be_rewritten() {
     crate::show_logs();
     Sim::run_with_tick(0, 5, async |sim| {
-        let (world, sample) = left_by_the_first_release(&sim, busy_config()).await;
+        let (world, sample) = left_in(FORMAT_1, &sim, busy_config()).await;
         world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Put && path.starts_with("data"));
         world.machines().iter().for_each(|machine| world.boot(machine));
         let left = left_to_rewrite(&world).await;
@@ -133,12 +136,21 @@ fn the_first_release_is_searched_while_it_waits_to_be_rewritten() {
 
 #[test]
 fn the_first_release_is_rewritten_through_faults() {
+    upgrade_through_faults(FORMAT_1);
+}
+
+#[test]
+fn the_second_release_is_upgraded_through_faults() {
+    upgrade_through_faults(FORMAT_2);
+}
+
+fn upgrade_through_faults(format: &[u8]) {
     crate::show_logs();
     for seed in 0..4 {
         Sim::run_with_tick(seed, 5, async |sim| {
             // With the short log, snapshots are taken before any command of today's format.
             let config = Config { ledger_log_bytes: [2_000, 4 << 20][seed as usize % 2], ..busy_config() };
-            let (world, sample) = left_by_the_first_release(&sim, config).await;
+            let (world, sample) = left_in(format, &sim, config).await;
             world.bucket.set_weather(300..1_000, 0.02);
             world.machines().iter().for_each(|machine| world.boot(machine));
             let (nemesis, faults) =
@@ -155,9 +167,13 @@ fn the_first_release_is_rewritten_through_faults() {
 }
 
 #[test]
-fn a_bucket_of_the_first_release_is_restored_and_rewritten() {
+fn a_bucket_of_each_release_is_restored_and_rewritten() {
+    [FORMAT_1, FORMAT_2].into_iter().for_each(restore_and_rewrite);
+}
+
+fn restore_and_rewrite(format: &[u8]) {
     Sim::run_with_tick(0, 5, async |sim| {
-        let (world, sample) = left_by_the_first_release(&sim, busy_config()).await;
+        let (world, sample) = left_in(format, &sim, busy_config()).await;
         let restored = world.restore("restored", world.bucket.copy(), false).await;
         restored
             .until("nothing is left to rewrite", async || (left_to_rewrite(&restored).await == 0).then_some(()))

@@ -109,9 +109,9 @@ pub(crate) struct Layout {
 }
 
 impl Segment {
-    /// Whether an earlier release indexed it. Then it can be searched and rewritten, but not merged.
+    /// Whether it was indexed by the rules of format 1. Then it can be searched and rewritten, but not merged.
     pub fn is_outdated(&self) -> bool {
-        self.format < crate::FORMAT
+        self.format == 1
     }
 
     /// The footer and tables, which a searcher prefetches if it has room.

@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use tidewrack_index::{Error, FORMAT, Fingerprint, Keep, Mark, Search, Segment, Source, Tail, merge, v1};
+use tidewrack_index::directory::Directory;
+use tidewrack_index::{Error, FORMAT, Fingerprint, Keep, Mark, Search, Segment, Source, Tail, merge, stored, v1};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
@@ -81,9 +82,14 @@ fn check_answers(shelf: &Shelf, source: Source, copies: &[Copy], snapshot: u64, 
 }
 
 #[test]
-fn version_1_records_replay() {
+fn records_of_versions_1_and_2_replay() {
+    check_replay(RECORDS);
+    check_replay([include_bytes!("../samples/v2-record-0"), include_bytes!("../samples/v2-record-1")]);
+}
+
+fn check_replay(records: [&[u8]; 2]) {
     let (shelf, mut tail) = (Shelf::default(), Tail::new());
-    RECORDS.iter().for_each(|record| shelf.run(tail.replay(record)).unwrap());
+    records.iter().for_each(|record| shelf.run(tail.replay(record)).unwrap());
     shelf.run(tail.index());
     let copies = copies(&batches());
     check_answers(&shelf, Source::Tail { tail: &tail, saved: &[1, 0] }, &copies[..2], 1, [2, 2, 2, 1, 0, 1]);
@@ -119,7 +125,7 @@ fn a_later_version_is_refused_and_not_taken_for_damage() {
     shelf.cache_only(None);
     let read = shelf.run(Source::Segment(&segment).rewrite(&shelf, &Keep::default(), usize::MAX, &mut shelf.output()));
     for error in [read.err(), shelf.run(Tail::new().replay(&later(RECORDS[0], 0))).err()] {
-        assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 3")), "{error:?}");
+        assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 4")), "{error:?}");
     }
 }
 
@@ -139,4 +145,79 @@ fn a_version_1_segment_with_grams_opens() {
         check(&shelf, Source::Segment(&segment), &copies, &search, &everything())
     };
     assert!((0..125).map(count).all(|matches| matches > 0));
+}
+
+/// The second batch replaces the end of the first. Their segment has lists of grams and sets of rows.
+fn large_batches() -> [Vec<Span>; 2] {
+    let span = |start: u64| {
+        let words: String =
+            (0..40u64).map(|at| format!("w{} ", (at + 40 * start).pow(3) % 99_991 % (2 + at))).collect();
+        draft(start % 9, start, vec![text("note", words), attribute("tokens", Value::IntValue(start as i64 % 50))])
+    };
+    [spans((1..400).map(span).collect()), spans((390..500).map(span).collect())]
+}
+
+/// A small and a large segment of version 2, and their directory.
+fn version_2(shelf: &Shelf) -> ([Segment; 2], Directory) {
+    fn decode<T: serde::de::DeserializeOwned>(record: &[u8]) -> T {
+        stored::in_format(2, || postcard::from_bytes(record)).unwrap()
+    }
+    let small: Segment = decode(include_bytes!("../samples/v2-segment-record"));
+    let large: Segment = decode(include_bytes!("../samples/v2-large-record"));
+    let directory: Directory = decode(include_bytes!("../samples/v2-directory-record"));
+    shelf.put(small.object.id, Bytes::from_static(include_bytes!("../samples/v2-segment")));
+    shelf.put(large.object.id, Bytes::from_static(include_bytes!("../samples/v2-large")));
+    shelf.put(directory.object.id, Bytes::from_static(include_bytes!("../samples/v2-directory")));
+    ([small, large], directory)
+}
+
+#[test]
+fn segments_of_version_2_are_searched_and_merged() {
+    let (shelf, batches, large_batches) = (Shelf::default(), batches(), large_batches());
+    let ([small, large], _) = version_2(&shelf);
+    let merged = |inputs: &[Segment]| {
+        let keep = Keep { gram_bytes: Some(1 << 20), ..Keep::default() };
+        shelf.run(merge(&shelf, inputs, &keep, &mut shelf.output())).unwrap().segments.remove(0).0
+    };
+    let mut copies: Vec<Copy> = copies(&batches).iter().filter_map(|copy| copy.kept(&keep(&batches))).collect();
+    for segment in [&small, &merged(std::slice::from_ref(&small))] {
+        check_answers(&shelf, Source::Segment(segment), &copies, 1, [2, 2, 2, 1, 0, 1]);
+        check_answers(&shelf, Source::Segment(segment), &copies, 2, [3, 3, 3, 1, 2, 2]);
+        let span = &batches[1][1];
+        assert_eq!(shelf.run(segment.suspects(&shelf, &[Fingerprint::of(&span.key)])), Ok(vec![0]));
+        assert_eq!(shelf.run(segment.standing(&shelf, &[span.key])).unwrap()[0].unwrap().digest, span.digest());
+    }
+
+    let marks = large_batches[0][389..].iter().map(|span| Mark { key: span.key, saved: 3, replaced: 4 }).collect();
+    let keep = Keep { marks, ..Keep::default() };
+    let of_large = large_batches.iter().zip(3..).flat_map(|(batch, saved)| batch.iter().map(move |it| (it, saved)));
+    let of_large: Vec<Copy> = of_large.filter_map(|(span, saved)| Copy::new(span, saved).kept(&keep)).collect();
+    copies.extend(of_large.iter().cloned());
+    for (segment, copies) in [(&large, &of_large), (&merged(&[small, large.clone()]), &copies)] {
+        for query in ["w1", "\"w1 w0\"", "\"w0 w1 w2\"", "w30 NOT w20", "@note:w35 OR \"w3 w3\"", "@tokens:>40"] {
+            for (snapshot, facets) in [(3, None), (4, None), (4, Some(crate::oracle::breakdown(2)))] {
+                let search = Search { count: true, facets, ..Search::new(Query::parse(query).unwrap(), 10) };
+                let visible = tidewrack_index::Visible { snapshot, ..everything() };
+                assert!(check(&shelf, Source::Segment(segment), copies, &search, &visible) > 0, "{query}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_directory_of_version_2_is_searched() {
+    let shelf = Shelf::default();
+    let (_, directory) = version_2(&shelf);
+    let copy = Copy::new(&large_batches()[0][7], 3);
+    let note = copy.values.iter().find(|value| value.field == "note").unwrap();
+    let passage = format!("\"{}\"", note.spaced);
+    for (query, columns) in [
+        ("\"line 299 the café said ok\"", [true, false]),
+        (&passage, [false, true]),
+        ("absent", [false; 2]),
+        ("café OR w30", [true; 2]),
+    ] {
+        let query = Query::parse(query).unwrap();
+        assert_eq!(shelf.run(directory.candidates(&shelf, &query, None)).unwrap(), columns, "{query:?}");
+    }
 }

@@ -7,7 +7,8 @@
 //! <group>.removed   frame(version, last log id and membership)
 //! ```
 //!
-//! The version is 2. In version 1 a command did not end with its format, and the machine was the former one.
+//! The version is 3. Version 2 differs only in the machine's own fields. In version 1 a command did not end with its
+//! format, and the machine was the former one.
 //!
 //! A record is a [`Record`]. Each frame of the log is written by one group commit and synced before
 //! the next, so a power cut can tear only the last. A bad frame with a good one after it is therefore damage.
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::log::Log;
 use super::types::{Command, Entry, LogId, Meta, Vote};
 
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 pub const FORMER: u8 = 1;
 const HEADER: usize = 12;
 
@@ -111,9 +112,9 @@ pub fn encode_former_snapshot(meta: &Meta, machine: &impl Serialize) -> io::Resu
     encode_frame(&[FORMER], [(meta, machine)])
 }
 
-/// Whether a snapshot file holds a former machine, if it is intact.
-pub fn is_former(file: &[u8]) -> bool {
-    file.get(HEADER) == Some(&FORMER)
+/// The version of a snapshot file, if it is intact.
+pub fn version(file: &[u8]) -> u8 {
+    file.get(HEADER).copied().unwrap_or(VERSION)
 }
 
 /// Reads a snapshot or `removed` file, giving `None` if it is damaged. With `()`, the machine is checked but skipped.
@@ -151,7 +152,7 @@ fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 
 fn split_version(body: &[u8]) -> io::Result<(u8, &[u8])> {
     match body.split_first() {
-        Some((&version @ (FORMER | VERSION), rest)) => Ok((version, rest)),
+        Some((&version @ FORMER..=VERSION, rest)) => Ok((version, rest)),
         _ => Err(unreadable(format!("its format is later than version {VERSION}"))),
     }
 }

@@ -62,6 +62,11 @@ pub trait Machine: Default + Clone + Serialize + DeserializeOwned + Send + Sync 
     /// The machine that wrote the files of format 1.
     type Former: Former<Self>;
 
+    /// Decodes a command or a snapshot that was stored in `format`, which is 2 or later and may lack some fields.
+    fn in_format<T>(_format: u8, decode: impl FnOnce() -> T) -> T {
+        decode()
+    }
+
     /// Applies a committed command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 

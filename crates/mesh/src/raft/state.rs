@@ -9,6 +9,7 @@ use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
+use serde::de::DeserializeOwned;
 
 use super::store::{Store, offload};
 use super::types::{Command, LogId, Membership, Meta, Types};
@@ -36,9 +37,12 @@ pub struct State<M: Machine> {
 }
 
 /// Decodes a snapshot file, which must be intact.
-pub async fn decode<M: serde::de::DeserializeOwned + Send + 'static>(file: Bytes) -> io::Result<(Meta, M)> {
-    let damaged = || io::Error::new(io::ErrorKind::InvalidData, "a snapshot is damaged");
-    offload(move || format::decode_snapshot(&file)?.ok_or_else(damaged)).await
+pub async fn decode<M: DeserializeOwned + Send + 'static>(file: Bytes) -> io::Result<(Meta, M)> {
+    offload(move || decode_intact(&file)).await
+}
+
+fn decode_intact<M: DeserializeOwned>(file: &[u8]) -> io::Result<(Meta, M)> {
+    format::decode_snapshot(file)?.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a snapshot is damaged"))
 }
 
 impl<M: Machine> State<M> {
@@ -109,7 +113,8 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
                     let (machine, is_large) = (self.machine.clone(), command.0.len() > LARGE_COMMAND);
                     let apply = move || {
                         // Skipping a command that others understand would fork the state, so this member stops instead.
-                        let command = wire::decode(command.open().0)?;
+                        let (bytes, format) = command.open();
+                        let command = M::in_format(format, || wire::decode(bytes))?;
                         Ok(machine.write().apply(command))
                     };
                     let outcome = if is_large { offload(apply).await } else { apply() }?;
@@ -146,11 +151,12 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
 
     async fn install_snapshot(&mut self, meta: &Meta, file: SnapshotFile) -> io::Result<()> {
         let file = file.await?;
-        let (former, machine) = if format::is_former(&file) {
+        let (former, machine) = if format::version(&file) == format::FORMER {
             let (_, former) = decode::<M::Former>(file.clone()).await?;
             offload(move || Ok((former.convert(), former))).await.map(|(machine, former)| (Some(former), machine))?
         } else {
-            (None, decode::<M>(file.clone()).await?.1)
+            let file = file.clone();
+            (None, offload(move || M::in_format(format::version(&file), || decode_intact::<M>(&file))).await?.1)
         };
         if self.store.read(|held| held.snapshot != *meta) {
             self.store.save_snapshot(meta, file).await?;

@@ -1,4 +1,4 @@
-//! Opens the folder that a cluster of the first release left when it was killed. It has every stored format at once,
+//! Opens the folder that a cluster of each release left when it was killed. It has every stored format at once,
 //! with the names of files and objects, and the hashes of keys and spans, which samples of single formats lack.
 //!
 //! If this fails, users' data no longer opens. `TIDEWRACK_WRITE_SAMPLES=<folder>` has today's code make a new sample.
@@ -57,8 +57,8 @@ fn make(dir: &Path) {
     }
 }
 
-fn committed_sample() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/cluster-v1")
+fn committed_sample(format: u8) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/cluster-v{format}"))
 }
 
 fn copy_of(sample: &Path) -> TempDir {
@@ -68,13 +68,17 @@ fn copy_of(sample: &Path) -> TempDir {
 }
 
 #[test]
-fn a_cluster_of_the_first_release_resumes() {
-    let mut sample = committed_sample();
+fn a_cluster_of_each_release_resumes() {
     if let Some(folder) = std::env::var_os("TIDEWRACK_WRITE_SAMPLES") {
-        sample = Path::new(&folder).join("cluster");
+        let sample = Path::new(&folder).join("cluster");
         make(&sample);
+        resume(&sample);
     }
-    let dir = copy_of(&sample);
+    (1..=2).for_each(|format| resume(&committed_sample(format)));
+}
+
+fn resume(sample: &Path) {
+    let dir = copy_of(sample);
     let (_up, cluster) = start(dir.path());
     let team = cluster.client(&fs::read_to_string(sample.join("api-key")).unwrap());
     let standing = [span(1, 1, "sealed café"), finished(2, "replaced at last"), span(1, 4, "unsealed 你好")];
@@ -97,15 +101,15 @@ fn a_cluster_of_the_first_release_resumes() {
 
 #[test]
 fn the_folder_of_a_later_release_is_refused_and_left_alone() {
-    let mut charter = fs::read(committed_sample().join("node-0/charter")).unwrap();
+    let mut charter = fs::read(committed_sample(1).join("node-0/charter")).unwrap();
     charter.truncate(charter.len() - 8);
-    charter[0] = 3;
+    charter[0] = 4;
     charter.extend(xxhash_rust::xxh3::xxh3_64(&charter).to_le_bytes());
     let founding =
-        fs::read_to_string(committed_sample().join("founding.json")).unwrap().replace('{', r#"{"later": 1,"#);
-    for (file, content, cause) in [("node-0/charter", charter, "format 3"), ("founding.json", founding.into(), "later")]
+        fs::read_to_string(committed_sample(1).join("founding.json")).unwrap().replace('{', r#"{"later": 1,"#);
+    for (file, content, cause) in [("node-0/charter", charter, "format 4"), ("founding.json", founding.into(), "later")]
     {
-        let (dir, ports) = (copy_of(&committed_sample()), Ports::claim_within(BASE_PORT..BASE_PORT + 1));
+        let (dir, ports) = (copy_of(&committed_sample(1)), Ports::claim_within(BASE_PORT..BASE_PORT + 1));
         fs::write(dir.path().join(file), &content).unwrap();
         let up = Command::new("timeout").arg("90").args(up_argv(dir.path(), &ports, &OPTIONS)).output().unwrap();
         let said = String::from_utf8(up.stderr).unwrap();
@@ -132,6 +136,6 @@ fn a_node_does_not_start_beside_a_seed_of_the_first_release() {
         let node = Command::new("timeout").arg("90").args(&argv).envs(&env).output().unwrap();
         let said = String::from_utf8(node.stderr).unwrap();
         assert_eq!(node.status.code(), Some(1), "{said}");
-        said.contains("protocol 1, not 2; stop every node").then_some(())
+        said.contains("protocol 1, not 3; stop every node").then_some(())
     });
 }

@@ -1,0 +1,47 @@
+//! Lets a record that is stored as postcard gain a field in a later format.
+//!
+//! Postcard has no tags, so a reader must know which fields a record has. A field that format 3 added is marked
+//! `#[serde(with = "stored::since_3")]`. Within [`in_format`] for an earlier format it takes no bytes, and reads as its
+//! default. Serde can't hand a version down to the fields, so the thread holds it for the length of that call.
+
+use std::cell::Cell;
+
+thread_local!(static FORMAT: Cell<u8> = const { Cell::new(crate::FORMAT) });
+
+/// Reads or writes records as `format` stored them. That is format 2 or later.
+pub fn in_format<T>(format: u8, code: impl FnOnce() -> T) -> T {
+    let _restore = scopeguard::guard(FORMAT.replace(format), |outer| FORMAT.set(outer));
+    code()
+}
+
+/// For a field that format 2 lacks.
+pub mod since_3 {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Writes the field, if the format has it.
+    pub fn serialize<S: Serializer>(field: &impl Serialize, out: S) -> Result<S::Ok, S::Error> {
+        if super::FORMAT.get() < 3 { out.serialize_unit() } else { field.serialize(out) }
+    }
+
+    /// Reads the field, if the format has it.
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+        if super::FORMAT.get() < 3 { Ok(T::default()) } else { T::deserialize(from) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::{Deserialize, Serialize};
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Record(u8, #[serde(with = "since_3")] Vec<u8>, u8);
+
+    #[test]
+    fn an_added_field_takes_no_bytes_in_the_earlier_format() {
+        assert_eq!(in_format(2, || postcard::from_bytes(&[7, 9])), Ok(Record(7, Vec::new(), 9)));
+        assert_eq!(in_format(2, || postcard::to_stdvec(&Record(7, vec![8], 9))), Ok(vec![7, 9]));
+        assert_eq!(postcard::from_bytes(&[7, 1, 8, 9]), Ok(Record(7, vec![8], 9)));
+    }
+}
