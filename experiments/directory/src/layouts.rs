@@ -10,7 +10,7 @@ use futures::executor::block_on;
 use rustix::time::{ClockId, clock_gettime};
 use tidewrack_index::{
     Io, Object, Output, Result, Reuse,
-    directory::{Directory, Keys},
+    directory::{Directory, Keys, Lookup},
 };
 use tidewrack_spans::text::Token;
 
@@ -104,7 +104,8 @@ pub fn product(corpus: &Corpus) -> anyhow::Result<()> {
     println!("layout: {} bytes", postcard::to_stdvec(&level[0])?.len());
     let look_up = |phrase: &Phrase| {
         let (meter, start) = (Meter::new(&objects), cpu());
-        let found = block_on(level[0].candidates(&meter, &phrase.query, None)).expect("the directory is intact");
+        let lookup = Lookup::new(&phrase.query, None).expect("a phrase has keys");
+        let found = block_on(level[0].candidates(&meter, &lookup)).expect("the directory is intact");
         let seconds = cpu() - start;
         assert!(corpus.ideal(phrase, 4).iter().zip(&found).all(|(ideal, found)| found >= ideal));
         [count(&found), meter.reads.into_inner() as f64, (meter.pages.into_inner() * PAGE) as f64 / 1e3, seconds * 1e6]

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use tidewrack_index::{Breakdown, Facets, Hit, Order, Search, directory::can_prune};
+use tidewrack_index::{Breakdown, Facets, Hit, Order, Search, directory::Lookup};
 use tokio::{sync::OnceCell, time::sleep};
 
 use super::{
@@ -25,6 +25,7 @@ const HEAD_START: Duration = Duration::from_millis(10);
 pub struct Plan<'a> {
     snapshot: &'a Snapshot,
     search: Arc<Search>,
+    lookup: Option<Arc<Lookup>>,
     extents: Vec<u32>,
     segments: Vec<u32>,
     /// For each of the catalog's directories, which columns may match. Empty if they can't rule any out.
@@ -37,9 +38,9 @@ impl<'a> Plan<'a> {
         search.filter = snapshot.retained(&search.filter);
         let (extents, segments) = snapshot.sources(&search.filter);
         let directories = snapshot.current.catalog().listings.len();
-        let answers =
-            vec![OnceCell::new(); if can_prune(&search.query, search.filter.trace) { directories } else { 0 }];
-        Self { snapshot, search: Arc::new(search), extents, segments, answers }
+        let lookup = Lookup::new(&search.query, search.filter.trace).map(Arc::new);
+        let answers = vec![OnceCell::new(); if lookup.is_some() { directories } else { 0 }];
+        Self { snapshot, search: Arc::new(search), lookup, extents, segments, answers }
     }
 
     /// The page of hits, each with its source.
@@ -141,8 +142,11 @@ impl<'a> Plan<'a> {
     async fn look_up(&self, directory: u32) -> Outcome<&Vec<bool>> {
         let candidates = |io: Arc<_>| {
             let listing = self.snapshot.current.catalog().listings[directory as usize].clone();
-            let search = self.search.clone();
-            async move { listing.directory.candidates(&*io, &search.query, search.filter.trace).await }
+            let lookup = self.lookup.clone();
+            async move {
+                let Some(lookup) = lookup else { return Ok(Vec::new()) };
+                listing.directory.candidates(&*io, &lookup).await
+            }
         };
         let read = async || match metered(&self.snapshot.work, USUAL_MEMORY, candidates).await {
             Err(Fault::Moved(_) | Fault::Corrupt(_)) => Ok(Vec::new()),

@@ -128,7 +128,7 @@ impl<'a> Merge<'a> {
 
 impl Input<'_> {
     async fn read(&self, io: &impl Io, rows: Range<u64>) -> Result<Reader> {
-        let range = self.section.locate(rows.clone());
+        let range = self.section.locate(rows.start * self.width..rows.end * self.width);
         let frames = if range.is_empty() { None } else { io.read(self.object, &[range], Reuse::Never).await?.pop() };
         Reader::new(frames.unwrap_or_default(), rows.start * self.width)
     }

@@ -30,10 +30,12 @@ mod frame;
 mod key;
 mod key_set;
 mod keys;
+mod look;
 mod merge;
 mod plan;
 mod section;
 mod spline;
+mod telling;
 #[cfg(test)]
 mod tests;
 
@@ -41,15 +43,13 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewrack_spans::{TraceId, query::Query};
 
-pub use self::keys::{Detail, Keys};
-use self::{
-    key::Key,
-    plan::Plan,
-    section::{LEFT_OUT, Section},
+use self::section::Section;
+pub use self::{
+    keys::{Detail, Keys},
+    plan::Lookup,
 };
-use crate::{Error, Io, Object, Result, Reuse, codec::check_version, pause};
+use crate::{Error, Object, Result, codec::check_version};
 
 const VERSION: u8 = crate::FORMAT;
 const HEADER: Bytes = Bytes::from_static(&[b'T', b'W', b'D', b'I', b'R', 0, 0, VERSION]);
@@ -66,7 +66,7 @@ const LONG: RangeInclusive<usize> = SHORT_RUNS..=6;
 const COMMON_WORDS: usize = LONG_RUNS + 1;
 const SECTIONS: usize = COMMON_WORDS + 1;
 
-/// How many keys are looked up in one round of reads. No query has more.
+/// About the most keys that are looked up in one round of reads.
 const KEYS_PER_ROUND: usize = 256;
 
 /// The filters of some segments, transposed so that one range read answers for a key across all of them.
@@ -78,56 +78,10 @@ pub struct Directory {
     sections: Vec<Section>,
 }
 
-/// Whether a directory could rule out any segment for this search. If not, there is no point in reading one.
-pub fn can_prune(query: &Query, trace: Option<TraceId>) -> bool {
-    Plan::new(query, trace, false) != Plan::ANYTHING
-}
-
 impl Directory {
     /// The number of segments that it describes.
     pub fn columns(&self) -> usize {
         self.sections.first().map_or(0, Section::columns)
-    }
-
-    /// For each column, whether its segment may hold a span that matches `query` and belongs to `trace`.
-    pub async fn candidates(&self, io: &impl Io, query: &Query, trace: Option<TraceId>) -> Result<Vec<bool>> {
-        let lacks_runs = self.sections.iter().any(|section| section.slot_bits.contains(&LEFT_OUT));
-        self.evaluate(io, &Plan::new(query, trace, lacks_runs)).await
-    }
-
-    /// For each column, whether its segment may hold a span of any of the traces.
-    pub async fn with_traces(&self, io: &impl Io, traces: &[TraceId]) -> Result<Vec<bool>> {
-        let mut found = vec![false; self.columns()];
-        for traces in traces.chunks(KEYS_PER_ROUND) {
-            let plan = Plan::Any(traces.iter().map(|&trace| Plan::Has(Key::trace(trace))).collect());
-            let more = self.evaluate(io, &plan).await?;
-            found.iter_mut().zip(more).for_each(|(found, more)| *found |= more);
-        }
-        Ok(found)
-    }
-
-    async fn evaluate(&self, io: &impl Io, plan: &Plan) -> Result<Vec<bool>> {
-        self.check()?;
-        let keys = plan.keys();
-        let section = |key: &Key| &self.sections[key.section];
-        let ranges: Vec<_> = keys.iter().map(|key| section(key).locate(key.row()..key.row() + 1)).collect();
-        let wanted: Vec<_> = ranges.iter().filter(|range| !range.is_empty()).cloned().collect();
-        let memory =
-            wanted.iter().map(|range| (range.end - range.start) as usize).sum::<usize>() + keys.len() * self.columns();
-        io.claim(memory)?;
-        let read = if wanted.is_empty() { Vec::new() } else { io.read(self.object, &wanted, Reuse::Maybe).await? };
-        let mut read = read.into_iter();
-        let mut answers = Vec::with_capacity(keys.len());
-        for (key, range) in keys.iter().zip(ranges) {
-            let frames = if range.is_empty() { Bytes::new() } else { read.next().unwrap_or_default() };
-            answers.push(section(key).holders(*key, frames)?);
-            if answers.len() % 16 == 0 {
-                pause().await;
-            }
-        }
-        let found = plan.evaluate(&keys, &answers, self.columns());
-        io.release(memory);
-        Ok(found)
     }
 
     /// Makes sure that arithmetic on the layout can neither overflow nor leave the object.

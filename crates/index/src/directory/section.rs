@@ -65,10 +65,13 @@ impl Section {
             && width(&self.slot_bits) <= MAX_WIDTH
     }
 
-    /// The whole frames that hold the rows, as a range of the object.
-    pub fn locate(&self, rows: Range<u64>) -> Range<u64> {
-        let width = width(&self.slot_bits);
-        let frames = self.spline.frames(rows.start * width..rows.end * width);
+    pub fn width(&self) -> u64 {
+        width(&self.slot_bits)
+    }
+
+    /// The whole frames that hold the positions, as a range of the object.
+    pub fn locate(&self, positions: Range<u64>) -> Range<u64> {
+        let frames = self.spline.frames(positions);
         let offset = |frame: u64| self.bytes.start + frame.saturating_mul(FRAME as u64).min(self.len());
         offset(frames.start)..offset(frames.end)
     }

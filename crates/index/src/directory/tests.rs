@@ -16,7 +16,7 @@ use tidewrack_spans::{
 };
 
 use super::{
-    Detail, Directory, Keys, can_prune,
+    Detail, Directory, Keys, Lookup,
     frame::{self, Encoder, FRAME},
     key::Key,
     key_set::KeySet,
@@ -31,6 +31,8 @@ const DETAILS: [Detail; 3] = [Detail::Triples, Detail::Full, Detail::Words];
 #[derive(Default)]
 struct Shelf {
     objects: Vec<Bytes>,
+    /// Whether all of them count as cached.
+    is_cached: bool,
     reads: AtomicUsize,
     bytes_read: AtomicUsize,
 }
@@ -46,7 +48,7 @@ impl Io for Shelf {
     }
 
     fn lacks(&self, _: Object, _: &Range<u64>) -> bool {
-        true
+        !self.is_cached
     }
 
     fn claim(&self, _: usize) -> Result<()> {
@@ -106,7 +108,19 @@ impl Shelf {
     }
 
     fn candidates(&self, directory: &Directory, query: &Query) -> Vec<bool> {
-        block_on(directory.candidates(self, query, None)).unwrap()
+        let Some(lookup) = Lookup::new(query, None) else { return vec![true; directory.columns()] };
+        block_on(directory.candidates(self, &lookup)).unwrap()
+    }
+
+    fn holders(&self, directory: &Directory, key: Key) -> Vec<bool> {
+        block_on(directory.candidates(self, &Lookup::of(Plan::Has(key)))).unwrap()
+    }
+
+    /// What every key of the query leaves.
+    fn survivors(&self, directory: &Directory, query: &Query) -> Vec<bool> {
+        let Some(lookup) = Lookup::new(query, None) else { return vec![true; directory.columns()] };
+        let passes = directory.candidates_in(&self.objects[directory.object.id as usize], &lookup).unwrap();
+        block_on(directory.look_again(self, &lookup, &passes, 1e4)).unwrap()
     }
 }
 
@@ -236,8 +250,9 @@ proptest! {
         let held = kept.iter().flat_map(|segment| &segment.values).flat_map(|value| (4..9).flat_map(|len| value.windows(len).step_by(3)));
         for query in &held.map(phrase).take(100).chain(queries).collect::<Vec<_>>() {
             let candidates = shelf.candidates(&directory, query);
-            prop_assert!(kept.iter().zip(&candidates).all(|(segment, &found)| found || !segment.matches(query)));
-            prop_assert!(can_prune(query, None) || candidates.iter().all(|&found| found));
+            for found in [candidates, shelf.survivors(&directory, query)] {
+                prop_assert!(kept.iter().zip(found).all(|(segment, found)| found || !segment.matches(query)));
+            }
         }
         let holders = block_on(directory.with_traces(&shelf, &[trace(1), trace(9)])).unwrap();
         prop_assert_eq!(holders, kept.iter().map(|segment| segment.number == 1).collect::<Vec<_>>());
@@ -255,12 +270,12 @@ fn a_merge_keeps_every_answer_of_segments_of_mixed_sizes() {
     for (column, segment) in segments.iter().enumerate() {
         for (index, tokens) in segment.values[0].chunks(5).take(300).enumerate() {
             let query = phrase(&tokens[..1 + index % 5]);
-            let plan = Plan::new(&query, None, true);
-            let alone: Vec<_> =
-                filters.iter().map(|filter| block_on(filter.evaluate(&shelf, &plan)).unwrap()[0]).collect();
-            assert!(alone[column]);
-            assert_eq!(shelf.candidates(&whole, &query), alone);
-            assert_eq!(shelf.candidates(&part, &query), [alone[0], alone[1], alone[4]]);
+            assert!(shelf.survivors(&whole, &query)[column]);
+            for (key, _) in Lookup::new(&query, None).unwrap().keys {
+                let alone: Vec<_> = filters.iter().map(|filter| shelf.holders(filter, key)[0]).collect();
+                assert_eq!(shelf.holders(&whole, key), alone);
+                assert_eq!(shelf.holders(&part, key), [alone[0], alone[1], alone[4]]);
+            }
         }
     }
 }
@@ -342,12 +357,56 @@ fn a_long_or_wide_query_reads_a_bounded_number_of_keys() {
 }
 
 #[test]
+fn a_second_look_finds_the_one_word_in_which_a_passage_differs() {
+    let mut shelf = Shelf::default();
+    let template: Vec<_> = (0..120).map(|index| word(random(7, index) % 4096)).collect();
+    let filled = |number: u8| {
+        let mut tokens = template.clone();
+        // A short word, which nothing marks as the telling one.
+        tokens[usize::from(number) * 3] = "x".into();
+        Content { number, detail: Detail::Full, values: vec![tokens] }
+    };
+    let segments: Vec<_> = (0..40).map(filled).collect();
+    let directory = shelf.directory(&segments);
+    let mut passed = 0;
+    for (column, segment) in segments.iter().enumerate() {
+        let lookup = Lookup::new(&phrase(&segment.values[0]), None).unwrap();
+        let passes = block_on(directory.candidates(&shelf, &lookup)).unwrap();
+        passed += passes.iter().filter(|&&passes| passes).count();
+        assert!(lookup.is_worth_again(200.0) && !lookup.is_worth_again(30.0));
+        shelf.reads.store(0, Relaxed);
+        let left = block_on(directory.look_again(&shelf, &lookup, &passes, 200.0)).unwrap();
+        assert_eq!(left, Vec::from_iter((0..40).map(|other| other == column)));
+        assert!(shelf.reads.load(Relaxed) <= 70);
+    }
+    assert!(passed > 400, "the first look leaves much to do, not only {passed}");
+    assert!(!Lookup::new(&phrase(&template[..1]), None).unwrap().is_worth_again(1e4));
+}
+
+#[test]
+fn keys_that_cost_no_request_are_all_used() {
+    let mut shelf = Shelf::default();
+    let segment = prose(0, 1000);
+    let filter = shelf.filter(&segment);
+    let changed = |at: usize| {
+        let mut tokens = segment.values[0][..40].to_vec();
+        tokens[at] = "x".into();
+        phrase(&tokens)
+    };
+    let passed = |shelf: &Shelf| (0..40).filter(|&at| shelf.candidates(&filter, &changed(at))[0]).count();
+    let uncached = passed(&shelf);
+    shelf.is_cached = true;
+    assert!(2 * passed(&shelf) < uncached, "{} and {uncached}", passed(&shelf));
+}
+
+#[test]
 fn a_trace_id_prunes_even_when_the_query_cannot() {
     let mut shelf = Shelf::default();
     let directory = shelf.directory(&[prose(0, 10), prose(1, 10)]);
     let anything = Query::And(Vec::new());
-    assert!(!can_prune(&anything, None) && can_prune(&anything, Some(trace(1))));
-    assert_eq!(block_on(directory.candidates(&shelf, &anything, Some(trace(1)))).unwrap(), [false, true]);
+    assert!(Lookup::new(&anything, None).is_none());
+    let lookup = Lookup::new(&anything, Some(trace(1))).unwrap();
+    assert_eq!(block_on(directory.candidates(&shelf, &lookup)).unwrap(), [false, true]);
 }
 
 #[test]
@@ -361,7 +420,7 @@ fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     assert!(len < 5 * BUDGET as u64 / 4, "at full precision it would take 6.7 MB, and it took {len}");
     let holds = |hash| {
         let key = Key { section: 0, hash };
-        let range = section.locate(key.row()..key.row() + 1);
+        let range = section.locate(key.row() * section.width()..(key.row() + 1) * section.width());
         section.holders(key, shelf.objects[0].slice(range.start as usize..range.end as usize)).unwrap()[0]
     };
     assert!((0..4_000_000).step_by(997).all(|index| holds(random(1, index))));
@@ -389,7 +448,8 @@ fn damaged_bytes_and_layouts_never_panic() {
         shelf.objects[id] = damage(&intact, of_bytes).into();
         let Ok(mut damaged) = postcard::from_bytes::<Directory>(&damage(&layout, of_layout)) else { continue };
         damaged.object = directory.object;
-        let found = block_on(damaged.candidates(&shelf, &phrase(&segments[0].values[0][..4]), Some(trace(0))));
+        let lookup = Lookup::new(&phrase(&segments[0].values[0][..4]), Some(trace(0))).unwrap();
+        let found = block_on(damaged.candidates(&shelf, &lookup));
         for error in [found.err(), shelf.merge(&[(damaged, vec![true, seed % 3 == 0])]).err()].into_iter().flatten() {
             let (Error::Corrupt(cause) | Error::UnknownFormat(cause)) = error else { panic!("{error}") };
             causes.insert(cause);

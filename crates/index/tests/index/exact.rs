@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, any_value::Value};
-use tidewrack_index::directory::Directory;
+use tidewrack_index::directory::{Directory, Lookup};
 use tidewrack_index::{
     Error, Filter, Fingerprint, Keep, Mark, Order, Saved, Search, Segment, Source, Tail, Visible, Written,
 };
@@ -201,8 +201,11 @@ impl Case {
             for &source in sources {
                 let matches = check(&self.shelf, source, copies, &search, &visible);
                 self.matched += usize::from(matches > 0);
-                if let Some(filter) = filter.filter(|_| matches > 0) {
-                    let may_match = self.shelf.run(filter.candidates(&self.shelf, &search.query, search.filter.trace));
+                if let Some(filter) = filter.filter(|_| matches > 0)
+                    && let Some(lookup) = Lookup::new(&search.query, search.filter.trace)
+                {
+                    let passes = self.shelf.run(filter.candidates(&self.shelf, &lookup)).unwrap();
+                    let may_match = self.shelf.run(filter.look_again(&self.shelf, &lookup, &passes, 1e4));
                     assert_eq!(may_match.unwrap(), [true], "the filter prunes {}", search.query);
                 }
             }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use tidewrack_index::directory::Directory;
+use tidewrack_index::directory::{Directory, Lookup};
 use tidewrack_index::{Error, FORMAT, Fingerprint, Keep, Mark, Search, Segment, Source, Tail, merge, stored, v1};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
@@ -218,6 +218,10 @@ fn a_directory_of_version_2_is_searched() {
         ("café OR w30", [true; 2]),
     ] {
         let query = Query::parse(query).unwrap();
-        assert_eq!(shelf.run(directory.candidates(&shelf, &query, None)).unwrap(), columns, "{query:?}");
+        assert_eq!(
+            shelf.run(directory.candidates(&shelf, &Lookup::new(&query, None).unwrap())).unwrap(),
+            columns,
+            "{query:?}"
+        );
     }
 }

@@ -1,6 +1,7 @@
 //! Spans at the limits, and what is and isn't stored.
 
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
+use tidewrack_index::directory::Lookup;
 use tidewrack_index::{Keep, Search, Segment, Source, Tail, merge, seal};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
@@ -146,7 +147,10 @@ fn only_a_segment_that_can_be_merged_gets_a_coarser_filter() {
         assert!(filter.object.len > 2 * interim.object.len);
     }
     for tokens in words.windows(4).step_by(97) {
-        assert_eq!(shelf.run(interim.candidates(&shelf, &phrase(tokens), None)).unwrap(), [true]);
+        assert_eq!(
+            shelf.run(interim.candidates(&shelf, &Lookup::new(&phrase(tokens), None).unwrap())).unwrap(),
+            [true]
+        );
     }
 }
 

@@ -1,0 +1,210 @@
+//! Asks a directory which of its segments may match: how many keys are worth a request, and what they say.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::try_join;
+use tidewrack_spans::TraceId;
+
+use super::{
+    COMMON_WORDS, Directory, KEYS_PER_ROUND, SHORT_RUNS, corrupt,
+    key::Key,
+    plan::{FIRST_LOOK, Lookup, Plan, Purpose, Ranks},
+    section::LEFT_OUT,
+};
+use crate::{Io, Result, Reuse, budget::Claim, pause};
+
+/// Searching a segment in vain costs about so many requests, and one more for so many bytes of its filter.
+const VISIT: (usize, u64) = (3, 8 << 20);
+/// A second look may cost one part in so many of the searches that it could spare.
+const SECOND_LOOK_SHARE: f64 = 3.0;
+/// Below this cost, the segments that pass are too likely to be those that match.
+const LEAST_STAKE: f64 = 120.0;
+
+/// Every key of a first look, for when they cost no request.
+const FREE: Ranks = [FIRST_LOOK as u16; _];
+
+impl Lookup {
+    /// Whether to call [`Directory::look_again`], if searching the segments that have passed would cost `stake` requests.
+    pub fn is_worth_again(&self, stake: f64) -> bool {
+        let is_left =
+            |&(_, ranks): &(Key, Ranks)| (FIRST_LOOK as u16..u16::MAX).contains(&ranks[Purpose::Runs as usize]);
+        stake >= LEAST_STAKE && self.keys.iter().any(is_left)
+    }
+
+    /// The numbers of the keys that have a rank below its depth.
+    fn within(&self, depths: Ranks) -> impl Iterator<Item = usize> {
+        (0..self.keys.len()).filter(move |&at| self.keys[at].1.iter().zip(depths).any(|(&rank, depth)| rank < depth))
+    }
+}
+
+impl Directory {
+    /// For each column, whether its segment may match. It takes at most one round, with more keys the more it lists.
+    pub async fn candidates(&self, io: &impl Io, lookup: &Lookup) -> Result<Vec<bool>> {
+        self.check()?;
+        let mut look = Look::new(self, lookup, vec![true; self.columns()]);
+        let mut claim = Claim::empty(io);
+        let is_cached = |&key: &usize| !io.lacks(self.object, &look.locate(key));
+        let cached: Vec<_> = lookup.within(self.useful(FREE)).filter(is_cached).collect();
+        look.read(io, cached, &mut claim).await?;
+        look.read(io, lookup.within(self.useful(self.depths())).collect(), &mut claim).await?;
+        Ok(look.passes)
+    }
+
+    /// Narrows `passes` with further keys, in one round. See [`Lookup::is_worth_again`].
+    pub async fn look_again(&self, io: &impl Io, lookup: &Lookup, passes: &[bool], stake: f64) -> Result<Vec<bool>> {
+        self.check()?;
+        let mut look = Look::new(self, lookup, (0..self.columns()).map(|at| passes.get(at) != Some(&false)).collect());
+        let rank = |key: &usize| lookup.keys[*key].1[Purpose::Runs as usize];
+        let mut keys: Vec<_> = (0..lookup.keys.len()).filter(|key| rank(key) < u16::MAX).collect();
+        keys.sort_by_key(rank);
+        // Those of the first look count too, for an `OR` needs all its branches. They are likely to be cached.
+        let known = lookup.within(self.useful(self.depths())).count();
+        keys.truncate(known + ((stake / SECOND_LOOK_SHARE) as usize).min(KEYS_PER_ROUND));
+        look.read(io, keys, &mut Claim::empty(io)).await?;
+        Ok(look.passes)
+    }
+
+    /// The same as [`Directory::candidates`], given all the bytes of its object.
+    pub fn candidates_in(&self, object: &Bytes, lookup: &Lookup) -> Result<Vec<bool>> {
+        self.check()?;
+        if object.len() as u64 != self.object.len {
+            return Err(corrupt("these are not its bytes"));
+        }
+        let mut look = Look::new(self, lookup, vec![true; self.columns()]);
+        for key in lookup.within(self.useful(FREE)) {
+            let range = look.locate(key);
+            look.frames[key] = Some(object.slice(range.start as usize..range.end as usize));
+        }
+        look.narrow()?;
+        Ok(look.passes)
+    }
+
+    /// For each column, whether its segment may hold a span of any of the traces.
+    pub async fn with_traces(&self, io: &impl Io, traces: &[TraceId]) -> Result<Vec<bool>> {
+        let mut found = vec![false; self.columns()];
+        for traces in traces.chunks(KEYS_PER_ROUND) {
+            let more = self.candidates(io, &Lookup::of_traces(traces)).await?;
+            found.iter_mut().zip(more).for_each(|(found, more)| *found |= more);
+        }
+        Ok(found)
+    }
+
+    /// How many keys are worth a request each.
+    fn depths(&self) -> Ranks {
+        let (columns, weight) = (self.columns(), (self.object.len / VISIT.1) as usize);
+        // With `k` keys about one large segment in `k` squared passes a passage in vain. Small ones do so far less often.
+        let runs = (3..FIRST_LOOK).find(|keys| (keys - 2).pow(3) > weight + columns / 100).unwrap_or(FIRST_LOOK);
+        [runs as u16, 2, 2, ((VISIT.0 * columns + weight) / 256).min(2) as u16]
+    }
+
+    /// Leaves out the purposes that no column has.
+    fn useful(&self, mut depths: Ranks) -> Ranks {
+        let [triples, longest] = [SHORT_RUNS - 2, SHORT_RUNS - 1].map(|section| &self.sections[section].slot_bits);
+        let mut lacking = triples.iter().zip(longest).filter(|(_, longest)| **longest == LEFT_OUT).peekable();
+        depths[Purpose::Words as usize] *= u16::from(lacking.peek().is_some());
+        depths[Purpose::Triples as usize] *= u16::from(lacking.any(|(triples, _)| *triples != LEFT_OUT));
+        depths
+    }
+}
+
+/// One lookup in one directory.
+struct Look<'a> {
+    directory: &'a Directory,
+    lookup: &'a Lookup,
+    /// The number of slots in a row of each section.
+    widths: Vec<u64>,
+    /// For each of the lookup's keys, the frames around its row once they are read. Till then it rules nothing out.
+    frames: Vec<Option<Bytes>>,
+    /// Which columns hold each key that has been decoded.
+    holders: Vec<Option<Vec<bool>>>,
+    passes: Vec<bool>,
+}
+
+impl<'a> Look<'a> {
+    fn new(directory: &'a Directory, lookup: &'a Lookup, passes: Vec<bool>) -> Look<'a> {
+        let (widths, keys) = (directory.sections.iter().map(|section| section.width()).collect(), lookup.keys.len());
+        Look { directory, lookup, widths, frames: vec![None; keys], holders: vec![None; keys], passes }
+    }
+
+    fn locate(&self, key: usize) -> Range<u64> {
+        let key = self.lookup.keys[key].0;
+        let width = self.widths[key.section];
+        self.directory.sections[key.section].locate(key.row() * width..(key.row() + 1) * width)
+    }
+
+    /// Reads some keys in one round, unless no column is left, and applies them.
+    async fn read<I: Io>(&mut self, io: &I, mut keys: Vec<usize>, claim: &mut Claim<'_, I>) -> Result<()> {
+        let section = |key: &usize| self.lookup.keys[*key].0.section;
+        keys.retain(|key| self.frames[*key].is_none() && self.widths[section(key)] > 0);
+        if keys.is_empty() || !self.passes.contains(&true) {
+            return Ok(());
+        }
+        // The classes of common words are few, and every short phrase asks for some.
+        let (common, rest): (Vec<_>, Vec<_>) = keys.iter().partition(|key| section(key) == COMMON_WORDS);
+        let [of_common, of_rest] =
+            [&common, &rest].map(|keys| Vec::from_iter(keys.iter().map(|&key| self.locate(key))));
+        let bytes: u64 = of_common.iter().chain(&of_rest).map(|range| range.end - range.start).sum();
+        claim.grow(bytes as usize + keys.len() * self.passes.len())?;
+        let read = async |ranges: &[Range<u64>], reuse| match ranges {
+            [] => Ok(Vec::new()),
+            _ => io.read(self.directory.object, ranges, reuse).await,
+        };
+        let (first, second) = try_join(read(&of_common, Reuse::Always), read(&of_rest, Reuse::Maybe)).await?;
+        for (key, frames) in common.into_iter().zip(first).chain(rest.into_iter().zip(second)) {
+            self.frames[key] = Some(frames);
+        }
+        // A row of a wide directory takes tens of microseconds, so many of them are decoded over several steps.
+        for keys in keys.chunks(32).skip(1) {
+            keys.iter().try_for_each(|&key| self.holders(key).map(drop))?;
+            pause().await;
+        }
+        self.narrow()
+    }
+
+    fn holders(&mut self, key: usize) -> Result<Option<&[bool]>> {
+        if let (None, Some(frames)) = (&self.holders[key], &self.frames[key]) {
+            let (wanted, sections) = (self.lookup.keys[key].0, &self.directory.sections);
+            self.holders[key] = Some(sections[wanted.section].holders(wanted, frames.clone())?);
+        }
+        Ok(self.holders[key].as_deref())
+    }
+
+    fn narrow(&mut self) -> Result<()> {
+        let mut passes = std::mem::take(&mut self.passes);
+        self.apply(&self.lookup.plan, &mut passes)?;
+        self.passes = passes;
+        Ok(())
+    }
+
+    /// Clears the columns that fail a condition. It decodes no key that can't change that.
+    fn apply(&mut self, plan: &Plan, passes: &mut [bool]) -> Result<()> {
+        match plan {
+            Plan::Has(key) | Plan::Lacks(key) => {
+                let key = self.lookup.keys.partition_point(|(other, _)| other < key);
+                let (wanted, holders) = (matches!(plan, Plan::Has(_)), self.holders(key)?.unwrap_or_default());
+                passes.iter_mut().zip(holders).for_each(|(passes, &holds)| *passes &= holds == wanted);
+            }
+            Plan::Ranked(_, _, plan) => self.apply(plan, passes)?,
+            Plan::All(plans) => {
+                for plan in plans {
+                    if passes.contains(&true) {
+                        self.apply(plan, passes)?;
+                    }
+                }
+            }
+            Plan::Any(plans) => {
+                let mut failing = passes.to_vec();
+                for plan in plans {
+                    if failing.contains(&true) {
+                        let mut saved = failing.clone();
+                        self.apply(plan, &mut saved)?;
+                        failing.iter_mut().zip(saved).for_each(|(failing, saved)| *failing &= !saved);
+                    }
+                }
+                passes.iter_mut().zip(failing).for_each(|(passes, failing)| *passes &= !failing);
+            }
+        }
+        Ok(())
+    }
+}
