@@ -172,6 +172,7 @@ impl Bench {
 
     /// Stops a feed, adds what it sent to the record, and returns its requests.
     pub async fn stop_feed(&mut self, feed: Feed) -> anyhow::Result<Vec<Sent>> {
+        feed.require_rate()?;
         let logs = feed.stop().await?;
         for (index, log) in logs.iter().enumerate() {
             self.spans[index].ends.end = log.last().map_or(self.spans[index].ends.end, |sent| sent.ends.end);

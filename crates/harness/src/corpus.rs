@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use prost::Message;
@@ -28,12 +29,23 @@ pub struct Spans {
     pub lane: (u64, u64),
     /// Their spans are those that end in this range.
     pub ends: Range<u64>,
+    /// The traces that were deleted, by their id.
+    pub deleted: BTreeMap<u128, Deletion>,
+}
+
+/// The request that deleted a trace.
+#[derive(Debug, Clone, Copy)]
+pub struct Deletion {
+    /// When it was first sent.
+    pub sent: Instant,
+    /// When it was answered.
+    pub acknowledged: Instant,
 }
 
 impl Spans {
     /// A team that has been sent nothing yet.
     pub fn new(model: Model, team: u32) -> Spans {
-        Spans { fixed: Vec::new(), model, team, lane: (0, 1), ends: EPOCH..EPOCH }
+        Spans { fixed: Vec::new(), model, team, lane: (0, 1), ends: EPOCH..EPOCH, deleted: BTreeMap::new() }
     }
 
     /// The generated spans that come after these.
@@ -47,12 +59,17 @@ impl Spans {
         self.fixed.len() + generated as usize
     }
 
-    /// Maps the spans of one trace, holding only one at a time.
+    /// The generated trace with this index among them.
+    pub fn generated(&self, index: usize) -> Trace {
+        Trace::new(self.model, self.team, self.lane.0 + index as u64 * self.lane.1)
+    }
+
+    /// Maps the spans of one trace, holding only one at a time. Replaced and deleted ones are among them.
     pub fn map_trace<T>(&self, index: usize, each: impl Fn(&Record) -> T) -> Vec<T> {
         let Some(generated) = index.checked_sub(self.fixed.len()) else {
             return self.fixed[index].iter().map(each).collect();
         };
-        let trace = Trace::new(self.model, self.team, self.lane.0 + generated as u64 * self.lane.1);
+        let trace = self.generated(generated);
         if trace.last_end() < self.ends.start {
             return Vec::new();
         }

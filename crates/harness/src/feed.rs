@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 use crate::client::{Client, Export, Team};
@@ -26,7 +26,7 @@ pub struct Sent {
     pub ends: Range<u64>,
     /// Their size.
     pub size: Size,
-    /// When it should have been sent.
+    /// When it should have been sent, or when the generator had it ready if that was later.
     pub due: Instant,
     /// When it first was.
     pub sent: Instant,
@@ -91,11 +91,41 @@ impl Clock {
 
 type Log = Arc<Mutex<Vec<Sent>>>;
 
+/// A generator that falls further behind than this has not kept its rate.
+const MOST_LAG: Duration = Duration::from_secs(3);
+/// Requests are made so many seconds ahead, since one span of 20 MB takes the generator a tenth of a second.
+const AHEAD: f64 = 0.5;
+
+/// What the streams of a feed share.
+struct Shared {
+    shape: Shape,
+    clock: Option<Clock>,
+    places: Arc<Semaphore>,
+    /// How long the feed has been held in all. Every later request is due that much later.
+    held: Mutex<Duration>,
+    /// The furthest that any stream has been behind through the generator's fault.
+    lag: Mutex<Duration>,
+}
+
 /// Streams that are being sent.
 pub struct Feed {
+    shared: Arc<Shared>,
     logs: Vec<Log>,
     stop: watch::Sender<bool>,
     tasks: Vec<JoinHandle<anyhow::Result<()>>>,
+}
+
+/// Keeps a feed from sending until it is dropped.
+pub struct Held<'a> {
+    shared: &'a Shared,
+    since: Instant,
+    _places: SemaphorePermit<'a>,
+}
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        *self.shared.held.lock() += self.since.elapsed();
+    }
 }
 
 impl Feed {
@@ -107,13 +137,43 @@ impl Feed {
     /// The same. With a clock, spans are moved to start when their request is due, so that retention can expire them.
     pub fn start_dated(sources: Vec<Source>, shape: Shape, clock: Option<Clock>) -> Feed {
         let places = Arc::new(Semaphore::new(shape.in_flight));
-        let mut feed = Feed { logs: Vec::new(), stop: watch::Sender::new(false), tasks: Vec::new() };
+        let shared = Arc::new(Shared { shape, clock, places, held: Mutex::default(), lag: Mutex::default() });
+        let mut feed = Feed { shared, logs: Vec::new(), stop: watch::Sender::new(false), tasks: Vec::new() };
+        let ahead = (shape.in_flight / sources.len().max(1)).clamp(1, 16);
         for (index, source) in sources.into_iter().enumerate() {
-            let (log, phase) = (Log::default(), Rng::new(&[index as u64]).unit());
+            let (log, pace) = (Log::default(), Pace::new(source.rate, shape, ahead, Rng::new(&[index as u64]).unit()));
             feed.logs.push(log.clone());
-            feed.tasks.push(tokio::spawn(run(source, shape, clock, phase, places.clone(), log, feed.stop.subscribe())));
+            feed.tasks.push(tokio::spawn(run(source, pace, feed.shared.clone(), log, feed.stop.subscribe())));
         }
         feed
+    }
+
+    /// Waits for the requests in flight, and sends no more for now. The streams don't make up for the time afterwards.
+    pub async fn hold(&self) -> anyhow::Result<Held<'_>> {
+        let (shared, since) = (&*self.shared, Instant::now());
+        Ok(Held { shared, since, _places: shared.places.acquire_many(shared.shape.in_flight.try_into()?).await? })
+    }
+
+    /// The furthest that the generator has been behind. Acknowledgments are timed without it.
+    pub fn lag(&self) -> Duration {
+        *self.shared.lag.lock()
+    }
+
+    /// Fails if the cluster was offered less than the rate.
+    pub fn require_rate(&self) -> anyhow::Result<()> {
+        let lag = self.lag();
+        ensure!(lag < MOST_LAG, "the generator could not keep its rate, and fell {lag:.1?} behind; give it more cores");
+        Ok(())
+    }
+
+    /// Whether a stream has ended, which an endless one does only when a request fails.
+    pub fn has_ended(&self) -> bool {
+        self.tasks.iter().any(JoinHandle::is_finished)
+    }
+
+    /// Every span of a stream that ends before this time has been sent, if any has.
+    pub fn position(&self, source: usize) -> Option<u64> {
+        self.logs[source].lock().last().map(|sent| sent.ends.end)
     }
 
     /// A stream's requests so far.
@@ -148,63 +208,122 @@ impl Feed {
     }
 }
 
+/// When a stream's requests are due.
+#[derive(Clone, Copy)]
+struct Pace {
+    rate: Option<f64>,
+    request_bytes: u64,
+    /// How many requests are made beforehand.
+    ahead: usize,
+    due: Instant,
+}
+
+impl Pace {
+    /// Streams start out of step by their `phase`, or every small team would send at the same instant.
+    fn new(rate: Option<f64>, shape: Shape, ahead: usize, phase: f64) -> Pace {
+        let request_bytes =
+            rate.map_or(shape.request_bytes, |rate| shape.request_bytes.min((5.0 * rate) as u64)).max(1);
+        let ahead = rate.map_or(ahead, |rate| ((AHEAD * rate) as u64 / request_bytes).clamp(1, 1024) as usize);
+        let mut pace = Pace { rate, request_bytes, ahead, due: Instant::now() };
+        pace.pass(phase * request_bytes as f64);
+        pace
+    }
+
+    fn pass(&mut self, bytes: f64) {
+        self.due += Duration::from_secs_f64(self.rate.map_or(0.0, |rate| bytes / rate));
+    }
+}
+
+/// A request whose body is being encoded.
+struct Prepared {
+    ends: Range<u64>,
+    size: Size,
+    due: Instant,
+    export: JoinHandle<Export>,
+}
+
+/// Cuts a stream into requests, until it ends or nobody takes them. Each is encoded and compressed on a thread of its
+/// own, since that takes several times as long as writing its spans.
+async fn prepare(
+    (mut stream, until, word): (Stream, u64, Option<String>),
+    mut pace: Pace,
+    shared: Arc<Shared>,
+    requests: mpsc::Sender<Prepared>,
+) -> anyhow::Result<()> {
+    for number in 0.. {
+        let Ok(place) = requests.reserve().await else { break };
+        let mut batch;
+        (batch, stream) = spawn_blocking(move || (stream.batch(pace.request_bytes, until), stream)).await?;
+        if batch.spans.is_empty() {
+            break;
+        }
+        let needles = word.as_ref().map(|word| text(NEEDLE_FIELD, format!("{word} {}", needle(word, number))));
+        batch.spans.iter_mut().for_each(|record| record.span.attributes.extend(needles.clone()));
+        if let Some(start) = shared.clock.map(|clock| clock.at(pace.due)) {
+            for Record { span, .. } in &mut batch.spans {
+                span.end_time_unix_nano = start + (span.end_time_unix_nano - span.start_time_unix_nano);
+                span.start_time_unix_nano = start;
+            }
+        }
+        let (size, compress) = (Size { spans: batch.spans.len() as u64, bytes: batch.bytes }, shared.shape.compress);
+        let export = spawn_blocking(move || Export::new(&batch.spans, compress));
+        place.send(Prepared { ends: batch.ends, size, due: pace.due, export });
+        pace.pass(size.bytes as f64);
+    }
+    Ok(())
+}
+
 async fn run(
     source: Source,
-    shape: Shape,
-    clock: Option<Clock>,
-    phase: f64,
-    places: Arc<Semaphore>,
+    pace: Pace,
+    shared: Arc<Shared>,
     log: Log,
     mut stop: watch::Receiver<bool>,
 ) -> anyhow::Result<()> {
-    let Source { team, clients, mut stream, until, rate, needle: word } = source;
-    let bytes = rate.map_or(shape.request_bytes, |rate| shape.request_bytes.min((5.0 * rate) as u64)).max(1);
-    let time_for = |bytes: f64| Duration::from_secs_f64(rate.map_or(0.0, |rate| bytes / rate));
-    // Streams start out of step, or every small team would send at the same instant.
-    let (mut due, mut requests) = (Instant::now() + time_for(phase * bytes as f64), JoinSet::new());
+    let Source { team, clients, stream, until, rate, needle: word } = source;
+    let (sender, mut prepared) = mpsc::channel(pace.ahead);
+    let preparing = tokio::spawn(prepare((stream, until, word), pace, shared.clone(), sender));
+    let (mut requests, mut lag) = (JoinSet::new(), Duration::ZERO);
     for number in 0.. {
-        let needles = word.as_ref().map(|word| text(NEEDLE_FIELD, format!("{word} {}", needle(word, number))));
-        let prepare = move || {
-            let mut batch = stream.batch(bytes, until);
-            batch.spans.iter_mut().for_each(|record| record.span.attributes.extend(needles.clone()));
-            if let Some(start) = clock.map(|clock| clock.at(due)) {
-                for Record { span, .. } in &mut batch.spans {
-                    span.end_time_unix_nano = start + (span.end_time_unix_nano - span.start_time_unix_nano);
-                    span.start_time_unix_nano = start;
-                }
-            }
-            let size = Size { spans: batch.spans.len() as u64, bytes: batch.bytes };
-            (stream, batch.ends, size, Export::new(&batch.spans, shape.compress))
-        };
-        let (ends, size, export);
-        (stream, ends, size, export) = spawn_blocking(prepare).await?;
+        let asked = Instant::now();
+        let Some(Prepared { ends, size, due, export }) = prepared.recv().await else { break };
+        let export = export.await?;
+        let due = || due + *shared.held.lock();
+        if rate.is_some() {
+            // Only the wait for the generator counts as its lag, and not that for the cluster.
+            lag = (lag + asked.elapsed()).min(due().elapsed());
+            let mut most = shared.lag.lock();
+            *most = lag.max(*most);
+        }
         let turn = async {
-            if due > Instant::now() {
-                tokio::time::sleep_until(due.into()).await;
+            if due() > Instant::now() {
+                tokio::time::sleep_until(due().into()).await;
             }
-            places.clone().acquire_owned().await
+            shared.places.clone().acquire_owned().await
         };
         let place = tokio::select! {
             biased;
-            _ = stop.wait_for(|stopped| *stopped || size.spans == 0) => break,
+            _ = stop.wait_for(|stopped| *stopped) => break,
             place = turn => place?,
         };
         let sent = Instant::now();
-        log.lock().push(Sent { ends, size, due: rate.map_or(sent, |_| due), sent, acknowledged: None, refusals: 0 });
-        due += time_for(size.bytes as f64);
+        let due = rate.map_or(sent, |_| sent.min(due() + lag));
+        log.lock().push(Sent { ends, size, due, sent, acknowledged: None, refusals: 0 });
         let (client, team, log) = (clients[number % clients.len()].clone(), team.clone(), log.clone());
         requests.spawn(async move {
             let tried = client.send(&team, &export).await;
-            drop(place);
             tried.result.with_context(|| format!("sending spans of {}", team.name))?;
             let entry = &mut log.lock()[number];
             (entry.acknowledged, entry.refusals) = (Some(Instant::now()), tried.refusals);
+            drop(place);
             anyhow::Ok(())
         });
         while let Some(done) = requests.try_join_next() {
             done??;
         }
     }
+    drop(prepared);
+    preparing.await??;
     requests.join_all().await.into_iter().collect()
 }
 
@@ -225,7 +344,7 @@ pub async fn load(client: &Client, teams: &[(Team, &Spans)], shape: Shape) -> an
     let source = |(team, spans): &(Team, &Spans)| Source {
         team: team.clone(),
         clients: vec![client.clone()],
-        stream: Spans { ends: 0..spans.ends.start, fixed: Vec::new(), ..**spans }.rest(),
+        stream: Stream::lane(spans.model, spans.team, spans.lane.0, spans.lane.1).from(spans.ends.start),
         until: spans.ends.end,
         rate: None,
         needle: None,

@@ -12,6 +12,7 @@ pub mod feed;
 pub mod figures;
 pub mod generate;
 pub mod history;
+pub mod live;
 pub mod oracle;
 pub mod otlp;
 pub mod overload;

@@ -277,6 +277,12 @@ impl Client {
         Ok(otlp::to_records(otlp::Request::decode(body)?))
     }
 
+    /// Deletes a trace, with retries.
+    pub async fn delete_trace(&self, team: &Team, trace_id: &[u8]) -> anyhow::Result<()> {
+        let call = Call { method: Method::DELETE, ..Call::trace(team, trace_id) };
+        self.call(&call, LONG_SILENCE, 4 * PATIENCE).await.result.map(drop).context("deleting a trace")
+    }
+
     /// Makes a request with retries, and reads its reply as JSON.
     pub async fn json<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Failure> {
         parse(&self.call(call, PATIENCE, 4 * PATIENCE).await.result?)

@@ -221,6 +221,9 @@ pub struct Stats {
     pub segments_read: u64,
     /// Requests to the object store.
     pub store_requests: u64,
+    /// Those of them that were second copies of a read. Older releases don't say.
+    #[serde(default)]
+    pub store_copies: u64,
     /// Bytes read from it.
     pub store_bytes: u64,
     /// Dependent rounds of reads.

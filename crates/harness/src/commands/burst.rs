@@ -91,7 +91,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let mut bench = Bench::open(&options.setup, &options.recipe, options.segments).await?;
     let status = if options.compact { bench.compact().await? } else { bench.settle().await? };
     if let Some(caches) = options.caches {
-        bench.cluster.restart_with(caches, status.sum().stored_bytes, bench.size.bytes).await?;
+        bench.cluster.restart_as(&caches.apply(&options.setup, status.sum().stored_bytes, bench.size.bytes)).await?;
     }
     sleep(Duration::from_secs(options.rest)).await;
     let sizes: Vec<usize> = match &options.sweep[..] {

@@ -5,6 +5,7 @@
 //! when an SDK exports them; a root span therefore arrives last, long after it started. A corpus is, for each team,
 //! the spans that end before some time.
 
+mod revision;
 mod stream;
 mod style;
 #[cfg(test)]
@@ -38,12 +39,16 @@ pub struct Model {
     /// How many traces a team has in progress at once, on average.
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..))]
     pub agents: u32,
+    /// The share of spans that are sent again with other text and a later end, which replaces them.
+    #[arg(skip)]
+    #[serde(default)]
+    pub replaced: f64,
 }
 
 impl Model {
     /// Typical traces from a seed.
     pub fn typical(seed: u64) -> Model {
-        Model { seed, repetition: 1.0, agents: 32 }
+        Model { seed, repetition: 1.0, agents: 32, replaced: 0.0 }
     }
 
     /// The time between the starts of a team's traces.

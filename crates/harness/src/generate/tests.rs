@@ -65,3 +65,22 @@ fn repetition_decides_how_much_is_distinct() {
     assert!((0.03..0.12).contains(&typical), "{typical}");
     assert!((0.25..0.45).contains(&unrepeated), "{unrepeated}");
 }
+
+#[test]
+fn second_copies_come_later_with_other_text_and_change_no_other_span() {
+    let (plain, revised) = (Model::typical(3), Model { replaced: 0.2, ..Model::typical(3) });
+    let mut copies = 0;
+    for number in 0..20 {
+        let mut spans: Vec<_> = Trace::new(revised, 0, number).map(|record| record.span).collect();
+        assert!(spans.is_sorted_by_key(|span| span.end_time_unix_nano));
+        for (original, (end, again)) in Trace::new(plain, 0, number).zip(Trace::new(revised, 0, number).ends()) {
+            let versions: Vec<_> = spans.extract_if(.., |span| span.span_id == original.span.span_id).collect();
+            assert!(versions.iter().map(|span| span.end_time_unix_nano).eq([end].into_iter().chain(again)));
+            assert_eq!(versions[0], original.span);
+            assert!(versions[1..].iter().all(|copy| copy.attributes != original.span.attributes));
+            copies += versions.len() - 1;
+        }
+        assert_eq!(spans, []);
+    }
+    assert!((30..90).contains(&copies), "{copies}");
+}

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::revision::Revision;
 use super::style::{Message, Style};
 use super::{Kind, Model, Writer};
 use crate::otlp::{Event, InstrumentationScope, Origin, Record, Resource, Span, Status, text};
@@ -40,6 +41,8 @@ pub struct Trace {
     times: Vec<u64>,
     yielded: usize,
     history: Vec<Message>,
+    /// Latest first.
+    revisions: Vec<Revision>,
 }
 
 impl Trace {
@@ -64,7 +67,9 @@ impl Trace {
             scope: InstrumentationScope { name: style.scope().into(), ..InstrumentationScope::default() },
         });
         let id = (u128::from(rng.bits()) << 64 | u128::from(rng.bits() | 1)).to_be_bytes();
-        Trace { rng, repetition: model.repetition, program, style, origin, id, times, yielded: 0, history: Vec::new() }
+        let revisions = Revision::plan(&times[1..], model.replaced, Rng::new(&[model.seed, team.into(), number, 1]));
+        let (repetition, history) = (model.repetition, Vec::new());
+        Trace { rng, repetition, program, style, origin, id, times, yielded: 0, history, revisions }
     }
 
     /// The trace id.
@@ -74,12 +79,19 @@ impl Trace {
 
     /// When the next span ends, if there is one.
     pub fn next_end(&self) -> Option<u64> {
-        self.times.get(self.yielded + 1).copied()
+        let own = self.times.get(self.yielded + 1).copied();
+        own.into_iter().chain(self.revisions.last().map(|revision| revision.end)).min()
     }
 
-    /// When the root span ends.
+    /// When the last span ends: the root, or a second copy of any.
     pub fn last_end(&self) -> u64 {
-        self.times[self.times.len() - 1]
+        self.revisions.iter().map(|revision| revision.end).fold(self.times[self.times.len() - 1], u64::max)
+    }
+
+    /// For each span of a new trace, when it ends, and when its second copy does if it has one. No text is written.
+    pub fn ends(&self) -> impl Iterator<Item = (u64, Option<u64>)> {
+        let again = |step| self.revisions.iter().find(|revision| revision.step == step).map(|revision| revision.end);
+        self.times[1..].iter().enumerate().map(move |(step, &end)| (end, again(step)))
     }
 
     /// The spans that end before `time`.
@@ -171,6 +183,8 @@ impl Trace {
         span.status = Some(Status { code: 1, message: String::new() });
         let answer = self.fresh(Kind::Prose, 900.0, 0.8);
         self.style.tool_call(span, "agent", &self.history[1].content, answer);
+        // The trace may wait for minutes yet, with a second copy to send.
+        self.history = Vec::new();
     }
 }
 
@@ -179,6 +193,9 @@ impl Iterator for Trace {
 
     fn next(&mut self) -> Option<Record> {
         let (step, last, end) = (self.yielded, self.times.len() - 2, self.next_end()?);
+        if let Some(revision) = self.revisions.pop_if(|revision| revision.end == end) {
+            return revision.into_record();
+        }
         if step == 0 {
             self.begin();
         }
@@ -199,6 +216,10 @@ impl Iterator for Trace {
             _ => self.tool_call(&mut span),
         }
         self.yielded += 1;
-        Some(Record { origin: self.origin.clone(), span })
+        let record = Record { origin: self.origin.clone(), span };
+        if let Some(revision) = self.revisions.iter_mut().find(|revision| revision.step == step) {
+            revision.write(&record, self.program);
+        }
+        Some(record)
     }
 }

@@ -32,18 +32,29 @@ fn name(hit: &Hit) -> String {
 /// `rows` are in ascending order, and `index` is the answer's number in them. They have the values of the `names`.
 pub(super) fn judge((rows, names): (&[Row], &[&str]), history: History, index: usize, answer: &Answered) -> Verdict {
     let Answered { search, reply, sent, received } = *answer;
-    let find = |hit: &Hit| rows.binary_search_by_key(&key_of(hit), |row| row.key).ok().map(|at| &rows[at]);
+    let find = |hit: &Hit| {
+        let place = |row: &Row| (row.key, row.hit.end_time_unix_nano);
+        rows.binary_search_by_key(&(key_of(hit), hit.end_time_unix_nano), place).ok().map(|at| &rows[at])
+    };
     let seen: HashSet<usize> = reply.hits.iter().filter_map(|hit| find(hit)?.request).collect();
+    // Whether the snapshot has a request, if that can be known.
+    let has = |number: usize| {
+        let request = &history.live[number];
+        let is_certain = seen.contains(&number) || request.acknowledged.is_some_and(|at| at < sent);
+        if request.sent > received { Some(false) } else { is_certain.then_some(true) }
+    };
     // Each possible match in the search's order, and whether it must be in the snapshot.
     let mut possible: Vec<(&Row, bool)> = Vec::new();
     for row in rows.iter().filter(|row| row.matches.binary_search(&(index as u32)).is_ok() && passes(search, &row.hit))
     {
-        match row.request.map(|number| (number, &history.live[number])) {
-            None => possible.push((row, true)),
-            Some((_, request)) if request.sent > received => {}
-            Some((number, request)) => {
-                possible.push((row, seen.contains(&number) || request.acknowledged.is_some_and(|at| at < sent)));
-            }
+        let deletion = history.spans.deleted.get(&row.key.1).filter(|deletion| deletion.sent <= received);
+        let needs = [
+            row.request.map_or(Some(true), has),
+            row.replaced_by.map_or(Some(false), has).map(|replaced| !replaced),
+            deletion.map_or(Some(true), |deletion| (deletion.acknowledged < sent).then_some(false)),
+        ];
+        if !needs.contains(&Some(false)) {
+            possible.push((row, !needs.contains(&None)));
         }
     }
     if search.order == Order::Newest {
@@ -118,7 +129,10 @@ fn check_hits(possible: &[(&Row, bool)], known: &[&Hit], index: usize, answer: &
         if search.group_by.is_some() && traces.contains(&row.key.1) {
             continue;
         }
-        match known.next_if(|hit| !before(row.key, key_of(hit))) {
+        // Of a span that is being replaced, either copy may be the hit.
+        let is_other_copy =
+            |hit: &Hit| !certain && key_of(hit) == row.key && hit.end_time_unix_nano != row.hit.end_time_unix_nano;
+        match known.next_if(|hit| !before(row.key, key_of(hit)) && !is_other_copy(hit)) {
             Some(hit) if key_of(hit) != row.key => return Err(format!("{} should not be a hit", name(hit))),
             Some(hit) => {
                 if (Hit { snippets: Vec::new(), fields: BTreeMap::new(), ..(*hit).clone() }) != row.hit

@@ -2,7 +2,8 @@
 //!
 //! Answers are collected first and judged afterwards, so that one pass over a team's spans serves all its searches
 //! and the scan never competes with the cluster for CPU. Spans acknowledged before a search was sent must count in
-//! it, spans sent after its answer must not, and any request in between may count, but only as a whole. `TRACE(...)` is
+//! it, spans sent after its answer must not, and any request in between may count, but only as a whole. The same goes for
+//! the deletion of a trace, and for a copy of a span that ends later and so replaces it. `TRACE(...)` is
 //! judged by all the spans of a trace, so it is not for searches that run beside requests.
 
 mod aliases;
@@ -63,6 +64,8 @@ struct Row {
     hit: Hit,
     /// The live request that carried it.
     request: Option<usize>,
+    /// The live request that carried a copy which replaces it.
+    replaced_by: Option<usize>,
     /// The searches whose query matches it.
     matches: Vec<u32>,
     /// Its values in the fields that any search asks about.
@@ -131,7 +134,7 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
         let values = if names.is_empty() { Vec::new() } else { fields::named_values(record, &names) };
         let request = history.live.partition_point(|sent| sent.ends.end <= end);
         let request = history.live.get(request).filter(|sent| sent.ends.contains(&end)).map(|_| request);
-        (Row { key, hit, request, matches: Vec::new(), values, wrong_snippets }, found)
+        (Row { key, hit, request, replaced_by: None, matches: Vec::new(), values, wrong_snippets }, found)
     };
     let rows_of = |index| {
         let mut spans = history.spans.map_trace(index, row);
@@ -144,7 +147,12 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
     };
     let traces = (0..history.spans.traces()).into_par_iter().with_max_len(4);
     let mut rows: Vec<Row> = traces.flat_map_iter(rows_of).collect();
-    rows.par_sort_unstable_by_key(|row| row.key);
+    rows.par_sort_unstable_by_key(|row| (row.key, row.hit.end_time_unix_nano));
+    for at in 1..rows.len() {
+        if rows[at - 1].key == rows[at].key {
+            rows[at - 1].replaced_by = rows[at].request;
+        }
+    }
     Ok(answers
         .par_iter()
         .enumerate()

@@ -157,6 +157,36 @@ fn only_answers_from_a_possible_snapshot_pass() {
 }
 
 #[test]
+fn replaced_and_deleted_spans_count_only_until_their_requests_are_answered() {
+    let (old, mut new, other) = (span(0, "needle old"), span(0, "needle new"), span(2, "needle"));
+    new.span.end_time_unix_nano = 200;
+    let zero = Instant::now();
+    let at = |seconds| zero + Duration::from_secs(seconds);
+    // The span is replaced in seconds 10-20, and the other trace is deleted in seconds 30-40.
+    let (size, acknowledged) = (Size::default(), Some(at(20)));
+    let live = [Sent { ends: 200..201, size, due: zero, sent: at(10), acknowledged, refusals: 0 }];
+    let deletion = crate::corpus::Deletion { sent: at(30), acknowledged: at(40) };
+    let spans = Spans {
+        fixed: vec![vec![old.clone(), new.clone()], vec![other.clone()]],
+        deleted: [(key_of(&hit_of(&other)).1, deletion)].into(),
+        ..Spans::new(Model::typical(0), 0)
+    };
+    let passes_at = |query: &str, hits: &[&Record]| {
+        let search = Search { count: true, snippets: false, ..Search::new(query) };
+        let (hits, total) = (hits.iter().map(|record| hit_of(record)).collect(), Some(hits.len() as u64));
+        let reply = Reply { hits, total, ..Reply::default() };
+        let answer = |second| Answered { search: &search, reply: &reply, sent: at(second), received: at(second + 1) };
+        let verdicts = check(History { spans: &spans, live: &live, shared: false }, &[5, 15, 25, 35, 45].map(answer));
+        Vec::from_iter(verdicts.unwrap().iter().map(|verdict| u8::from(verdict.wrong.is_none())))
+    };
+    assert_eq!(passes_at("needle", &[&other, &old]), [1, 1, 0, 0, 0]);
+    assert_eq!(passes_at("needle", &[&other, &new]), [0, 1, 1, 1, 0]);
+    assert_eq!(passes_at("needle", &[&new]), [0, 0, 0, 1, 1]);
+    assert_eq!(passes_at("needle", &[&other, &new, &old]), [0; 5]);
+    assert_eq!(passes_at("old", &[]), [0, 1, 1, 1, 1]);
+}
+
+#[test]
 fn wrong_details_of_a_hit_are_caught() {
     let changes: [fn(&mut Hit); 6] = [
         |hit| hit.service.clear(),

@@ -150,7 +150,7 @@ impl<'a> Machine<'a> {
         let spans = |lane: &Lane| {
             let team_share = lane.share * lane.lane.1 as f64;
             let agents = options.agents(team_share) as u32;
-            let model = Model { seed: options.run, repetition: options.repetition, agents };
+            let model = Model { seed: options.run, repetition: options.repetition, agents, replaced: 0.0 };
             let ends = FROM..FROM + model.time_for(0.8 * team_share * (options.rate * first) as f64);
             Spans { lane: lane.lane, ends, ..Spans::new(model, lane.team as u32) }
         };

@@ -1,171 +1,176 @@
-//! The tables of `growth`, and the arithmetic that takes two sizes to the size of the job.
+//! The tables of `growth`. The floors and goals beside the figures are those of `journal/live-team.md`.
 
+use super::Measured;
 use super::cost::Cost;
-use super::rows::Row;
-use crate::figures::{Sample, latency};
-use crate::queries::{COUNT_EVERY, Kind};
-use crate::rng::zipf_shares;
+use super::model::{self, TB, Trend};
+use super::rows::{Row, WIDE};
+use crate::figures::{Sample, latency, mb, percentile};
+use crate::queries::Kind;
 
-const TB: f64 = 1e12;
-/// The job's corpus, and the teams that share it by Zipf's law.
-const CORPUS: (f64, usize) = (400.0 * TB, 900);
-/// The job's burst: its searches, and the teams that make them, which are the largest.
-const BURST: (f64, usize) = (600.0, 40);
-/// The counts whose matches are everywhere.
-const WIDE_COUNTS: [Kind; 3] = [Kind::RarePhrase, Kind::CommonPhrase, Kind::Boolean];
+/// For each of the burst's kinds, the fewest rounds and KB that could find its page. Those of common phrases and
+/// booleans can be in the tails.
+const FLOORS: [(u32, u32); 6] = [(2, 32), (1, 8), (2, 140), (2, 42), (0, 0), (0, 0)];
 
-/// The mean cost of each row's searches at one size.
-pub struct Point {
-    pub bytes: u64,
-    pub costs: Vec<(Row, Cost)>,
+const COLUMNS: &str = "    n    p50    p99 | rounds p99 | requests +copies segments      KB |  CPU ms reported  queued";
+
+fn mean(samples: &[&Sample], of: impl Fn(&Sample) -> f64) -> f64 {
+    samples.iter().map(|sample| of(sample)).sum::<f64>() / samples.len() as f64
 }
 
-/// A row's cost at two sizes.
-#[derive(Clone, Copy)]
-struct Trend {
-    row: Row,
-    sizes: (f64, f64),
-    costs: (Cost, Cost),
-}
-
-impl Trend {
-    /// By what each figure is multiplied when the team grows tenfold.
-    fn ratio(self) -> Cost {
-        let decades = (self.sizes.1 / self.sizes.0).log10();
-        self.costs.0.zip(self.costs.1, |small, large| (large / small).powf(1.0 / decades))
-    }
-
-    /// What each further byte adds.
-    fn slope(self) -> Cost {
-        self.costs.0.zip(self.costs.1, |small, large| (large - small).max(0.0) / (self.sizes.1 - self.sizes.0))
-    }
-
-    /// The cost if each further byte adds as much as the last ones did.
-    fn by_line(self, bytes: f64) -> Cost {
-        self.costs.1 + self.slope() * (bytes - self.sizes.1)
-    }
-
-    /// The cost if every tenfold growth has the same ratio. It neither falls, nor grows faster than the team.
-    fn by_ratio(self, bytes: f64) -> Cost {
-        let decades = (bytes / self.sizes.1).log10();
-        let grown =
-            |large: f64, ratio: f64| large * if ratio.is_nan() { 1.0 } else { ratio.clamp(1.0, 10.0) }.powf(decades);
-        let cost = self.costs.1.zip(self.ratio(), grown);
-        // What every search costs hides the growth of the whole, which can't be less than its reported part.
-        Cost { cpu: cost.cpu.max(cost.reported_cpu), ..cost }
-    }
-
-    /// What the row's searches in the job's burst cost together, by one of those two.
-    fn in_burst(self, at: fn(Trend, f64) -> Cost) -> Cost {
-        let counts = 1.0 / COUNT_EVERY as f64;
-        let share = match self.row {
-            Row::Top(kind) if Kind::ALL.contains(&kind) => 1.0 - counts,
-            Row::Count(kind) if Kind::ALL.contains(&kind) => counts,
-            _ => 0.0,
-        };
-        let teams = zipf_shares(BURST.1).into_iter().zip(zipf_shares(CORPUS.1));
-        let mean: Cost = teams.map(|(activity, size)| at(self, size * CORPUS.0) * activity).sum();
-        mean * (BURST.0 * share / Kind::ALL.len() as f64)
-    }
-}
-
-pub fn print_header() {
-    println!(
-        "{:<24}     n  requests  rounds segments       KB   CPU ms reported   matches  none | p50 ms  p99 ms",
-        "means"
-    );
-}
-
-/// One row at one size. `none` is the share of its searches that match nothing.
-pub fn print_row(row: &Row, cost: Cost, samples: &[Sample]) {
-    let mean = |of: fn(&Sample) -> u64| samples.iter().map(of).sum::<u64>() as f64 / samples.len() as f64;
-    println!(
-        "{:<24}{:>6}{:>10.1}{:>8.1}{:>9.1}{:>9.0}{:>9.1}{:>9.1}{:>10.0}{:>5.0}% |{:>7.0}{:>8.0}",
-        row.name(),
+fn row(name: &str, samples: &[&Sample], cost: Cost) -> String {
+    let [p50, p99] = [0.5, 0.99].map(|p| latency(samples.iter().copied(), p));
+    format!(
+        "{name:<22}{:>5}{p50:>7.0}{p99:>7.0} |{:>7.1}{:>4.0} |{:>9.1}{:>8.1}{:>9.1}{:>8.0} |{:>8.1}{:>9.1}{:>8.1}",
         samples.len(),
+        mean(samples, |sample| sample.stats.read_rounds as f64),
+        percentile(samples.iter().map(|sample| sample.stats.read_rounds as f64), 0.99),
         cost.requests,
-        mean(|sample| sample.stats.read_rounds),
-        mean(|sample| sample.stats.segments_read),
+        mean(samples, |sample| sample.stats.store_requests as f64),
+        mean(samples, |sample| sample.stats.segments_read as f64),
         cost.bytes / 1e3,
         cost.cpu * 1e3,
         cost.reported_cpu * 1e3,
-        mean(|sample| sample.matches.unwrap_or(0)),
-        mean(|sample| 100 * u64::from(sample.matches == Some(0))),
-        latency(samples, 0.5),
-        latency(samples, 0.99),
-    );
+        mean(samples, |sample| sample.stats.queued_ms),
+    )
 }
 
-fn print_total(name: &str, cost: Cost) {
-    let Cost { requests, bytes, cpu, reported_cpu } = cost;
-    println!("{name:<44}{requests:>10.0}{:>10.1}{cpu:>9.2}{reported_cpu:>9.2}", bytes / 1e6);
-}
-
-/// Prints each row's growth from one size to the other, and the extrapolations.
-pub fn print_growth(small: &Point, large: &Point) {
-    let sizes = (small.bytes as f64, large.bytes as f64);
-    let trend =
-        |(&(row, small), &(_, large)): (&(Row, Cost), &(Row, Cost))| Trend { row, sizes, costs: (small, large) };
-    let trends: Vec<Trend> = small.costs.iter().zip(&large.costs).map(trend).collect();
-
-    println!("\n{:<24}  times, for ten times the data      |  added by each TB", "");
-    println!("{:<24}  requests    bytes      CPU reported |  requests        MB    CPU s reported", "");
-    for trend in &trends {
-        let (times, added) = (trend.ratio(), trend.slope() * TB);
-        println!(
-            "{:<24}{:>10.1}{:>9.1}{:>9.1}{:>9.1} |{:>10.0}{:>10.1}{:>9.3}{:>9.3}",
-            trend.row.name(),
-            times.requests,
-            times.bytes,
-            times.cpu,
-            times.reported_cpu,
-            added.requests,
-            added.bytes / 1e6,
-            added.cpu,
-            added.reported_cpu,
-        );
+impl Measured {
+    /// The samples of the bursts, of the one with empty caches, and of the rows.
+    fn parts(&self) -> [&[Sample]; 3] {
+        let (bursts, rest) = self.samples.split_at(self.plan.bursts.len());
+        let (cold, rows) = rest.split_at(self.plan.cold.len());
+        [bursts, cold, rows]
     }
 
-    let burst = |counts: bool, at| -> Cost {
-        trends.iter().filter(|trend| trend.row.counts() == counts).map(|trend| trend.in_burst(at)).sum()
-    };
-    let (tops, counts) = (burst(false, Trend::by_ratio), burst(true, Trend::by_line));
-    println!("\n{:<44}  requests        MB    CPU s reported", "");
-    print_total("top 20s of the burst at 400 TB, by ratio", tops);
-    print_total("  or in a straight line", burst(false, Trend::by_line));
-    print_total("its counts, in a straight line", counts);
-    print_total("  or by ratio", burst(true, Trend::by_ratio));
-    let wide = trends.iter().filter(|trend| WIDE_COUNTS.map(Row::Count).contains(&trend.row));
-    print_total("a count, for each TB", wide.map(|trend| trend.slope() * (TB / WIDE_COUNTS.len() as f64)).sum());
-    print_total("the whole burst at 400 TB", tops + counts);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn trend(row: Row, small: f64, large: f64) -> Trend {
-        let cost = |requests| Cost { requests, ..Cost::default() };
-        Trend { row, sizes: (0.02 * TB, 0.2 * TB), costs: (cost(small), cost(large)) }
+    fn cost_of(&self, row: Row) -> Cost {
+        Row::all().into_iter().zip(&self.costs).filter(|pair| pair.0 == row).map(|pair| *pair.1).sum()
     }
 
-    #[test]
-    fn costs_grow_by_their_line_or_their_ratio_and_never_fall() {
-        for (small, large, line, ratio) in [(10.0, 20.0, 1120.0, 80.0), (9.0, 5.0, 5.0, 5.0), (0.0, 9.0, 999.0, 900.0)]
-        {
-            let trend = trend(Row::Oldest, small, large);
-            let (by_line, by_ratio) = (trend.by_line(20.0 * TB), trend.by_ratio(20.0 * TB));
-            assert_eq!((by_line.requests.round(), by_ratio.requests.round()), (line, ratio));
-            assert_eq!((by_line.bytes, by_ratio.bytes), (0.0, 0.0));
+    /// The mean cost of some searches of a burst. Beside ingest only the reported CPU can be told apart, so each
+    /// search is also charged what its row used beyond that.
+    fn cost_in_burst(&self, samples: &[&Sample]) -> Cost {
+        let unreported = |sample: &Sample| {
+            let kinds = Kind::ALL.into_iter().filter(|kind| kind.name() == sample.label);
+            let cost: Cost =
+                kinds.map(if sample.count { Row::Count } else { Row::Top }).map(|row| self.cost_of(row)).sum();
+            cost.cpu - cost.reported_cpu
+        };
+        let cost = Cost::reported(samples.iter().map(|sample| sample.stats));
+        Cost { cpu: cost.cpu + mean(samples, unreported), ..cost }
+    }
+
+    fn print_bursts(&self, name: &str, samples: &[Sample]) {
+        println!("{name:<22}{COLUMNS} | floors: rounds, KB");
+        let of = |name, keep: &dyn Fn(&Sample) -> bool| {
+            let samples = Vec::from_iter(samples.iter().filter(|sample| keep(sample)));
+            row(name, &samples, self.cost_in_burst(&samples))
+        };
+        for (kind, (rounds, kb)) in Kind::ALL.into_iter().zip(FLOORS) {
+            println!("{} |{rounds:>9}{kb:>5}", of(kind.name(), &|sample| !sample.count && sample.label == kind.name()));
+        }
+        println!("{}\n{}", of("all top 20s", &|sample| !sample.count), of("all with a count", &|sample| sample.count));
+    }
+
+    fn print(&self) {
+        let [bursts, cold, mut rows] = self.parts();
+        println!("\n{:.1} GB: {}", mb(self.bytes) / 1e3, self.notes.join("; "));
+        self.print_bursts("bursts", bursts);
+        self.print_bursts("with empty caches", cold);
+        println!("{:<22}{COLUMNS} |   matches  none", "a row at a time");
+        for ((kind, &cost), asks) in Row::all().iter().zip(&self.costs).zip(&self.plan.rows) {
+            let own = Vec::from_iter(rows.split_off(..asks.len()).into_iter().flatten());
+            let matches = mean(&own, |sample| sample.matches.unwrap_or(0) as f64);
+            let none = mean(&own, |sample| if sample.matches == Some(0) { 100.0 } else { 0.0 });
+            println!("{} |{matches:>10.0}{none:>5.0}%", row(&kind.name(), &own, cost));
         }
     }
 
-    #[test]
-    fn the_burst_is_600_searches_of_20_terabytes_on_average() {
-        let total = |small, large| {
-            Row::all().into_iter().map(|row| trend(row, small, large).in_burst(Trend::by_line)).sum::<Cost>().requests
-        };
-        assert_eq!(total(1.0, 1.0).round(), 600.0);
-        assert_eq!((total(0.02, 0.2) / 600.0).floor(), 20.0);
+    /// The figures that have goals.
+    fn headline(&self) -> [f64; 10] {
+        let [bursts, cold, _] = self.parts();
+        let p99 = |samples: &[Sample], count| latency(samples.iter().filter(|sample| sample.count == count), 0.99);
+        let tops = Vec::from_iter(bursts.iter().filter(|sample| !sample.count));
+        let absent = Vec::from_iter(tops.iter().copied().filter(|sample| sample.label == Kind::Absent.name()));
+        let cost = self.cost_in_burst(&tops);
+        [
+            latency(tops.iter().copied(), 0.5),
+            p99(bursts, false),
+            p99(cold, false),
+            p99(bursts, true),
+            cost.requests,
+            mean(&tops, |sample| sample.stats.store_requests as f64),
+            self.cost_in_burst(&absent).requests,
+            cost.bytes / 1e3,
+            cost.cpu * 1e3,
+            cost.reported_cpu * 1e3,
+        ]
+    }
+}
+
+/// The names of the headline's figures, with their floors and goals.
+const HEADLINE: [(&str, &str, &str); 10] = [
+    ("top 20: p50 ms", "", ""),
+    ("  p99", "269", "300"),
+    ("  with empty caches", "", "450"),
+    ("  with a count", "", "1000"),
+    ("mean requests", "", "40"),
+    ("  with copies", "", ""),
+    ("  of an absent word", "1", "8"),
+    ("mean KB", "37", ""),
+    ("mean CPU ms", "1", "6"),
+    ("  reported", "", ""),
+];
+
+fn print_total(name: &str, cost: Cost, goal: &str) {
+    let Cost { requests, bytes, cpu, reported_cpu } = cost;
+    println!("{name:<26}{requests:>9.0}{:>9.1}{cpu:>9.3}{reported_cpu:>9.3}  {goal}", bytes / 1e6);
+}
+
+fn print_trends(trends: &[Trend]) {
+    println!("\n{:<24}  times, for ten times the data      |  added by each TB", "");
+    println!("{:<24}  requests    bytes      CPU reported |  requests        MB    CPU s reported", "");
+    for trend in trends {
+        let times = trend.ratio().figures().map(|times| format!("{times:>9.1}")).concat();
+        let Cost { requests, bytes, cpu, reported_cpu } = trend.slope() * TB;
+        println!("{:<25}{times} |{requests:>10.0}{:>10.1}{cpu:>9.3}{reported_cpu:>9.3}", trend.row.name(), bytes / 1e6);
+    }
+    let burst = |counts: bool, at| -> Cost {
+        trends.iter().filter(|trend| trend.row.counts() == counts).map(|trend| trend.in_burst(at)).sum()
+    };
+    println!("\n{:<26} requests       MB    CPU s reported", "the burst at 400 TB");
+    print_total("top 20s, by ratio", burst(false, Trend::by_ratio), "");
+    print_total("  or in a straight line", burst(false, Trend::by_line), "");
+    print_total("counts, in a straight line", burst(true, Trend::by_line), "");
+    print_total("  or by ratio", burst(true, Trend::by_ratio), "");
+}
+
+/// Prints each size, each row's growth, and last the figures that have goals.
+pub fn print(sizes: &[Measured]) {
+    sizes.iter().for_each(Measured::print);
+    let trend = |row| Trend { row, points: sizes.iter().map(|size| (size.bytes as f64, size.cost_of(row))).collect() };
+    let trends = Vec::from_iter(Row::all().into_iter().map(trend));
+    if sizes.len() > 1 {
+        print_trends(&trends);
+    }
+    println!();
+    sizes.iter().for_each(|size| println!("{:.0} GB: {}", mb(size.bytes) / 1e3, size.notes.join("; ")));
+    let names: String = sizes.iter().map(|size| format!("{:>6.0} GB", mb(size.bytes) / 1e3)).collect();
+    println!("{:<20}{names}  floor  goal", "");
+    for (line, (name, floor, goal)) in HEADLINE.into_iter().enumerate() {
+        let figures: String = sizes.iter().map(|size| format!("{:>9.1}", size.headline()[line])).collect();
+        println!("{name:<20}{figures}{floor:>7}{goal:>6}");
+    }
+    if sizes.len() > 1 {
+        println!("{:<26} requests       MB    CPU s reported  goal", "");
+        let wide: Cost = WIDE.map(|kind| trend(Row::Count(kind)).slope()).into_iter().sum();
+        print_total("a count, for each TB", wide * (TB / WIDE.len() as f64), "100, 6, 0.025");
+        print_total("  with a histogram", trend(Row::Histogram).slope() * TB, "300, 18, 0.075");
+        print_total(
+            "the burst at 400 TB",
+            trends.iter().map(|trend| trend.in_burst(Trend::at)).sum(),
+            "150000, 6000, 50",
+        );
+        let misses = model::misfit(&trends).figures().map(|share| format!("{:>8.0}%", 100.0 * share)).concat();
+        println!("{:<26}{misses}", "  the model's worst miss");
     }
 }

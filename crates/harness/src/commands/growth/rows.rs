@@ -7,6 +7,8 @@ use crate::rng::Rng;
 
 /// The most bars that the web page draws.
 const BARS: u64 = 100;
+/// The kinds whose matches are everywhere, so that their counts grow with the team.
+pub const WIDE: [Kind; 3] = [Kind::RarePhrase, Kind::CommonPhrase, Kind::Boolean];
 
 /// Searches that are measured together. Those without a kind have the burst's kinds in equal parts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,6 +24,7 @@ pub enum Row {
     /// The total in any tenth of the team's history.
     BoundedCount,
     /// What the web page asks for after its hits: the total, a histogram, and counts by service, name and status.
+    /// It has the wide kinds in equal parts.
     Histogram,
 }
 
@@ -55,6 +58,7 @@ impl Row {
     fn kinds(self, each: usize) -> Vec<Kind> {
         let kind = |number: usize| match self {
             Row::Top(kind) | Row::Count(kind) => kind,
+            Row::Histogram => WIDE[number % WIDE.len()],
             _ => Kind::ALL[number % Kind::ALL.len()],
         };
         (0..if self.counts() { each / 2 } else { each }).map(kind).collect()
@@ -79,21 +83,27 @@ impl Row {
     }
 }
 
-/// Each row's searches, no two with the same query: `each` top 20s, or half as many counts.
-pub fn draw(rows: &[Row], spans: &Spans, each: usize, seed: u64) -> anyhow::Result<Vec<Vec<Ask>>> {
-    let mut rng = Rng::new(&[seed, each as u64, 2]);
-    let kinds: Vec<Vec<Kind>> = rows.iter().map(|row| row.kinds(each)).collect();
-    let mut queries = Drawer::new(spans, &mut rng)?.choose(&kinds.concat(), &mut rng)?.into_iter();
-    let of_row = |(row, kinds): (&Row, &Vec<Kind>)| {
-        queries.by_ref().take(kinds.len()).map(|query| row.ask(query, spans, &mut rng)).collect()
+/// Each row's searches of `spans`, no two with the same query: `each` top 20s, or half as many counts. The queries of
+/// counts are drawn from `start`. With the same start at every size, their growth is not drowned by their variety.
+pub fn draw(rows: &[Row], (start, spans): (&Spans, &Spans), each: usize, seed: u64) -> anyhow::Result<Vec<Vec<Ask>>> {
+    let choose = |counts: bool, spans: &Spans| {
+        let mut rng = Rng::new(&[seed, each as u64, 2, counts.into()]);
+        let kinds: Vec<Kind> =
+            rows.iter().filter(|row| row.counts() == counts).flat_map(|row| row.kinds(each)).collect();
+        anyhow::Ok(Drawer::new(spans, &mut rng)?.choose(&kinds, &mut rng)?.into_iter())
     };
-    Ok(rows.iter().zip(&kinds).map(of_row).collect())
+    let (mut queries, mut rng) = ([choose(false, spans)?, choose(true, start)?], Rng::new(&[seed, each as u64, 3]));
+    let of_row = |row: &Row| {
+        let queries = queries[usize::from(row.counts())].by_ref().take(row.kinds(each).len());
+        queries.map(|query| row.ask(query, spans, &mut rng)).collect()
+    };
+    Ok(rows.iter().map(of_row).collect())
 }
 
 #[test]
 fn long_phrases_match_and_near_misses_do_not() {
     let (spans, _) = crate::corpus::generated(crate::generate::Model::typical(1), 0, 4_000_000);
-    let asks = draw(&[Row::Top(Kind::LongPhrase), Row::Top(Kind::NearMiss)], &spans, 3, 0).unwrap().concat();
+    let asks = draw(&[Row::Top(Kind::LongPhrase), Row::Top(Kind::NearMiss)], (&spans, &spans), 3, 0).unwrap().concat();
     assert!(asks.iter().all(|ask| (7..=12).contains(&ask.search.q.split(' ').count())), "{asks:?}");
     let matcher = crate::oracle::Matcher::new(asks.iter().map(|ask| ask.search.q.as_str())).unwrap();
     let matched: std::collections::BTreeSet<u32> = spans.all().iter().flat_map(|span| matcher.matches(span)).collect();
