@@ -13,6 +13,7 @@ mod deadline;
 mod door;
 mod engine;
 mod fair;
+mod loop_share;
 mod memory;
 mod metrics;
 mod page;

@@ -11,16 +11,20 @@
 //! Of one request's tasks the oldest goes first. They then finish one after another, which frees their memory sooner
 //! and shows early how long all will take.
 //!
+//! A team with nothing queued may skip the pool, as far as its [share of the event loop](crate::loop_share) goes.
+//!
 //! A flood is also [made to rest](crate::restraint) while it delays other teams outside the pool.
 
 use std::{
     cell::Cell,
     collections::BTreeSet,
     io,
+    pin::Pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
+    task::Poll,
     time::Duration,
 };
 
@@ -33,6 +37,7 @@ use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
     fair::{Class, FairQueue, Ticket},
+    loop_share::LoopShare,
     restraint::Restraint,
 };
 
@@ -50,6 +55,10 @@ const OLD: Duration = Duration::from_millis(400);
 thread_local! {
     /// Where a task that woke during its own poll is handed back to the thread that polled it.
     static AWAKE: Cell<Option<Runnable>> = const { Cell::new(None) };
+    /// Whether this thread is one of the pool's.
+    static ON_POOL: Cell<bool> = const { Cell::new(false) };
+    /// The CPU time of all steps that this thread has run in place, so that a step is not charged for those inside it.
+    static IN_PLACE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -75,6 +84,7 @@ struct State {
     /// Whether the last turn went to the oldest.
     oldest_went: bool,
     restraint: Restraint,
+    loop_share: LoopShare,
     cores: usize,
     running: usize,
     waited: Duration,
@@ -98,6 +108,14 @@ impl State {
     /// Whether express threads serve it when it is behind. Upkeep's slices are long, and nobody waits for them.
     fn may_hurry(&self, class: Class, team: u32) -> bool {
         class != Class::Upkeep && !self.restraint.is_flood(class, team)
+    }
+
+    /// Whether a team may compute on the event loop. It must not overtake its own jobs, or a crowd's.
+    fn may_stay(&self, class: Class, team: u32, now: Instant) -> bool {
+        self.may_hurry(class, team)
+            && self.queue.len_of(class, team) == 0
+            && !self.is_crowded()
+            && self.loop_share.has_room(class, team, now)
     }
 
     /// The next job for a kind of thread, and whether its turn is one of its team's.
@@ -148,8 +166,10 @@ impl Pool {
         let queue = FairQueue::new(HEAD_START.as_nanos());
         let (by_age, waited, spent) = Default::default();
         let restraint = Restraint::new(cores, Instant::now());
+        let loop_share = LoopShare::new(runtime.metrics().num_workers(), Instant::now());
+        let (oldest_went, closed) = (false, false);
         let state =
-            State { queue, by_age, oldest_went: false, restraint, cores, running: 0, waited, spent, closed: false };
+            State { queue, by_age, oldest_went, restraint, loop_share, cores, running: 0, waited, spent, closed };
         let pool = Self {
             shared: Arc::new(Shared {
                 state: Mutex::new(state),
@@ -186,6 +206,35 @@ impl Pool {
         let (task, result) = async_task::Builder::new().propagate_panic(true).spawn(|()| future, WithInfo(schedule));
         task.schedule();
         result
+    }
+
+    /// Polls the future on the caller's thread. Gives `None`, with the future unfinished, once the team may not.
+    pub async fn run_in_place<F: Future>(&self, account: &Arc<Account>, mut future: Pin<&mut F>) -> Option<F::Output> {
+        let (class, team) = (account.class, account.team);
+        while !ON_POOL.get() && self.shared.state.lock().may_stay(class, team, Instant::now()) {
+            let served = account.enter(Phase::Served);
+            let (start, before, inner) = (Instant::now(), thread_cpu(), IN_PLACE.get());
+            let polled = futures::poll!(future.as_mut());
+            let whole = thread_cpu().saturating_sub(before);
+            let cpu = whole.saturating_sub(IN_PLACE.replace(inner + whole) - inner);
+            account.spend_cpu(cpu, start.elapsed());
+            drop(served);
+            {
+                // The fair queue is not charged: its clock stands still meanwhile, so the debt would never be forgotten.
+                let mut state = self.shared.state.lock();
+                state.loop_share.charge(class, team, cpu, Instant::now());
+                self.shared.record(state, account, (cpu, cpu));
+            }
+            if let Poll::Ready(output) = polled {
+                return Some(output);
+            }
+            futures::pending!();
+            if whole >= SLICE {
+                // A task that wakes itself runs again before the sockets are looked at. One that yields does not.
+                tokio::task::yield_now().await;
+            }
+        }
+        None
     }
 
     pub fn after_each_slice(&self, chore: fn()) {
@@ -259,6 +308,7 @@ impl Shared {
     }
 
     fn serve(self: &Arc<Self>, kind: Kind) {
+        ON_POOL.set(true);
         if kind == Kind::Bulk {
             lower_priority();
         }
@@ -277,7 +327,6 @@ impl Shared {
 
             let mut state = self.state.lock();
             state.running -= 1;
-            state.spent[account.class as usize] += cpu;
             match in_turn {
                 true => state.queue.charge(account.flow(), cpu.as_nanos()),
                 false => state.queue.charge_class(account.class, cpu.as_nanos()),
@@ -285,12 +334,18 @@ impl Shared {
             if let Some(job) = awake {
                 state.push(job);
             }
-            let now = Instant::now();
-            state.restraint.refused += self.refused.swap(0, Relaxed);
-            if state.restraint.served(account.class, account.team, (now - start, cpu), now) {
-                drop(state);
-                tokio::spawn(self.clone().probe(now));
-            }
+            self.record(state, &account, (start.elapsed(), cpu));
+        }
+    }
+
+    /// Notes a slice that kept a thread for `wall`, wherever it ran.
+    fn record(self: &Arc<Self>, mut state: MutexGuard<State>, account: &Account, (wall, cpu): (Duration, Duration)) {
+        let now = Instant::now();
+        state.spent[account.class as usize] += cpu;
+        state.restraint.refused += self.refused.swap(0, Relaxed);
+        if state.restraint.served(account.class, account.team, (wall, cpu), now) {
+            drop(state);
+            tokio::spawn(self.clone().probe(now));
         }
     }
 

@@ -67,6 +67,19 @@ impl Work {
         .await
     }
 
+    /// Like [`Self::run`], but it stays on the caller's thread while its team is within its share of the event loop,
+    /// which saves waking two threads. Every socket waits meanwhile, so each poll must end within about a millisecond,
+    /// whatever the input.
+    pub async fn step<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> T {
+        let mut future = Box::pin(future);
+        if let Some(pool) = &self.engine.0.pool
+            && let Some(output) = pool.run_in_place(&self.account, future.as_mut()).await
+        {
+            return output;
+        }
+        self.run(future).await
+    }
+
     /// Reserves memory from the class's share, or the whole share if more is asked. It fails if it is still waiting
     /// when the request is [overdue](Self::overdue). Two requests that each call this while holding a permit may block
     /// each other until then, so holders use [`Permit::try_grow`] or [`Permit::ensure`].

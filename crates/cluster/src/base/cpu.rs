@@ -2,7 +2,16 @@
 
 use tidewrack_engine::Work;
 
-/// Small steps are cheaper than the hop to the CPU pool.
+/// Runs a step on the event loop, as far as its team's share goes, unless it is so large that one poll may take long.
+pub async fn step_unless<T: Send + 'static>(
+    large: bool,
+    work: &Work,
+    step: impl Future<Output = T> + Send + 'static,
+) -> T {
+    if large { work.run(step).await } else { work.step(step).await }
+}
+
+/// Steps of a few microseconds are cheaper than counting them, and never wait for a turn.
 pub async fn cpu_if<T: Send + 'static>(large: bool, work: &Work, step: impl Future<Output = T> + Send + 'static) -> T {
     if large { work.run(step).await } else { step.await }
 }

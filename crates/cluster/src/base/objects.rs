@@ -68,7 +68,7 @@ impl Io for Reader {
     }
 }
 
-/// Runs an operation on the CPU pool inside a reservation. One that outgrows it lets go of everything before it waits
+/// Runs an operation in short steps inside a reservation. One that outgrows it lets go of everything before it waits
 /// for a larger one, so that no two operations can wait for each other's memory.
 pub async fn metered<T, F>(work: &Work, mut memory: usize, operation: impl Fn(Arc<Reader>) -> F) -> Outcome<T>
 where
@@ -79,7 +79,7 @@ where
         let permit = work.reserve_step(memory).await?;
         let got_all = permit.bytes() >= memory;
         let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)) };
-        match work.run(operation(Arc::new(reader))).await {
+        match work.step(operation(Arc::new(reader))).await {
             Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),
             Err(index::Error::Outgrown(needed)) => {
                 let cause = format!("one step of this takes {} MiB, more than --memory-limit allows", needed >> 20);

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     base::{
-        cpu::cpu_if,
+        cpu::{cpu_if, step_unless},
         delegate::Delegation,
         fault::{Fault, Outcome},
         peer::{Call, Service, frame},
@@ -33,7 +33,7 @@ use crate::{
 
 /// A step on fewer bytes takes less than the hop to the CPU pool.
 const SMALL_PART: usize = 256 << 10;
-/// A larger part's record is compressed on another core, while its text is indexed.
+/// A larger part is kept off the event loop, and its record is compressed on another core while its text is indexed.
 const LARGE_PART: usize = 1 << 20;
 
 /// Parts go through a lane one at a time, into its open extent.
@@ -92,7 +92,8 @@ impl Call for Forward {
         let (team, work) = (write.team, writing.cx.engine.work(write.team, Class::Ingest).inherit(delegation.past));
         let part = async {
             let _memory = work.reserve_from(Share::Parts, form.inflated().unwrap_or(0)).await?;
-            let spans = Arc::new(work.run(async move { wire::unpack(form, payload) }).await?);
+            let unpack = async move { wire::unpack(form, payload) };
+            let spans = Arc::new(step_unless(write.bytes > LARGE_PART, &work, unpack).await?);
             writing.members.unless_cut_off(team, writing.write(write, &spans, &work)).await
         };
         Ok((writing.cx.serve_delegated(delegation, &work, part).await?, Vec::new()))
@@ -202,9 +203,9 @@ impl Writing {
         let (own, held, began) = (claim.own.clone(), claim.held.clone(), Instant::now());
         // The tail is locked for writing only in short steps, so that its searches never wait for a large span.
         let (writing, shared) = (self.clone(), (own.clone(), held.tail.clone(), work.clone()));
-        let added = work.run(async move {
+        let large = spans.iter().map(|span| span.body.len()).sum::<usize>() > LARGE_PART;
+        let added = step_unless(large, &work, async move {
             let (own, tail, work) = shared;
-            let large = spans.iter().map(|span| span.body.len()).sum::<usize>() > LARGE_PART;
             let (prepared, draft) = tail.read().await.prepare(&spans).await;
             drop(spans);
             let spans = prepared.identities().map(|(key, end, digest)| (key, Version { end, digest })).collect();
@@ -224,6 +225,8 @@ impl Writing {
                 futures::join!(work.run(replicate), index).0
             } else {
                 let replicating = replicate.await;
+                // On the event loop, this lets the record leave first.
+                tidewrack_index::pause().await;
                 index.await;
                 replicating
             };

@@ -47,6 +47,19 @@ async fn futures_run_off_the_runtime_but_can_use_it_and_are_charged() {
 }
 
 #[tokio::test]
+async fn a_short_step_stays_in_place_and_a_long_one_moves_to_the_pool() {
+    let (engine, here) = (threaded(), std::thread::current().id());
+    let ends_here = async |team, class, steps| {
+        let work = engine.work(team, class);
+        let computing = compute(steps, Arc::default()).map(move |()| std::thread::current().id() == here);
+        (work.step(computing).await, work.stats().cpu.is_zero())
+    };
+    assert_eq!(ends_here(1, Class::Search, 1).await, (true, false));
+    assert_eq!(ends_here(1, Class::Upkeep, 1).await, (false, false));
+    assert_eq!(ends_here(1, Class::Search, 5_000).await, (false, false));
+}
+
+#[tokio::test]
 async fn a_panic_reaches_the_caller_and_spares_the_pool() {
     let work = threaded().work(1, Class::Search);
     for _ in 0..4 {

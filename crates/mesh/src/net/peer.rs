@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::frame::{Kind, exchange};
 use super::handshake::Credentials;
@@ -178,7 +178,7 @@ impl Peer {
     /// Watches over the peer's calls, and returns when there have long been none.
     pub async fn watch(self: &Arc<Self>) {
         loop {
-            sleep(TICK).await;
+            sleep_until(self.turns.next_tick(TICK)).await;
             if !self.tick() && timeout(IDLE, self.called.notified()).await.is_err() {
                 return;
             }

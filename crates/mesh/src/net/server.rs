@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -166,14 +167,20 @@ impl Connection {
                 self.outbox.signal(Kind::Pong);
             }
         });
+        // Putting off one timer is far cheaper than setting a new one for each frame.
+        let mut silence = pin!(sleep(SILENT_CALLER));
         loop {
-            // The dialer closes an idle connection. The limit here is for one that has vanished.
-            if let Ok(ready) = timeout(SILENT_CALLER, reader.readable()).await {
-                ready?;
-            } else if self.calls.lock().is_empty() {
-                timeout(IDLE * 3, reader.readable()).await??;
-            } else {
-                return Err(io::ErrorKind::TimedOut.into());
+            silence.as_mut().reset(Instant::now() + SILENT_CALLER);
+            tokio::select! {
+                biased;
+                ready = reader.readable() => ready?,
+                () = &mut silence => {
+                    if !self.calls.lock().is_empty() {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    // The dialer closes an idle connection. The limit here is for one that has vanished.
+                    timeout(IDLE * 3, reader.readable()).await??;
+                }
             }
             timeout(SILENT_CALLER, self.take_frame(&mut reader)).await??;
         }

@@ -104,6 +104,8 @@ fn runtime(threads: usize) -> io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name("io")
+        // As much as the pool's threads have, since short steps of the same work run here.
+        .thread_stack_size(8 << 20)
         .on_thread_park(allocator::tidy_thread)
         .enable_all()
         .build()

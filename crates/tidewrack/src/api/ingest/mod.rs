@@ -31,6 +31,8 @@ pub const LOGS_PATH: &str = "/v1/logs";
 /// What the first reservation assumes.
 const USUAL_SPAN_BYTES: usize = 2048;
 const USUAL_COMPRESSION: usize = 6;
+/// A longer body is kept off the event loop.
+const LARGE_BODY: usize = 1 << 20;
 
 pub fn routes() -> OpenApiRouter<Api> {
     let router = OpenApiRouter::new().routes(routes!(http::export_traces)).routes(routes!(http::export_logs));
@@ -74,8 +76,9 @@ fn memory_for(len: usize) -> usize {
 /// Decodes a body that `hold` covers, and saves its spans.
 async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold: Permit) -> Result<ExportResponse> {
     let (node, inner) = (team.node().clone(), work.clone());
+    let large = body.len() > LARGE_BODY;
     let decoding = async move { decode(body, format, (&node, &inner), &mut hold).await.map(|request| (request, hold)) };
-    let ((request, packed), _hold) = work.run(decoding).await?;
+    let ((request, packed), _hold) = if large { work.run(decoding).await } else { work.step(decoding).await }?;
     let expired = team.node().ingest(&team.caller, work, request.spans, packed).await?;
     let mut losses = request.losses;
     if expired > 0 {
