@@ -9,6 +9,6 @@ pub mod raft;
 pub mod sim;
 
 pub use blocking::before_blocking_work;
-pub use disk::{Disk, DiskFuture, FileInfo, LocalDisk};
+pub use disk::{Appender, Disk, DiskFuture, FileInfo, LocalDisk};
 pub use journal::{Journal, JournalError};
 pub use net::{Addr, Handler, Lane, MAX_BODY, NetConfig, NetError, Network, Offer, SHORT_REPLY, TcpNetwork};

@@ -33,6 +33,42 @@ async fn check_contract(top: &dyn Disk) {
     assert!(disk.free_bytes().await.unwrap() > 0);
 }
 
+/// Appends of every alignment and size, to a new file and after another's content.
+async fn check_appender(disk: &dyn Disk) {
+    disk.write_atomic("old", vec![7; 5_000].into()).await.unwrap();
+    for (name, mut expected) in [("new", Vec::new()), ("old", vec![7; 5_000])] {
+        let mut end = disk.appender(name);
+        for len in [1, 4_095, 4_096, 0, 3, 70_000, 1 << 20, 10, (3 << 20) + 5, 4_078, 200_000, 200_000, 900_000, 1] {
+            let bytes: Vec<u8> = (0..len).map(|at| ((at + expected.len()) % 251) as u8 + 1).collect();
+            let (first, second) = bytes.split_at(len / 3);
+            end.append([first, &[], second].map(bytes::Bytes::copy_from_slice).into()).await.unwrap();
+            expected.extend(bytes);
+            let stored = disk.read(name, 0..u64::MAX).await.unwrap();
+            let zeros = stored.strip_prefix(&expected[..]).unwrap_or_else(|| panic!("{name} differs after {len}"));
+            assert!(zeros.len() < 1 << 20 && zeros.iter().all(|&byte| byte == 0), "{name} after {len}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_appender_leaves_its_bytes_and_then_only_zeros() {
+    let folder = tempfile::tempdir().unwrap();
+    check_appender(&*LocalDisk::open(folder.path()).unwrap().folder("inner")).await;
+    check_appender(&*SimDisk::new(0).open()).await;
+}
+
+#[tokio::test]
+async fn small_appends_seldom_grow_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = LocalDisk::open(folder.path()).unwrap();
+    let (mut end, mut lengths) = (disk.appender("log"), std::collections::BTreeSet::new());
+    for _ in 0..100 {
+        end.append(vec![vec![1; 24_000].into()]).await.unwrap();
+        lengths.insert(disk.list().await.unwrap()[0].len);
+    }
+    assert!(lengths.len() < 10, "{lengths:?}");
+}
+
 #[tokio::test]
 async fn the_local_disk_keeps_the_contract() {
     let folder = tempfile::tempdir().unwrap();

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use super::{Disk, DiskFuture, FileInfo};
+use super::direct::End;
+use super::{Appender, Disk, DiskFuture, FileInfo};
 
 /// Names that start with a dot are this module's own, and are not listed.
 const LOCK: &str = ".lock";
@@ -123,6 +124,28 @@ fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+struct LocalAppender {
+    disk: LocalDisk,
+    name: String,
+    /// The first append opens it.
+    end: Arc<Mutex<Option<End>>>,
+}
+
+impl Appender for LocalAppender {
+    fn append(&mut self, parts: Vec<Bytes>) -> DiskFuture<()> {
+        let end = self.end.clone();
+        self.disk.blocking(&self.name, move |disk, path| {
+            let end = &mut *end.lock();
+            let end = match end {
+                Some(end) => end,
+                None => end.insert(End::open(path, disk.create(path, File::options().read(true).write(true))?)?),
+            };
+            end.write(parts)?;
+            disk.sync_file(path, end.file())
+        })
+    }
+}
+
 impl Disk for LocalDisk {
     fn list(&self) -> DiskFuture<Vec<FileInfo>> {
         self.blocking("", |_, folder| {
@@ -155,8 +178,8 @@ impl Disk for LocalDisk {
         self.blocking(name, move |disk, path| disk.extend(path, &parts).map(drop))
     }
 
-    fn append_synced(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()> {
-        self.blocking(name, move |disk, path| disk.sync_file(path, &disk.extend(path, &parts)?))
+    fn appender(&self, name: &str) -> Box<dyn Appender> {
+        Box::new(LocalAppender { disk: self.clone(), name: name.to_owned(), end: Arc::default() })
     }
 
     fn sync(&self, name: &str) -> DiskFuture<()> {

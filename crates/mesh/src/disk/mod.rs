@@ -1,5 +1,6 @@
 //! A node's local storage, as little of it as logs need, so that a simulation can stand in for it.
 
+mod direct;
 mod local;
 
 use std::io;
@@ -23,6 +24,14 @@ pub struct FileInfo {
     pub len: u64,
 }
 
+/// The end of a log file.
+///
+/// The file may read as if zeros followed what was appended. Another appender would go on after those.
+pub trait Appender: Send {
+    /// Adds `parts` and syncs them. After an error any of their bytes may be there, and it must not be called again.
+    fn append(&mut self, parts: Vec<Bytes>) -> DiskFuture<()>;
+}
+
 /// A flat folder of append-only files.
 ///
 /// Each file has one writer, who waits for one change to finish before starting the next; reads may run beside it.
@@ -43,8 +52,9 @@ pub trait Disk: Send + Sync {
     /// later call succeeds: that is how Linux behaves. Cut them off, or carry on in another file.
     fn sync(&self, name: &str) -> DiskFuture<()>;
 
-    /// [`Disk::append`] and then [`Disk::sync`].
-    fn append_synced(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()>;
+    /// For many durable appends to a file, which is created by the first if needed. Nothing else may change the file
+    /// until the last.
+    fn appender(&self, name: &str) -> Box<dyn Appender>;
 
     /// Shortens a file, durably.
     fn truncate(&self, name: &str, len: u64) -> DiskFuture<()>;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! name:     the file's number as 16 hex digits, then ".log"
-//! file:     "tidejrnl" | version u32 | checksum of those u32 | fragment...
+//! file:     "tidejrnl" | version u32 | checksum of those u32 | fragment... | zeros
 //! fragment: MARK [4] | stream u128 | index u32 | record length u32 | part u32
 //!           | checksum of the bytes u32 | header checksum u32 | bytes
 //! ```
@@ -132,7 +132,7 @@ impl Fragment {
     }
 }
 
-/// Finds the valid fragments of a file. Returns how many bytes belong to none.
+/// Finds the valid fragments of a file. Returns how many bytes belong to none, apart from the zeros at its end.
 pub(super) fn scan(file: u64, content: &[u8], mut each: impl FnMut(Fragment, Place)) -> usize {
     let (mut at, mut valid) = (0, FILE_HEADER);
     let marks = memchr::memmem::Finder::new(MARK);
@@ -146,5 +146,5 @@ pub(super) fn scan(file: u64, content: &[u8], mut each: impl FnMut(Fragment, Pla
         at += fragment.stored_len();
         valid += fragment.stored_len();
     }
-    content.len().saturating_sub(valid)
+    content.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1).saturating_sub(valid)
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
@@ -31,7 +32,9 @@ const RECORD_OVERHEAD: usize = 256;
 const GAP_WAIT: Duration = Duration::from_secs(1);
 /// Fragments this close are read at once, up to a limit.
 const READ_GAP: u64 = 64 << 10;
-const READ_SPAN: u64 = 4 << 20;
+const READ_SPAN: u64 = 1 << 20;
+/// Writes bypass the page cache, so each read waits for the disk, and a stream lies in hundreds of places.
+const READS_AT_ONCE: usize = 8;
 
 /// Why a record was not saved or read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -150,9 +153,15 @@ impl Journal {
                 && (a.end()..a.end() + READ_GAP).contains(&b.offset)
                 && a.offset / READ_SPAN == b.offset / READ_SPAN
         };
-        for run in places.chunk_by(near) {
-            let (file, start) = (run[0].file, run[0].offset);
-            let stored = self.shared.disk.read(&format::file_name(file), start..run[run.len() - 1].end()).await?;
+        let runs: Vec<_> = places.chunk_by(near).map(<[Place]>::to_vec).collect();
+        let read = |run: Vec<Place>| {
+            let stored =
+                self.shared.disk.read(&format::file_name(run[0].file), run[0].offset..run[run.len() - 1].end());
+            async { (run, stored.await) }
+        };
+        let mut reads = stream::iter(runs).map(read).buffered(READS_AT_ONCE);
+        while let Some((run, stored)) = reads.next().await {
+            let (file, start, stored) = (run[0].file, run[0].offset, stored?);
             for place in run {
                 let (fragment, part) = (stored.get((place.offset - start) as usize..))
                     .and_then(|stored| Fragment::parse(stored, file, place.offset))

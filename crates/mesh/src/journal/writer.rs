@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::format::{self, Fragment, Place};
 use super::{JournalError, Shared};
+use crate::Appender;
 
 const FILE_BYTES: u64 = 32 << 20;
 /// On a quiet node a file would otherwise stay in use for days, and keep the text of removed streams.
@@ -27,8 +28,8 @@ pub(super) struct Writer {
     free_checked: Instant,
 }
 
-#[derive(Clone, Copy)]
 struct OpenFile {
+    end: Box<dyn Appender>,
     number: u64,
     len: u64,
     created: Instant,
@@ -72,11 +73,10 @@ impl Writer {
         }
         self.shared.state.lock().files.entry(file.number).or_default().len = file.len;
 
-        let disk = &self.shared.disk;
-        if let Err(error) = disk.append_synced(&name, parts).await {
+        if let Err(error) = file.end.append(parts).await {
             // A later sync of this file could succeed without these bytes, so it takes no more.
             tracing::error!(%error, "a write to the journal failed; carrying on in a new file");
-            let _ = disk.truncate(&name, synced_len).await;
+            let _ = self.shared.disk.truncate(&name, synced_len).await;
             return Err(error.into());
         }
         self.open = Some(file);
@@ -88,7 +88,8 @@ impl Writer {
             || {
                 let number = self.next_file;
                 self.next_file = number.wrapping_add(1);
-                OpenFile { number, len: 0, created: Instant::now() }
+                let end = self.shared.disk.appender(&format::file_name(number));
+                OpenFile { end, number, len: 0, created: Instant::now() }
             },
         )
     }
@@ -107,7 +108,7 @@ impl Writer {
 
     /// Deleting a large file can take long, so writes don't wait for it.
     fn delete_unused(&mut self, idle: bool) {
-        let open = self.open.map(|file| file.number);
+        let open = self.open.as_ref().map(|file| file.number);
         let mut state = self.shared.state.lock();
         for (number, _) in state.files.extract_if(.., |&number, file| file.live == 0 && (idle || Some(number) != open))
         {

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::format::{self, Record};
 use super::log::{Log, weight};
 use super::types::{Entry, LogId, Membership, Meta, Types, Vote, is_genesis, later_vote};
-use crate::Disk;
+use crate::{Appender, Disk};
 
 /// The weight at which a batch of entries for another node is cut.
 pub const BATCH_WEIGHT: usize = 1 << 20;
@@ -44,6 +44,9 @@ pub async fn read_or_empty(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
     }
 }
 
+/// The end of the log file, once this store has written that. A file that it found may end in a tear, or in zeros.
+type LogFile = Option<Box<dyn Appender>>;
+
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
@@ -54,7 +57,7 @@ struct Shared {
     /// Wakes the writer.
     queued: Notify,
     /// Held while the log file or the snapshot file is written, so that closing can wait for that.
-    log_file: tokio::sync::Mutex<()>,
+    log_file: tokio::sync::Mutex<LogFile>,
     snapshot_file: tokio::sync::Mutex<()>,
     /// Why the store takes no more writes.
     ended: watch::Sender<Option<String>>,
@@ -144,11 +147,11 @@ impl Store {
     /// Every start does this, even with the log that it found: that cuts off a torn tail, and makes durable what a
     /// failed fsync left only in the page cache.
     pub async fn adopt(&self, mut log: Log) -> io::Result<()> {
-        let _writing = self.0.log_file.lock().await;
+        let mut file = self.0.log_file.lock().await;
         self.check_open()?;
         let of_last_leader = log.last().map(|id| Vote::new(id.leader_id.term, id.leader_id.node_id));
         log.vote = later_vote(log.vote, of_last_leader);
-        self.rewrite(log.clone()).await?;
+        self.rewrite(&mut file, log.clone()).await?;
         self.0.vote.send_replace(log.vote.clone());
         let held = &mut *self.0.held.lock();
         (held.log, held.lost) = (log, false);
@@ -220,7 +223,7 @@ impl Store {
     async fn write_behind(self) {
         loop {
             self.0.queued.notified().await;
-            let _writing = self.0.log_file.lock().await;
+            let mut file = self.0.log_file.lock().await;
             let (open, queue, whole) = {
                 let held = &mut *self.0.held.lock();
                 let queue = std::mem::take(&mut held.queue);
@@ -230,8 +233,8 @@ impl Store {
             let was_open = open.is_ok();
             let result = match (open, whole) {
                 (Err(error), _) => Err(error),
-                (Ok(()), Some(log)) => self.rewrite(log).await,
-                (Ok(()), None) => self.extend(&queue.records).await,
+                (Ok(()), Some(log)) => self.rewrite(&mut file, log).await,
+                (Ok(()), None) => extend(&mut file, &queue.records).await,
             };
             // Newest first: openraft then ignores the rest, and wakes once.
             for waiter in queue.waiters.into_iter().rev() {
@@ -246,17 +249,21 @@ impl Store {
         }
     }
 
-    async fn rewrite(&self, log: Log) -> io::Result<()> {
-        let file = offload(move || format::encode_log(&log)).await?;
-        self.0.disk.write_atomic(&format::log_name(self.0.group), file).await
+    async fn rewrite(&self, file: &mut LogFile, log: Log) -> io::Result<()> {
+        *file = None;
+        let (name, content) = (format::log_name(self.0.group), offload(move || format::encode_log(&log)).await?);
+        self.0.disk.write_atomic(&name, content).await?;
+        *file = Some(self.0.disk.appender(&name));
+        Ok(())
     }
+}
 
-    async fn extend(&self, records: &[Record]) -> io::Result<()> {
-        if records.is_empty() {
-            return Ok(());
-        }
-        self.0.disk.append_synced(&format::log_name(self.0.group), vec![format::encode_records(records)?]).await
+async fn extend(file: &mut LogFile, records: &[Record]) -> io::Result<()> {
+    if records.is_empty() {
+        return Ok(());
     }
+    let file = file.as_mut().ok_or_else(|| io::Error::other("the log has not been adopted"))?;
+    file.append(vec![format::encode_records(records)?]).await
 }
 
 impl RaftLogReader<Types> for Store {

@@ -11,7 +11,10 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 
 use super::{Life, Rng};
-use crate::{Disk, DiskFuture, FileInfo};
+use crate::{Appender, Disk, DiskFuture, FileInfo};
+
+/// The zeros that follow what an appender wrote.
+const PADDING: usize = 64;
 
 /// A machine's disk. It outlives the processes that use it, and also works without a [`Sim`](super::Sim).
 #[derive(Clone)]
@@ -38,6 +41,8 @@ struct File {
     synced: Option<usize>,
     /// What failed syncs dropped. It reads back until the process ends.
     dropped: Vec<Range<usize>>,
+    /// Zeros that read back after the content.
+    padding: usize,
 }
 
 impl File {
@@ -167,7 +172,7 @@ impl Device {
     }
 
     fn put(&mut self, path: &str, content: Vec<u8>) {
-        self.files.insert(path.to_owned(), File { synced: Some(content.len()), content, dropped: Vec::new() });
+        self.files.insert(path.to_owned(), File { synced: Some(content.len()), content, ..File::default() });
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -228,12 +233,26 @@ impl Folder {
     }
 }
 
+struct SimAppender(Folder, String);
+
+impl Appender for SimAppender {
+    fn append(&mut self, parts: Vec<Bytes>) -> DiskFuture<()> {
+        let (folder, name) = (self.0.clone(), self.1.clone());
+        let appended = folder.append(&name, parts);
+        Box::pin(async move {
+            appended.await?;
+            folder.now(|device| device.file(&folder.path(&name)).map(|file| file.padding = PADDING)).await?;
+            folder.sync(&name).await
+        })
+    }
+}
+
 impl Disk for Folder {
     fn list(&self) -> DiskFuture<Vec<FileInfo>> {
         self.now(|device| {
             let here = device.files.iter().filter_map(|(path, file)| {
                 let name = path.strip_prefix(&self.prefix).filter(|name| !name.contains('/'))?;
-                Some(FileInfo { name: name.to_owned(), len: file.content.len() as u64 })
+                Some(FileInfo { name: name.to_owned(), len: (file.content.len() + file.padding) as u64 })
             });
             Ok(here.collect())
         })
@@ -241,9 +260,12 @@ impl Disk for Folder {
 
     fn read(&self, name: &str, range: Range<u64>) -> DiskFuture<Bytes> {
         self.now(|device| {
-            let content = &device.file(&self.path(name))?.content;
-            let end = range.end.min(content.len() as u64);
-            Ok(Bytes::copy_from_slice(&content[range.start.min(end) as usize..end as usize]))
+            let File { content, padding, .. } = device.file(&self.path(name))?;
+            let within =
+                |len: usize| range.start.min(range.end).min(len as u64) as usize..range.end.min(len as u64) as usize;
+            let mut bytes = content[within(content.len())].to_vec();
+            bytes.resize(within(content.len() + *padding).len(), 0);
+            Ok(bytes.into())
         })
     }
 
@@ -273,18 +295,18 @@ impl Disk for Folder {
         })
     }
 
-    fn append_synced(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()> {
-        let (appended, folder, name) = (self.append(name, parts), self.clone(), name.to_owned());
-        Box::pin(async move {
-            appended.await?;
-            folder.sync(&name).await
-        })
+    fn appender(&self, name: &str) -> Box<dyn Appender> {
+        if let (true, Ok(file)) = (self.life.is_alive(), self.device.lock().file(&self.path(name))) {
+            file.content.resize(file.content.len() + std::mem::take(&mut file.padding), 0);
+        }
+        Box::new(SimAppender(self.clone(), name.to_owned()))
     }
 
     fn truncate(&self, name: &str, len: u64) -> DiskFuture<()> {
         self.slowly(name, move |device, path| {
             let file = device.file(path)?;
             file.content.truncate(len.try_into().unwrap_or(usize::MAX));
+            file.padding = 0;
             let len = file.content.len();
             file.dropped.iter_mut().for_each(|range| *range = range.start.min(len)..range.end.min(len));
             file.synced = Some(len);
