@@ -7,10 +7,11 @@
 //! |---|---|
 //! | `node`, `member` | which groups live here, and each one's cycle of loading, recovering, running and failing |
 //! | `survey`, `fence`, `recovery` | when a starting member may vote again, and the override for a lost majority |
-//! | `running`, `reconfigure` | commands, queries, compaction and changes of voters |
+//! | `running`, `departures`, `reconfigure` | commands, queries, compaction and changes of voters |
 //! | `log`, `format`, `store`, `state` | storage |
 //! | `wire`, `peer`, `quorum`, `serve`, `route` | messages, and finding the leader |
 
+mod departures;
 mod fence;
 mod format;
 mod log;

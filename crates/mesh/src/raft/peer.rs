@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
-use futures::stream::{BoxStream, Stream, StreamExt, unfold};
+use futures::stream::{BoxStream, Stream, StreamExt, empty, unfold};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
@@ -43,7 +43,11 @@ impl RaftNetworkFactory<Types> for Peers {
     async fn new_client(&mut self, to: Addr, (): &()) -> Peer {
         let Self(link, store, complaints, quorum) = self;
         let (link, store, complaints, quorum) = (link.clone(), store.clone(), complaints.clone(), quorum.clone());
-        Peer { link, store, complaints, quorum, to, failed: false, may_rest: Arc::default() }
+        Peer { link, store, complaints, quorum, to, failed: false, may_rest: Arc::default(), heartbeats: None }
+    }
+
+    async fn new_heartbeat_client(&mut self, to: Addr, (): &()) -> Peer {
+        Peer { heartbeats: Some(None), ..self.new_client(to, &()).await }
     }
 }
 
@@ -55,6 +59,8 @@ pub struct Peer {
     to: Addr,
     /// Its last answer was not needed, and it is not catching up.
     may_rest: Arc<AtomicBool>,
+    /// If it carries only heartbeats, the last roll call among them.
+    heartbeats: Option<Option<u64>>,
     /// The last call failed.
     failed: bool,
 }
@@ -88,6 +94,7 @@ impl RaftNetworkV2<Types> for Peer {
             Ok((Appended::Matched(Some(last)), _)) if has_entries => {
                 self.may_rest.store(self.quorum.confirm(&self.to, last.index) && light, Ordering::Relaxed);
             }
+            Ok((Appended::Matched(_), _)) if self.heartbeats.is_some() => self.quorum.heard(&self.to),
             Ok((Appended::Matched(_), _)) => {}
             _ => self.quorum.forget(&self.to),
         }
@@ -105,6 +112,9 @@ impl RaftNetworkV2<Types> for Peer {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
+        if self.heartbeats.as_mut().is_some_and(|called| !self.quorum.needs_heartbeat(&self.to, called)) {
+            return Box::pin(ready(Ok(empty().boxed())));
+        }
         self.may_rest.store(false, Ordering::Relaxed);
         let mut first = true;
         let needed = requests.filter(move |request| ready(std::mem::take(&mut first) || !request.entries.is_empty()));

@@ -1,8 +1,12 @@
-//! Lets the followers that a majority can do without take their entries in batches.
+//! Spares the followers that a majority can do without: they take their entries in batches, and no part in reads.
 //!
 //! A call costs both nodes far more than its entries do, and the follower an fsync. So a follower whose answer came too
 //! late to count rests, and then gets all that was added meanwhile. Those that are furthest on never rest, so the quickest
 //! carry the commits, and nobody rests while a command is overdue. It only delays calls, so safety can't depend on it.
+//!
+//! A read has the leader confirm that it leads, with a round of heartbeats. That goes only to the followers who were the
+//! first to answer the last roll call, which is a round to all: each regular heartbeat, and another when a read is overdue.
+//! Raft takes the heartbeats that are left out for lost.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -16,7 +20,7 @@ use crate::Addr;
 
 /// The longest that a follower rests.
 pub const REST: Duration = Duration::from_millis(100);
-/// A command that has taken this long may be waiting for a follower that has failed.
+/// A command or a read that has taken this long may be waiting for a follower that has failed.
 pub const OVERDUE: Duration = Duration::from_millis(8);
 
 /// What a leader's streams of entries know of each other.
@@ -28,6 +32,8 @@ pub struct Quorum {
     voters: Mutex<Vec<Addr>>,
     /// How many callers need every follower.
     urgent: watch::Sender<usize>,
+    /// The number of the last roll call, and the followers that have answered since, in order.
+    roll: Mutex<(u64, Vec<Addr>)>,
 }
 
 /// No follower rests until this is dropped.
@@ -57,6 +63,27 @@ impl Quorum {
     /// Forgets what a follower confirmed, as its log or the leader's may be cut back before its next stream.
     pub fn forget(&self, follower: &Addr) {
         self.confirmed.lock().remove(follower);
+    }
+
+    /// Has the next heartbeat go to every follower.
+    pub fn call_roll(&self) {
+        let (number, answered) = &mut *self.roll.lock();
+        *number += 1;
+        answered.clear();
+    }
+
+    /// Whether to send a follower a heartbeat. `called` is the last roll call that it was sent.
+    pub fn needs_heartbeat(&self, follower: &Addr, called: &mut Option<u64>) -> bool {
+        let (voters, (number, answered)) = (self.voters.lock(), &*self.roll.lock());
+        let quickest = answered.get(..voters.len() / 2).filter(|quickest| !quickest.is_empty());
+        called.replace(*number) != Some(*number) || quickest.is_none_or(|quickest| quickest.contains(follower))
+    }
+
+    pub fn heard(&self, follower: &Addr) {
+        let (voters, (_, answered)) = (self.voters.lock(), &mut *self.roll.lock());
+        if voters.contains(follower) && !answered.contains(follower) {
+            answered.push(follower.clone());
+        }
     }
 
     pub async fn rest(&self) {

@@ -1,6 +1,7 @@
 //! A member that has passed recovery: its Raft, its timing, and the serving of commands and queries.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -9,13 +10,14 @@ use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, Instant as _, LogIdOptionExt, LogIndexOptionExt, Raft, ReadPolicy, SnapshotPolicy};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Machine;
+use super::departures::{self, Proposal, next_tick};
 use super::log::weight;
 use super::node::Node;
 use super::peer::{Complaints, Peers};
-use super::quorum::Quorum;
+use super::quorum::{OVERDUE, Quorum};
 use super::route::Route;
 use super::state::State;
 use super::store::Store;
@@ -32,15 +34,16 @@ const IN_TOUCH: Duration = Duration::from_secs(1);
 /// The commands that one leader may have uncommitted, in bytes, and the least that one of them is charged.
 const PROPOSAL_BYTES: usize = 16 << 20;
 const LEAST_PROPOSAL: usize = 2 << 10;
-/// While others are uncommitted, commands leave together at this interval. Each departure costs every voter an fsync
-/// and four messages, however many commands it carries.
-const DEPARTURE_MS: u64 = 4;
-/// With this many uncommitted, they leave half as often.
-const CROWD: usize = 4;
 /// The queries that may wait for one read barrier.
 const WAITING_QUERIES: usize = 8192;
 /// A log that has not been purged for this long has this part of the usual limit, or it would grow for an hour.
 const SLOW_LOG: (Duration, usize) = (Duration::from_secs(60), 32);
+
+const _: () = {
+    assert!(HEARTBEAT_MS.is_multiple_of(departures::TICK_MS), "one wake-up serves a heartbeat and a departure");
+    assert!(HEARTBEAT_MS < ELECTION_MS.0 && 2 * ELECTION_MS.1 < IN_TOUCH.as_millis() as u64);
+    assert!(super::quorum::REST.as_millis() as u64 <= HEARTBEAT_MS, "a follower is a heartbeat behind at most");
+};
 
 type Barrier = oneshot::Sender<Result<(), Refusal>>;
 
@@ -56,7 +59,7 @@ pub struct Running<M: Machine> {
     log_bytes: usize,
     /// The end of the log that recovery left.
     recovered: Option<u64>,
-    started: Instant,
+    departures: mpsc::UnboundedSender<Proposal>,
     proposals: Semaphore,
     /// Too much is uncommitted. The permits miss the commands whose callers have given up.
     backlog: AtomicBool,
@@ -98,7 +101,9 @@ impl<M: Machine> Running<M> {
         };
         let raft = raft.map_err(io::Error::other)?;
         let (barriers, waiting) = mpsc::channel(WAITING_QUERIES);
-        tokio::spawn(pass_barriers(raft.clone(), waiting));
+        tokio::spawn(pass_barriers(raft.clone(), quorum.clone(), waiting));
+        let (departures, waiting) = mpsc::unbounded_channel();
+        tokio::spawn(departures::run(raft.clone(), quorum.clone(), node.opened, waiting));
         Ok(Arc::new(Running {
             raft,
             state,
@@ -109,7 +114,7 @@ impl<M: Machine> Running<M> {
             store: store.clone(),
             log_bytes: node.log_bytes,
             recovered: store.read(|held| held.last().index()),
-            started: Instant::now(),
+            departures,
             proposals: Semaphore::new(PROPOSAL_BYTES),
             backlog: AtomicBool::new(false),
             barriers,
@@ -160,21 +165,13 @@ impl<M: Machine> Running<M> {
     pub async fn propose(&self, command: Bytes) -> Result<Bytes, Refusal> {
         // A command that can't be decoded would stop every member that came to apply it.
         wire::decode::<M::Command>(&command)?;
-        let others = (PROPOSAL_BYTES - self.proposals.available_permits()) / LEAST_PROPOSAL;
         let permit = self.proposals.try_acquire_many(command.len().clamp(LEAST_PROPOSAL, PROPOSAL_BYTES) as u32);
         if permit.is_err() || self.backlog.load(Ordering::Relaxed) {
             return refuse("too many commands are waiting to commit");
         }
-        if others > 0 {
-            let interval = if others < CROWD { DEPARTURE_MS } else { 2 * DEPARTURE_MS };
-            let departures = self.started.elapsed().as_millis() as u64 / interval;
-            sleep_until(self.started + Duration::from_millis((departures + 1) * interval)).await;
-        }
-        match self.quorum.commit(self.raft.client_write(Command::new(&command, super::format::VERSION))).await {
-            Ok(written) => Ok(written.data),
-            Err(error) if error.forward_to_leader().is_some() => refuse("it no longer leads a majority"),
-            Err(error) => Err(error.into()),
-        }
+        let (caller, outcome) = oneshot::channel();
+        _ = self.departures.send((Command::new(&command, super::format::VERSION), caller));
+        outcome.await.unwrap_or_else(|_| refuse("it has stopped"))
     }
 
     pub async fn query(&self, query: &[u8]) -> Result<Bytes, Refusal> {
@@ -202,9 +199,9 @@ impl<M: Machine> Running<M> {
         let beat = async {
             let mut purged = Instant::now();
             loop {
-                let beats = epoch.elapsed().as_millis() as u64 / HEARTBEAT_MS;
-                sleep_until(epoch + Duration::from_millis((beats + 1) * HEARTBEAT_MS)).await;
+                sleep_until(next_tick(epoch, HEARTBEAT_MS)).await;
                 if self.raft.is_leader() {
+                    self.quorum.call_roll();
                     self.raft.trigger().heartbeat().await?;
                     self.quorum.set_voters(self.voters());
                     self.yield_if_uncallable().await;
@@ -251,10 +248,22 @@ impl<M: Machine> Running<M> {
 }
 
 /// Confirms leadership with a majority, once for all the queries that had arrived before the round began.
-async fn pass_barriers<M: Machine>(raft: Raft<Types, State<M>>, mut waiting: mpsc::Receiver<Barrier>) {
+async fn pass_barriers<M: Machine>(
+    raft: Raft<Types, State<M>>,
+    quorum: Arc<Quorum>,
+    mut waiting: mpsc::Receiver<Barrier>,
+) {
     let mut round = Vec::new();
     while waiting.recv_many(&mut round, WAITING_QUERIES).await > 0 {
-        let passed = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+        let mut passing = pin!(raft.ensure_linearizable(ReadPolicy::ReadIndex));
+        let passed = match timeout(OVERDUE, &mut passing).await {
+            Ok(passed) => passed,
+            Err(_) => {
+                quorum.call_roll();
+                _ = raft.trigger().heartbeat().await;
+                passing.await
+            }
+        };
         let passed = passed.map(drop).or_else(|_| refuse("it no longer leads a majority"));
         for barrier in round.drain(..) {
             _ = barrier.send(passed.clone());

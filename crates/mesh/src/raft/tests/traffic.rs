@@ -4,6 +4,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use super::cluster::{Cluster, GROUP, addr, pass_ms};
+use crate::raft::departures::TICK_MS;
 use crate::raft::quorum::{OVERDUE, REST};
 use crate::raft::wire::Request;
 use crate::sim::{Sim, Verdict};
@@ -85,4 +86,50 @@ fn a_resting_follower_soon_stands_in_for_a_frozen_one() {
             assert!(longest <= 2 * usual + OVERDUE && longest < REST / 3, "{longest:?} against {usual:?}");
         });
     }
+}
+
+#[test]
+fn commands_that_overlap_leave_together_and_a_lone_caller_does_not_wait() {
+    Sim::run(1, async |sim| {
+        let (cluster, leader, made) = watched(&sim, 3).await;
+        let alone = commit_steadily(&cluster, leader, 0).await;
+        assert!(alone < Duration::from_millis(TICK_MS), "{alone:?}");
+        let (began, _) = (sim.now(), made.try_iter().count());
+        let add = async |number: u64| {
+            pass_ms(2 * number).await;
+            cluster.add(leader, 200 + number).await.unwrap();
+        };
+        futures::future::join_all((0..500).map(add)).await;
+        let (calls, ticks) = (made.try_iter().count() as u64, (sim.now() - began).as_millis() as u64 / TICK_MS);
+        assert!(calls < ticks + ticks / 2, "{calls} calls in {ticks} ticks");
+    });
+}
+
+#[test]
+fn a_read_asks_only_a_majority_and_soon_replaces_a_frozen_follower() {
+    Sim::run(1, async |sim| {
+        let (cluster, leader, _) = watched(&sim, 5).await;
+        let (calls, made) = channel();
+        cluster.intercept(move |seen| {
+            if matches!(seen.request, Request::Append(_)) && !seen.is_reply {
+                calls.send(seen.to).unwrap();
+            }
+            Verdict::Pass
+        });
+        let read_steadily = async || {
+            let mut longest = Duration::ZERO;
+            for _ in 0..200 {
+                let began = sim.now();
+                cluster.groups(leader).query(GROUP, ()).await.unwrap();
+                longest = longest.max(sim.now() - began);
+            }
+            longest
+        };
+        let usual = read_steadily().await;
+        let called: Vec<_> = made.try_iter().collect();
+        assert!(called.len() < 200 * 5 / 2, "{} calls", called.len());
+        sim.pause(&addr(*called.last().unwrap()));
+        let longest = read_steadily().await;
+        assert!(longest <= 2 * usual + OVERDUE, "{longest:?} against {usual:?}");
+    });
 }
