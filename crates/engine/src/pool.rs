@@ -87,6 +87,8 @@ struct State {
     loop_share: LoopShare,
     cores: usize,
     running: usize,
+    /// How many threads are on upkeep. Its slices are long, so it leaves one for searches and writes if there are two.
+    on_upkeep: usize,
     waited: Duration,
     spent: [Duration; 3],
     closed: bool,
@@ -133,7 +135,9 @@ impl State {
                     Kind::Bulk => {
                         let resting = self.restraint.resumes(now).is_some();
                         let rests = |next: &Ticket| resting && self.restraint.is_flood(next.class, next.team);
-                        self.queue.heads().find(|(next, _)| !rests(next))?.0
+                        let has_thread =
+                            |next: &Ticket| next.class != Class::Upkeep || self.on_upkeep < (self.cores - 1).max(1);
+                        self.queue.heads().find(|(next, _)| !rests(next) && has_thread(next))?.0
                     }
                     Kind::Express => self.queue.head_behind(|class, team| self.may_hurry(class, team))?,
                 };
@@ -168,8 +172,19 @@ impl Pool {
         let restraint = Restraint::new(cores, Instant::now());
         let loop_share = LoopShare::new(runtime.metrics().num_workers(), Instant::now());
         let (oldest_went, closed) = (false, false);
-        let state =
-            State { queue, by_age, oldest_went, restraint, loop_share, cores, running: 0, waited, spent, closed };
+        let state = State {
+            queue,
+            by_age,
+            oldest_went,
+            restraint,
+            loop_share,
+            cores,
+            running: 0,
+            on_upkeep: 0,
+            waited,
+            spent,
+            closed,
+        };
         let pool = Self {
             shared: Arc::new(Shared {
                 state: Mutex::new(state),
@@ -327,6 +342,7 @@ impl Shared {
 
             let mut state = self.state.lock();
             state.running -= 1;
+            state.on_upkeep -= usize::from(account.class == Class::Upkeep);
             match in_turn {
                 true => state.queue.charge(account.flow(), cpu.as_nanos()),
                 false => state.queue.charge_class(account.class, cpu.as_nanos()),
@@ -367,6 +383,7 @@ impl Shared {
             }
             if let Some((job, in_turn)) = job {
                 state.running += 1;
+                state.on_upkeep += usize::from(job.waiting.account.class == Class::Upkeep);
                 state.waited += now - job.since;
                 return Some((job, in_turn));
             }

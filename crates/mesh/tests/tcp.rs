@@ -196,13 +196,13 @@ async fn a_peer_of_a_later_protocol_is_named_and_told_nothing() {
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = later.accept().await {
             let mut received = Vec::new();
-            _ = stream.write_all(&[&b"tidewrk\x03"[..], &[0; 33]].concat()).await;
+            _ = stream.write_all(&[&b"tidewrk\xff"[..], &[0; 33]].concat()).await;
             _ = stream.read_to_end(&mut received).await;
             _ = tell.send(received);
         }
     });
     let result = a.call(&addr, ECHO, Lane::Call, Bytes::new()).await;
-    assert!(matches!(&result, Err(NetError::Refused(why)) if why.contains("protocol 3, not 2")), "{result:?}");
+    assert!(matches!(&result, Err(NetError::Refused(why)) if why.contains("protocol 255, not ")), "{result:?}");
     assert_eq!(told.recv().await, Some(Vec::new()));
 }
 

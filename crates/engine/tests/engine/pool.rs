@@ -60,6 +60,22 @@ async fn a_short_step_stays_in_place_and_a_long_one_moves_to_the_pool() {
 }
 
 #[tokio::test]
+async fn upkeep_leaves_a_thread_free() {
+    let (engine, running) = (engine(Limits { inline: false, cores: 2, ..limits() }), Arc::new(AtomicU64::new(0)));
+    let job = async |team| {
+        let running = running.clone();
+        let slice = async move {
+            let beside = running.fetch_add(1, Relaxed);
+            std::thread::sleep(Duration::from_millis(20));
+            running.fetch_sub(1, Relaxed);
+            beside
+        };
+        engine.work(team, Class::Upkeep).run(slice).await
+    };
+    assert_eq!(join_all((0..4).map(job)).await, [0; 4]);
+}
+
+#[tokio::test]
 async fn a_panic_reaches_the_caller_and_spares_the_pool() {
     let work = threaded().work(1, Class::Search);
     for _ in 0..4 {
