@@ -8,6 +8,7 @@
 //! A write returns only once its object is known to be whole. Each carries a checksum, and if the store does not say
 //! that it has checked that, the object is read back. See `journal/upload-integrity.md`.
 
+mod copy;
 mod credentials;
 mod dial;
 mod named;
@@ -31,10 +32,7 @@ use tokio::time::Instant;
 pub use upload::Upload;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    PAGE,
-    page::{Run, STORED_PAGE, pages_of},
-};
+use crate::page::{Run, pages_of};
 
 /// How often bytes must arrive damaged before it is not put down to the way that they took.
 pub(crate) const MOST_DAMAGED: u32 = 3;
@@ -95,8 +93,10 @@ pub struct ChecksumMatched;
 #[derive(PartialEq)]
 enum Put {
     Checked,
-    /// The store took the bytes on trust, or refused them because it has or is getting such an object.
+    /// The store took the bytes on trust.
     Unchecked,
+    /// It has such an object, or is getting one, which may yet fail.
+    Refused,
 }
 
 #[derive(Clone)]
@@ -149,7 +149,7 @@ impl Endpoint {
             match self.objects.put_opts(path, payload.clone(), mode.clone().into()).await {
                 Ok(result) if result.extensions.get::<ChecksumMatched>().is_some() => Ok(Put::Checked),
                 Ok(_) => Ok(Put::Unchecked),
-                Err(object_store::Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(Put::Unchecked),
+                Err(object_store::Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(Put::Refused),
                 Err(error) => Err(error),
             }
         };
@@ -250,22 +250,6 @@ impl Store {
         self.pages(id, len, &range).try_for_each(|_| std::future::ready(Ok(()))).await
     }
 
-    /// Copies an object of `len` bytes to another store. `Gone` and `Corrupt` are about this one.
-    pub async fn copy_to(&self, other: &Store, id: u128, len: u64) -> Result<(), StoreError> {
-        let (mut runs, mut upload) = (self.pages(id, len, &(0..len)), Upload::new(other, id));
-        while let Some(run) = runs.try_next().await? {
-            for page in run.chunks(STORED_PAGE) {
-                upload.write(run.slice_ref(&page[..page.len() - (STORED_PAGE - PAGE)])).await?;
-            }
-        }
-        let finished = upload.finish().await;
-        if finished.is_err() {
-            // What arrived may be damaged, and would later pass for a copy.
-            other.delete(&[id]).await?;
-        }
-        finished.map(drop)
-    }
-
     /// The verified pages that a range touches, as stored and in order.
     fn pages(&self, id: u128, len: u64, range: &Range<u64>) -> BoxStream<'_, Result<Bytes, StoreError>> {
         let Range { start, end } = pages_of(range);
@@ -285,7 +269,7 @@ impl Store {
         };
         let backoff = &self.endpoints[self.endpoint_of(run.id)].backoff;
         for _ in 0..MOST_DAMAGED {
-            let stored = backoff.persist(Timeout::moving(DIRECT_READS * run.stored_len()), get).await??;
+            let stored = backoff.persist(Timeout::moving(run.stored_len()), get).await??;
             if run.verify(&stored) {
                 return Ok(stored);
             }
@@ -305,11 +289,28 @@ impl Store {
         Ok(())
     }
 
-    /// The ids of all objects that are not named, in no useful order.
+    /// The ids of all objects that are not named, in no useful order. Whatever is not where its id would put it belongs to
+    /// someone else, such as a backup under a longer prefix.
     pub fn list(&self) -> BoxStream<'static, Result<u128, StoreError>> {
-        let listings: Vec<_> = self.endpoints.iter().map(|endpoint| endpoint.list("data")).collect();
-        let id = |path: Path| u128::from_str_radix(path.filename().filter(|name| name.len() == 32)?, 16).ok();
-        stream::iter(listings).flatten().try_filter_map(move |path| std::future::ready(Ok(id(path)))).boxed()
+        let list = |(at, endpoint): (usize, &Endpoint)| {
+            let store = self.clone();
+            let id = move |path: Path| {
+                let id = u128::from_str_radix(path.filename()?, 16).ok()?;
+                (store.locate(id) == (at, path)).then_some(id)
+            };
+            endpoint.list("data").try_filter_map(move |path| std::future::ready(Ok(id(path))))
+        };
+        stream::iter(Vec::from_iter(self.endpoints.iter().enumerate().map(list))).flatten().boxed()
+    }
+
+    /// Whether no endpoint has an object, even one that another list of endpoints would put there. Named ones apart.
+    pub async fn has_no_objects(&self) -> Result<bool, StoreError> {
+        for endpoint in self.endpoints.iter() {
+            if endpoint.list("data").try_next().await?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 

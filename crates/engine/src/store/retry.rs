@@ -16,6 +16,12 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// The time allowed for a first try, beyond moving its bytes at [`SLOW_TRANSFER`] a second.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_TRANSFER: f64 = 8e6;
+/// From this many bytes on, a request's time depends on how much of the link it gets.
+const LARGE: u64 = 256 << 10;
+const MOST_SLOWNESS: u32 = 4;
+/// With their doubling, so many tries of a small request take about [`PATIENCE`].
+const MOST_UNANSWERED: u32 = 5;
+const COMPLETING: Duration = Duration::from_secs(900);
 /// Failures in a row that say nothing about the next request, unless the store asks to be spared.
 const CHANCE_FAILURES: u32 = 2;
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(16);
@@ -25,19 +31,25 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub(super) struct Timeout {
     first: Duration,
+    /// What the request moves. It is allowed time for that, and for what shares the link with it.
+    bytes: u64,
     /// If the store itself may be slow, a late try is not dropped but awaited beside the next, up to this long in all.
     awaited: Option<Duration>,
+    /// For how long it is tried again after its first failure.
+    patience: Duration,
 }
 
 impl Timeout {
     /// A page of a listing. S3 is slow with one that has to skip many deleted versions.
-    pub const LISTING: Self = Self { first: Duration::from_secs(5), awaited: Some(Duration::from_secs(120)) };
-    /// Joining the parts of an upload, which S3 says "could take several minutes".
-    pub const COMPLETION: Self = Self { first: Duration::from_secs(10), awaited: Some(Duration::from_secs(900)) };
+    pub const LISTING: Self =
+        Self { first: Duration::from_secs(5), bytes: 0, awaited: Some(Duration::from_secs(120)), patience: PATIENCE };
+    /// Joining the parts of an upload, which S3 says "could take several minutes", and may fail at the end of them.
+    pub const COMPLETION: Self =
+        Self { first: Duration::from_secs(10), bytes: 0, awaited: Some(COMPLETING), patience: COMPLETING };
 
     /// A request whose time goes into moving about so many bytes, which two tries would only compete for.
     pub fn moving(bytes: usize) -> Self {
-        Self { first: FIRST_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOW_TRANSFER), awaited: None }
+        Self { first: FIRST_TIMEOUT, bytes: bytes as u64, awaited: None, patience: PATIENCE }
     }
 }
 
@@ -47,6 +59,10 @@ pub(super) struct Backoff {
     /// How many of its latest replies in a row, to any requests, asked for less load.
     throttled: AtomicU32,
     draws: AtomicU64,
+    /// The bytes of the requests under way.
+    moving: AtomicU64,
+    /// The doublings that the latest large transfer needed. The next starts with them, so a slow link is learnt once.
+    slowness: AtomicU32,
 }
 
 impl Backoff {
@@ -80,36 +96,62 @@ impl Backoff {
         F: Future<Output = object_store::Result<T>>,
     {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
-        let (start, mut allowed, mut failures) = (Instant::now(), timeout.first, 0);
-        let (mut tries, mut next) = (FuturesUnordered::from_iter([request()]), start + allowed);
-        let longest = timeout.awaited.unwrap_or(PATIENCE);
+        self.moving.fetch_add(timeout.bytes, Relaxed);
+        scopeguard::defer!(_ = self.moving.fetch_sub(timeout.bytes, Relaxed));
+        let is_large = timeout.bytes >= LARGE;
+        let allowed = || {
+            let bytes = if is_large { self.moving.load(Relaxed) } else { timeout.bytes };
+            timeout.first + Duration::from_secs_f64(bytes as f64 / SLOW_TRANSFER)
+        };
+        let slowness = if is_large { self.slowness.load(Relaxed) } else { 0 };
+        let (start, mut unanswered, mut failures, mut failing_since) = (Instant::now(), 0, 0, None);
+        let (mut tries, mut sent, mut usual) = (FuturesUnordered::from_iter([request()]), start, allowed());
+        let mut next = sent + usual * (1 << slowness);
         loop {
             tokio::select! {
                 biased;
                 Some(result) = tries.next() => match result {
-                    Ok(value) => return Ok(value),
+                    Ok(value) => {
+                        if is_large {
+                            let needed = (0..MOST_SLOWNESS).find(|n| usual * (1 << n) > sent.elapsed().mul_f64(1.5));
+                            self.slowness.store(needed.unwrap_or(MOST_SLOWNESS), Relaxed);
+                        }
+                        return Ok(value);
+                    }
                     Err(_) if !tries.is_empty() => {}
-                    Err(error @ (PermissionDenied { .. } | Unauthenticated { .. })) => return Err(StoreError::failed(error)),
-                    // A multipart upload that the store has lost won't come back. Its job had better start again.
-                    Err(error @ NotFound { .. }) if start.elapsed() > PATIENCE / 10 => return Err(StoreError::failed(error)),
-                    Err(error) if start.elapsed() > PATIENCE => return Err(StoreError::failed(error)),
-                    Err(_) => {
+                    Err(error) => {
+                        let patience = match error {
+                            PermissionDenied { .. } | Unauthenticated { .. } => Duration::ZERO,
+                            // A multipart upload that the store has lost won't come back. Its job had better start again.
+                            NotFound { .. } => timeout.patience / 10,
+                            _ => timeout.patience,
+                        };
+                        if failing_since.get_or_insert_with(Instant::now).elapsed() >= patience {
+                            return Err(StoreError::failed(error));
+                        }
                         failures += 1;
                         next = Instant::now() + self.after(failures);
                     }
                 },
                 () = sleep_until(next) => {
                     if !tries.is_empty() {
-                        if start.elapsed() > longest {
+                        // Transfers that began after it have shared the link too.
+                        usual = usual.max(allowed());
+                        next = sent + usual * (1 << (slowness + unanswered));
+                        if next > Instant::now() {
+                            continue;
+                        }
+                        unanswered += 1;
+                        if timeout.awaited.map_or(unanswered >= MOST_UNANSWERED, |longest| start.elapsed() > longest) {
                             return Err(StoreError::Unavailable("the object store did not answer in time".into()));
                         }
-                        allowed *= 2;
                         if timeout.awaited.is_none() {
                             tries.clear();
                         }
                     }
                     tries.push(request());
-                    next = Instant::now() + allowed;
+                    sent = Instant::now();
+                    next = sent + usual * (1 << (slowness + unanswered));
                 }
             }
         }
@@ -138,6 +180,44 @@ mod tests {
         assert_eq!(backoff.persist(Timeout::COMPLETION, first_lost).await, Ok(()));
         assert_eq!(start.elapsed().as_secs(), 410);
         assert!(backoff.persist(Timeout::LISTING, pending::<object_store::Result<()>>).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_completion_that_fails_after_minutes_is_sent_again() {
+        let (backoff, start) = (Backoff::default(), Instant::now());
+        let complete = async || {
+            let fails = start.elapsed() < Duration::from_secs(200);
+            sleep(Duration::from_secs(if fails { 90 } else { 1 })).await;
+            if fails {
+                Err(object_store::Error::Generic { store: "S3", source: "InternalError".into() })
+            } else {
+                Ok(())
+            }
+        };
+        assert_eq!(backoff.persist(Timeout::COMPLETION, complete).await, Ok(()));
+    }
+
+    /// A backup has 32 parts in flight, and each gets an equal share of the link.
+    #[tokio::test(start_paused = true)]
+    async fn parts_that_share_a_slow_link_are_rarely_sent_twice() {
+        for (megabits, most_wasted) in [(100.0, 0.01), (10.0, 0.2)] {
+            let (backoff, start, sharing) = (Backoff::default(), Instant::now(), Cell::new(0.0));
+            let (part, tick, rate) = (5e6, Duration::from_millis(100), megabits * 1e6 / 8.0);
+            let send = async || {
+                sharing.update(|sharing| sharing + 1.0);
+                scopeguard::defer!(sharing.update(|sharing| sharing - 1.0));
+                let mut left = part;
+                while left > 0.0 {
+                    sleep(tick).await;
+                    left -= rate * tick.as_secs_f64() / sharing.get();
+                }
+                Ok(())
+            };
+            let parts = futures::stream::iter(0..320).map(|_| backoff.persist(Timeout::moving(part as usize), send));
+            assert!(parts.buffer_unordered(32).all(async |sent| sent.is_ok()).await);
+            let wasted = start.elapsed().as_secs_f64() / (320.0 * part / rate) - 1.0;
+            assert!(wasted < most_wasted, "{wasted} at {megabits} Mbit/s");
+        }
     }
 
     #[test]

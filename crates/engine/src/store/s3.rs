@@ -1,6 +1,7 @@
 //! Connecting to S3.
 
 use std::{
+    collections::BTreeSet,
     hash::{BuildHasher, RandomState},
     sync::Arc,
     time::Duration,
@@ -106,6 +107,10 @@ impl Store {
             return Err(StoreError::Unavailable(
                 "the object store needs a URL, and a region in ASCII without spaces".into(),
             ));
+        }
+        let places = BTreeSet::from_iter(config.urls.iter().map(|url| url.trim_end_matches('/')));
+        if places.len() < config.urls.len() {
+            return Err(StoreError::Unavailable("a store URL is listed twice".into()));
         }
         let keys = config.credentials.provider(&config.region)?;
         make_room_for_sockets();

@@ -8,10 +8,11 @@ use object_store::{
     multipart::{MultipartStore, PartId},
     path::Path,
 };
+use tokio::time::{Instant, sleep};
 
 use super::{
     Endpoint, Put, Store, StoreError,
-    retry::{Backoff, Timeout},
+    retry::{Backoff, PATIENCE, Timeout},
     s3::part_was_checked,
 };
 use crate::{
@@ -24,6 +25,8 @@ const PART: usize = 640 * STORED_PAGE;
 /// S3 takes 10,000. The rest are for an object that is longer than expected.
 const EXPECTED_PARTS: u64 = 8_000;
 const PARTS_IN_FLIGHT: usize = 2;
+/// The errors of a completion that no retry mends.
+const HOPELESS: [&str; 2] = ["<Code>InvalidPart", "<Code>EntityToo"];
 
 /// An object being written. It exists only once [`Upload::finish`] has been called.
 pub struct Upload {
@@ -111,19 +114,29 @@ impl Upload {
     /// An object is never written over, or a try that was given up could land damaged after the one that was checked.
     async fn store_whole(self) -> Result<u64, StoreError> {
         let Self { store, endpoint, path, id, len, buffer, multipart, .. } = self;
-        let put = match multipart {
-            None => endpoint.put(&path, &buffer.into(), PutMode::Create).await?,
-            Some(mut multipart) => {
-                multipart.send(buffer.into());
-                multipart.complete(&endpoint).await?
-            }
+        let failed = |error| match error {
+            StoreError::Corrupt(_) => StoreError::damaged_upload(&path),
+            StoreError::Gone(_) => StoreError::Unavailable(format!("the object store did not keep {path}")),
+            error => error,
         };
-        if put == Put::Unchecked {
-            store.check(id, len, 0..len).await.map_err(|error| match error {
-                StoreError::Corrupt(_) => StoreError::damaged_upload(&path),
-                StoreError::Gone(_) => StoreError::Unavailable(format!("the object store did not keep {path}")),
-                error => error,
-            })?;
+        if let Some(mut multipart) = multipart {
+            multipart.send(buffer.into());
+            if multipart.complete(&endpoint).await? != Put::Checked {
+                store.check(id, len, 0..len).await.map_err(failed)?;
+            }
+            return Ok(len);
+        }
+        let (payload, start) = (PutPayload::from(buffer), Instant::now());
+        for refusals in 1.. {
+            let put = endpoint.put(&path, &payload, PutMode::Create).await?;
+            match if put == Put::Checked { Ok(()) } else { store.check(id, len, 0..len).await } {
+                Ok(()) => break,
+                // S3 answers 409 while another write is under way, such as an earlier try, and asks for a retry.
+                Err(StoreError::Gone(_)) if put == Put::Refused && (refusals == 1 || start.elapsed() < PATIENCE) => {
+                    sleep(endpoint.backoff.after(refusals)).await;
+                }
+                Err(error) => return Err(failed(error)),
+            }
         }
         Ok(len)
     }
@@ -172,12 +185,13 @@ impl Multipart {
         self.wait_until_in_flight(0).await?;
         let complete = || async {
             match self.store.complete_multipart(&self.path, &self.id, self.sent.clone()).await {
-                Ok(_) => Ok(()),
+                Ok(_) => Ok(Ok(())),
+                Err(error) if HOPELESS.iter().any(|code| error.to_string().contains(code)) => Ok(Err(error)),
                 // This or an earlier try may have succeeded all the same. Nobody else writes under this id.
-                Err(error) => endpoint.objects.head(&self.path).await.map(drop).map_err(|_| error),
+                Err(error) => endpoint.objects.head(&self.path).await.map(|_| Ok(())).map_err(|_| error),
             }
         };
-        self.backoff.persist(Timeout::COMPLETION, complete).await?;
+        self.backoff.persist(Timeout::COMPLETION, complete).await?.map_err(StoreError::failed)?;
         self.completed = true;
         Ok(if self.sent.iter().all(part_was_checked) { Put::Checked } else { Put::Unchecked })
     }

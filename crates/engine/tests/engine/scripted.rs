@@ -19,6 +19,8 @@ pub enum Fate {
     Fail,
     Take(Duration),
     Damage,
+    /// A write is refused with a 409, and takes no effect.
+    Conflict,
 }
 
 #[derive(Debug, Default)]
@@ -76,6 +78,9 @@ impl ObjectStore for Scripted {
     }
 
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        if self.next.lock().pop_front_if(|fate| *fate == Fate::Conflict).is_some() {
+            return Err(Error::AlreadyExists { path: path.to_string(), source: "ConditionalRequestConflict".into() });
+        }
         let mut result = self.objects.put_opts(path, payload, options).await;
         if let Ok(result) = &mut result {
             result.extensions.insert(ChecksumMatched);

@@ -79,6 +79,33 @@ async fn a_create_that_succeeds_but_reports_failure_is_ours() {
     assert!(matches!(store.get_named("cluster").await, Err(StoreError::Unavailable(_))));
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_meets_a_conflict_is_sent_again() {
+    let backend = Scripted::new();
+    let engine = Engine::new(limits(), Store::new(vec![backend.clone()])).unwrap();
+    backend.next.lock().push_back(Fate::Conflict);
+    upload(&engine, 1, 100).await;
+    assert_eq!(engine.store().check(1, 100, 0..100).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_store_under_a_longer_prefix_is_not_taken_for_part_of_this_one() {
+    let (_folder, server, outer) = on_s3(Faults::default()).await;
+    let inner = Store::s3(&config(vec![format!("{}/bucket/data", server.url())], "secret")).unwrap();
+    upload(&Engine::new(limits(), inner).unwrap(), 1, 100).await;
+    assert_eq!(sorted_ids(outer.store()).await, [0; 0]);
+}
+
+/// The object ends early, as if it were cut short. Until then its copy is sent in the parts that its length calls for.
+#[tokio::test]
+async fn a_copy_of_a_very_long_object_goes_in_few_enough_parts() {
+    let (_source_folder, _source_server, source) = on_s3(Faults::default()).await;
+    let (_folder, server, destination) = on_s3(Faults::default()).await;
+    upload(&source, 1, 18 * MIB).await;
+    assert!(source.store().copy_to(destination.store(), 1, 256 << 30).await.is_err());
+    assert_eq!(requests(&server).await[1], 0, "18 MiB are less than one part of 10,000");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn everything_works_over_s3_while_a_fifth_of_requests_fail() {
     let folder = tempfile::tempdir().unwrap();
