@@ -71,9 +71,9 @@ impl Engine {
         let pool = if limits.inline { None } else { Some(Arc::new(Pool::new(cores, &runtime)?)) };
         let most_cached = limits.memory_cache.unwrap_or(usize::MAX);
         let cache = Arc::new(MemoryCache::new(shares.cache, shares.lendable(), most_cached));
-        let disk = limits.disk_cache.filter(|(_, size)| *size > 0 && !limits.inline).and_then(|(folder, size)| {
+        let disk = limits.disk_cache.filter(|_| !limits.inline).and_then(|(folder, size)| {
             let opened = DiskCache::open(&folder, size, limits.memory >> 14);
-            opened.inspect_err(|error| tracing::warn!(%error, ?folder, "running without a disk cache")).ok()
+            opened.inspect_err(|error| tracing::warn!(%error, ?folder, "running without a disk cache")).ok()?
         });
         let flights = Flights::new(store.clone(), read_slots(limits.memory));
         let reader =

@@ -1,7 +1,7 @@
 //! Drops what a node has cached of objects that merges, deletions and retention have replaced.
 //!
 //! Eviction would get to them only once the caches were full, and to their tables last of all. So a node's memory would
-//! follow all that it had ever read, and not what is stored.
+//! follow all that it had ever read, and not what is stored, and its disk would keep traces that were deleted.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,23 +16,23 @@ use tokio::time::sleep;
 use super::Upkeep;
 use crate::ledger::{Answer, Query, object_maker};
 
-const ROUND: Duration = Duration::from_secs(15);
+/// Together they are how long a deleted trace stays cached after its segment has been rewritten.
+const ROUND: Duration = Duration::from_secs(10);
+/// Searches that planned before the swap may still read the objects.
+const GRACE: Duration = Duration::from_secs(5);
 
 pub async fn sweep(upkeep: Arc<Upkeep>) {
-    let mut garbage = BTreeSet::new();
     loop {
-        sleep(ROUND).await;
+        sleep(ROUND - GRACE).await;
         upkeep.checkers.forget_idle();
         upkeep.cx.metrics.fingerprint_bytes.set(upkeep.checkers.memory() as i64);
         let (engine, work) = (upkeep.cx.engine.clone(), upkeep.cx.engine.work(0, Class::Upkeep));
-        let cached = work.run(async move {
-            // A round later than it could be, for the searches that planned before the swap.
-            if !garbage.is_empty() {
-                engine.forget(&garbage);
-            }
-            engine.cached_objects()
-        });
-        garbage = garbage_among(&upkeep, cached.await).await;
+        let cached = work.run(async move { engine.cached_objects() }).await;
+        let (engine, garbage) = (upkeep.cx.engine.clone(), garbage_among(&upkeep, cached).await);
+        sleep(GRACE).await;
+        if !garbage.is_empty() {
+            work.run(async move { engine.forget(&garbage) }).await;
+        }
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! The index is in memory only, so the cache starts empty and starts at once. Every page read is verified against its
 //! own identity, so a slot that was overwritten, lost or damaged is a miss, as is a disk that fails or is slow.
+//!
+//! Pages may hold traces that are deleted later. So the file has no page that the index has lost sight of: slots that are
+//! given up are erased.
 
 use std::{
     fs::{File, OpenOptions},
@@ -35,6 +38,8 @@ const WRITE_BACKLOG: usize = 8 << 20;
 /// than copying it. See `journal/read-cost.md`.
 const BETWEEN_WRITES: Duration = Duration::from_millis(8);
 const BATCH: usize = 512 << 10;
+/// Most slots that are given up have been written over by then.
+const BETWEEN_ERASURES: Duration = Duration::from_secs(1);
 /// A read that takes longer would have been quicker from the store.
 const READ_PATIENCE: Duration = Duration::from_millis(100);
 const READERS: Size = Size { main: 12, headroom: 4, light: 2, heavy: usize::MAX };
@@ -71,20 +76,21 @@ pub(crate) struct DiskCache {
 }
 
 impl DiskCache {
-    pub fn open(folder: &Path, capacity: u64, most_runs: usize) -> io::Result<Self> {
+    /// With no capacity there is no cache, and what an earlier one left is removed.
+    pub fn open(folder: &Path, capacity: u64, most_runs: usize) -> io::Result<Option<Self>> {
+        if capacity == 0 {
+            let file = folder.join("pages");
+            return if file.exists() { std::fs::remove_file(file).map(|()| None) } else { Ok(None) };
+        }
         std::fs::create_dir_all(folder)?;
         let mut options = OpenOptions::new();
-        let file =
-            options.read(true).write(true).create(true).truncate(false).mode(0o600).open(folder.join("pages"))?;
-        if file.metadata()?.len() > capacity {
-            file.set_len(capacity)?;
-        }
+        let file = options.read(true).write(true).create(true).truncate(true).mode(0o600).open(folder.join("pages"))?;
         let shared = Arc::new(Shared { file, ring: Mutex::new(Ring::new(capacity / STORED_PAGE as u64, most_runs)) });
         let (writes, queued) = mpsc::channel();
         let writer = shared.clone();
         let writer = thread::Builder::new().name("disk-cache".into()).spawn(move || writer.serve(&queued))?;
         let (backlog, readers) = (Arc::new(Semaphore::new(WRITE_BACKLOG)), Budget::new(READERS));
-        Ok(Self { shared, writes, writer: writer.thread().clone(), backlog, readers, capacity })
+        Ok(Some(Self { shared, writes, writer: writer.thread().clone(), backlog, readers, capacity }))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -153,7 +159,17 @@ impl DiskCache {
 
 impl Shared {
     fn serve(&self, queued: &mpsc::Receiver<Write>) {
-        while let Ok(first) = queued.recv() {
+        let mut erased = std::time::Instant::now();
+        loop {
+            if erased.elapsed() >= BETWEEN_ERASURES {
+                self.erase_vacated();
+                erased = std::time::Instant::now();
+            }
+            let first = match queued.recv_timeout(BETWEEN_ERASURES) {
+                Ok(first) => first,
+                Err(mpsc::RecvTimeoutError::Timeout) => continue,
+                Err(mpsc::RecvTimeoutError::Disconnected) => return self.erase_vacated(),
+            };
             let (mut bytes, mut batch) = (first.stored.len(), vec![first]);
             while bytes < BATCH
                 && let Ok(next) = queued.try_recv()
@@ -165,6 +181,16 @@ impl Shared {
             drop(batch);
             if bytes < BATCH {
                 thread::park_timeout(BETWEEN_WRITES);
+            }
+        }
+    }
+
+    fn erase_vacated(&self) {
+        let vacated = self.ring.lock().take_vacated();
+        for Range { start, end } in vacated {
+            if let Err(error) = erase(&self.file, start * STORED_PAGE as u64..end * STORED_PAGE as u64) {
+                tracing::warn!(%error, "could not erase pages of the disk cache");
+                return self.ring.lock().vacate_all();
             }
         }
     }
@@ -209,6 +235,19 @@ fn write_all_at(mut file: &File, mut slices: &mut [IoSlice], offset: u64) -> io:
         }
     }
     Ok(())
+}
+
+/// Gives the space back if the file system can, and otherwise writes over it.
+fn erase(file: &File, bytes: Range<u64>) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{FallocateFlags as Flags, fallocate};
+        if fallocate(file, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, bytes.start, bytes.end - bytes.start).is_ok() {
+            return Ok(());
+        }
+    }
+    let end = bytes.end.min(file.metadata()?.len());
+    (bytes.start..end).step_by(STORED_PAGE).try_for_each(|offset| file.write_all_at(&[0; STORED_PAGE], offset))
 }
 
 #[cfg(target_os = "linux")]
@@ -257,22 +296,29 @@ mod tests {
     proptest! {
         /// A batch may repeat pages, and may go round the ring more than once.
         #[test]
-        fn every_page_that_is_found_after_a_batch_is_in_its_slot(
+        fn every_page_that_is_found_after_a_batch_is_in_its_slot_and_no_other_is_left(
             batch in prop::collection::vec((0..3u128, 0..20u64, 1..6u64), 1..30),
             slots in prop_oneof![8..30u64, Just(60)],
         ) {
             let shared = Shared { file: tempfile::tempfile()?, ring: Mutex::new(Ring::new(slots, 100)) };
             let batch: Vec<_> = batch.into_iter().map(|(id, first, len)| write(id, first..20.min(first + len))).collect();
             shared.write(&batch);
+            shared.ring.lock().forget(0, 5..10);
+            shared.erase_vacated();
             for (id, page) in batch.iter().flat_map(|write| write.run.pages.clone().map(|page| (write.run.id, page))) {
                 let found = shared.ring.lock().find(id, page, Instant::now());
-                prop_assert!(found.is_some() || slots < 60);
+                prop_assert!(found.is_some() || slots < 60 || id == 0);
                 let Some((slot, _)) = found else { continue };
                 let run = run(id, page..page + 1);
                 let mut stored = vec![0; run.stored_len()];
                 shared.file.read_exact_at(&mut stored, slot * STORED_PAGE as u64)?;
                 prop_assert!(run.verify(&stored));
             }
+            (0..3).for_each(|id| shared.ring.lock().forget(id, 0..u64::MAX));
+            shared.erase_vacated();
+            let mut left = vec![1; shared.file.metadata()?.len() as usize];
+            shared.file.read_exact_at(&mut left, 0)?;
+            prop_assert!(left.iter().all(|&byte| byte == 0));
         }
     }
 

@@ -40,12 +40,14 @@ pub(super) struct Ring {
     used: u64,
     /// The number of the batch of runs that is being written.
     batch: u64,
+    /// The slots of runs that are gone, whose bytes may still be in the file.
+    vacated: Vec<Range<u64>>,
 }
 
 impl Ring {
     pub fn new(slots: u64, most_runs: usize) -> Self {
-        let (by_slot, by_page, by_team) = Default::default();
-        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, always: 0, used: 0, batch: 0 }
+        let (by_slot, by_page, by_team, vacated) = Default::default();
+        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, always: 0, used: 0, batch: 0, vacated }
     }
 
     pub fn used_slots(&self) -> u64 {
@@ -132,12 +134,38 @@ impl Ring {
     fn remove(&mut self, slot: u64) {
         let Some(entry) = self.by_slot.remove(&slot) else { return };
         self.by_page.remove(&(entry.id, entry.pages.start));
+        match self.vacated.last_mut() {
+            Some(last) if last.end == slot => last.end += entry.len(),
+            _ => self.vacated.push(slot..slot + entry.len()),
+        }
         self.used -= entry.len();
         self.always -= if entry.always { entry.len() } else { 0 };
         match self.by_team.get_mut(&entry.team) {
             Some(slots) if *slots > entry.len() => *slots -= entry.len(),
             _ => _ = self.by_team.remove(&entry.team),
         }
+    }
+
+    /// Counts every free slot as just given up.
+    pub fn vacate_all(&mut self) {
+        self.vacated.clear();
+        self.vacated.push(0..self.slots);
+    }
+
+    /// The slots that have been given up since the last call, and that no other run has taken.
+    pub fn take_vacated(&mut self) -> Vec<Range<u64>> {
+        let mut free = Vec::new();
+        for Range { start, end } in std::mem::take(&mut self.vacated) {
+            let before = self.by_slot.range(..start).next_back();
+            let mut next = before.map_or(start, |(slot, entry)| start.max(slot + entry.len()));
+            for (&slot, entry) in self.by_slot.range(start..end) {
+                free.push(next..slot);
+                next = slot + entry.len();
+            }
+            free.push(next..end);
+        }
+        free.retain(|slots| !slots.is_empty());
+        free
     }
 
     /// The objects that have a run here, in order.

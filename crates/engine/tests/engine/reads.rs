@@ -189,6 +189,29 @@ async fn the_disk_cache_saves_requests_and_its_damage_costs_only_those() {
 }
 
 #[tokio::test]
+async fn a_forgotten_object_leaves_the_disk_caches_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let on_disk = |size| Limits { disk_cache: Some((folder.path().to_owned(), size)), inline: false, ..limits() };
+    let until_file = async |has_pages: bool| {
+        while std::fs::read(folder.path().join("pages")).unwrap().iter().any(|&byte| byte != 0) != has_pages {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let (engine, _store, work) = start(on_disk(8 * MIB as u64)).await;
+    read(&work, &[3, 4, 90], Reuse::Maybe).await.unwrap();
+    timeout(Duration::from_secs(30), until_file(true)).await.unwrap();
+    let forget = async {
+        loop {
+            engine.forget(&engine.cached_objects());
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! { erased = timeout(Duration::from_secs(30), until_file(false)) => erased.unwrap(), _ = forget => {} }
+    start(on_disk(0)).await;
+    assert!(!folder.path().join("pages").exists(), "a node without a cache would never erase it");
+}
+
+#[tokio::test]
 async fn a_disk_cache_that_cannot_open_is_done_without() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let disk_cache = Some((file.path().to_owned(), 8 * MIB as u64));

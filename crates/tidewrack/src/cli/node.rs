@@ -164,7 +164,7 @@ impl Args {
         let limits = Limits {
             memory: memory.try_into()?,
             cores: self.cores(),
-            disk_cache: (disk_cache > 0).then(|| (self.data_dir.join("cache"), disk_cache)),
+            disk_cache: Some((self.data_dir.join("cache"), disk_cache)),
             memory_cache: self.tuning.memory_cache.map(usize::try_from).transpose()?,
             inline: false,
             seed: getrandom::u64()?,
