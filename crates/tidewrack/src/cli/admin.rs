@@ -90,10 +90,10 @@ pub enum TeamCommand {
     /// Set how long a team's spans are kept after they start. Older ones are deleted
     Retention {
         name: String,
-        /// A time such as 30d, or `forever`
+        /// A time such as 90min, 30d or 3months, or `forever`
         #[arg(value_parser = retention)]
         keep: Retention,
-        /// At a terminal, don't ask before spans are removed
+        /// Remove spans without asking. Without a terminal to ask at, that needs this
         #[arg(long)]
         yes: bool,
     },
@@ -117,6 +117,8 @@ pub enum KeyCommand {
 }
 
 fn retention(text: &str) -> Result<Retention> {
+    let mut units = text.split(|letter: char| !letter.is_alphabetic());
+    ensure!(!units.any(|unit| ["m", "M"].contains(&unit)), "`m` could be minutes or months; write `min` or `months`");
     Ok(Retention { seconds: if text == "forever" { None } else { Some(humantime::parse_duration(text)?.as_secs()) } })
 }
 
@@ -170,7 +172,7 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
             common.show(&Done {}, |_| print(&format!("Team {} is deleted.", line(&name))))
         }
         TeamCommand::Retention { name, keep, yes } => {
-            if !yes && keep.seconds.is_some() && terminal::is_attended() {
+            if !yes && keep.seconds.is_some() {
                 confirm_retention(client, &name, &keep).await?;
             }
             client.send(Method::PUT, &["admin", "teams", &name, "retention"], |request| request.json(&keep)).await?;
@@ -183,8 +185,12 @@ async fn confirm_retention(client: &Client, team: &str, keep: &Retention) -> Res
     let preview: RetentionPreview = client.post(&["admin", "teams", team, "retention", "preview"], keep).await?;
     let before = SystemTime::UNIX_EPOCH + Duration::from_nanos(preview.before_unix_nano.parse()?);
     let (spans, before) = (count(preview.spans, "span"), humantime::format_rfc3339_seconds(before));
-    let question = format!("This removes {spans} of {} for good: all that start before {before}. Go on?", line(team));
-    ensure!(terminal::agrees(&question)?, "nothing was changed");
+    let removal = format!("removes {spans} of {} for good: all that start before {before}", line(team));
+    if terminal::is_attended() {
+        ensure!(terminal::agrees(&format!("This {removal}. Go on?"))?, "nothing was changed");
+    } else {
+        ensure!(preview.spans == 0, "this {removal}; add --yes to do it");
+    }
     Ok(())
 }
 

@@ -163,6 +163,20 @@ fn teams_and_keys_are_managed() {
 }
 
 #[test]
+fn without_a_terminal_retention_removes_spans_only_with_yes() {
+    let cluster = Cluster::new("1");
+    cluster.write("a.json", request(1, "old", "").to_string());
+    succeeds(cluster.run(&["import", "a.json"]));
+    assert!(fails(cluster.run(&["team", "retention", "default", "30d"])).contains("removes 1 span of default"));
+    for unclear in ["3m", "3M", "1h 3m"] {
+        assert!(fails(cluster.run(&["team", "retention", "default", unclear, "--yes"])).contains("minutes or months"));
+    }
+    assert_eq!(total(&cluster, "old"), 1);
+    succeeds(cluster.run(&["team", "retention", "default", "3months", "--yes"]));
+    assert_eq!(total(&cluster, "old"), 0);
+}
+
+#[test]
 fn at_a_terminal_retention_counts_what_it_would_remove_and_asks() {
     use std::io::{Read, Write};
 
