@@ -28,3 +28,43 @@ all been read before the merge keeps its old view, which is as valid.
 An update deletes what the destination no longer needs, which in a live bucket would be its uploads in flight. And a node with an empty
 data folder would found a new cluster on a copy that lacks `formed`. Both are ruled out by the backup's charter, which has no proof of a
 secret: `backup` writes only where it finds such a charter or nothing, and no node accepts one until `restore` has replaced it.
+
+## What can harm a backup
+
+Three ways to lose data were reproduced. All came from trusting what a run had not seen for itself.
+
+| Fault | Cause | Now |
+|---|---|---|
+| `--to C,B` deleted live segments in B | Only the first endpoint had a charter, and every second endpoint has the place (1, 2) | The endpoints of a list share a mark. Nodes and `restore` check it too, since `restore C,B` or a node on `A,D` does the same harm |
+| Reruns kept corrupt objects | A run that failed dropped its other copies between their upload and their check, and the next took any listed object for whole | Only the backup's own checkpoints vouch for an object. Any other is read through once |
+| A failed run destroyed the only checkpoint | An unchanged source has the same checkpoint number, and that name was written over | A backup numbers its checkpoints itself, and creates each once |
+
+Reading every object on every run would also have mended the second, and would find later decay. It would read 70 TB a night at the
+target's size, so `restore` without `--yes` does that on demand. One record for all groups would make a run atomic, but teams stand
+alone, so a mix of two runs is as whole.
+
+The own numbers also settle two runs at once: only one can create the next. The loser has deleted nothing, and the winner deletes only
+what it listed before it read the source, which no later checkpoint can need.
+
+Relatives that were found on the way: `backup` wrote `place` to a mistyped source; swapping two backups set the newer one back; a store
+under `PREFIX/data` was listed as part of `PREFIX`. A backup of format 2 on several endpoints has no marks, and can't be told from a
+cluster's second endpoint, so it is restored but not updated.
+
+## Slow links
+
+Each part was allowed 1 s and its own bytes at 8 MB/s. A backup has 32 parts in flight, which take 13 s at 100 Mbit/s, so every try was
+dropped before it could end. A large transfer is now allowed time for all bytes in flight to its endpoint, and starts with the doublings
+that the last one needed. In the test's model of a shared link, under 1% of the time is wasted at 100 Mbit/s and under 20% at 10. Watching
+a body's progress was not built: socket buffers swallow most of a part at once.
+
+## Telling whether a cluster lives
+
+| Option | For | Against |
+|---|---|---|
+| Watch its checkpoints | No change to nodes | An idle cluster writes none. Kept as a second check, for nodes of format 2 |
+| Call the voters | Quick | The operator's machine may have no way to them, and the secret may differ |
+| A pulse in the bucket | A dry run sees it too | If every node writes it, 450 writes a second at 900 nodes. If a leader does, a minority goes unseen |
+| A roll call in the bucket (chosen) | Any one node answers, and nothing is written while nobody asks | Two small reads by each node every 2 s, and `restore` takes 6 s |
+
+No test of life is sure, so safety rests on the undo: a restore deletes no segment, and keeps the charter that it replaced. Taking the
+bucket back by itself would spare the old cluster an operator, but one forgotten node could then undo a restore that was meant.

@@ -4,21 +4,23 @@
 //! checkpoints: each round fetches what the newest one lists and the backup lacks, which is less each time. A team's view
 //! stands alone, so each team is finished by the first round that gets all of its objects.
 //!
-//! Nothing is written to the source. The backup's checkpoints are written after their objects, and what they don't list
-//! is deleted last, so a run that fails leaves the earlier backup whole, and its work for the next run.
+//! Nothing is written to the source, and nothing in the backup is written over. Its checkpoints list only objects that were
+//! seen to be whole there, and get the next number, which one run alone can take. What they no longer need is deleted last.
+//! So a run that fails, or is overtaken by another, leaves the earlier backup whole, and its work for the next run.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::Object;
 use tokio::time::sleep;
 
 use super::{
     Charter,
+    endpoints::{self, Fit, MARK},
     restore::{losses, views},
 };
 use crate::{
@@ -31,17 +33,22 @@ const ROUNDS: u32 = 100;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 /// An object is damaged when it has failed this often, and a checkpoint that was read afterwards still lists it.
 const TRIES: u32 = 3;
+/// Backups of earlier formats may list objects that arrived damaged.
+const FIRST_VERIFIED_FORMAT: u8 = 3;
 
 /// Brings the backup in `to`, which is empty at first, up to date with `from`, and says what it then holds.
 /// `without_damaged` goes on without the segments that `from` has lost.
 pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool) -> Result<String, StartError> {
-    let charter = Charter::required(from).await?;
-    claim(to, &charter, random).await?;
-    let present = to.list().try_collect().await?;
-    let mut copier = Copier { from, to, charter: &charter, present, failures: BTreeMap::new(), copied: (0, 0) };
+    let charter = Charter::required(from, without_damaged).await?;
+    let own = claim(to, &charter, random).await?;
+    let earlier = try_join_all((0..charter.groups).map(|group| Earlier::read(to, &charter, group))).await?;
+    // What this lists and the source's later checkpoints don't is of no use to any other run either.
+    let listed: BTreeSet<_> = to.list().try_collect().await?;
+    let present = earlier.iter().flat_map(|earlier| earlier.whole.intersection(&listed)).copied().collect();
+    let mut copier = Copier { from, to, charter: &charter, listed, present, failures: BTreeMap::new(), copied: (0, 0) };
     let mut checkpoints = Vec::new();
-    for group in 0..charter.groups {
-        checkpoints.push(Some(copier.copy_group(group).await?));
+    for (group, earlier) in (0..).zip(&earlier) {
+        checkpoints.push(Some(copier.copy_group(group, earlier.durable).await?));
     }
     let needed: BTreeSet<_> = views(&checkpoints).flat_map(View::objects).map(|object| object.id).collect();
     let losses = losses(&checkpoints, &(&needed - &copier.present));
@@ -52,10 +59,10 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
         )));
     }
     crate::bucket::epochs::carry_over(from, to).await?;
-    for (group, checkpoint) in (0..).zip(checkpoints.iter().flatten()) {
-        replace_checkpoint(to, &charter, group, checkpoint).await?;
+    for (group, (checkpoint, earlier)) in (0..).zip(checkpoints.iter().flatten().zip(&earlier)) {
+        commit(to, &own, group, earlier.number + 1, checkpoint).await?;
     }
-    to.delete(&Vec::from_iter(&copier.present - &needed)).await?;
+    to.delete(&Vec::from_iter(&(&copier.listed | &copier.present) - &needed)).await?;
     let spans = views(&checkpoints).flat_map(|view| view.segments.values()).map(|sealed| sealed.segment.standing);
     Ok(format!(
         "The backup holds {} teams with their keys, and about {} spans. {} objects were copied, with {} bytes.{losses}",
@@ -66,25 +73,86 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
     ))
 }
 
-/// Refuses any place but an empty one or another backup of this cluster, since objects will be deleted there.
-async fn claim(to: &Store, source: &Charter, random: u64) -> Result<(), StartError> {
-    if Charter::stored(to).await?.is_none() && to.list().try_next().await?.is_none() {
+/// Refuses any place but an empty one or another backup of this cluster, since objects will be deleted there. Returns the
+/// backup's charter.
+async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Charter, StartError> {
+    let refusal = || {
+        StartError::Mismatch(
+            "the destination must be empty or an earlier backup of this cluster, with the same URLs in the same order, \
+             and not the source itself"
+                .into(),
+        )
+    };
+    if Charter::is_vacant(to).await? && endpoints::fit(to).await? == Fit::Unclaimed && is_unused(to).await? {
         bucket::agree(to, bucket::CHARTER, &source.for_backup(random)).await?;
     }
-    match Charter::stored(to).await? {
-        Some(found) if found.is_of_backup() && found.id == source.id && found != *source => {
-            Charter::required(to).await.map(drop)
+    let found = Charter::stored(to).await?;
+    let own = found.filter(|own| own.is_of_backup() && own.id == source.id && own != source).ok_or_else(refusal)?;
+    let is_claimed = match endpoints::fit(to).await? {
+        Fit::Unclaimed if is_unused(to).await? => endpoints::claim(to, &own).await?,
+        Fit::Unclaimed => {
+            return Err(StartError::Mismatch(
+                "nothing shows that the destination's URLs belong together. A backup that an earlier release spread \
+                 over several can be restored, but not updated; make a new one"
+                    .into(),
+            ));
         }
-        _ => Err(StartError::Mismatch(
-            "the destination must be empty or an earlier backup of this cluster, and not the source itself".into(),
-        )),
+        fit => fit == Fit::Right,
+    };
+    is_claimed.then_some(own).ok_or_else(refusal)
+}
+
+/// Whether endpoints that are not claimed have at most what a run leaves that fails to claim them.
+async fn is_unused(to: &Store) -> Result<bool, StoreError> {
+    for endpoint in to.each_endpoint().skip(1) {
+        let names = endpoint.list_named("").await?;
+        if !names.is_empty() && !names.iter().any(|name| name == MARK) {
+            return Ok(false);
+        }
+    }
+    to.has_no_objects().await
+}
+
+/// What the backup has of a group when a run begins.
+#[derive(Default)]
+struct Earlier {
+    /// The highest that a checkpoint has.
+    number: u64,
+    durable: u64,
+    /// The objects that were seen to be whole.
+    whole: BTreeSet<u128>,
+}
+
+impl Earlier {
+    async fn read(to: &Store, charter: &Charter, group: u32) -> Result<Self, StoreError> {
+        let numbers = charter.checkpoints(to, group).await?;
+        let mut earlier = Self { number: numbers.last().copied().unwrap_or(0), ..Self::default() };
+        for name in numbers.into_iter().rev().map(|number| charter.checkpoint_name(group, number)) {
+            let bytes = match to.get_named(&name).await {
+                Ok(Some(bytes)) => bytes,
+                Ok(None) | Err(StoreError::Corrupt(_)) => continue,
+                Err(error) => return Err(error),
+            };
+            let checkpoint: Checkpoint = bucket::decode(&name, &bytes)?;
+            earlier.durable = checkpoint.durable;
+            if bytes[0] >= FIRST_VERIFIED_FORMAT {
+                earlier.whole.extend(views(&[Some(checkpoint)]).flat_map(View::objects).map(|object| object.id));
+            }
+            break;
+        }
+        Ok(earlier)
     }
 }
 
-async fn replace_checkpoint(to: &Store, charter: &Charter, group: u32, new: &Checkpoint) -> Result<(), StoreError> {
-    to.put_named(&charter.checkpoint_name(group, new.durable), bucket::encode(new)).await?;
-    for other in charter.checkpoints(to, group).await?.into_iter().filter(|&number| number != new.durable) {
-        to.delete_named(&charter.checkpoint_name(group, other)).await?;
+/// Stores a group's checkpoint under a number that is new, and then deletes the older ones.
+async fn commit(to: &Store, own: &Charter, group: u32, number: u64, new: &Checkpoint) -> Result<(), StartError> {
+    let is_first = to.create_named(&own.checkpoint_name(group, number), bucket::encode(new)).await?;
+    let numbers = own.checkpoints(to, group).await?;
+    if !is_first || numbers.last() != Some(&number) || Charter::stored(to).await?.as_ref() != Some(own) {
+        return Err(StartError::Mismatch("another backup or a restore has changed the destination meanwhile".into()));
+    }
+    for older in numbers.into_iter().filter(|&older| older < number) {
+        to.delete_named(&own.checkpoint_name(group, older)).await?;
     }
     Ok(())
 }
@@ -93,7 +161,9 @@ struct Copier<'a> {
     from: &'a Store,
     to: &'a Store,
     charter: &'a Charter,
-    /// The objects that the backup has.
+    /// The objects that the backup had at first. One that a failed run left may be damaged.
+    listed: BTreeSet<u128>,
+    /// The objects that it is known to have whole.
     present: BTreeSet<u128>,
     /// How often each object was missing or corrupt.
     failures: BTreeMap<u128, u32>,
@@ -102,8 +172,8 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    /// A checkpoint of the group, all of whose sound objects are in the backup.
-    async fn copy_group(&mut self, group: u32) -> Result<Checkpoint, StoreError> {
+    /// A checkpoint of the group, all of whose sound objects are in the backup. It is no older than `durable`.
+    async fn copy_group(&mut self, group: u32, durable: u64) -> Result<Checkpoint, StartError> {
         let (mut teams, mut obstacle) = (BTreeMap::<TeamId, (View, Deleted)>::new(), String::new());
         for round in 0..ROUNDS {
             if round > 0 {
@@ -111,8 +181,12 @@ impl Copier<'_> {
             }
             // The listed one may be replaced before it is read.
             let newest = match self.charter.newest_checkpoint(self.from, group).await {
+                Ok(Some(newest)) if newest.durable < durable => {
+                    let cause = "the destination is newer than the source, so it stays as it was; are they swapped?";
+                    return Err(StartError::Mismatch(cause.into()));
+                }
                 Ok(Some(newest)) => newest,
-                Err(error @ (StoreError::UnknownFormat(_) | StoreError::Corrupt(_))) => return Err(error),
+                Err(error @ (StoreError::UnknownFormat(_) | StoreError::Corrupt(_))) => return Err(error.into()),
                 unread => {
                     obstacle = unread.map_or_else(|error| error.to_string(), |_| "it has no checkpoint".into());
                     continue;
@@ -136,23 +210,28 @@ impl Copier<'_> {
             }
             obstacle = "its objects are replaced faster than they are copied".into();
         }
-        Err(StoreError::Unavailable(format!("can't copy ledger group {group}: {obstacle}")))
+        Err(StoreError::Unavailable(format!("can't copy ledger group {group}: {obstacle}")).into())
     }
 
     async fn copy(&mut self, mut objects: Vec<Object>) -> Result<(), StoreError> {
         // Small ones are the next to be merged.
         objects.sort_unstable_by_key(|object| object.len);
-        let (from, to) = (self.from, self.to);
-        let copy = |object: Object| async move { (object, from.copy_to(to, object.id, object.len).await) };
+        let (from, to, listed) = (self.from, self.to, &self.listed);
+        let copy = async |Object { id, len }| {
+            let is_kept = listed.contains(&id) && to.keep_if_whole(id, len).await?;
+            if is_kept { Ok(None) } else { from.copy_to(to, id, len).await.map(|()| Some(len)) }
+        };
+        let copy = |object: Object| copy(object).map(move |outcome| (object.id, outcome));
         let mut copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_AT_ONCE);
-        while let Some((Object { id, len }, outcome)) = copies.next().await {
+        while let Some((id, outcome)) = copies.next().await {
             if let Err(StoreError::Gone(_) | StoreError::Corrupt(_)) = outcome {
                 *self.failures.entry(id).or_default() += 1;
                 continue;
             }
-            outcome?;
+            if let Some(len) = outcome? {
+                self.copied = (self.copied.0 + 1, self.copied.1 + len);
+            }
             self.present.insert(id);
-            self.copied = (self.copied.0 + 1, self.copied.1 + len);
         }
         Ok(())
     }

@@ -4,10 +4,13 @@
 //! |---|---|
 //! | `charter` | the [`Charter`] |
 //! | `place` | at each of the store's endpoints, its position in their list and the list's length |
+//! | `mark` | at each endpoint, if there are several, a number that they share |
 //! | `epochs/{number}` | a random number; it claims that epoch for one `accept-loss` or `restore` |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
 //! | `{cluster}/voters` | the root group's voters, for nodes whose seeds are all gone; it may be out of date |
 //! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |
+//! | `{cluster}/roll-call`, `{cluster}/present` | while `restore` asks whether a node runs: a random number, and the answer |
+//! | `{cluster}/predecessor` | the [`Charter`] that a restore replaced with this cluster's |
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
 //!
@@ -18,14 +21,19 @@
 //! stops changing the bucket. So a release must raise it, in both places, before it stores anything in a new format.
 
 pub mod backup;
+mod endpoints;
 pub mod epochs;
 mod guard;
 pub mod restore;
+mod roll_call;
 
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub use endpoints::PLACE;
+use endpoints::{Fit, OUT_OF_ORDER};
 pub use guard::Bucket;
+use guard::Loss;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::{FORMAT, stored::in_format};
@@ -38,9 +46,9 @@ use crate::{
     ledger::{Checkpoint, v1},
 };
 
-pub const PLACE: &str = "place";
 pub const CHARTER: &str = "charter";
-pub const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
+pub const FORMED: &str = "formed";
+const PREDECESSOR: &str = "predecessor";
 /// How long a node that knows its cluster waits for the store before it starts without.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -86,6 +94,10 @@ impl Record for Vec<Addr> {
     type Former = Self;
 }
 
+impl Record for u64 {
+    type Former = Self;
+}
+
 impl Record for (usize, usize) {
     type Former = Self;
 }
@@ -120,15 +132,12 @@ pub async fn agree<T: Record + PartialEq>(store: &Store, name: &str, record: &T)
     }
 }
 
-/// Whether the store's endpoints are listed as they first were. An object's endpoint follows from that order.
-pub async fn endpoints_in_order(store: &Store) -> Result<bool, StoreError> {
-    let count = store.each_endpoint().len();
-    for (at, endpoint) in store.each_endpoint().enumerate() {
-        if !agree(&endpoint, PLACE, &(at, count)).await? {
-            return Ok(false);
-        }
+fn refuse_unfit(fit: Fit, with_gaps: bool) -> Result<(), StartError> {
+    match fit {
+        Fit::Wrong => Err(StartError::Mismatch(OUT_OF_ORDER.into())),
+        Fit::Gap if !with_gaps => Err(StartError::Mismatch(format!("{OUT_OF_ORDER}, or one of them has been emptied"))),
+        _ => Ok(()),
     }
-    Ok(true)
 }
 
 impl Charter {
@@ -158,11 +167,21 @@ impl Charter {
         get(store, CHARTER).await
     }
 
-    /// The charter of a bucket that must have one, and whose endpoints must be listed as they were.
-    pub async fn required(store: &Store) -> Result<Self, StartError> {
+    /// The charter of a bucket that must have one, and whose endpoints must be listed as they were. If `with_gaps`, some
+    /// of them may have been emptied. Nothing is written.
+    pub async fn required(store: &Store, with_gaps: bool) -> Result<Self, StartError> {
         let charter =
             Self::stored(store).await?.ok_or_else(|| StartError::Mismatch("the bucket holds no cluster".into()))?;
-        if endpoints_in_order(store).await? { Ok(charter) } else { Err(StartError::Mismatch(OUT_OF_ORDER.into())) }
+        refuse_unfit(endpoints::fit(store).await?, with_gaps).map(|()| charter)
+    }
+
+    /// Whether this cluster's groups exist, so that it may have saved something.
+    pub async fn is_formed(&self, store: &Store) -> Result<bool, StoreError> {
+        match store.get_named(&self.name(FORMED)).await {
+            // It says all by being there, even if it arrived damaged.
+            Err(StoreError::Corrupt(_)) => Ok(true),
+            record => Ok(record?.is_some()),
+        }
     }
 
     pub async fn replace_stored(&self, store: &Store) -> Result<(), StoreError> {
@@ -212,8 +231,8 @@ impl Charter {
 
     /// Refuses a wrong list of endpoints, if they answer in time. Jobs check again before they write.
     pub async fn check_endpoints(store: &Store) -> Result<(), StartError> {
-        match tokio::time::timeout(STORE_PATIENCE, endpoints_in_order(store)).await {
-            Ok(Ok(false)) => Err(StartError::Mismatch(OUT_OF_ORDER.into())),
+        match tokio::time::timeout(STORE_PATIENCE, endpoints::fit(store)).await {
+            Ok(Ok(fit)) => refuse_unfit(fit, false),
             _ => Ok(()),
         }
     }
@@ -240,12 +259,11 @@ impl Charter {
 
     /// A store that is down must not keep a node from starting. Jobs and the collector check again before they act.
     async fn confirm(self, store: &Store) -> Result<Self, StartError> {
-        match tokio::time::timeout(STORE_PATIENCE, self.owns(store)).await {
-            Ok(Ok(false)) => Err(StartError::Mismatch(format!(
-                "the data folder belongs to cluster {:016x}, and the bucket does not; check the store's URL, or after a \
-                 restore start with an empty data folder",
-                self.id
-            ))),
+        match tokio::time::timeout(STORE_PATIENCE, Loss::of(&self, store)).await {
+            // Once its successor has started, only this cluster's own nodes can give out the spans that they hold.
+            Ok(Ok(Some(loss))) if loss != Loss::Succeeded => {
+                Err(StartError::Mismatch(format!("the data folder belongs to cluster {:016x}, but {loss}", self.id)))
+            }
             Ok(Err(error @ StoreError::UnknownFormat(_))) => Err(error.into()),
             _ => Ok(self),
         }

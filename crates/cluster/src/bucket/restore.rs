@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::Object;
 
-use super::Charter;
+use super::{Charter, PREDECESSOR, endpoints, roll_call::while_stopped};
 use crate::{
     StartError,
     base::random::Random,
@@ -29,10 +29,88 @@ pub struct Restore {
     pub quick: bool,
 }
 
-/// Reports what the bucket holds and what a restore would lose. If confirmed, it also makes the bucket that of a new
-/// cluster with this `secret`, which nodes with empty data folders then found from the checkpoints.
+/// Reports what the bucket holds and what a restore would lose. If confirmed, and no node is running on it, it also makes
+/// the bucket that of a new cluster with this `secret`, which nodes with empty data folders then found from the checkpoints.
 pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore) -> Result<String, StartError> {
-    let old = Charter::required(store).await?;
+    let (old, random) = (Charter::required(store, asked.without_damaged).await?, Random::new(&seed));
+    if !asked.confirmed {
+        return Ok(examine(store, &old, asked).await?.1);
+    }
+    let names = checkpoint_names(store, &old).await?;
+    let (checkpoints, report) = while_stopped(store, &old, random.number(), examine(store, &old, asked)).await?;
+    // Neither a backup nor a node of an earlier release answers a roll call.
+    if checkpoint_names(store, &old).await? != names || !endpoints::claim(store, &old).await? {
+        let cause = "a node or a backup is writing to this bucket, so nothing was changed; stop it first";
+        return Err(StartError::Mismatch(cause.into()));
+    }
+    let new = old.successor(random.number(), secret);
+    crate::bucket::epochs::claim(store, &random).await?;
+    // A restored cluster that never started has nothing of its own, so an undo goes back to the one before it.
+    let before = if old.is_formed(store).await? { None } else { bucket::get(store, &old.name(PREDECESSOR)).await? };
+    store.put_named(&new.name(PREDECESSOR), bucket::encode(before.as_ref().unwrap_or(&old))).await?;
+    for (group, checkpoint) in (0..).zip(&checkpoints) {
+        let Some(checkpoint) = checkpoint else { continue };
+        let bytes = bucket::encode(checkpoint);
+        store.put_named(&new.name(&format!("restored/{group}")), bytes.clone()).await?;
+        store.put_named(&new.checkpoint_name(group, checkpoint.durable), bytes).await?;
+    }
+    new.replace_stored(store).await?;
+    // The old cluster's small records stay for an undo.
+    delete_all(store, &old.name("checkpoints/")).await?;
+    delete_all(store, &old.name("restored/")).await?;
+    Ok(format!(
+        "{report}\nThe bucket is ready. Start the nodes on it with empty data folders. Until then, \
+         `tidewrack restore --undo` takes this back."
+    ))
+}
+
+/// Gives the bucket back to the cluster or the backup that a restore took it from, unless the new cluster has started.
+pub async fn undo_restore(store: &Store, random: u64) -> Result<String, StartError> {
+    let new = Charter::required(store, false).await?;
+    let old: Option<Charter> = bucket::get(store, &new.name(PREDECESSOR)).await?;
+    let old = old.ok_or_else(|| StartError::Mismatch("the bucket has no restore to undo".into()))?;
+    let is_unused = async || match new.is_formed(store).await? {
+        false => Ok(()),
+        true => Err(StartError::Mismatch(
+            "the restored cluster has started, and may have saved spans and replaced objects, so nothing was changed"
+                .into(),
+        )),
+    };
+    while_stopped(store, &new, random, is_unused()).await?;
+    is_unused().await?;
+    for group in 0..new.groups {
+        if let Some(checkpoint) = new.newest_checkpoint(store, group).await? {
+            store.create_named(&old.checkpoint_name(group, checkpoint.durable), bucket::encode(&checkpoint)).await?;
+        }
+    }
+    old.replace_stored(store).await?;
+    delete_all(store, &new.name("")).await?;
+    Ok(match old.is_of_backup() {
+        true => "The bucket is a backup again.".into(),
+        false => {
+            "The bucket is the old cluster's again. Its nodes go on by themselves, or start on their data folders."
+                .into()
+        }
+    })
+}
+
+async fn checkpoint_names(store: &Store, charter: &Charter) -> Result<Vec<String>, StoreError> {
+    store.list_named(&charter.name("checkpoints/")).await
+}
+
+async fn delete_all(store: &Store, prefix: &str) -> Result<(), StoreError> {
+    for name in store.list_named(prefix).await? {
+        store.delete_named(&name).await?;
+    }
+    Ok(())
+}
+
+/// The checkpoints to go on from, and a report on them.
+async fn examine(
+    store: &Store,
+    old: &Charter,
+    asked: Restore,
+) -> Result<(Vec<Option<Checkpoint>>, String), StartError> {
     let read = async |group| match old.newest_checkpoint(store, group).await {
         Err(StoreError::Corrupt(_)) => Ok(None),
         read => read,
@@ -49,23 +127,7 @@ pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore
              Put those objects back, or add --without-damaged to give them up for good."
         )));
     }
-    if !asked.confirmed {
-        return Ok(report);
-    }
-    let random = Random::new(&seed);
-    let new = old.successor(random.number(), secret);
-    crate::bucket::epochs::claim(store, &random).await?;
-    for (group, checkpoint) in (0..).zip(&checkpoints) {
-        let Some(checkpoint) = checkpoint else { continue };
-        let bytes = bucket::encode(checkpoint);
-        store.put_named(&new.name(&format!("restored/{group}")), bytes.clone()).await?;
-        store.put_named(&new.checkpoint_name(group, checkpoint.durable), bytes).await?;
-    }
-    new.replace_stored(store).await?;
-    for name in store.list_named(&old.name("")).await? {
-        store.delete_named(&name).await?;
-    }
-    Ok(format!("{report}\nThe bucket is ready. Start the nodes on it with empty data folders."))
+    Ok((checkpoints, report))
 }
 
 pub(crate) fn views(checkpoints: &[Option<Checkpoint>]) -> impl Iterator<Item = &View> {
@@ -92,7 +154,7 @@ fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
          flush, and most of what was sealed since.\n\
          A restore loses the rest: {} spans that were unsealed at the last checkpoints, and all spans, teams, keys and \
          deletions that came after them. A request that was partly sealed is partly kept. The old nodes must be stopped \
-         first, and their data folders can't be used again.",
+         first, and the restored cluster can't use their data folders.",
         views(checkpoints).count(),
         segments().map(|sealed| u64::from(sealed.segment.standing)).sum::<u64>(),
         segments().count(),

@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
-use tidewrack_engine::StoreError;
 use tidewrack_mesh::{Addr, Lane, NetError, Network};
 use tokio::time::timeout;
 
@@ -12,14 +11,13 @@ use super::Members;
 use crate::{
     Config, StartError,
     base::fault::{Fault, Outcome},
-    bucket::{self, Charter},
+    bucket::{self, Charter, FORMED},
     ledger::{Ledger, Query, root::Roster},
 };
 
 /// The one service whose number is the same in every cluster. It answers with the cluster's id.
 const HELLO: u16 = 0;
 const HELLO_PATIENCE: Duration = Duration::from_millis(300);
-const FORMED: &str = "formed";
 
 pub fn serve_hello(members: &Members) {
     let id = Bytes::copy_from_slice(&members.cx.cluster.to_le_bytes());
@@ -60,12 +58,7 @@ impl Members {
         if self.disk.read(FORMED, 0..1).await.is_ok() {
             return Ok(());
         }
-        let is_formed = match store.get_named(&formed).await {
-            // It says all by being there, even if it arrived damaged.
-            Err(StoreError::Corrupt(_)) => true,
-            record => record?.is_some(),
-        };
-        if !is_formed {
+        if !self.charter.is_formed(store).await? {
             if !self.cx.config.seeds.contains(&self.cx.me) {
                 return Err(Fault::unavailable("waiting for the seeds to found the cluster"));
             }

@@ -55,6 +55,7 @@ fn no_such_key() -> Error {
 impl Node {
     /// Hides a trace from every later request, and keeps its spans from ever being saved again.
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
+        self.0.bucket.is_kept()?;
         let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
         work.within(delete).await??;
         Ok(())
@@ -190,7 +191,7 @@ impl Node {
         let parts = &self.0;
         parts.seal_all(None).await?;
         try_join_all((0..parts.ledger.group_count).map(|group| parts.wait_for_checkpoint(group))).await?;
-        Ok(())
+        Ok(parts.bucket.is_kept()?)
     }
 
     /// Flushes, and starts merging each team's segments into as few as the caps allow.
@@ -260,6 +261,7 @@ impl Parts {
             if waiting.is_empty() {
                 break;
             }
+            self.bucket.is_kept()?;
             if progress.elapsed() > STUCK {
                 return Err(Fault::unavailable(format!(
                     "{} extents can't be sealed; is the object store up?",

@@ -86,6 +86,7 @@ impl Node {
         parts.cx.serve::<rescue::AcceptLoss>(&parts);
         let writing = parts.writing.clone();
         parts.members.start(join::join(parts.clone()), move || _ = writing.retire_open());
+        parts.cx.tasks.keep_running(parts.bucket.clone().watch(parts.cx.me.clone()));
         parts.writing.start();
         parts.reading.start();
         parts.upkeep.start(&parts.reading, &tails);
@@ -108,6 +109,9 @@ impl Node {
     pub fn ready(&self) -> Result<(), String> {
         if self.0.cx.stopping.load(Ordering::Relaxed) {
             return Err("shutting down".into());
+        }
+        if let Some(loss) = self.0.bucket.loss() {
+            return Err(loss.to_string());
         }
         self.0.cx.tasks.failure().map_or_else(|| self.0.members.readiness(), Err)
     }

@@ -53,6 +53,7 @@ impl Node {
         spans: Vec<Span>,
         packed: Option<Packed>,
     ) -> Result<u64, Error> {
+        self.0.bucket.is_kept()?;
         self.0.writing.ingest(caller, work, spans, packed).await
     }
 

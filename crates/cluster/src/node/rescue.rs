@@ -81,6 +81,7 @@ impl Parts {
     /// Returns how many batches were given up.
     async fn go_on_without(&self, silent: &[Addr]) -> Outcome<u32> {
         let (store, groups) = (self.cx.engine.store(), self.ledger.group_count);
+        self.bucket.check().await?;
         let epoch = epochs::claim(store, &self.cx.random).await?;
         let force = async |group: u32| {
             // The survivors' log may end before a checkpoint, which may have let objects be deleted.

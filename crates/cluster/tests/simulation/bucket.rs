@@ -100,6 +100,13 @@ impl Bucket {
         Store::new(vec![Arc::new(Client { bucket: self.clone(), process })])
     }
 
+    /// A store with one endpoint in each of these, as the test sees it.
+    pub fn spread(buckets: &[&Self]) -> Store {
+        Store::new(
+            buckets.iter().map(|&bucket| Arc::new(Client { bucket: bucket.clone(), process: None }) as _).collect(),
+        )
+    }
+
     pub fn set_weather(&self, delay_ms: Range<u64>, trouble: f64) {
         let mut weather = self.weather.lock();
         (weather.delay_ms, weather.trouble) = (delay_ms, trouble);

@@ -10,7 +10,9 @@ use super::{
 };
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = "Stop every node first. It needs TIDEWRACK_SECRET and keys to the bucket, as a node does.")]
+#[command(
+    after_help = "It refuses while a node runs on the bucket. It needs TIDEWRACK_SECRET and keys to the bucket, as a node does."
+)]
 pub struct Args {
     #[command(flatten)]
     bucket: Bucket,
@@ -23,10 +25,17 @@ pub struct Args {
     /// Read only the end of each object, which finds those that are missing or cut short
     #[arg(long)]
     quick: bool,
+    /// Give the bucket back to the cluster or the backup that a restore took it from, if no node has started on it since
+    #[arg(long, conflicts_with_all = ["without_damaged", "quick"])]
+    undo: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (store, secret) = (args.bucket.open()?, settings::secret(settings::SECRET)?);
+    let store = args.bucket.open()?;
+    if args.undo {
+        return terminal::print_text(&tidewrack_cluster::undo_restore(&store, getrandom::u64()?).await?);
+    }
+    let secret = settings::secret(settings::SECRET)?;
     let asked = Restore { confirmed: args.yes, without_damaged: args.without_damaged, quick: args.quick };
     let report = tidewrack_cluster::restore(&store, &secret, process::random()?, asked).await?;
     terminal::print_text(&report)?;

@@ -33,6 +33,7 @@ fn a_backup_of_a_running_cluster_is_updated_and_restored() {
     }
     assert!(fails(run(&["backup", "--store-url", &copy, "--to", &live])).contains("must be empty"));
     import(&cluster, 3, "later", "");
+    assert!(fails(run(&["restore", "--store-url", &live, "--yes"])).contains("is running on this bucket"));
 
     let node = &cluster.described["nodes"][0];
     kill_process(pid(&node["pid"]), Signal::KILL).unwrap();
@@ -41,6 +42,8 @@ fn a_backup_of_a_running_cluster_is_updated_and_restored() {
     let argv = node["argv"].as_array().unwrap()[1..].iter().map(|word| word.as_str().unwrap());
     let argv = Vec::from_iter(argv.map(|word| if word == live { &copy } else { word }));
     assert!(fails(run(&argv)).contains("holds a backup"));
+    succeeds(run(&["restore", "--store-url", &copy, "--yes"]));
+    assert!(succeeds(run(&["restore", "--store-url", &copy, "--undo"])).contains("a backup again"));
     succeeds(run(&["restore", "--store-url", &copy, "--yes"]));
     let _node = Running(cluster.environment_of(0).args(argv).spawn().unwrap());
     wait_until(|| cluster.run(&["status"]).status.success());

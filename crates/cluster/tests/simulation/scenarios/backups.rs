@@ -1,8 +1,8 @@
 //! A backup is whole however the source changes under it, and never harms a bucket or an earlier backup.
 
-use futures::FutureExt;
-use object_store::ObjectStoreExt;
-use tidewrack_cluster::{Restore, StartError, backup, restore};
+use futures::{FutureExt, TryStreamExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use tidewrack_cluster::{Restore, StartError, backup, restore, undo_restore};
 
 use super::*;
 use crate::{
@@ -139,5 +139,88 @@ fn only_a_backup_of_the_same_cluster_is_written_over_and_no_node_runs_on_one() {
             let refusal = back_up(from, to, false).await.unwrap_err().to_string();
             assert!(refusal.contains("must be empty"), "{refusal}");
         }
+    });
+}
+
+async fn contents(bucket: &Bucket) -> Vec<ObjectMeta> {
+    bucket.objects().list(None).try_collect().await.unwrap()
+}
+
+#[test]
+fn no_mistyped_list_of_endpoints_changes_anything() {
+    play(1, calm(), async |world| {
+        world.seal_each(1..=3).await;
+        let [a, b, c, d, empty, other] = &[(); 6].map(|()| Bucket::new(world.sim.rng()));
+        let run = async |from: &[&Bucket], to: &[&Bucket]| {
+            backup(&Bucket::spread(from), &Bucket::spread(to), world.random(|rng| rng.bits()), false).await
+        };
+        let confirmed = Restore { confirmed: true, ..Restore::default() };
+        run(&[&world.bucket], &[a, b]).await.unwrap();
+        run(&[a, b], &[c, d]).await.unwrap();
+        let all = async || futures::future::join_all([a, b, c, d, empty, other].map(contents)).await;
+        let before = all().await;
+        for list in [&[c, b][..], &[a, d], &[d, c], &[c], &[d], &[c, empty], &[empty, b], &[empty, a], &[c, d, empty]] {
+            assert!(run(&[a, b], list).await.is_err() && run(list, &[other]).await.is_err());
+            assert!(restore(&Bucket::spread(list), SECRET, [0; 32], confirmed).await.is_err());
+            assert!(all().await == before);
+        }
+        run(&[a, b], &[c, d]).await.unwrap();
+    });
+}
+
+#[test]
+fn runs_on_a_store_that_damages_uploads_leave_the_backup_whole_wherever_they_end() {
+    play(1, calm(), async |world| {
+        let copy = Bucket::new(world.sim.rng());
+        world.seal_each([1]).await;
+        back_up(&world.bucket, &copy, false).await.unwrap();
+        for id in 2..40 {
+            // Every other run finds the source as the last one left it.
+            world.seal_each((id % 2 == 0).then_some(id)).await;
+            copy.corrupt_uploads(0.6);
+            let limit = world.random(|rng| rng.millis(500..5_000));
+            _ = tokio::time::timeout(limit, back_up(&world.bucket, &copy, false)).await;
+            wait(200).await;
+            assert!(is_whole(&copy).await, "after run {id}");
+            copy.corrupt_uploads(0.0);
+            back_up(&world.bucket, &copy, false).await.unwrap();
+            assert!(is_whole(&copy).await, "after the run that followed {id}");
+        }
+    });
+}
+
+#[test]
+fn neither_an_older_source_nor_a_run_that_was_overtaken_sets_a_backup_back() {
+    play(1, calm(), async |world| {
+        let [older, copy] = [(); 2].map(|()| Bucket::new(world.sim.rng()));
+        world.seal_each([1]).await;
+        back_up(&world.bucket, &older, false).await.unwrap();
+        back_up(&world.bucket, &copy, false).await.unwrap();
+        world.seal_each([2]).await;
+        let mut slow = std::pin::pin!(back_up(&world.bucket, &copy, false));
+        copy.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        let is_held = world.until("it is under way", async || copy.is_holding().then_some(()));
+        tokio::select! { biased; _ = &mut slow => unreachable!(), () = is_held => copy.release() }
+        world.seal_each(3..=4).await;
+        world.until_segments(1).await;
+        world.flush().await;
+        back_up(&world.bucket, &copy, false).await.unwrap();
+        assert!(slow.await.unwrap_err().to_string().contains("another backup"));
+        assert!(back_up(&older, &copy, false).await.unwrap_err().to_string().contains("newer than the source"));
+        assert_eq!(world.restore("restored", copy.copy(), false).await.spans().await, [1, 2, 3, 4].map(span));
+    });
+}
+
+#[test]
+fn a_backup_that_was_restored_by_mistake_becomes_a_backup_again() {
+    play(1, calm(), async |world| {
+        let copy = Bucket::new(world.sim.rng());
+        world.seal_each([1]).await;
+        back_up(&world.bucket, &copy, false).await.unwrap();
+        restore(&copy.store(None), SECRET, [0; 32], Restore { confirmed: true, ..Restore::default() }).await.unwrap();
+        undo_restore(&copy.store(None), 0).await.unwrap();
+        world.seal_each([2]).await;
+        assert!(back_up(&world.bucket, &copy, false).await.unwrap().contains(" 2 objects were copied"));
+        assert_eq!(world.restore("restored", copy, false).await.spans().await, [1, 2].map(span));
     });
 }

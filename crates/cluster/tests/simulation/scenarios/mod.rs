@@ -16,6 +16,7 @@ mod operations;
 mod partial;
 mod placement;
 mod resends;
+mod restores;
 mod retention;
 mod sickness;
 mod snapshots;
