@@ -37,8 +37,10 @@ pub struct Stats {
     pub queued: Duration,
     /// CPU time on the pool.
     pub cpu: Duration,
-    /// Requests sent to the store, with hedges and retries.
+    /// Requests sent to the store, with copies, hedges and retries.
     pub store_requests: u64,
+    /// How many of them were second copies, sent together with the first.
+    pub store_copies: u64,
     /// Bytes received from the store.
     pub store_bytes: u64,
     /// The longest chain of reads from the store, each begun after the one before had ended.
@@ -51,6 +53,7 @@ impl Stats {
         self.queued = self.queued.max(part.queued);
         self.cpu += part.cpu;
         self.store_requests += part.store_requests;
+        self.store_copies += part.store_copies;
         self.store_bytes += part.store_bytes;
         self.read_rounds = self.read_rounds.max(part.read_rounds);
     }

@@ -75,7 +75,7 @@ impl Engine {
             let opened = DiskCache::open(&folder, size, limits.memory >> 14);
             opened.inspect_err(|error| tracing::warn!(%error, ?folder, "running without a disk cache")).ok()?
         });
-        let flights = Flights::new(store.clone(), read_slots(limits.memory));
+        let flights = Flights::new(store.clone(), read_slots(limits.memory), cores);
         let reader =
             Arc::new(Reader { memory: cache.clone(), disk, flights, pool: pool.clone(), sources: Default::default() });
         let quick =

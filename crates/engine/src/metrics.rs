@@ -86,6 +86,7 @@ impl Writer<'_> {
         self.counters(("pages_read", "Stored pages read, by where they were found."), "source", &pages)?;
         let reads = [
             ("sent", &store.requests),
+            ("copied", &store.copies),
             ("hedged", &store.hedges),
             ("failed", &store.failures),
             ("corrupt", &store.corrupt),

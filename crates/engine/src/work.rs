@@ -26,16 +26,32 @@ pub struct Work {
     engine: Engine,
     account: Arc<Account>,
     _place: Option<Arc<Place>>,
+    is_urgent: bool,
 }
 
 impl Work {
     pub(crate) fn new(engine: Engine, account: Arc<Account>, place: Option<Place>) -> Self {
-        Self { engine, account, _place: place.map(Arc::new) }
+        Self { engine, account, _place: place.map(Arc::new), is_urgent: false }
     }
 
     /// The same account, for work that may outlast the request and must not keep its place at the door.
     pub fn without_place(&self) -> Self {
         Self { _place: None, ..self.clone() }
+    }
+
+    /// The same account, for reads that a short answer waits for. They are sent twice while the node can afford that.
+    pub fn urgent(&self) -> Self {
+        Self { is_urgent: true, ..self.clone() }
+    }
+
+    /// Notes a call to another node, which earns part of a hedge.
+    pub fn earn_hedge(&self) {
+        self.engine.0.reader.flights.allowance.lock().earn();
+    }
+
+    /// Whether the work of a call that is late may be asked for elsewhere too. If so, that is paid for.
+    pub fn may_hedge(&self) -> bool {
+        self.engine.0.reader.flights.allowance.lock().hedge()
     }
 
     /// Whose request it is.
@@ -235,7 +251,7 @@ impl Work {
         ranges: &[Range<u64>],
         reuse: Reuse,
     ) -> Result<Vec<Bytes>, StoreError> {
-        self.engine.0.reader.read(&self.account, (id, len), ranges, reuse).await
+        self.engine.0.reader.read(&self.account, (id, len), ranges, reuse, self.is_urgent).await
     }
 
     /// Whether reading a range of an object would need the store.

@@ -18,10 +18,13 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::hedge::{Hedging, transfer};
+use super::{
+    allowance::Allowance,
+    hedge::{Hedging, transfer},
+};
 use crate::{
     Store, StoreError,
     account::{Account, Phase},
@@ -34,11 +37,13 @@ use crate::{
 const BYTES_PER_SLOT: usize = 48 << 10;
 /// The most copies of one request in flight.
 const MOST_COPIES: usize = 3;
+/// A longer read is not sent twice from the start: its bytes would cost more than its latency.
+const LONGEST_COPIED: usize = 256 << 10;
 /// A request this slow is sent again even if no hedge is allowed, and one twice as slow is given up.
 const STALLED: Duration = Duration::from_secs(1);
 /// The most suspects that are remembered. Another read will find any other again.
 const MOST_SUSPECTS: usize = 4096;
-/// Dropping a request closes its connection, so a flight that nobody awaits gets this long to land.
+/// Dropping a request closes its connection, so one that nobody awaits gets this long to land.
 const GRACE: Duration = Duration::from_millis(200);
 
 /// Verified pages as stored, and the number of the first.
@@ -58,6 +63,7 @@ pub struct Suspect {
 pub(crate) struct Counters {
     pub requests: AtomicU64,
     pub bytes: AtomicU64,
+    pub copies: AtomicU64,
     pub hedges: AtomicU64,
     pub failures: AtomicU64,
     pub corrupt: AtomicU64,
@@ -71,15 +77,17 @@ pub(crate) struct Flights {
     /// By object, first page and end.
     airborne: Mutex<BTreeMap<(u128, u64, u64), watch::Sender<Outcome>>>,
     hedging: Mutex<Hedging>,
+    pub allowance: Mutex<Allowance>,
     last_failure: Mutex<Option<(Instant, String)>>,
     suspects: Mutex<BTreeMap<u128, Range<u64>>>,
 }
 
 impl Flights {
-    pub fn new(store: Store, slots: Size) -> Arc<Self> {
+    pub fn new(store: Store, slots: Size, cores: usize) -> Arc<Self> {
         let (counters, airborne, last_failure, suspects) = Default::default();
         let (slots, hedging) = (Budget::new(slots), Mutex::new(Hedging::new()));
-        Arc::new(Self { store, slots, counters, airborne, hedging, last_failure, suspects })
+        let allowance = Mutex::new(Allowance::new(cores));
+        Arc::new(Self { store, slots, counters, airborne, hedging, allowance, last_failure, suspects })
     }
 
     pub fn take_suspects(&self) -> Vec<Suspect> {
@@ -102,12 +110,17 @@ impl Flights {
     }
 
     /// Gets at least the pages of `run`. It waits until they come, or until the store says that they never will.
-    pub async fn fetch(self: &Arc<Self>, account: &Arc<Account>, run: Run) -> Result<Landed, StoreError> {
+    pub async fn fetch(
+        self: &Arc<Self>,
+        account: &Arc<Account>,
+        run: Run,
+        is_urgent: bool,
+    ) -> Result<Landed, StoreError> {
         let mut flight = match self.join(&run) {
             Some(flight) => flight,
             None => {
                 let slots = self.slots.acquire(account, 1 + run.stored_len() / BYTES_PER_SLOT).await;
-                self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, slots))
+                self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, slots, is_urgent))
             }
         };
         let _served = account.enter(Phase::Served);
@@ -123,26 +136,48 @@ impl Flights {
         Some(flight.subscribe())
     }
 
-    fn launch(self: &Arc<Self>, account: Arc<Account>, run: Run, slots: Permit) -> watch::Receiver<Outcome> {
+    fn launch(
+        self: &Arc<Self>,
+        account: Arc<Account>,
+        run: Run,
+        slots: Permit,
+        is_urgent: bool,
+    ) -> watch::Receiver<Outcome> {
         let key = (run.id, run.pages.start, run.pages.end);
         let (sender, receiver) = watch::channel(None);
         match self.airborne.lock().entry(key) {
             Entry::Occupied(rival) => return rival.get().subscribe(),
             Entry::Vacant(place) => _ = place.insert(sender.clone()),
         }
-        let flights = self.clone();
+        let (flights, for_copy) =
+            (self.clone(), is_urgent.then(|| self.slots_for_copy(&account, &run, &slots)).flatten());
         tokio::spawn(async move {
+            let attempt = |patience| flights.attempt(&account, &run, patience);
+            let mut copies = FuturesUnordered::new();
             tokio::select! {
                 biased;
-                outcome = flights.race(&account, &run) => {
+                outcome = flights.race(&run, &mut copies, attempt, for_copy.is_some()) => {
                     flights.airborne.lock().remove(&key);
                     sender.send_replace(Some(outcome.map(|stored| (run.pages.start, stored))));
+                    timeout(GRACE, copies.count()).await.ok();
                 }
                 () = flights.abandoned(key, &sender) => {}
             }
-            drop(slots);
+            drop((slots, for_copy));
         });
         receiver
+    }
+
+    /// A round of reads ends with its slowest, and the faster of two copies is seldom slow (`journal/hedging.md`). A copy
+    /// takes only slots that are free.
+    fn slots_for_copy(&self, account: &Arc<Account>, run: &Run, first: &Permit) -> Option<Permit> {
+        if run.stored_len() > LONGEST_COPIED {
+            return None;
+        }
+        let slots = self.slots.try_acquire(account, first.bytes()).filter(|_| self.allowance.lock().copy())?;
+        self.counters.copies.fetch_add(1, Relaxed);
+        account.record(|stats| stats.store_copies += 1);
+        Some(slots)
     }
 
     /// Ends once nobody waits for the flight, and nobody can start to.
@@ -159,12 +194,18 @@ impl Flights {
     }
 
     /// Sends the request, and again whenever it fails or is slow, until one copy brings undamaged pages.
-    async fn race(&self, account: &Account, run: &Run) -> Result<Bytes, StoreError> {
-        let delay = self.hedging.lock().start(run.stored_len());
+    async fn race<F: Future<Output = Result<Bytes, StoreError>>>(
+        &self,
+        run: &Run,
+        copies: &mut FuturesUnordered<F>,
+        attempt: impl Fn(Duration) -> F,
+        is_copied: bool,
+    ) -> Result<Bytes, StoreError> {
+        self.allowance.lock().earn();
+        let delay = self.hedging.lock().delay(run.stored_len());
         let stalled = (STALLED + transfer(run.stored_len())).max(2 * delay);
         let (mut failures, mut damaged) = (0, 0);
-        let mut copies = FuturesUnordered::new();
-        copies.push(self.attempt(account, run, 2 * stalled));
+        copies.extend((0..=u8::from(is_copied)).map(|_| attempt(2 * stalled)));
         let mut sent = Instant::now();
         let mut next = sent + delay;
         loop {
@@ -188,14 +229,14 @@ impl Flights {
                     }
                 }
                 () = sleep_until(next) => if !copies.is_empty() {
-                    if copies.len() >= MOST_COPIES || !(sent.elapsed() >= stalled || self.hedging.lock().spend()) {
+                    if copies.len() >= MOST_COPIES || !(sent.elapsed() >= stalled || self.allowance.lock().hedge()) {
                         next = Instant::now() + delay;
                         continue;
                     }
                     self.counters.hedges.fetch_add(1, Relaxed);
                 }
             }
-            copies.push(self.attempt(account, run, stalled * (2 + failures.min(8))));
+            copies.push(attempt(stalled * (2 + failures.min(8))));
             sent = Instant::now();
             next = sent + delay;
         }
@@ -205,7 +246,7 @@ impl Flights {
         self.counters.requests.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_requests += 1);
         let start = Instant::now();
-        let reply = tokio::time::timeout(patience, self.store.get(run.id, run.stored())).await;
+        let reply = timeout(patience, self.store.get(run.id, run.stored())).await;
         let stored = reply.map_err(|_| self.trouble(start))??;
         self.hedging.lock().observe(stored.len(), start.elapsed());
         self.counters.bytes.fetch_add(stored.len() as u64, Relaxed);

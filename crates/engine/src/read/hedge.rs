@@ -1,8 +1,7 @@
 //! When to send a slow read again.
 //!
 //! A wide round of reads takes as long as its slowest, and some read in it always stalls. So a read that has outlasted
-//! nearly all recent ones is sent a second time. When the store as a whole slows down that would double its load, so
-//! hedges are paid for out of a small allowance that ordinary reads earn.
+//! nearly all recent ones is sent a second time.
 
 use std::time::Duration;
 
@@ -12,32 +11,22 @@ const FIRST_DELAY: Duration = Duration::from_millis(150);
 const LEAST_DELAY: Duration = Duration::from_millis(20);
 /// A read is also allowed the time to transfer at this many bytes a second.
 const SLOW_TRANSFER: f64 = 25e6;
-const READS_PER_HEDGE: u32 = 20;
-const MOST_SAVED: u32 = 200 * READS_PER_HEDGE;
 
 pub(super) struct Hedging {
     latencies: Vec<Duration>,
     observed: usize,
     /// How long nearly all reads take.
-    pub delay: Duration,
-    /// In reads.
-    saved: u32,
+    delay: Duration,
 }
 
 impl Hedging {
     pub fn new() -> Self {
-        Self { latencies: Vec::with_capacity(SAMPLES), observed: 0, delay: FIRST_DELAY, saved: MOST_SAVED }
+        Self { latencies: Vec::with_capacity(SAMPLES), observed: 0, delay: FIRST_DELAY }
     }
 
-    /// Notes a new read, and says how long to wait for it.
-    pub fn start(&mut self, bytes: usize) -> Duration {
-        self.saved = (self.saved + 1).min(MOST_SAVED);
+    /// How long to wait for a read.
+    pub fn delay(&self, bytes: usize) -> Duration {
         self.delay + transfer(bytes)
-    }
-
-    /// Whether a hedge may be sent now.
-    pub fn spend(&mut self) -> bool {
-        self.saved.checked_sub(READS_PER_HEDGE).map(|left| self.saved = left).is_some()
     }
 
     /// Notes how long a successful request took. Large ones say little about the store's latency.

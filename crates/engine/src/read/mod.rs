@@ -1,5 +1,6 @@
 //! Reading ranges of stored objects: from memory, else from the disk cache, else from the store.
 
+mod allowance;
 mod flight;
 mod gather;
 mod hedge;
@@ -85,6 +86,7 @@ struct Read {
     id: u128,
     len: u64,
     reuse: Reuse,
+    is_urgent: bool,
 }
 
 impl Reader {
@@ -94,6 +96,7 @@ impl Reader {
         object: (u128, u64),
         ranges: &[Range<u64>],
         reuse: Reuse,
+        is_urgent: bool,
     ) -> Result<Vec<Bytes>, StoreError> {
         let (whole, reuse) = match (reuse, ranges) {
             (Reuse::Whole, [range]) if range.end.saturating_sub(range.start) >= SHORTEST_WHOLE => {
@@ -106,7 +109,7 @@ impl Reader {
             self.sources.memory.fetch_add((bytes.len() / PAGE) as u64, Relaxed);
             return Ok(vec![bytes]);
         }
-        let read = self.read_pages(account, object, ranges, reuse).await?;
+        let read = self.read_pages(account, object, ranges, reuse, is_urgent).await?;
         if let Some((range, bytes)) = whole.zip(read.first()) {
             self.memory.offer_whole(object.0, range.start, bytes.clone(), Instant::now());
         }
@@ -119,6 +122,7 @@ impl Reader {
         (id, len): (u128, u64),
         ranges: &[Range<u64>],
         reuse: Reuse,
+        is_urgent: bool,
     ) -> Result<Vec<Bytes>, StoreError> {
         if let Some(range) = ranges.iter().find(|range| range.start > range.end || range.end > len) {
             return Err(StoreError::Corrupt(format!("object {id:032x} has {len} bytes, so no range {range:?}")));
@@ -134,7 +138,9 @@ impl Reader {
         if missing.is_empty() {
             return Ok(gather.finish());
         }
-        let read = Read { reader: self.clone(), account: account.clone(), id, len, reuse };
+        // A copy costs CPU too, which a team that is waiting for the pool has better uses for.
+        let is_urgent = is_urgent && !self.pool.iter().any(|pool| pool.is_backed_up(account.class, account.team));
+        let read = Read { reader: self.clone(), account: account.clone(), id, len, reuse, is_urgent };
         let (on_disk, absent) = read.search_disk(&missing, &mut gather);
         if on_disk.is_empty() && absent.is_empty() {
             return Ok(gather.finish());
@@ -259,7 +265,7 @@ impl Read {
         {
             return Ok(Arrival { first: pages.start, pages, stored: stored.into(), from_store: false });
         }
-        let (first, stored) = self.reader.flights.fetch(&self.account, run).await?;
+        let (first, stored) = self.reader.flights.fetch(&self.account, run, self.is_urgent).await?;
         if let Some(disk) = self.reader.disk.as_ref().filter(|_| self.reuse != Reuse::Never) {
             let landed = self.run(first..first + payloads(&stored).count() as u64);
             disk.offer(landed, stored.clone(), self.account.team, self.reuse);

@@ -57,7 +57,7 @@ impl Prefetch {
         let _turn = self.bytes.acquire_many((range.end - range.start).max(SHORTEST) as u32).await;
         if (range.start >= needed_from || self.reader.has_room_for_tables()) && self.reader.lacks(id, &range) {
             // It is only a hint: the search that needs the range will meet the failure again.
-            self.reader.read(&account, (id, len), std::slice::from_ref(&range), Reuse::Always).await.ok();
+            self.reader.read(&account, (id, len), std::slice::from_ref(&range), Reuse::Always, false).await.ok();
         }
         self.steps.lock().remove(&(id, range.start));
     }

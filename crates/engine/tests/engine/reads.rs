@@ -128,6 +128,19 @@ async fn a_stalled_read_is_hedged_just_after_the_usual_latency() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_urgent_read_is_sent_twice_and_the_slower_copy_is_left_to_land() {
+    let (_engine, store, work) = start(limits()).await;
+    store.next.lock().extend([Fate::Take(2 * LATENCY), Fate::Take(LATENCY / 2)]);
+    assert_eq!(read(&work.urgent(), &[0], Reuse::Never).await, Ok(LATENCY / 2));
+    let first = work.stats();
+    assert_eq!((first.store_requests, first.store_copies, first.read_rounds), (2, 1, 1));
+    sleep(2 * LATENCY).await;
+    assert_eq!(work.stats().store_bytes, 2 * first.store_bytes);
+    read(&work.urgent(), &Vec::from_iter(0..100), Reuse::Never).await.unwrap();
+    assert_eq!(work.stats().store_copies, 1, "a long read is sent once");
+}
+
+#[tokio::test(start_paused = true)]
 async fn hedges_add_little_load_when_the_whole_store_slows_down() {
     let (_engine, store, work) = start(limits()).await;
     *store.always.lock() = Some(Fate::Take(Duration::from_millis(800)));

@@ -233,6 +233,7 @@ fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant)
             segments: reply.segments,
             segments_read: reply.segments_read,
             store_requests: reply.stats.store_requests,
+            store_copies: reply.stats.store_copies,
             store_bytes: reply.stats.store_bytes,
             read_rounds: reply.stats.read_rounds.into(),
         },

@@ -267,6 +267,8 @@ pub struct SearchStats {
     pub segments_read: u64,
     /// Requests to the object store.
     pub store_requests: u64,
+    /// How many of them were second copies, sent to have the faster of two answers.
+    pub store_copies: u64,
     /// Bytes read from the object store.
     pub store_bytes: u64,
     /// The longest chain of dependent reads.

@@ -24,7 +24,7 @@ fn a_reply_has_the_stated_members() {
     team.save([span(0xab, 1, "fine"), with(span(0xab, 2, "got: Connection reset by peer."), failed)]);
     let mut reply = team.search(json!({"q": r#""connection RESET by peer""#}));
     let stats = reply.as_object_mut().unwrap().remove("stats").unwrap();
-    let names = "took_ms queued_ms cpu_ms segments segments_read store_requests store_bytes read_rounds";
+    let names = "took_ms queued_ms cpu_ms segments segments_read store_requests store_copies store_bytes read_rounds";
     assert!(names.split(' ').all(|name| stats[name].is_u64()), "{stats}");
     let hit = json!({
         "trace_id": trace_id(0xab), "span_id": span_id(2), "parent_span_id": span_id(1), "name": "step",
