@@ -47,6 +47,7 @@ pub enum Service {
     AcceptLoss,
     Echo,
     Test,
+    Sift,
 }
 
 impl Service {

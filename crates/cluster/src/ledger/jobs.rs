@@ -43,7 +43,7 @@ impl Account {
     }
 
     pub fn finish(&mut self, job: u64, outputs: Outputs) -> Result<Done, Refusal> {
-        let inputs = self.abort(job).ok_or(Refusal::Gone)?.inputs;
+        let Job { inputs, worker, .. } = self.abort(job).ok_or(Refusal::Gone)?;
         if !self.is_current(&inputs) {
             return Err(Refusal::Gone);
         }
@@ -58,7 +58,8 @@ impl Account {
                 // Marks that came while the job ran stay, and now name copies in its outputs.
                 swap.marks = applied;
                 for (segment, directory) in segments {
-                    swap.new_directories.push(Arc::new(Listing { directory, segments: vec![segment.object.id] }));
+                    let maker = Some(&worker).filter(|_| segment.format >= 3);
+                    swap.new_directories.push(Arc::new(Listing::new(directory, vec![segment.object.id], maker)));
                     swap.new_segments.push(Arc::new(Sealed {
                         segment,
                         marked_through,

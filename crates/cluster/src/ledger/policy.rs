@@ -10,7 +10,7 @@ use std::{cmp::Reverse, collections::BTreeMap, iter::repeat_n, slice};
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Segment, merge_memory};
 
-pub use self::directories::{directory_memory, live_columns};
+pub use self::directories::{directory_memory, is_keepable, live_columns};
 use self::{directories::directory_merges, rewrites::rewrites};
 use super::{Inputs, Sealed, View};
 

@@ -17,6 +17,7 @@ use super::{
     TeamId,
     epoch::{self, Epoch},
     paged::Paged,
+    policy::is_keepable,
 };
 use crate::Scope;
 
@@ -118,6 +119,15 @@ pub struct Bounds {
 pub struct Listing {
     pub directory: Directory,
     pub segments: Vec<u128>,
+    /// The node that made it, if it is small enough for that node to cache whole and answer for.
+    #[serde(with = "tidewrack_index::stored::since_3")]
+    pub keeper: Option<Addr>,
+}
+
+impl Listing {
+    pub fn new(directory: Directory, segments: Vec<u128>, maker: Option<&Addr>) -> Self {
+        Self { keeper: maker.filter(|_| is_keepable(&directory)).cloned(), directory, segments }
+    }
 }
 
 /// What a job replaces. No two jobs have an input in common.

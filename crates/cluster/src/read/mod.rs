@@ -5,7 +5,9 @@ mod best;
 mod bounded_set;
 mod coordinator;
 mod cursor;
+mod directories;
 mod gathered;
+mod keeper;
 mod matches;
 mod pace;
 mod plan;
@@ -24,14 +26,11 @@ use std::{
 };
 
 use bounded_set::BoundedSet;
-use tokio::sync::Semaphore;
 pub use trace::TraceReader;
-pub use warm::warm;
+pub use warm::{keep, warm};
 
 use crate::{base::Context, ledger::TeamId, members::Members, tails::Replica, views::Views};
 
-/// Hedges that one node has under way at most, so that they can't double the load of a cluster that is slow all over.
-const HEDGES: usize = 16;
 /// Marks that one search has on its way to searchers at most, unless one source has more.
 const MARKS: usize = 250_000;
 const KNOWN_FIELDS: usize = 100_000;
@@ -43,7 +42,6 @@ pub struct Reading {
     views: Arc<Views>,
     replica: Arc<Replica>,
 
-    hedges: Semaphore,
     /// Hashes of fields that a team is known to have sent.
     known_fields: BoundedSet<(TeamId, u64)>,
     routes: route::Routes,
@@ -60,7 +58,6 @@ impl Reading {
             views: views.clone(),
             replica: replica.clone(),
 
-            hedges: Semaphore::new(HEDGES),
             known_fields: BoundedSet::new(KNOWN_FIELDS, Duration::MAX),
             routes: route::Routes::default(),
             warming: warm::Queue::default(),
@@ -71,6 +68,7 @@ impl Reading {
     pub fn start(self: &Arc<Self>) {
         self.cx.serve::<route::Coordinate>(self);
         self.cx.serve::<searcher::Asked>(self);
+        self.cx.serve::<keeper::Sift>(self);
         self.cx.serve::<warm::Warm>(self);
         self.cx.tasks.keep_running(warm::prefetch(self.clone()));
     }

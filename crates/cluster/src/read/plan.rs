@@ -1,22 +1,20 @@
 //! Carries out one search: asks the sources and the directories that [`Waves`] names, and tells it what they answer.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use tidewrack_index::{Breakdown, Facets, Hit, Order, Search, directory::Lookup};
-use tokio::{sync::OnceCell, time::sleep};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tidewrack_index::{Breakdown, Facets, Hit, Order, Search};
+use tokio::time::sleep;
 
 use super::{
     best::Best,
+    directories::Directories,
     gathered::{Room, hits_memory},
-    searcher::Operation,
+    searcher::{Operation, Question},
     snapshot::Snapshot,
     waves::{Source, Waves},
 };
-use crate::base::{
-    fault::{Fault, Outcome},
-    objects::{USUAL_MEMORY, metered},
-};
+use crate::base::fault::Outcome;
 
 /// How long the store is left alone while the tails answer.
 const HEAD_START: Duration = Duration::from_millis(10);
@@ -24,12 +22,19 @@ const HEAD_START: Duration = Duration::from_millis(10);
 /// One search of one snapshot.
 pub struct Plan<'a> {
     snapshot: &'a Snapshot,
-    search: Arc<Search>,
-    lookup: Option<Arc<Lookup>>,
+    search: Box<Search>,
     extents: Vec<u32>,
     segments: Vec<u32>,
-    /// For each of the catalog's directories, which columns may match. Empty if they can't rule any out.
-    answers: Vec<OnceCell<Vec<bool>>>,
+    directories: Option<Box<Directories<'a>>>,
+}
+
+/// What a search learns.
+enum Event<'a> {
+    /// The hits of some sources.
+    Searched(Vec<u32>, Vec<(u32, Hit)>),
+    Listed(u32, &'a [bool]),
+    Narrowed(u32, Vec<bool>),
+    KeepersAnswered,
 }
 
 impl<'a> Plan<'a> {
@@ -37,15 +42,18 @@ impl<'a> Plan<'a> {
         snapshot.warm_stand_ins();
         search.filter = snapshot.retained(&search.filter);
         let (extents, segments) = snapshot.sources(&search.filter);
-        let directories = snapshot.current.catalog().listings.len();
-        let lookup = Lookup::new(&search.query, search.filter.trace).map(Arc::new);
-        let answers = vec![OnceCell::new(); if lookup.is_some() { directories } else { 0 }];
-        Self { snapshot, search: Arc::new(search), lookup, extents, segments, answers }
+        Self {
+            snapshot,
+            directories: Directories::new(snapshot, &search).map(Box::new),
+            search: search.into(),
+            extents,
+            segments,
+        }
     }
 
     /// The page of hits, each with its source.
     pub async fn page(&self) -> Outcome<Vec<(u32, Hit)>> {
-        let mut search = Search { count: false, facets: None, ..Search::clone(&self.search) };
+        let mut search = Search { count: false, facets: None, ..*self.search.clone() };
         let (order, limit) = (search.order, search.limit);
         let Some(after) = search.after.take_if(|_| search.by_trace) else { return self.first_hits(search).await };
         // A trace's first match decides its page, so a later page is found by listing those before it again.
@@ -64,31 +72,55 @@ impl<'a> Plan<'a> {
         let sources = self.extents.iter().chain(&self.segments).filter_map(|&id| self.source(id, &search));
         let (mut waves, mut best) = (Waves::new(&search, sources.collect()), Best::new(&search));
         let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, self.search.limit);
-        let ask = async |wave: Vec<u32>, search| {
-            let response = self.snapshot.scatter(Operation::Search(search), &wave).await?;
-            Outcome::Ok((wave, response.hits))
+        let ask = async |question: Arc<Question>, sources: Vec<u32>| {
+            let response = self.snapshot.scatter_question(&question, &sources).await?;
+            Outcome::Ok(Event::Searched(sources, response.hits))
         };
-        let look_up = async |directory| Outcome::Ok((directory, self.look_up(directory).await?));
-        let (mut running, mut listing) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut events = FuturesUnordered::new();
         while let Some(step) = waves.step() {
             if !step.wave.is_empty() {
                 let spacing = if best.until().is_some() { 0 } else { waves.spacing() };
-                running.push(ask(step.wave, Search { until: best.until(), spacing, ..search.clone() }));
+                let search = Search { until: best.until(), spacing, ..search.clone() };
+                let question = self.snapshot.question(Operation::Search(search));
+                // Each searcher's answer counts as it comes, so the page waits for no segment that it turns out not to need.
+                events
+                    .extend(self.snapshot.by_searcher(step.wave).map(|sources| ask(question.clone(), sources).boxed()));
             }
-            listing.extend(step.directories.into_iter().map(look_up));
-            tokio::select! {
+            if let Some(directories) = &self.directories {
+                for &at in &step.directories {
+                    events.push(directories.look(at).map(move |passes| Ok(Event::Listed(at, passes?))).boxed());
+                }
+                if !step.directories.is_empty() {
+                    let answered = directories.keepers_of(Vec::from_iter(step.directories));
+                    events.push(answered.map(|()| Ok(Event::KeepersAnswered)).boxed());
+                }
+                for (at, stake) in waves.doubted(|stake| directories.lookup.is_worth_again(stake)) {
+                    let again = directories.look_again(at, stake);
+                    events.push(again.map(move |passes| Ok(Event::Narrowed(at, passes?))).boxed());
+                }
+            }
+            let mut event = tokio::select! {
                 biased;
-                Some(done) = running.next() => {
-                    let (wave, hits) = done?;
-                    best.add(hits);
-                    room.cover(hits_memory(best.kept()))?;
-                    waves.landed(&wave, best.kept().iter().map(|(_, hit)| rank(search.order, hit.key.start)).collect());
+                Some(event) = events.next() => Some(event),
+                () = sleep(HEAD_START), if step.is_head_start => {
+                    waves.end_head_start();
+                    None
                 }
-                Some(done) = listing.next() => {
-                    let (directory, passes) = done?;
-                    waves.listed(directory, passes);
+            };
+            // What has come meanwhile makes the next step wiser.
+            while let Some(next) = event {
+                match next? {
+                    Event::Searched(sources, hits) => {
+                        best.add(hits);
+                        room.cover(hits_memory(best.kept()))?;
+                        let page = best.kept().iter().map(|(_, hit)| rank(search.order, hit.key.start));
+                        waves.landed(&sources, page.collect());
+                    }
+                    Event::Listed(directory, passes) => waves.listed(directory, passes),
+                    Event::Narrowed(directory, passes) => waves.narrowed(directory, &passes),
+                    Event::KeepersAnswered => waves.keepers_answered(),
                 }
-                () = sleep(HEAD_START), if step.is_head_start => waves.end_head_start(),
+                event = events.next().now_or_never().flatten();
             }
         }
         Ok(best.into_hits())
@@ -116,43 +148,22 @@ impl<'a> Plan<'a> {
 
     /// The directory that may rule a segment out, and its column there.
     fn column(&self, segment: u32) -> Option<(u32, u32)> {
-        self.snapshot.current.catalog().columns[segment as usize].filter(|_| !self.answers.is_empty())
+        self.snapshot.current.catalog().columns[segment as usize].filter(|_| self.directories.is_some())
     }
 
     /// The number of matching spans, and their facets. Every candidate is read.
     pub async fn tally(&self, facets: Option<Breakdown>) -> Outcome<(u64, Facets)> {
-        let search =
-            Search { limit: 0, after: None, count: true, by_trace: false, facets, ..Search::clone(&self.search) };
+        let search = Search { limit: 0, after: None, count: true, by_trace: false, facets, ..*self.search.clone() };
         let count = async |sources: &[u32]| self.snapshot.scatter(Operation::Search(search.clone()), sources).await;
-        let segments = async { count(&self.candidates().await?).await };
+        let segments = async {
+            match &self.directories {
+                Some(directories) => count(&directories.candidates(&self.segments).await?).await,
+                None => count(&self.segments).await,
+            }
+        };
         let (mut response, more) = futures::try_join!(count(&self.extents), segments)?;
         response.add(more);
         Ok((response.total, response.facets))
-    }
-
-    /// The segments that the directories leave in.
-    async fn candidates(&self) -> Outcome<Vec<u32>> {
-        let directories: BTreeSet<_> = self.segments.iter().filter_map(|&id| Some(self.column(id)?.0)).collect();
-        try_join_all(directories.into_iter().map(|directory| self.look_up(directory))).await?;
-        let answer = |(directory, column): (u32, u32)| self.answers[directory as usize].get()?.get(column as usize);
-        Ok(self.segments.iter().copied().filter(|&id| self.column(id).and_then(answer) != Some(&false)).collect())
-    }
-
-    /// Which columns may match. A directory that is damaged rules nothing out.
-    async fn look_up(&self, directory: u32) -> Outcome<&Vec<bool>> {
-        let candidates = |io: Arc<_>| {
-            let listing = self.snapshot.current.catalog().listings[directory as usize].clone();
-            let lookup = self.lookup.clone();
-            async move {
-                let Some(lookup) = lookup else { return Ok(Vec::new()) };
-                listing.directory.candidates(&*io, &lookup).await
-            }
-        };
-        let read = async || match metered(&self.snapshot.work, USUAL_MEMORY, candidates).await {
-            Err(Fault::Moved(_) | Fault::Corrupt(_)) => Ok(Vec::new()),
-            outcome => outcome,
-        };
-        self.answers[directory as usize].get_or_try_init(read).await
     }
 }
 

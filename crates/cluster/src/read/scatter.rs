@@ -33,14 +33,18 @@ const HEDGE_TARGETS: usize = 64;
 
 impl Snapshot {
     pub async fn scatter(&self, operation: Operation, sources: &[u32]) -> Outcome<Response> {
+        self.scatter_question(&self.question(operation), sources).await
+    }
+
+    pub async fn scatter_question(&self, question: &Arc<Question>, sources: &[u32]) -> Outcome<Response> {
         self.read.lock().extend(sources.iter().filter(|&&source| source < self.segments()));
-        let (question, groups) = (self.question(operation), self.by_marks(sources));
+        let groups = self.by_marks(sources);
         let ask = async |&(sources, marks): &(&[u32], usize)| {
             let _room = match marks {
                 0 => None,
                 _ => Some(self.work.reserve_from(Share::Marks, marks * size_of::<Mark>()).await?),
             };
-            self.gather(&question, sources.iter().map(|&source| self.target(source, &[])).collect()).await
+            self.gather(question, sources.iter().map(|&source| self.target(source, &[])).collect()).await
         };
         if let [only] = &groups[..] {
             return ask(only).await;
@@ -50,6 +54,16 @@ impl Snapshot {
             gathered.add(ask(group).await?)?;
         }
         Ok(gathered.finish())
+    }
+
+    /// Parts sources into the tails, which all answer at once, and each searcher's segments.
+    pub fn by_searcher(&self, sources: Vec<u32>) -> impl Iterator<Item = Vec<u32>> + use<> {
+        let (searchers, mut parts) = (self.searchers(), BTreeMap::<_, Vec<u32>>::new());
+        for source in sources {
+            let sealed = self.current.catalog().segments.get(source as usize);
+            parts.entry(sealed.map(|it| searchers.owner(it.segment.object, self.turn))).or_default().push(source);
+        }
+        Vec::from_iter(parts.into_values()).into_iter()
     }
 
     /// Asks about hits, each of the source that found it. A source's places keep the order of its hits.
@@ -136,22 +150,21 @@ impl Snapshot {
         let began = Instant::now();
         let pass_on =
             || self.send(ask.question.clone(), ask.targets.clone(), [tried, std::slice::from_ref(&node)].concat());
+        self.work.earn_hedge();
         let mut asked = pin!(self.reading.ask(&node, &ask, &self.work));
         let has_large = ask.segments().any(|segment| is_large(&segment.hot()));
         let outcome = match timeout(if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER }, &mut asked).await {
             Ok(outcome) => outcome,
-            Err(_) => match self.reading.hedges.try_acquire().ok().filter(|_| tried.is_empty() && is_light(&ask)) {
-                None => asked.await,
-                Some(_turn) => {
-                    self.reading.cx.metrics.hedges.inc();
-                    return match select(asked, pass_on()).await {
-                        Either::Left((Ok(response), _)) | Either::Right((Ok(response), _)) => Ok(response),
-                        Either::Left((Err(Fault::Elsewhere(_)), hedge)) => hedge.await,
-                        Either::Left((Err(fault), _)) => Err(fault),
-                        Either::Right((Err(_), asked)) => asked.await,
-                    };
-                }
-            },
+            Err(_) if tried.is_empty() && is_light(&ask) && self.work.may_hedge() => {
+                self.reading.cx.metrics.hedges.inc();
+                return match select(asked, pass_on()).await {
+                    Either::Left((Ok(response), _)) | Either::Right((Ok(response), _)) => Ok(response),
+                    Either::Left((Err(Fault::Elsewhere(_)), hedge)) => hedge.await,
+                    Either::Left((Err(fault), _)) => Err(fault),
+                    Either::Right((Err(_), asked)) => asked.await,
+                };
+            }
+            Err(_) => asked.await,
         };
         if began.elapsed() > SLOW {
             let (kind, targets, remote) =
@@ -167,10 +180,5 @@ impl Snapshot {
 
 /// Whether asking twice costs little. A tail's second holder would have to rebuild it first.
 fn is_light(ask: &Ask) -> bool {
-    let light = match &ask.question.operation {
-        Operation::Search(search) => !search.count && search.facets.is_none() && search.limit <= HEDGE_TARGETS,
-        Operation::Snippets(_) => places(&ask.targets) <= HEDGE_TARGETS,
-        Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => false,
-    };
-    light && ask.targets.len() <= HEDGE_TARGETS && ask.segments().count() == ask.targets.len()
+    ask.is_for_a_page() && ask.targets.len() <= HEDGE_TARGETS && ask.segments().count() == ask.targets.len()
 }

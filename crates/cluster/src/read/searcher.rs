@@ -33,6 +33,8 @@ use crate::{
 
 /// Sources that one request has under way on one node. The engine's budgets decide how many of them really run.
 const SOURCES_AT_ONCE: usize = 512;
+/// The most hits of a page that is worth extra requests to have sooner.
+const SHORT_PAGE: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "all targets share one")]
@@ -104,6 +106,15 @@ impl Ask {
             Operation::Search(search) => search.limit > 1_000 || search.facets.is_some(),
             Operation::Snippets(_) => places(&self.targets) > 300,
             Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => true,
+        }
+    }
+
+    /// Whether a short page waits for it, and nothing longer.
+    pub fn is_for_a_page(&self) -> bool {
+        match &self.question.operation {
+            Operation::Search(search) => !search.count && search.facets.is_none() && search.limit <= SHORT_PAGE,
+            Operation::Snippets(_) => places(&self.targets) <= SHORT_PAGE,
+            Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => false,
         }
     }
 
@@ -226,6 +237,7 @@ impl Reading {
             let large = ask.segments().filter(|segment| is_large(&segment.hot()));
             large.for_each(|segment| self.warming.hurry(segment.into()));
         }
+        let work = &if ask.is_for_a_page() { work.urgent() } else { work.clone() };
         self.searched.fetch_add(ask.targets.len(), Relaxed);
         let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.cx.config.cores);
         let each = stream::iter(&ask.targets).map(|target| {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Object, Segment};
+use tidewrack_index::{Object, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tokio::{
     sync::Notify,
@@ -28,7 +28,7 @@ use crate::{
         fault::Outcome,
         peer::{Call, Service},
     },
-    ledger::{TeamId, object_maker},
+    ledger::{TeamId, object_maker, policy::is_keepable},
     members::Members,
     views::Catalog,
 };
@@ -49,6 +49,13 @@ pub struct Tables(Object, [u64; 2]);
 impl From<&Segment> for Tables {
     fn from(segment: &Segment) -> Self {
         Self(segment.object, [segment.hot(), segment.hottest()].map(|range| range.end - range.start))
+    }
+}
+
+impl Tables {
+    /// All of a directory that this node keeps, if the caches have room for more than segments need.
+    pub fn of_kept(directory: &Directory) -> Self {
+        Self(directory.object, [directory.object.len, 0])
     }
 }
 
@@ -136,6 +143,12 @@ pub async fn prefetch(reading: Arc<Reading>) {
 /// Has the segments' searchers fetch their tables, in their own time.
 pub async fn warm(members: &Members, cx: &Context, catalog: &Catalog, segments: impl Iterator<Item = &Segment>) {
     tell_searchers(members, cx, catalog, segments, false).await;
+}
+
+/// Has this node fetch those of the directories that it keeps.
+pub async fn keep<'a>(cx: &Context, directories: impl Iterator<Item = &'a Directory>) {
+    let segments = directories.filter(|directory| is_keepable(directory)).map(Tables::of_kept).collect();
+    cx.call(&cx.me, &Warm { segments, is_urgent: true }).await.ok();
 }
 
 async fn tell_searchers(

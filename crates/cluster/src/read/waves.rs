@@ -6,14 +6,14 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewrack_index::Search;
 use tidewrack_spans::Status;
 
 /// What sparing a wave is worth. The unit of cost is one store request, or about 32 KB read.
 const ROUND: f64 = 500.0;
-/// The cost up to which segments are searched beside the directory read. They may fill the page, and are evidence if not.
+/// The cost up to which segments are searched before any directory has answered. They may fill the page, and are evidence if not.
 const BLIND: f64 = 7.0;
 /// A wave that follows a failed one costs at least and at most so many times all before it.
 const GROWTH: (f64, f64) = (2.0, 8.0);
@@ -45,10 +45,19 @@ pub struct Source {
 }
 
 impl Source {
-    /// What searching it costs: 3 with 4 MiB of text, and 30 with 3 GiB.
-    fn cost(&self) -> f64 {
-        self.text.map_or(0.0, |text| 2.0 + (text as f64).sqrt() / 2_048.0)
+    /// Whether it is a segment that no directory has ruled out, nor will at its first look.
+    fn is_passed(&self) -> bool {
+        self.text.is_some() && self.column.is_none()
     }
+
+    fn cost(&self) -> f64 {
+        self.text.map_or(0.0, visit_cost)
+    }
+}
+
+/// What searching a segment costs: 3 with 4 MiB of text, and 30 with 3 GiB.
+pub fn visit_cost(text: u64) -> f64 {
+    2.0 + (text as f64).sqrt() / 2_048.0
 }
 
 /// What to start now, beside all that is under way.
@@ -75,8 +84,15 @@ pub struct Waves {
     /// How many segments the directories have passed, and how many spans they have ruled out.
     passed: u64,
     ruled_out: u64,
+    segments_ruled_out: u64,
+    /// Whether the query has a phrase that can be in every segment, and yet be rare in each.
+    may_be_rare: bool,
+    /// The segments that each directory has passed, with their columns, until it is asked again.
+    trusted: BTreeMap<u32, BTreeMap<u32, u32>>,
+    asked_again: BTreeMap<u32, BTreeMap<u32, u32>>,
     is_head_start: bool,
     has_asked_directories: bool,
+    have_keepers_answered: bool,
 }
 
 impl Waves {
@@ -96,16 +112,25 @@ impl Waves {
             spent: 0.0,
             passed: 0,
             ruled_out: 0,
+            segments_ruled_out: 0,
+            may_be_rare: search.query.positive_phrases().iter().any(|phrase| phrase.tokens.len() > 2),
+            trusted: BTreeMap::new(),
+            asked_again: BTreeMap::new(),
             is_head_start: true,
             has_asked_directories: false,
+            have_keepers_answered: false,
         }
     }
 
-    /// A wave has answered. `page` has the ranks of the best hits of all waves so far.
+    /// Some sources have answered. `page` has the ranks of the best hits of all so far.
     pub fn landed(&mut self, wave: &[u32], page: Vec<u64>) {
         let wave = BTreeSet::from_iter(wave);
         self.searched.extend(self.asked.extract_if(.., |source| wave.contains(&source.id)));
         self.is_head_start &= !page.is_empty();
+        if let Some(&last) = page.last().filter(|_| page.len() >= self.limit) {
+            self.unread.truncate(self.unread.partition_point(|source| source.edge <= last));
+            [&mut self.tails, &mut self.asked].into_iter().for_each(|sources| sources.retain(|it| it.edge <= last));
+        }
         self.page = page;
     }
 
@@ -116,10 +141,46 @@ impl Waves {
                 let Some((_, column)) = source.column.take_if(|(own, _)| *own == directory) else { return true };
                 let passed = passes.get(column as usize) != Some(&false);
                 self.passed += u64::from(passed);
-                self.ruled_out += if passed { 0 } else { source.spans };
+                if passed {
+                    self.trusted.entry(directory).or_default().insert(source.id, column);
+                } else {
+                    self.ruled_out += source.spans;
+                    self.segments_ruled_out += 1;
+                }
                 passed
             });
         }
+    }
+
+    /// The directories to ask again with more keys, each with the cost of the segments that it may spare. That is only
+    /// done once those that were passed have proved to be mostly in vain.
+    pub fn doubted(&mut self, is_worth: impl Fn(f64) -> bool) -> Vec<(u32, f64)> {
+        let tried = self.searched.iter().filter(|source| source.is_passed()).count();
+        if tried <= self.page.len() + 1 || !is_worth(f64::INFINITY) {
+            return Vec::new();
+        }
+        let mut doubted = Vec::new();
+        for (directory, columns) in std::mem::take(&mut self.trusted) {
+            let stake = self.unread.iter().filter(|it| columns.contains_key(&it.id)).map(Source::cost).sum();
+            if is_worth(stake) {
+                doubted.push((directory, stake));
+                self.asked_again.insert(directory, columns);
+            }
+        }
+        doubted
+    }
+
+    /// A directory that was doubted has answered again.
+    pub fn narrowed(&mut self, directory: u32, passes: &[bool]) {
+        let columns = self.asked_again.remove(&directory).unwrap_or_default();
+        for sources in [&mut self.unread, &mut self.asked] {
+            sources.retain(|it| columns.get(&it.id).is_none_or(|&column| passes.get(column as usize) != Some(&false)));
+        }
+    }
+
+    /// The directories that have not answered by now need a round of reads.
+    pub fn keepers_answered(&mut self) {
+        self.have_keepers_answered = true;
     }
 
     pub fn end_head_start(&mut self) {
@@ -128,9 +189,8 @@ impl Waves {
 
     /// To be called first, and after each event. `None` once nothing can change the page, not even what is under way.
     pub fn step(&mut self) -> Option<Step> {
-        let (page, limit) = (&self.page, self.limit);
-        for sources in [&mut self.tails, &mut self.unread, &mut self.asked] {
-            sources.retain(|source| page.len() < limit || page.last().is_some_and(|&last| source.edge <= last));
+        if self.limit == 0 {
+            return None;
         }
         // Tails often hold the whole page, and answer in a small part of one store read. If they are many, a few go
         // first, so that the rest need to look only at the spans that could still enter it.
@@ -165,6 +225,8 @@ impl Waves {
         let first = self.unread.first().filter(|_| self.asked.is_empty());
         let least = first.map_or(0.0, |first| first.cost().max(GROWTH.0 * failed));
         let most = (ROUND + GROWTH.1 * failed).min(BUDGET) - under_way;
+        let is_blind = self.have_keepers_answered && self.passed + self.segments_ruled_out == 0;
+        let blind = if is_blind { BLIND - self.spent } else { 0.0 };
         let (mut cost, mut waste, mut best) = (0.0, 0.0, (f64::INFINITY, 0));
         for (width, next) in self.unread.iter().map(Some).chain([None]).enumerate() {
             // The chance that the next one is needed, if the true rate of hits is spread exponentially.
@@ -176,7 +238,7 @@ impl Waves {
             if loss <= best.0 || cost <= least {
                 best = (loss, width);
             }
-            let is_allowed = |next: &&Source| cost < if next.column.is_some() { BLIND - self.spent } else { most };
+            let is_allowed = |next: &&Source| cost < if next.column.is_some() { blind } else { most };
             let Some(next) = next.filter(is_allowed) else { break };
             cost += next.cost();
             waste += next.cost() * (1.0 - needed);
@@ -196,9 +258,13 @@ impl Waves {
 
     /// The hits that a source should hold, going by the directories. A segment that they pass has an occurrence.
     fn promise(&self, source: &Source) -> f64 {
-        let is_passed = source.text.is_some() && source.column.is_none();
-        let occurrences = source.spans.max(1) as f64 / self.spans_per_occurrence();
-        self.hits_per_occurrence * occurrences.max(u8::from(is_passed).into())
+        let mut occurrences = source.spans.max(1) as f64 / self.spans_per_occurrence();
+        if source.is_passed() {
+            // At a rate of `r` for each segment, a share of `exp(-r)` lack it.
+            let lacking = (self.segments_ruled_out as f64 + 0.5) / (self.passed + self.segments_ruled_out + 1) as f64;
+            occurrences = occurrences.min(if self.may_be_rare { -lacking.ln() } else { f64::INFINITY }).max(1.0);
+        }
+        self.hits_per_occurrence * occurrences
     }
 
     /// The share of their promise that the sources have kept so far.

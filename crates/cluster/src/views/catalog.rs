@@ -2,12 +2,14 @@
 
 use std::{
     cmp::Reverse,
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use parking_lot::Mutex;
+use tidewrack_index::directory::Directory;
+use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
 use super::Searchers;
@@ -28,6 +30,10 @@ pub struct Catalog {
     pub listings: Vec<Arc<Listing>>,
     /// For each segment, the index of the directory that lists it, and its column there.
     pub columns: Vec<Option<(u32, u32)>>,
+    /// Each node that keeps some of the directories, with those.
+    pub keepers: Vec<(Addr, Arc<[Directory]>)>,
+    /// For each directory that is kept, the index of its keeper and its own there.
+    pub kept: Vec<Option<(usize, usize)>>,
     /// The size of all the segments.
     pub stored: u64,
     team: TeamId,
@@ -53,12 +59,31 @@ impl Catalog {
             listed.extend(listing.segments.iter().zip(0..).map(|(&id, column)| (id, (directory, column))));
         }
         let columns = segments.iter().map(|sealed| listed.get(&sealed.id()).copied()).collect();
+        let (mut by_keeper, mut kept) = (BTreeMap::<_, Vec<_>>::new(), vec![None; listings.len()]);
+        for (at, listing) in listings.iter().enumerate() {
+            listing.keeper.iter().for_each(|node| by_keeper.entry(node).or_default().push(at));
+        }
+        let mut keepers = Vec::new();
+        for (node, own) in by_keeper {
+            own.iter().enumerate().for_each(|(place, &at)| kept[at] = Some((keepers.len(), place)));
+            keepers.push((node.clone(), own.iter().map(|&at| listings[at].directory.clone()).collect()));
+        }
         let stored: u64 = segments.iter().map(|sealed| sealed.segment.object.len).sum();
         // Powers of two, so that a growing team's segments rarely move.
         let searchers =
             ((segments.len() as u64 / PER_SEARCHER.0 + stored / PER_SEARCHER.1) as usize).next_power_of_two();
         let searchers = searchers.max(FEWEST_SEARCHERS);
-        Self { segments, listings, columns, stored, team: view.team, searchers, chosen: Mutex::default() }
+        Self {
+            segments,
+            listings,
+            columns,
+            keepers,
+            kept,
+            stored,
+            team: view.team,
+            searchers,
+            chosen: Mutex::default(),
+        }
     }
 
     /// The nodes that share the team's segments. Only the fit ones may be asked.

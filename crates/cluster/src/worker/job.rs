@@ -20,7 +20,7 @@ use crate::{
         Bounds, Inputs, Job, Listing, Outputs, Refusal, TeamCommand, TeamId, View,
         policy::{self, live_columns},
     },
-    read::warm,
+    read::{keep, warm},
     tails::{InUse, stream},
 };
 
@@ -150,6 +150,10 @@ impl RunningJob {
             worker.replica.tails.spare(stream(self.team, extent), Duration::ZERO);
         } else {
             worker.cx.metrics.merges.inc();
+        }
+        match &outputs {
+            Outputs::Segments { segments, .. } => keep(&worker.cx, segments.iter().map(|(_, filter)| filter)).await,
+            Outputs::Directory(listing) => keep(&worker.cx, listing.iter().map(|listing| &listing.directory)).await,
         }
         if let (Outputs::Segments { segments, .. }, Ok(current)) = (outputs, worker.views.latest(self.team).await) {
             if !matches!(self.inputs, Inputs::Extent(_)) {
@@ -300,7 +304,7 @@ impl RunningJob {
             }
         };
         let directory = self.merge(policy::directory_memory(&inputs), stored, merge).await?;
-        Ok(Outputs::Directory(Some(Arc::new(Listing { directory, segments }))))
+        Ok(Outputs::Directory(Some(Arc::new(Listing::new(directory, segments, Some(&self.worker.cx.me))))))
     }
 
     /// Runs a merge of `stored` bytes within the part of upkeep's memory that merges may take.

@@ -8,17 +8,44 @@ use tidewrack_index::directory::Directory;
 use super::Caps;
 use crate::ledger::{Inputs, Listing, View};
 
-/// How many directories a team keeps in each level, and of segments that will be merged again. A search reads each.
-const DIRECTORIES: (usize, usize) = (3, 10);
+/// The largest directory that its maker keeps in its caches.
+const KEPT_BYTES: u64 = 64 << 20;
 /// The sizes at which the levels of directories end. One that is past them all is not merged with others.
 const LEVELS: [u64; 3] = [8 << 30, 32 << 30, 128 << 30];
 const MAX_DIRECTORY_INPUTS: usize = 64;
 /// A merge is one job, and this much takes hours.
 const MAX_DIRECTORY_BYTES: u64 = 256 << 30;
 
+/// Whether a directory is small enough to have a [keeper](Listing::keeper).
+pub fn is_keepable(directory: &Directory) -> bool {
+    directory.object.len <= KEPT_BYTES
+}
+
+/// Which directories are merged with each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Pool {
+    /// Their segments will be merged again, and till then their keepers answer for them.
+    Kept,
+    /// The same, without keepers.
+    Interim,
+    /// An index into [`LEVELS`].
+    Level(usize),
+}
+
+impl Pool {
+    /// How many of its directories a team may have. A search reads each that has no keeper.
+    fn most(self) -> usize {
+        match self {
+            Pool::Kept => 96,
+            Pool::Interim => 10,
+            Pool::Level(_) => 3,
+        }
+    }
+}
+
 /// Directories of final segments are merged within levels that grow fourfold. The higher its level, the older one is.
 pub(super) fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) -> Vec<Inputs> {
-    let (mut due, mut pools) = (Vec::new(), BTreeMap::<Option<usize>, Vec<_>>::new());
+    let (mut due, mut pools) = (Vec::new(), BTreeMap::<Pool, Vec<_>>::new());
     for (&id, listing) in view.directories.iter().filter(|(id, _)| !busy.contains(id)) {
         let live: Vec<_> = listing.segments.iter().filter_map(|id| Some(&view.segments.get(id)?.segment)).collect();
         let len = listing.directory.object.len;
@@ -29,11 +56,12 @@ pub(super) fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) 
             let is_settled = level > 0 || 2 * live.iter().filter(|segment| caps.is_final(segment)).count() > live.len();
             // Those of about one size go by time, in case there are too many for one merge.
             let rank = (len.max(1).ilog2(), live.iter().map(|segment| segment.last_start).max());
-            pools.entry(is_settled.then_some(level)).or_default().push((rank, &**listing));
+            let unsettled = if listing.keeper.is_some() { Pool::Kept } else { Pool::Interim };
+            pools.entry(if is_settled { Pool::Level(level) } else { unsettled }).or_default().push((rank, &**listing));
         }
     }
-    for (level, mut pool) in pools {
-        let most = if level.is_some() { DIRECTORIES.0 } else { DIRECTORIES.1 };
+    for (kind, mut pool) in pools {
+        let most = kind.most();
         pool.sort_by_key(|&(rank, _)| rank);
         let pool: Vec<_> = pool.into_iter().map(|(_, listing)| listing).collect();
         let mut pool = &pool[..];

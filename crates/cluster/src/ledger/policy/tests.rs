@@ -45,7 +45,7 @@ impl Team {
         let mut directory = self.blank.clone();
         directory.object = self.object(spans * FILTER_PER_SPAN);
         Arc::make_mut(&mut self.view.directories)
-            .insert(directory.object.id, Arc::new(Listing { directory, segments }));
+            .insert(directory.object.id, Arc::new(Listing::new(directory, segments, None)));
         spans * FILTER_PER_SPAN
     }
 

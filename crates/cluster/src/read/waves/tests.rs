@@ -69,6 +69,7 @@ enum Event {
 /// Searches the team and checks the page. Answers that come in the same round do so in an order drawn from `seed`.
 fn run(team: &[Modelled], seed: u64) -> Run {
     let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    waves.keepers_answered();
     let (mut run, mut events, mut asked) = (Run::default(), Vec::new(), BTreeSet::new());
     while let Some(step) = waves.step() {
         assert!(step.wave.iter().all(|&id| asked.insert(id)), "a source was asked twice");
@@ -164,6 +165,7 @@ fn segments_that_overlap_are_read_together_and_a_few_old_spans_are_no_overlap() 
     }
     let mut waves =
         Waves::new(&Search::new(Query::And(Vec::new()), PAGE), abreast.iter().map(|it| it.source).collect());
+    waves.keepers_answered();
     assert_eq!(waves.step().unwrap().wave, [0]);
     waves.listed(0, &[]);
     assert_eq!(waves.step().unwrap().wave, [1, 2, 3, 4, 5]);
@@ -186,6 +188,7 @@ fn slow_tails_hold_up_nothing_after_their_head_start() {
     let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
     assert!(waves.step().is_some_and(|step| step.is_head_start && step.directories.is_empty()));
     waves.end_head_start();
+    waves.keepers_answered();
     let step = waves.step().unwrap();
     assert_eq!((step.wave, step.directories, step.is_head_start), ((8..=30).collect(), [0].into(), false));
 }
@@ -200,6 +203,37 @@ fn a_page_waits_only_for_the_directories_that_it_needs() {
     assert_eq!(wave[0], 2);
     waves.landed(&wave, vec![2 * STRETCH; PAGE]);
     assert!(waves.step().is_none());
+}
+
+#[test]
+fn no_segment_is_searched_blindly_while_keepers_may_answer_or_once_one_has() {
+    let team = team(1_400, LARGE, 0.0, 0.0, 1);
+    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    assert!(waves.step().unwrap().wave.is_empty());
+    waves.listed(0, &[false; COLUMNS as usize]);
+    waves.keepers_answered();
+    assert!(waves.step().unwrap().wave.is_empty());
+    waves.listed(1, &[false; COLUMNS as usize]);
+    assert!(waves.step().is_none());
+}
+
+#[test]
+fn a_directory_is_asked_again_only_once_its_segments_disappoint() {
+    let team = team(COLUMNS, LARGE, 0.0, 1.0, 1);
+    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    waves.step();
+    waves.listed(0, &[]);
+    let mut searched = 0;
+    while searched < 2 {
+        assert!(waves.doubted(|_| true).is_empty());
+        let wave = waves.step().unwrap().wave;
+        searched += wave.len();
+        waves.landed(&wave, Vec::new());
+    }
+    assert!(matches!(waves.doubted(|_| true)[..], [(0, stake)] if stake > 10_000.0));
+    assert!(waves.doubted(|_| true).is_empty());
+    waves.narrowed(0, &Vec::from_iter((0..COLUMNS).map(|column| column == 500)));
+    assert_eq!(waves.step().unwrap().wave, [500]);
 }
 
 #[test]
