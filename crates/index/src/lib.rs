@@ -11,6 +11,7 @@ mod lift;
 mod merge;
 mod model;
 mod names;
+mod outdated;
 mod prefetch;
 mod radix;
 mod recipe;

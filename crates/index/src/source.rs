@@ -3,7 +3,8 @@
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Query};
 
-use crate::search::{self, Gate};
+use crate::outdated;
+use crate::search::{self, Gate, Reader};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
 use crate::{Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Values, Visible, Written};
@@ -45,7 +46,7 @@ impl Source<'_> {
         if matches!(self, Source::Segment(segment) if gate.shuts_out(segment)) {
             return Ok(Found::default());
         }
-        with_reader!(self, io, |reader| search::search(reader, search, &gate).await)
+        with_reader!(self, io, |reader| search::search(reader, &*self.updated(reader, search)?, &gate).await)
     }
 
     /// The snippets of each place. The places come from a search of this source with the same query.
@@ -53,7 +54,7 @@ impl Source<'_> {
         if places.iter().all(|place| place.witnesses.is_empty()) {
             return Ok(vec![Vec::new(); places.len()]);
         }
-        with_reader!(self, io, |reader| search::snippets(reader, query, places).await)
+        with_reader!(self, io, |reader| search::snippets(reader, &outdated::updated(reader, query), places).await)
     }
 
     /// The spans at places that a search of this source gave, byte for byte.
@@ -79,7 +80,10 @@ impl Source<'_> {
         let mut everything = Search::new(Query::And(Vec::new()), usize::MAX);
         everything.filter.start = from;
         let gate = Gate::new(&everything, visible);
-        with_reader!(self, io, |reader| search::fields(reader, &gate, first, room).await)
+        with_reader!(self, io, |reader| match reader.lists_numbers() {
+            true => search::fields(reader, &gate, first, room).await,
+            false => Box::pin(self.outdated_fields(reader, &gate, first, room)).await,
+        })
     }
 
     /// Indexes anew what `keep` keeps of its spans, and writes that as segments of today's format. `memory` comes from

@@ -58,7 +58,7 @@ fn queries_that_would_mislead_are_refused_with_their_cause() {
     ["@n:==5", "@n:>=", "@n:=<5"].iter().for_each(|text| check(text, "the signs are"));
     [">5", "<=-1", "@n>500", "(@n=5)"].iter().for_each(|text| check(text, "@field:>500"));
     ["[1 TO 5]", "@n:{a TO b}"].iter().for_each(|text| check(text, "a range is written"));
-    ["/a[0-9]+/", "@f:/a|b/", r"(/\d/)"].iter().for_each(|text| check(text, "no regular expressions"));
+    ["/a[0-9]+/", "@f:/a|b/", r"(/\d/)"].iter().for_each(|text| check(text, "REGEX("));
     check("TRACE(a OR NOT TRACE(b))", "TRACE inside TRACE");
     check("TRACE()", "empty brackets");
     check("TRACE(a", "unclosed bracket");
@@ -182,4 +182,29 @@ fn an_and_is_spread_over_the_trace_but_for_its_first_part_and_its_exclusions() {
     let across = |text| Query::parse(text).unwrap().across_spans().map(|query| query.to_string());
     assert_eq!(across("NOT a b (c OR d) TRACE(e)").unwrap(), "NOT a AND b AND TRACE(c OR d) AND TRACE(e)");
     assert_eq!(["a", "a OR b", "a NOT b", "a TRACE(b)", ""].map(across), [const { None }; 5]);
+}
+
+#[test]
+fn a_pattern_is_guarded_only_by_the_words_that_it_sets_apart() {
+    let guard = |pattern: &str| match Query::parse(&format!("REGEX(\"{pattern}\")")) {
+        Ok(Query::Inspects(inspection)) => inspection.guard.to_string(),
+        other => panic!("{other:?}"),
+    };
+    for (pattern, expected) in [
+        (r"flag\{[0-9a-f]+", ""),
+        (r"\bflag\b", ""),
+        (r"(?i)the secret\s+key: \w+", "\"secret key\""),
+        (r"key (is|was) sk-\w+", "\"is sk\" OR \"was sk\""),
+        (r"[ =]AKIA\w+", "aki*"),
+        (r"^abc$", "abc"),
+        (r"a b?c d| e |f", ""),
+        (r#"say \"hi\".* to you"#, "hi AND to"),
+        ("请求超时", "\"请 求 超\""),
+    ] {
+        assert_eq!(guard(pattern), expected, "{pattern}");
+    }
+    let error = |text: &str| Query::parse(text).unwrap_err().to_string();
+    assert_eq!(error(r#"@output:REGEX("a(")"#), "invalid pattern in REGEX: unclosed group");
+    assert!([error("REGEX(abc)"), error(r#"REGEX("a" b)"#)].iter().all(|error| error.contains("straight quotes")));
+    assert!(error(&r#"REGEX("a") "#.repeat(9)).contains("more than 8"));
 }

@@ -121,6 +121,7 @@ impl SearchRequest {
             || self.count_by != CountBy::default()
             || self.by_trace
             || self.limit > 200
+            || self.query.has_pattern()
             || !self.query.trace_conditions().is_empty()
     }
 }

@@ -26,8 +26,8 @@ use crate::{
 
 /// What a hit and its snippets usually take, while it is merged and sent.
 const HIT_MEMORY: usize = 1536;
-/// The most fields of one query that are looked for in the team's spans.
-const FIELDS_CHECKED: usize = 16;
+/// The most fields of one query that are looked for at once in the team's spans.
+const FIELDS_AT_ONCE: usize = 16;
 
 /// A search for the first `limit` matches and nothing else.
 pub fn plain_search(query: Query, filter: Filter, order: Order, limit: usize) -> Search {
@@ -70,8 +70,8 @@ impl Reading {
             after: cursor.map(|cursor| cursor.after),
             count: request.count,
             by_trace: request.by_trace,
-            snippets: request.snippets && !request.query.positive_phrases().is_empty(),
-            ..plain_search(request.query.clone(), request.filter.clone(), request.order, request.limit)
+            snippets: request.snippets && request.query.has_snippets(),
+            ..plain_search(request.query.with_mixed_fields(), request.filter.clone(), request.order, request.limit)
         };
         let reply = async |snapshot: Arc<Snapshot>| {
             let reply = snapshot.reply(&search, request).await?;
@@ -156,6 +156,10 @@ impl Snapshot {
             known.insert(key);
             Ok(None)
         };
-        Ok(try_join_all(names.into_iter().take(FIELDS_CHECKED).map(check)).await?.into_iter().flatten().collect())
+        let mut unknown = Vec::new();
+        for names in Vec::from_iter(names).chunks(FIELDS_AT_ONCE) {
+            unknown.extend(try_join_all(names.iter().copied().map(&check)).await?.into_iter().flatten());
+        }
+        Ok(unknown)
     }
 }

@@ -1,9 +1,12 @@
 //! Cursors: a snapshot and the last hit's key, signed together with the team and the search that they belong to.
 //!
-//! The text is hex of postcard, followed by 16 bytes of keyed BLAKE3. A cursor pins nothing, because every copy of a
+//! The text is the format and a dash, then hex of postcard and of 16 bytes of keyed BLAKE3. Formats 1 and 2 had only the hex.
+//! A new format may match by other rules, so it can't go on with an earlier one's pages.
+//! A cursor pins nothing, because every copy of a
 //! span carries the sequence numbers that saved and replaced it.
 
 use serde::{Deserialize, Serialize};
+use tidewrack_index::FORMAT;
 use tidewrack_spans::SpanKey;
 
 use crate::{Error, Result, SearchRequest, ledger::TeamId};
@@ -33,17 +36,23 @@ impl Signer {
     pub fn sign(&self, cursor: Cursor) -> String {
         let mut bytes = postcard::to_stdvec(&cursor).expect("a cursor is plain numbers");
         bytes.extend(self.signature(&bytes));
-        hex::encode(bytes)
+        format!("{FORMAT}-{}", hex::encode(bytes))
     }
 
     pub fn open(&self, text: &str) -> Result<Cursor> {
-        let opened = hex::decode(text).ok().and_then(|bytes| {
-            let (body, signature) = bytes.split_last_chunk()?;
-            postcard::from_bytes(body).ok().filter(|_| *signature == self.signature(body))
+        let (format, signed) = text.split_once('-').unwrap_or(("0", text));
+        let bytes = hex::decode(signed).unwrap_or_default();
+        let opened = bytes.split_last_chunk().and_then(|(body, signature)| match postcard::take_from_bytes(body) {
+            Ok((cursor, [])) => Some((cursor, *signature == self.signature(body))),
+            _ => None,
         });
-        opened.ok_or_else(|| {
-            Error::Invalid("the cursor is not from this team's search with this query, order and filters".into())
-        })
+        match (opened, format.parse()) {
+            (Some((cursor, true)), Ok(FORMAT)) => Ok(cursor),
+            (Some(_), Ok(..FORMAT)) => Err(Error::CursorExpired),
+            _ => Err(Error::Invalid(
+                "the cursor is not from this team's search with this query, order and filters".into(),
+            )),
+        }
     }
 }
 
@@ -81,14 +90,25 @@ mod tests {
         assert!(signer(1, "reset").open(&text).is_err());
         let random = Random::new(&[1; 32]);
         for _ in 0..5_000 {
-            let mut bytes = hex::decode(&text).unwrap();
+            let mut bytes = hex::decode(text.split_once('-').unwrap().1).unwrap();
             let at = random.number() as usize % bytes.len();
             match random.number() % 3 {
                 0 => bytes.truncate(at),
                 1 => bytes[at] ^= 1 << (random.number() % 8),
                 _ => bytes.insert(at, random.number() as u8),
             }
-            assert!(own.open(&hex::encode(bytes)).is_err());
+            assert!(matches!(own.open(&format!("{FORMAT}-{}", hex::encode(bytes))), Err(Error::Invalid(_))));
+        }
+    }
+
+    #[test]
+    fn a_cursor_from_before_an_upgrade_has_expired() {
+        let old = format!("07{}{}{}", "09", "11".repeat(24), "ab".repeat(16));
+        for text in [&old, &format!("{}-{old}", FORMAT - 1)] {
+            assert_eq!(signer(1, "timeout").open(text), Err(Error::CursorExpired));
+        }
+        for text in ["", "abcd", &old[2..], &format!("{old}00")] {
+            assert!(matches!(signer(1, "timeout").open(text), Err(Error::Invalid(_))), "{text}");
         }
     }
 }

@@ -101,9 +101,15 @@ async fn count(world: &World, key: &str, query: &str) -> Option<u64> {
     world.admin("a search is answered", search).await.total
 }
 
-/// Waits for the rewriting to end, and checks the third team, whose spans only today's rules find.
+/// Waits for the rewriting to end, and checks the third team again.
 async fn check_rewritten(world: &World, sample: &Sample) {
     world.until("nothing is left to rewrite", async || (left_to_rewrite(world).await == 0).then_some(())).await;
+    check_todays_rules(world, sample).await;
+}
+
+/// Checks the third team, whose spans only today's rules find.
+async fn check_todays_rules(world: &World, sample: &Sample) {
+    assert_eq!(count(world, &sample.key, "NOT AssertionError").await, Some(0));
     for query in ["failed", "AssertionError", "istanbul", "@tokens:=512", "@cost:=0.25"] {
         assert_eq!(count(world, &sample.key, query).await, Some(2), "{query}");
     }
@@ -118,7 +124,7 @@ fn the_first_release_is_searched_while_it_waits_to_be_rewritten() {
         world.machines().iter().for_each(|machine| world.boot(machine));
         let left = left_to_rewrite(&world).await;
         assert!(world.audit(0).await.len() > 400 && world.audit(1).await.len() > 300);
-        assert_eq!(count(&world, &sample.key, "failed").await, Some(2));
+        check_todays_rules(&world, &sample).await;
         assert!(left > 0 && left == left_to_rewrite(&world).await);
         let revoked = sample.revoked_key.clone();
         let refusal = world.any().ask(async move |node| node.authenticate(&revoked, Scope::Full).await).await;

@@ -1,4 +1,4 @@
-//! Field aliases, read from the table in the manual, so that checking the product also checks that table.
+//! Field aliases, read from the tables in the manual, so that checking the product also checks those tables.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -6,36 +6,67 @@ use std::sync::LazyLock;
 /// A link to the page in `docs/`, so that a package of this crate has it.
 const MANUAL: &str = include_str!("query-language.md");
 
-static KEYS: LazyLock<BTreeMap<&str, Vec<&str>>> = LazyLock::new(|| {
-    let (_, section) = MANUAL.split_once("| alias | keys |").expect("the manual has a table of aliases");
+/// For each row of the tables about aliases, its first cell and what stands in backquotes in its last.
+static LISTS: LazyLock<BTreeMap<&str, Vec<&str>>> = LazyLock::new(|| {
+    let (_, section) = MANUAL.split_once("\n## Aliases").expect("the manual has a section on aliases");
     let row = |line: &'static str| {
-        let mut quoted = line.split('`').skip(1).step_by(2);
-        Some((quoted.next()?.strip_prefix('@')?, quoted.collect()))
+        let (label, rest) = line.strip_prefix("| ")?.split_once(" | ")?;
+        Some((label.trim_matches(['`', '*']), rest.rsplit(" | ").next()?.split('`').skip(1).step_by(2).collect()))
     };
-    section.lines().take_while(|line| !line.starts_with('#')).filter_map(row).collect()
+    section.lines().take_while(|line| !line.starts_with("## ")).filter_map(row).collect()
 });
 
-/// For `@tool`: each further key, with the query that a span must match for that key to count.
-pub fn mixed_keys() -> impl Iterator<Item = (&'static str, &'static str)> {
-    let (_, table) = MANUAL.split_once("| fields | in a span that matches |").expect("the manual has that table");
-    let rows = table.lines().take_while(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(" | `"));
-    rows.flat_map(|(keys, query)| keys.split('`').skip(1).step_by(2).map(|key| (key, query.trim_end_matches("` |"))))
+/// The list with this label.
+pub fn listed(label: &str) -> &'static [&'static str] {
+    &LISTS[label]
 }
 
-/// Whether `@name:` looks in `field`.
-pub fn selects(name: &str, field: &str) -> bool {
-    let covers = |key: &&str| {
-        let mut parts = field.split('.');
-        key.split('.').all(|wanted| parts.next().is_some_and(|part| wanted == "N" || wanted == part))
-    };
-    name == field || KEYS.get(name).is_some_and(|keys| keys.iter().any(covers))
+/// Where a value comes from.
+#[derive(Debug, Clone, Copy)]
+pub struct Spot<'a> {
+    pub field: &'a str,
+    /// Set if it is what only this alias takes from the field.
+    pub alias: Option<&'a str>,
+    /// Whether it is then the name of a call.
+    pub is_name: bool,
+}
+
+impl Spot<'_> {
+    pub fn plain(field: &str) -> Spot<'_> {
+        Spot { field, alias: None, is_name: false }
+    }
+}
+
+/// Whether `@name:` takes anything from mixed fields.
+pub fn is_mixed(name: &str) -> bool {
+    matches!(name, "input" | "output" | "tool")
+}
+
+/// Whether a field is a key, or lies below it.
+pub fn is_below(field: &str, key: &str) -> bool {
+    let mut parts = field.split('.');
+    key.split('.').all(|wanted| parts.next().is_some_and(|part| wanted == "N" || wanted == part))
+}
+
+/// Whether `@name:` looks at a value: for its words, or else for the value as a whole.
+pub fn selects(name: &str, Spot { field, alias, is_name }: Spot, is_whole: bool) -> bool {
+    static ALIASES: LazyLock<BTreeMap<&str, &[&str]>> = LazyLock::new(|| {
+        LISTS.iter().filter_map(|(label, keys)| Some((label.strip_prefix('@')?, &keys[..]))).collect()
+    });
+    let is_in = |label| ALIASES.get(label).is_some_and(|keys| keys.iter().any(|key| is_below(field, key)));
+    match alias {
+        Some(alias) => alias == name && (name != "tool" || is_name || !is_whole),
+        None => name == field || is_in(name) || name == "tool" && !is_whole && is_in("tool`, for words"),
+    }
 }
 
 #[test]
 fn an_alias_selects_its_own_name_its_keys_and_what_is_below_them() {
-    assert_eq!(mixed_keys().nth(2), Some(("output.value", "@openinference.span.kind:tool")));
-    assert!(KEYS.keys().eq(&["input", "model", "output", "session", "tool"]));
+    assert_eq!(listed("result")[0], "output.value");
+    let selects = |name, field, is_whole| selects(name, Spot::plain(field), is_whole);
     let fields = ["tool", "tool.name", "gen_ai.completion.3.tool_calls.0.name", "tool.names", "gen_ai.completion"];
-    assert_eq!(fields.map(|field| selects("tool", field)), [true, true, true, false, false]);
-    assert!(selects("input", "llm.input_messages.0.message.content") && !selects("tool.name", "tool.name.more"));
+    assert_eq!(fields.map(|field| selects("tool", field, true)), [true, true, true, false, false]);
+    assert!(selects("tool", "tool_arguments", false) && !selects("tool", "tool_arguments", true));
+    assert!(selects("input", "llm.input_messages.0.message.content", false));
+    assert!(!selects("tool.name", "tool.name.more", false));
 }

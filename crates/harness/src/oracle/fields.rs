@@ -5,7 +5,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use serde_json::{Value, json};
 
-use super::text::{Number, typed_values};
+use super::mixed::spots;
+use super::text::Number;
 use super::{Row, aliases, key_of};
 use crate::client::{Reply, Search};
 use crate::otlp::Record;
@@ -30,8 +31,8 @@ pub fn names(search: &Search) -> impl Iterator<Item = &str> {
 /// A span's values in the fields of these names.
 pub fn named_values(record: &Record, names: &[&str]) -> Vec<Named> {
     let mut values = Vec::new();
-    typed_values(record, |field, text, number| {
-        for name in (0..names.len()).filter(|&name| aliases::selects(names[name], field)) {
+    spots(record, names.iter().any(|name| aliases::is_mixed(name)), |spot, text, number| {
+        for name in (0..names.len()).filter(|&name| aliases::selects(names[name], spot, true)) {
             let text = match (text, number) {
                 (None, Some(Number::Double(double))) => format!("{double:?}"),
                 (text, _) => text.unwrap_or_default().to_owned(),

@@ -5,8 +5,10 @@ use std::collections::HashMap;
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use anyhow::Context;
 
-use super::query::{Comparison, Leaf, Phrase, Query};
-use super::text::{readings, spaced, spaced_into, typed_values};
+use super::aliases::is_mixed;
+use super::mixed::spots;
+use super::query::{Comparison, Leaf, Pattern, Phrase, Query};
+use super::text::{readings, spaced, spaced_into, uncoloured};
 use crate::client::Snippet;
 use crate::otlp::Record;
 
@@ -16,11 +18,14 @@ const SNIPPET_BYTES: usize = 16 << 10;
 /// A list of queries, compiled.
 pub struct Matcher {
     queries: Vec<Query>,
-    /// These three are the leaves, each with its index.
+    /// These four are the leaves, each with its index.
     phrases: Vec<(usize, Phrase)>,
+    patterns: Vec<(usize, Pattern)>,
     comparisons: Vec<(usize, Comparison)>,
     traces: Vec<(usize, Query)>,
     automaton: AhoCorasick,
+    /// Whether some leaf looks into mixed fields.
+    is_mixed: bool,
 }
 
 impl Matcher {
@@ -28,13 +33,18 @@ impl Matcher {
     pub fn new<'a>(queries: impl IntoIterator<Item = &'a str>) -> anyhow::Result<Matcher> {
         let (mut phrases, mut comparisons, mut traces, mut known) =
             (Vec::new(), Vec::new(), Vec::new(), HashMap::new());
+        let mut patterns = Vec::new();
         let mut index = |leaf: Leaf| {
-            let next = phrases.len() + comparisons.len() + traces.len();
+            let next = phrases.len() + patterns.len() + comparisons.len() + traces.len();
             match leaf {
                 Leaf::Phrase(phrase) => *known.entry(phrase.clone()).or_insert_with(|| {
                     phrases.push((next, phrase));
                     next
                 }),
+                Leaf::Pattern(pattern) => {
+                    patterns.push((next, pattern));
+                    next
+                }
                 Leaf::Comparison(comparison) => {
                     comparisons.push((next, comparison));
                     next
@@ -53,23 +63,31 @@ impl Matcher {
             .kind(Some(if small { AhoCorasickKind::DFA } else { AhoCorasickKind::ContiguousNFA }))
             .prefilter(false)
             .build(phrases.iter().map(|(_, phrase)| &phrase.spaced))?;
-        Ok(Matcher { queries, phrases, comparisons, traces, automaton })
+        let named = phrases.iter().map(|(_, it)| &it.field).chain(patterns.iter().map(|(_, it)| &it.field)).flatten();
+        let is_mixed = named.chain(comparisons.iter().map(|(_, it)| &it.field)).any(|name| is_mixed(name));
+        Ok(Matcher { queries, phrases, patterns, comparisons, traces, automaton, is_mixed })
     }
 
     /// Which leaves match a span, apart from those about its trace.
     pub fn leaves_in(&self, record: &Record) -> Vec<bool> {
-        let (mut found, mut tokens) =
-            (vec![false; self.phrases.len() + self.comparisons.len() + self.traces.len()], Vec::new());
-        typed_values(record, |field, text, number| {
-            for reading in readings(text.unwrap_or_default()) {
+        let (mut found, mut tokens) = (
+            vec![false; self.phrases.len() + self.patterns.len() + self.comparisons.len() + self.traces.len()],
+            Vec::new(),
+        );
+        spots(record, self.is_mixed, |spot, text, number| {
+            for reading in text.into_iter().flat_map(readings) {
+                let shown = if self.patterns.is_empty() { "".into() } else { uncoloured(&reading) };
+                for (index, pattern) in &self.patterns {
+                    found[*index] = found[*index] || pattern.looks_in(spot) && pattern.regex.is_match(&shown);
+                }
                 spaced_into(&reading, &mut tokens);
                 for occurrence in self.automaton.find_overlapping_iter(&tokens) {
                     let (index, phrase) = &self.phrases[occurrence.pattern().as_usize()];
-                    found[*index] |= phrase.looks_in(field);
+                    found[*index] |= phrase.looks_in(spot);
                 }
             }
             for (index, comparison) in &self.comparisons {
-                found[*index] |= comparison.accepts(field, text, number);
+                found[*index] |= comparison.accepts(spot, text, number);
             }
         });
         found
@@ -93,26 +111,41 @@ impl Matcher {
         self.in_trace(vec![self.leaves_in(record)]).remove(0)
     }
 
-    /// Checks a hit's snippets. `text` is each reading of the span's values as (field, spaced tokens).
+    /// Checks a hit's snippets.
     pub(super) fn check_snippets(
         &self,
         query: usize,
         found: &[bool],
-        text: &[(String, String)],
+        record: &Record,
         snippets: &[Snippet],
     ) -> Result<(), String> {
         let phrase = |leaf| Some(&self.phrases[self.phrases.binary_search_by_key(&leaf, |phrase| phrase.0).ok()?].1);
-        let positive = self.queries[query].positive_leaves().into_iter().filter(|&leaf| found[leaf]);
-        let positive: Vec<&Phrase> = positive.filter_map(phrase).collect();
-        let allowed = if positive.is_empty() { 0..=0 } else { 1..=3 };
+        let mut leaves = self.queries[query].positive_leaves();
+        leaves.retain(|&leaf| found[leaf]);
+        let positive: Vec<&Phrase> = leaves.iter().copied().filter_map(phrase).collect();
+        let patterns = Vec::from_iter(self.patterns.iter().filter(|(leaf, _)| leaves.contains(leaf)).map(|(_, it)| it));
+        let allowed = if positive.is_empty() && patterns.is_empty() { 0..=0 } else { 1..=3 };
         if !allowed.contains(&snippets.len()) {
             return Err(format!("has {} snippets, not {allowed:?}", snippets.len()));
         }
         for Snippet { field, text: shown } in snippets {
             let tokens = spaced(shown);
-            let of_field = positive.iter().filter(|phrase| phrase.looks_in(field));
+            let (mut of_field, mut is_in_field, mut is_of_pattern) = (Vec::new(), false, false);
+            spots(record, self.is_mixed, |spot, text, _| {
+                for reading in text.filter(|_| spot.field == field).into_iter().flat_map(readings) {
+                    of_field.extend(positive.iter().copied().filter(|phrase| phrase.looks_in(spot)));
+                    // Its first and last tokens may be cut short.
+                    is_in_field = is_in_field || spaced(&reading).contains(tokens.trim());
+                    let mut here = patterns.iter().filter(|pattern| pattern.looks_in(spot));
+                    is_of_pattern |= here.any(|pattern| shows_match(shown, &uncoloured(&reading), pattern));
+                }
+            });
+            let of_field = of_field.iter();
             if shown.len() > SNIPPET_BYTES {
                 return Err(format!("has a snippet of {} bytes", shown.len()));
+            }
+            if is_of_pattern {
+                continue;
             }
             let is_cut = of_field.clone().any(|phrase| is_cut_match(shown, &phrase.spaced));
             let held: Vec<&str> =
@@ -122,8 +155,7 @@ impl Matcher {
             } else if held.is_empty() {
                 return Err(format!("has a snippet without a match: {shown:?}"));
             }
-            // Its first and last tokens may be cut short.
-            if !text.iter().any(|(name, value)| name == field && value.contains(tokens.trim())) {
+            if !is_in_field {
                 return Err(format!("has a snippet that is not in its field {field:?}: {shown:?}"));
             }
             let too_long = |phrase: &&str| match_chars(shown, phrase) <= SNIPPET_CHARS;
@@ -133,6 +165,16 @@ impl Matcher {
         }
         Ok(())
     }
+}
+
+/// Whether a snippet is a short stretch of a value around a pattern's first match, or all of a long match, or its two ends.
+fn shows_match(shown: &str, value: &str, pattern: &Pattern) -> bool {
+    let Some(found) = pattern.regex.find(value).map(|found| found.as_str()) else { return false };
+    let are_its_ends =
+        |(at, cut): (usize, &str)| found.starts_with(&shown[..at]) && found.ends_with(&shown[at + cut.len()..]);
+    shown == found
+        || shown.chars().count() <= SNIPPET_CHARS && shown.contains(found) && value.contains(shown)
+        || found.len() > SNIPPET_BYTES && shown.match_indices(" … ").any(are_its_ends)
 }
 
 /// Whether a snippet is the two ends of a match that is too long to show. The cut may go through a token.

@@ -10,6 +10,7 @@ mod aliases;
 mod fields;
 mod judge;
 mod matcher;
+mod mixed;
 mod query;
 pub mod reference;
 #[cfg(test)]
@@ -122,12 +123,8 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
         let (key, end) = (key_of(&hit), hit.end_time_unix_nano);
         let mut wrong_snippets = Vec::new();
         if let Some(claims) = claims.get(&key) {
-            let mut text = Vec::new();
-            text::values(record, |field, value| {
-                text.extend(text::readings(value).map(|reading| (field.into(), text::spaced(&reading))));
-            });
             for &(index, claim) in claims {
-                let checked = matcher.check_snippets(index, &found, &text, &claim.snippets);
+                let checked = matcher.check_snippets(index, &found, record, &claim.snippets);
                 wrong_snippets.extend(checked.err().map(|why| (index, why)));
             }
         }

@@ -3,7 +3,9 @@
 use std::cmp::Ordering;
 
 use anyhow::{Context, bail, ensure};
+use regex::Regex;
 
+use super::aliases::{Spot, selects};
 use super::text::{Number, spaced, split_at_quote, unescaped};
 
 /// Tokens that must stand next to each other in one value.
@@ -16,9 +18,29 @@ pub struct Phrase {
 }
 
 impl Phrase {
-    /// Whether it is looked for in values of this field.
-    pub fn looks_in(&self, field: &str) -> bool {
-        self.field.as_ref().is_none_or(|name| super::aliases::selects(name, field))
+    /// Whether it is looked for in a value.
+    pub fn looks_in(&self, spot: Spot) -> bool {
+        looks_in(&self.field, spot)
+    }
+}
+
+fn looks_in(name: &Option<String>, spot: Spot) -> bool {
+    name.as_ref().map_or(spot.alias.is_none(), |name| selects(name, spot, false))
+}
+
+/// A regular expression that must match somewhere in one value.
+#[derive(Debug, Clone)]
+pub struct Pattern {
+    /// The value's field or an alias of it, if that matters.
+    pub field: Option<String>,
+    /// The expression.
+    pub regex: Regex,
+}
+
+impl Pattern {
+    /// Whether it is looked for in a value.
+    pub fn looks_in(&self, spot: Spot) -> bool {
+        looks_in(&self.field, spot)
     }
 }
 
@@ -26,7 +48,7 @@ impl Phrase {
 #[derive(Debug, Clone, PartialEq)]
 pub struct Comparison {
     /// The value's field or an alias of it.
-    field: String,
+    pub field: String,
     /// A text that will do.
     text: Option<String>,
     /// A number, and how another must compare with it to do.
@@ -56,18 +78,20 @@ impl Comparison {
     }
 
     /// Whether a value satisfies it.
-    pub fn accepts(&self, field: &str, text: Option<&str>, number: Option<Number>) -> bool {
+    pub fn accepts(&self, spot: Spot, text: Option<&str>, number: Option<Number>) -> bool {
         let order = number.zip(self.number).and_then(|(own, typed)| own.partial_cmp(&typed));
         (text.is_some() && text == self.text.as_deref() || order.is_some_and(|order| self.orders.contains(&order)))
-            && super::aliases::selects(&self.field, field)
+            && selects(&self.field, spot, self.text.is_some())
     }
 }
 
 /// A condition on one value, or on the trace.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone)]
 pub enum Leaf {
     /// It holds a phrase.
     Phrase(Phrase),
+    /// It has a match of a pattern.
+    Pattern(Pattern),
     /// It is some text or number.
     Comparison(Comparison),
     /// Some span of the trace matches a query.
@@ -155,6 +179,13 @@ fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::
             continue;
         }
         let (field, rest) = split_field(text).map_or((None, text), |(field, rest)| (Some(field), rest));
+        if let Some(inside) = rest.strip_prefix("REGEX(") {
+            let (typed, _, after) = split_operand(inside.trim_start()).context("unclosed quote")?;
+            let regex = Regex::new(&typed.replace("\\\"", "\""))?;
+            lexemes.push(Lexeme::Operand(Query::Leaf(index(Leaf::Pattern(Pattern { field, regex })))));
+            text = after.trim_start().strip_prefix(')').context("unclosed bracket")?;
+            continue;
+        }
         if let Some((comparison, after)) = field.as_ref().and_then(|field| Comparison::split(field, rest)) {
             lexemes.push(Lexeme::Operand(Query::Leaf(index(Leaf::Comparison(comparison)))));
             text = after;
@@ -170,10 +201,6 @@ fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::
         let mut readings: Vec<Query> = readings.map(leaf).collect();
         readings.dedup();
         ensure!(!readings.is_empty(), "nothing to search for in {typed:?}");
-        for (key, condition) in super::aliases::mixed_keys().filter(|_| field.as_deref() == Some("tool")) {
-            let operand = &rest[..rest.len() - after.len()];
-            readings.push(Query::parse(&format!("@{key}:{operand} NOT NOT {condition}"), index)?);
-        }
         lexemes.push(Lexeme::Operand(Query::Or(readings)));
     }
 }

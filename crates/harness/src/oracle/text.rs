@@ -46,21 +46,6 @@ pub fn values(record: &Record, mut each: impl FnMut(&str, &str)) {
 
 /// Calls `each` with the field, text and number of every value. A double has no text.
 pub fn typed_values(record: &Record, mut each: impl FnMut(&str, Option<&str>, Option<Number>)) {
-    fn walk(field: &str, value: Option<&AnyValue>, each: &mut impl FnMut(&str, Option<&str>, Option<Number>)) {
-        match value.and_then(|value| value.value.as_ref()) {
-            Some(Value::StringValue(text)) => each(field, Some(text), None),
-            Some(&Value::IntValue(int)) => each(field, Some(&int.to_string()), Some(Number::Int(int.into()))),
-            Some(&Value::DoubleValue(double)) => each(field, None, Some(Number::Double(double))),
-            Some(Value::BoolValue(flag)) => each(field, Some(&flag.to_string()), None),
-            Some(Value::ArrayValue(array)) => array.values.iter().for_each(|item| walk(field, Some(item), each)),
-            Some(Value::KvlistValue(list)) => {
-                list.values
-                    .iter()
-                    .for_each(|entry| walk(&format!("{field}.{}", entry.key), entry.value.as_ref(), each));
-            }
-            _ => {}
-        }
-    }
     let span = &record.span;
     each("name", Some(&span.name), None);
     each("status.message", Some(span.status.as_ref().map_or("", |status| &status.message)), None);
@@ -69,6 +54,21 @@ pub fn typed_values(record: &Record, mut each: impl FnMut(&str, Option<&str>, Op
     let of_links = span.links.iter().flat_map(|link| &link.attributes);
     for attribute in span.attributes.iter().chain(&record.origin.resource.attributes).chain(of_events).chain(of_links) {
         walk(&attribute.key, attribute.value.as_ref(), &mut each);
+    }
+}
+
+/// The same for the values in one attribute.
+pub(super) fn walk(field: &str, value: Option<&AnyValue>, each: &mut impl FnMut(&str, Option<&str>, Option<Number>)) {
+    match value.and_then(|value| value.value.as_ref()) {
+        Some(Value::StringValue(text)) => each(field, Some(text), None),
+        Some(&Value::IntValue(int)) => each(field, Some(&int.to_string()), Some(Number::Int(int.into()))),
+        Some(&Value::DoubleValue(double)) => each(field, None, Some(Number::Double(double))),
+        Some(Value::BoolValue(flag)) => each(field, Some(&flag.to_string()), None),
+        Some(Value::ArrayValue(array)) => array.values.iter().for_each(|item| walk(field, Some(item), each)),
+        Some(Value::KvlistValue(list)) => {
+            list.values.iter().for_each(|entry| walk(&format!("{field}.{}", entry.key), entry.value.as_ref(), each));
+        }
+        _ => {}
     }
 }
 

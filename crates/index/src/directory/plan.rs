@@ -90,7 +90,8 @@ impl Plan {
             // That a segment holds a phrase says nothing of its spans without it.
             (Query::Phrase(_) | Query::Equals(_) | Query::Compares(_) | Query::HasField(_), true) => Plan::ANYTHING,
             (Query::InTraces(Traces::Among(traces)), false) if traces.len() <= TRACES => Plan::traces(traces),
-            (Query::Trace(_) | Query::InTraces(_), _) => Plan::ANYTHING,
+            (Query::Inspects(inspection), false) => Plan::of(&inspection.guard, false, budget),
+            (Query::Inspects(_) | Query::Trace(_) | Query::InTraces(_), _) => Plan::ANYTHING,
             // Keys are hashes, which know nothing of a token's start or a number's size.
             (Query::Compares(comparison), false) => Plan::field(&comparison.fields),
             (Query::Phrase(phrase), false) => match phrase.whole_tokens() {

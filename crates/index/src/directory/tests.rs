@@ -139,7 +139,9 @@ impl Content {
                 self.values.iter().any(|value| value.windows(tokens.len()).any(|window| window == tokens))
             }
             Query::Equals(equality) => self.matches(&equality.implied()),
-            Query::Compares(_) | Query::Trace(_) | Query::InTraces(_) => unreachable!("none is drawn here"),
+            Query::Compares(_) | Query::Inspects(_) | Query::Trace(_) | Query::InTraces(_) => {
+                unreachable!("none is drawn here")
+            }
             Query::HasField(name) => *name == field(self.number),
             Query::Not(inner) => !self.matches(inner),
             Query::And(parts) => parts.iter().all(|part| self.matches(part)),

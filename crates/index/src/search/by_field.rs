@@ -40,6 +40,8 @@ pub(super) struct FieldTally<'a> {
     columns: Vec<Column<'a>>,
     /// Those of the columns, from the first batch on.
     selections: Vec<Selection>,
+    /// The mixed fields of the columns. Only the whole span tells what they hold.
+    mixed: Vec<Selection>,
     numbers: Option<NumberTerms>,
     /// The matches that wait: a span and its origin each.
     waiting: Vec<[Owner; 2]>,
@@ -65,6 +67,7 @@ impl<'a> FieldTally<'a> {
         (!columns.is_empty()).then_some(FieldTally {
             columns,
             selections: Vec::new(),
+            mixed: Vec::new(),
             numbers: None,
             waiting: Vec::new(),
         })
@@ -104,6 +107,8 @@ impl<'a> FieldTally<'a> {
         if self.selections.is_empty() {
             let selections = Selections::of_fields(reader, &self.fields(), kept).await?;
             self.selections = self.columns.iter().map(|column| selections.of(column.fields)).collect();
+            let mixed = self.columns.iter().filter_map(|column| column.fields.mixed_fields());
+            self.mixed = mixed.map(|fields| selections.of(&fields)).collect();
         }
         let (matches, mut claim) = (std::mem::take(&mut self.waiting), Claim::empty(reader.io()));
         claim.grow(64 * matches.len())?;
@@ -157,7 +162,11 @@ impl<'a> FieldTally<'a> {
             return Ok((Vec::new(), Vec::new(), (0..owners.len() as u32).collect()));
         }
         let (mut uses, mut distinct) = (Vec::<Use>::new(), HashMap::<(Vec<Range<u32>>, bool), u32>::default());
+        let mut untold = Vec::new();
         let note = |owner: usize, _, runs: &[Run]| {
+            if self.mixed.iter().any(|fields| runs.iter().any(|run| fields.has(run.field))) {
+                untold.push(owner as u32);
+            }
             for value in values_of(runs) {
                 for (index, _) in (0..).zip(&self.selections).filter(|(_, fields)| fields.has(value[0].field)) {
                     let (is_counted, next) = (self.columns[index as usize].counter.is_some(), distinct.len() as u32);
@@ -169,7 +178,7 @@ impl<'a> FieldTally<'a> {
             }
             Ok(())
         };
-        if self.selections.iter().any(|fields| !fields.is_empty()) {
+        if self.selections.iter().chain(&self.mixed).any(|fields| !fields.is_empty()) {
             reader.visit_recipes(owners, note).await?;
         }
 
@@ -203,7 +212,7 @@ impl<'a> FieldTally<'a> {
                 pace.spent(500 + 4 * pieces.iter().map(|piece| piece.text.len()).sum::<usize>()).await;
             }
         }
-        let mut untold = Vec::from_iter(uses.iter().filter(|used| !is_told[used.2 as usize]).map(|used| used.0));
+        untold.extend(uses.iter().filter(|used| !is_told[used.2 as usize]).map(|used| used.0));
         untold.sort_unstable();
         untold.dedup();
         uses.retain(|(owner, ..)| untold.binary_search(owner).is_err());

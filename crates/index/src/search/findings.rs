@@ -144,10 +144,7 @@ impl<'a, I: Io> Findings<'a, I> {
     /// The truth of the query for the slots of one word.
     #[inline]
     pub(super) fn truth(&self, plan: &Plan, word: usize) -> Truth {
-        plan.evaluate(&|leaf| {
-            let Owners { sure, maybe, .. } = &self.leaves[leaf];
-            Truth { sure: sure.word(word), possible: sure.word(word) | maybe.word(word) }
-        })
+        plan.evaluate(&|leaf| self.leaves[leaf].truth(word))
     }
 
     /// The rows in scope that may match.
@@ -199,7 +196,8 @@ impl<'a, I: Io> Findings<'a, I> {
                     findings.make_room(index)?;
                     findings.leaves[index].sure.add(rows, &findings.rows);
                 }
-                Leaf::Text(_) | Leaf::Number(_) | Leaf::Field(_) => {
+                Leaf::Text(_) | Leaf::Number(_) | Leaf::Inspect(..) | Leaf::Field(_) => {
+                    findings.leaves[index].shown = if let Leaf::Inspect(plan, _) = leaf { plan.shown } else { None };
                     findings.make_room(index)?;
                     findings.leaves[index].maybe = Bits::of_ranges(std::slice::from_ref(&(0..slots)), &(0..slots));
                 }
@@ -369,6 +367,11 @@ impl Possible {
 }
 
 impl Owners {
+    #[inline]
+    pub fn truth(&self, word: usize) -> Truth {
+        Truth { sure: self.sure.word(word), possible: self.sure.word(word) | self.maybe.word(word) }
+    }
+
     #[inline]
     pub fn is_unsure(&self, slot: u32) -> bool {
         self.maybe.has(slot) && !self.sure.has(slot)

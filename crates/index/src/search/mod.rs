@@ -19,6 +19,7 @@ mod fields;
 mod findings;
 mod gate;
 mod groups;
+mod inspect;
 mod lookups;
 mod numbers;
 mod plan;
@@ -54,6 +55,7 @@ pub(crate) use self::snippets::{MARGIN, snippets};
 pub(crate) use self::union::Union;
 pub(crate) use self::values::values;
 use self::walk::Walk;
+pub(crate) use self::whole::Whole;
 use crate::budget::Claim;
 use crate::{Found, Order, Result, Search};
 

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidewrack_spans::query::{Comparison, Equality, Fields, Phrase, Query};
+use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Query};
 
 use super::equality::TextPlan;
 use super::findings::Possible;
+use super::inspect::InspectPlan;
 use super::lookups::Lookups;
 use super::probes::{self, Lists, PASSAGE_WINDOW, Probe, SHORT_PHRASE, rarest_window};
 use super::selection::{Selection, Selections};
@@ -37,7 +38,7 @@ pub(super) struct Plan {
 }
 
 #[derive(Debug, Clone)]
-enum Node {
+pub(super) enum Node {
     Leaf(usize),
     Never,
     Not(Box<Node>),
@@ -50,6 +51,8 @@ pub(super) enum Leaf {
     Phrase(PhrasePlan),
     Text(TextPlan),
     Number(NumberPlan),
+    /// With its guard. Only spans that may match that are read.
+    Inspect(InspectPlan, Node),
     Field(u32),
     /// A phrase whose rows the source has as a set, with this number.
     Set(u32),
@@ -120,6 +123,7 @@ struct Planner<'a, 'l, R: Reader> {
     fields: &'a Selections<'a>,
     lookups: &'a Lookups<'l, R::Io>,
     shown: Vec<&'a Phrase>,
+    shown_inspections: Vec<&'a Inspection>,
     leaves: Vec<Leaf>,
     /// A phrase that comes twice, and is shown both times or neither, is looked for once.
     known: HashMap<(Phrase, bool), Option<Node>>,
@@ -140,6 +144,7 @@ impl Plan {
             fields,
             lookups,
             shown,
+            shown_inspections: if search.limit > 0 { search.query.shown_inspections() } else { Vec::new() },
             leaves: Vec::new(),
             known: HashMap::default(),
             guards,
@@ -227,7 +232,9 @@ impl Plan {
                     let times = [32, 2].get(phrase.probes.len() - 1).filter(|_| phrase.fields.is_none());
                     u64::from(phrase.probes[0].list.count) * times.unwrap_or(&1)
                 }
-                Leaf::Text(_) | Leaf::Number(_) | Leaf::Field(_) | Leaf::Set(_) | Leaf::Rows(_) => ANY,
+                Leaf::Text(_) | Leaf::Number(_) | Leaf::Inspect(..) | Leaf::Field(_) | Leaf::Set(_) | Leaf::Rows(_) => {
+                    ANY
+                }
             },
             Node::And(parts) => parts.iter().map(|part| self.plenty_of(part)).min().unwrap_or(ANY),
             Node::Or(parts) => parts.iter().map(|part| self.plenty_of(part)).sum(),
@@ -257,7 +264,7 @@ impl Plan {
 }
 
 impl Node {
-    fn evaluate(&self, leaf: &impl Fn(usize) -> Truth) -> Truth {
+    pub fn evaluate(&self, leaf: &impl Fn(usize) -> Truth) -> Truth {
         let fold = |parts: &[Node], start, combine: fn(u64, u64) -> u64| {
             parts.iter().map(|part| part.evaluate(leaf)).fold(Truth { sure: start, possible: start }, |a, b| Truth {
                 sure: combine(a.sure, b.sure),
@@ -286,6 +293,7 @@ impl<R: Reader> Planner<'_, '_, R> {
             Query::Phrase(phrase) => self.phrase(phrase).unwrap_or(Node::Never),
             Query::Equals(equality) => self.equality(equality),
             Query::Compares(comparison) => self.comparison(comparison),
+            Query::Inspects(inspection) => self.inspection(inspection).unwrap_or(Node::Never),
             Query::InTraces(traces) => {
                 self.lookups.rows(traces).map_or(Node::Never, |rows| self.leaf(Leaf::Rows(rows)))
             }
@@ -316,9 +324,6 @@ impl<R: Reader> Planner<'_, '_, R> {
 
     fn comparison(&mut self, comparison: &Comparison) -> Node {
         let (fields, keys) = (&comparison.fields, comparison.keys());
-        if !self.reader.lists_numbers() {
-            return self.leaf(Leaf::Number(NumberPlan { fields: fields.clone(), keys, marker: None }));
-        }
         let listed = self.lookups.union(&TermRange::new(keys.clone())).and_then(|list| {
             let plan = PhrasePlan::new(&Lists::of(&[list], |_| None), self.reader.context())?;
             let fields = Some(self.fields.of(fields)).filter(|fields| !fields.is_empty())?;
@@ -327,10 +332,19 @@ impl<R: Reader> Planner<'_, '_, R> {
         Node::Or(listed.into_iter().chain(self.unlisted(fields, keys, &comparison.unlisted())).collect())
     }
 
+    fn inspection(&mut self, inspection: &Inspection) -> Option<Node> {
+        let shown = self.shown_inspections.iter().position(|&shown| std::ptr::eq(shown, inspection));
+        let plan =
+            InspectPlan::new(self.reader, inspection, self.fields, shown.map(|at| (self.shown.len() + at) as u32))?;
+        let guard = self.node(&inspection.guard);
+        let is_possible = guard.evaluate(&|_| Truth { sure: 0, possible: 1 }).possible & 1 == 1;
+        is_possible.then(|| Node::And(vec![guard.clone(), self.leaf(Leaf::Inspect(plan, guard))]))
+    }
+
     /// The doubles without terms, in the owners that hold the `marker`.
     fn unlisted(&mut self, fields: &Fields, keys: Range<Vec<u8>>, marker: &Phrase) -> Option<Node> {
         let Node::Leaf(marker) = self.phrase(marker)? else { unreachable!("one token is one leaf") };
-        let plan = NumberPlan { fields: fields.clone(), keys, marker: Some(marker) };
+        let plan = NumberPlan { fields: fields.clone(), keys, marker };
         Some(Node::And(vec![Node::Leaf(marker), self.leaf(Leaf::Number(plan))]))
     }
 

@@ -46,7 +46,7 @@ pub(super) struct Selections<'q> {
     /// The field of each very name, if the source has it.
     exact: HashMap<&'q str, Option<u32>>,
     /// However many terms name an alias, they share its selection.
-    aliases: Vec<(&'q Fields, Selection)>,
+    aliases: Vec<(Fields, Selection)>,
 }
 
 impl<'q> Selections<'q> {
@@ -87,6 +87,10 @@ impl<'q> Selections<'q> {
             Query::Phrase(phrase) => phrase.fields.iter().for_each(|fields| self.note_fields(fields)),
             Query::Equals(equality) => self.note_fields(&equality.fields),
             Query::Compares(comparison) => self.note_fields(&comparison.fields),
+            Query::Inspects(inspection) => {
+                self.note_fields(&inspection.fields);
+                self.note(&inspection.guard);
+            }
             Query::Trace(_) | Query::InTraces(_) => {}
             Query::HasField(name) => _ = self.exact.insert(name, None),
             Query::Not(inner) => self.note(inner),
@@ -96,8 +100,10 @@ impl<'q> Selections<'q> {
 
     fn note_fields(&mut self, fields: &'q Fields) {
         self.exact.insert(fields.name(), None);
-        if fields.is_alias() && self.aliases.iter().all(|(known, _)| *known != fields) {
-            self.aliases.push((fields, Selection::default()));
+        for alias in fields.is_alias().then(|| fields.clone()).into_iter().chain(fields.mixed_fields()) {
+            if self.aliases.iter().all(|(known, _)| *known != alias) {
+                self.aliases.push((alias, Selection::default()));
+            }
         }
     }
 
@@ -108,7 +114,7 @@ impl<'q> Selections<'q> {
 
     /// What a `@name:` of the query selects.
     pub fn of(&self, fields: &Fields) -> Selection {
-        let alias = self.aliases.iter().find(|(alias, _)| *alias == fields);
+        let alias = self.aliases.iter().find(|(alias, _)| alias == fields);
         let only = || self.named(fields.name()).map(|first| Selection { first, bits: Arc::new(vec![1]) });
         alias.map(|(_, selection)| selection.clone()).or_else(only).unwrap_or_default()
     }

@@ -43,7 +43,7 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
     let (mut wanted, mut owners, mut likely) = (Vec::new(), Vec::new(), Vec::new());
     for (index, place) in places.iter().enumerate() {
         for witness in &place.witnesses {
-            let phrase = *phrases.get(witness.phrase as usize).ok_or_else(|| corrupt("a place is of another query"))?;
+            let Some(&phrase) = phrases.get(witness.phrase as usize) else { continue };
             wanted.push((index, witness, phrase));
             owners.push(if witness.in_origin { Owner::Origin(place.origin) } else { Owner::Span(place.recipe) });
             likely.push(surroundings(witness.last, phrase.tokens.len()));
@@ -118,6 +118,9 @@ pub(crate) async fn snippets<R: Reader>(reader: &R, query: &Query, places: &[Pla
         }
         pace.spent(1000 + 8 * decoded.len()).await;
     }
+    if !query.shown_inspections().is_empty() {
+        Box::pin(super::inspect::add_snippets(reader, query, places, &mut snippets)).await?;
+    }
     Ok(snippets)
 }
 
@@ -141,7 +144,7 @@ fn cut(decoded: &str, is_numbers: bool, phrase: &Phrase) -> Option<String> {
     if is_numbers { Number::integers(decoded).find_map(cut) } else { cut(decoded) }
 }
 
-fn shortened(text: String) -> String {
+pub(super) fn shortened(text: String) -> String {
     if text.len() <= LONGEST {
         return text;
     }

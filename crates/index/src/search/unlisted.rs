@@ -1,4 +1,4 @@
-//! Finds a number that has no term: a later element of a long array of doubles, or any in format 1. Its owner is read whole.
+//! Finds a number that has no term: a later element of a long array of doubles. Its owner is read whole.
 
 use std::ops::Range;
 
@@ -13,8 +13,8 @@ use crate::Result;
 pub(super) struct NumberPlan {
     pub fields: Fields,
     pub keys: Range<Vec<u8>>,
-    /// The leaf that finds the owners with such numbers in these fields. Without one, any owner may have them.
-    pub marker: Option<usize>,
+    /// The leaf that finds the owners with such numbers in these fields.
+    pub marker: usize,
 }
 
 impl NumberPlan {

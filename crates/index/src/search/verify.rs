@@ -37,7 +37,7 @@ struct Round {
     known: HashMap<Check, usize>,
     /// For a leaf that compares whole values, these are the checks.
     values: Suspects,
-    /// And these for one that looks for a number without a term.
+    /// And these for an inspection, or for one that looks for a number without a term.
     whole: Whole,
     attempts: Vec<Attempt>,
     /// Owners that have no candidates beyond these attempts.
@@ -111,7 +111,7 @@ impl Round {
         }
     }
 
-    fn try_number(&mut self, index: usize, owner: Owner, first: usize, runs: &[Run]) {
+    fn try_whole(&mut self, index: usize, owner: Owner, first: usize, runs: &[Run]) {
         let checks = vec![self.whole.add(owner, first == 0, runs)];
         self.attempts.extend((first == 0).then_some(Attempt { owner: index, checks, last: 0, run: 0 }));
     }
@@ -159,9 +159,18 @@ pub(super) async fn settle<R: Reader>(
                     }
                     Leaf::Set(_) | Leaf::Rows(_) => {}
                     Leaf::Number(number) => {
-                        let marked = number.marker.map(|marker| &leaves[marker]);
-                        if marked.is_none_or(|marked| marked.sure.has(slots[owner]) || marked.maybe.has(slots[owner])) {
-                            round.try_number(owner, owners[owner], first, runs);
+                        let marked = &leaves[number.marker];
+                        if marked.sure.has(slots[owner]) || marked.maybe.has(slots[owner]) {
+                            round.try_whole(owner, owners[owner], first, runs);
+                        }
+                    }
+                    Leaf::Inspect(_, guard) => {
+                        let slot = slots[owner] as usize;
+                        let is_possible =
+                            guard.evaluate(&|leaf| leaves[leaf].truth(slot / 64)).possible >> (slot % 64) & 1;
+                        // A set of rows says nothing of an origin.
+                        if is_possible == 1 || matches!(owners[owner], Owner::Origin(_)) {
+                            round.try_whole(owner, owners[owner], first, runs);
                         }
                     }
                     Leaf::Phrase(phrase) => {
@@ -214,6 +223,7 @@ async fn answer<R: Reader>(
         }
         Leaf::Text(text) => values.compare(reader, text).await,
         Leaf::Number(number) => number.search(reader, whole).await,
+        Leaf::Inspect(plan, _) => Box::pin(plan.search(reader, whole)).await,
         _ => Ok(Vec::new()),
     }
 }

@@ -1,7 +1,7 @@
 //! Reads the values of spans and resources from their messages, for what their terms and pieces don't tell.
 
 use tidewrack_spans::otlp::Value;
-use tidewrack_spans::query::Fields;
+use tidewrack_spans::query::{Fields, Picker};
 
 use super::Reader;
 use super::fetch::messages;
@@ -14,7 +14,7 @@ const GROUP_BYTES: usize = 16 << 20;
 
 /// The owners that are to be read, each with a guess at its size.
 #[derive(Debug, Default)]
-pub(super) struct Whole(Vec<(Owner, usize)>);
+pub(crate) struct Whole(Vec<(Owner, usize)>);
 
 fn size(runs: &[Run]) -> usize {
     runs.iter().map(|run| if run.field == SKELETON { 64 << 10 } else { 64 + 8 * run.len as usize }).sum()
@@ -35,6 +35,10 @@ impl Whole {
         self.0.len()
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = Owner> {
+        self.0.iter().map(|&(owner, _)| owner)
+    }
+
     /// Notes the next part of an owner's recipe, and returns the owner's index.
     pub fn add(&mut self, owner: Owner, is_first_part: bool, runs: &[Run]) -> usize {
         self.0.extend(is_first_part.then_some((owner, 0)));
@@ -50,7 +54,19 @@ impl Whole {
         fields: &[&Fields],
         mut each: impl FnMut(usize, usize, Value) -> Result<()> + Send,
     ) -> Result<()> {
-        let (mut index, mut pace) = (0, Pace::default());
+        let each = |owner, at, _: &str, value: Value| each(owner, at, value).map(|()| 0);
+        self.visit_named(reader, fields, each).await.map(drop)
+    }
+
+    /// The same, with each value's field. `each` returns about how many nanoseconds it took. It returns the indexes of the spans
+    /// that have no status message.
+    pub async fn visit_named(
+        &self,
+        reader: &impl Reader,
+        fields: &[&Fields],
+        mut each: impl FnMut(usize, usize, &str, Value) -> Result<usize> + Send,
+    ) -> Result<Vec<usize>> {
+        let (mut index, mut pace, mut lacking) = (0, Pace::default(), Vec::new());
         while let Some(((first, size), later)) = self.0[index..].split_first() {
             let mut bytes = *size;
             let fitting = later.iter().take_while(|(_, size)| {
@@ -61,26 +77,23 @@ impl Whole {
             let mut claim = Claim::empty(reader.io());
             for (owner, message) in owners.iter().zip(messages(reader, &owners, &mut claim).await?) {
                 let (span, origin);
-                let mut values = if let Owner::Span(_) = owner {
+                let mut picker = if let Owner::Span(_) = owner {
                     span = message.into_span(Default::default())?;
-                    span.value_reader()
+                    Picker::of_span(&span, fields)
                 } else {
                     origin = message.into_origin()?;
-                    origin.value_reader()
+                    Picker::of_origin(&origin, fields)
                 };
-                let mut selected = Vec::new();
-                while let Some(value) = values.next_value() {
-                    if let Some(name) = values.new_field() {
-                        selected.clear();
-                        selected.extend((0..fields.len()).filter(|&at| fields[at].contains(name)));
-                        pace.spent(50 * fields.len()).await;
-                    }
-                    selected.iter().try_for_each(|&at| each(index, at, value))?;
-                    pace.spent(50 + 100 * selected.len()).await;
+                let mut taken = Ok(0);
+                while let Some(nanos) = picker.step(|at, field, value| {
+                    taken = taken.clone().and_then(|nanos| Ok(nanos + each(index, at, field, value)?));
+                }) {
+                    pace.spent(nanos + std::mem::replace(&mut taken, Ok(0))?).await;
                 }
+                lacking.extend(picker.lacks_status_message().then_some(index));
                 index += 1;
             }
         }
-        Ok(())
+        Ok(lacking)
     }
 }

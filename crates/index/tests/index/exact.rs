@@ -106,7 +106,33 @@ impl Case {
         }
     }
 
+    /// A stretch of some value, which may start and end inside words, with some of its characters made vaguer.
+    fn pattern(&mut self) -> Query {
+        let copy = self.any_copy().clone();
+        let rng = self.rng();
+        let text = Vec::from_iter(copy.any_text(rng).chars());
+        let start = rng.usize(..=text.len());
+        let end = text.len().min(start + rng.usize(..30));
+        let mut pattern = String::from(["", "(?i)"][rng.usize(..2)]) + if start == 0 && rng.bool() { "^" } else { "" };
+        for &c in &text[start..end] {
+            let literal = format!("\\x{{{:x}}}", u32::from(c));
+            pattern += &match rng.u8(..40) {
+                0 => "(?s:.)".into(),
+                1 => literal + ["?", "+", "*"][rng.usize(..3)],
+                2 => format!("(?:{literal}|zz )"),
+                3 => format!("[{literal},]"),
+                _ => literal,
+            };
+        }
+        pattern += if end == text.len() && rng.bool() { "$" } else { "" };
+        let field = ["", "", "@input:", "@name:", "@tags:"][rng.usize(..5)];
+        Query::parse(&format!("{field}REGEX(\"{pattern}\")")).unwrap()
+    }
+
     fn query(&mut self, depth: u8) -> Query {
+        if self.rng().u8(..8) == 0 {
+            return self.pattern();
+        }
         if self.rng().u8(..5) == 0 {
             return self.range();
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use prost::Message;
 use tidewrack_index::{Breakdown, Facets, Hit, Keep, Mark, Order, Scalar, Search, Snippet, Source, Visible};
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Span, Value};
-use tidewrack_spans::query::{Comparison, Equality, Fields, Phrase, Query};
+use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Query, Test};
 use tidewrack_spans::text::{Mode, Reading, Tokenizer};
 
 use crate::shelf::Shelf;
@@ -120,6 +120,21 @@ impl Copy {
         self.values.iter().filter(in_field).filter(move |value| value.spaced.contains(&needle))
     }
 
+    /// The fields in which a pattern has a match.
+    fn fields_with<'a>(&'a self, Inspection { fields, test, .. }: &'a Inspection) -> impl Iterator<Item = &'a str> {
+        let Test::Pattern(pattern) = test else { unreachable!("only patterns are drawn") };
+        let texts =
+            self.values.iter().filter(|value| value.sent.is_some()).map(|value| (&*value.field, &*value.decoded));
+        let texts =
+            texts.chain(self.values.iter().all(|value| value.field != STATUS_MESSAGE).then_some((STATUS_MESSAGE, "")));
+        texts.filter(|(field, text)| fields.contains(field) && pattern.regex().is_match(text)).map(|(field, _)| field)
+    }
+
+    /// Some reading of some value.
+    pub fn any_text(&self, rng: &mut fastrand::Rng) -> &str {
+        &self.values[rng.usize(..self.values.len())].decoded
+    }
+
     pub fn matches(&self, query: &Query) -> bool {
         match query {
             Query::Phrase(phrase) => self.values_with(phrase).next().is_some(),
@@ -130,6 +145,7 @@ impl Copy {
             }
             Query::Equals(equality) => self.values.iter().any(|value| value.equals(equality)),
             Query::Compares(comparison) => self.values.iter().any(|value| value.compares(comparison)),
+            Query::Inspects(inspection) => self.fields_with(inspection).next().is_some(),
             Query::InTraces(traces) => traces.contains(&self.span.key.trace),
             Query::Trace(_) => unreachable!("a source is never asked that"),
             Query::HasField(field) => self.values.iter().any(|value| value.field == *field),
@@ -174,10 +190,17 @@ impl Copy {
         );
         assert_eq!((&*hit.name, &*hit.service), (span.name(), span.origin.service()));
         let phrases = query.positive_phrases();
-        let shows = phrases.iter().any(|phrase| self.values_with(phrase).next().is_some());
+        let by_pattern = Vec::from_iter(query.shown_inspections().into_iter().flat_map(|it| self.fields_with(it)));
+        let shows = !by_pattern.is_empty() || phrases.iter().any(|phrase| self.values_with(phrase).next().is_some());
         assert!(if shows { (1..=3).contains(&snippets.len()) } else { snippets.is_empty() }, "{query}: {snippets:?}");
         for snippet in snippets {
             assert!(snippet.text.len() <= 16 << 10);
+            let is_of_pattern = |value: &Text| value.field == snippet.field && value.shows(&snippet.text);
+            if by_pattern.contains(&&*snippet.field)
+                && (snippet.text.is_empty() || self.values.iter().any(is_of_pattern))
+            {
+                continue;
+            }
             if let Some((head, tail)) = snippet.text.split_once(" … ").filter(|_| snippet.text.len() > 16_000) {
                 // It is the two ends of a longer match, and the cut may go through a token.
                 let [first, last] = [head, tail].map(|end| spaced(end, Mode::PLAIN));

@@ -116,6 +116,19 @@ fn a_version_1_segment_opens_and_is_rewritten_but_never_merged() {
 }
 
 #[test]
+fn a_large_version_1_segment_refuses_only_what_needs_its_words() {
+    let (shelf, mut segment) = (Shelf::default(), record(SEGMENT_RECORD));
+    shelf.put(segment.object.id, Bytes::from_static(SEGMENT));
+    segment.input_bytes = 1 << 30;
+    let ask = |query| {
+        let search = Search::new(Query::parse(query).unwrap(), 10);
+        shelf.run(Source::Segment(&segment).search(&shelf, &search, &everything())).map(|found| found.hits.len())
+    };
+    assert_eq!(ask(""), Ok(3));
+    assert!(matches!(ask("NOT café"), Err(Error::Unavailable(cause)) if cause.contains("indexed anew")));
+}
+
+#[test]
 fn a_later_version_is_refused_and_not_taken_for_damage() {
     let (shelf, segment) = (Shelf::default(), record(SEGMENT_RECORD));
     shelf.put(segment.object.id, Bytes::from_static(SEGMENT));

@@ -1,15 +1,25 @@
 //! A log record as a span of no duration, under the span that it names.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::{
-    Origin,
+    Origin, canonical,
+    schema::{Kind, Message},
+    span::combine,
     values::key_value,
     wire::{FIXED32, FIXED64, Fields, VARINT, Varint, child, children, field_len, put_header},
 };
 
+const EVENT_NAME: &str = "event.name";
+
+/// What an origin adds to the ids of its records.
+pub fn seed(origin: &Origin) -> u64 {
+    let hash = |message, bytes| canonical::hash(message, bytes, Xxh3::new()).digest128();
+    combine(hash(Message::ResourceLogs, &origin.resource), hash(Message::ScopeLogs, &origin.scope)) as u64
+}
+
 /// The Span message for a LogRecord in normal form.
-pub fn as_span(record: &[u8], origin: &Origin) -> Result<Vec<u8>, &'static str> {
+pub fn as_span(record: &[u8], seed: u64) -> Result<Vec<u8>, &'static str> {
     let int = |number| Fields(record).find(|field| field.number == number).map_or(0, |field| field.int);
     let (trace, parent) = (child(record, 9), child(record, 10));
     if trace.iter().all(|&byte| byte == 0) {
@@ -19,19 +29,19 @@ pub fn as_span(record: &[u8], origin: &Origin) -> Result<Vec<u8>, &'static str> 
 
     let mut span = Vec::with_capacity(record.len() + 128);
     put_bytes(&mut span, 1, trace);
-    put_bytes(&mut span, 2, &id(record, origin));
-    put_bytes(&mut span, 4, parent);
+    put_bytes(&mut span, 2, &id(record, seed));
+    // The record is still worth having if what it names can't be a span.
+    put_bytes(&mut span, 4, if parent.len() == 8 { parent } else { &[] });
     put_bytes(&mut span, 5, name(record));
     for start_and_end in [7, 8] {
         put(&mut span, start_and_end, FIXED64, &time.to_le_bytes());
     }
     children(record, 5).for_each(|body| put_attribute(&mut span, "body", &[], body));
     children(record, 6).for_each(|attribute| put_bytes(&mut span, 9, attribute));
-    if let text @ [_, ..] = child(record, 3) {
-        let mut header = Vec::new();
-        put_header(&mut header, 1, text.len());
-        put_attribute(&mut span, "severity_text", &header, text);
+    if name(record) != named_by_attribute(record) {
+        put_text(&mut span, EVENT_NAME, own_name(record).unwrap_or_default());
     }
+    put_text(&mut span, "severity_text", child(record, 3));
     if int(2) != 0 {
         put_attribute(&mut span, "severity_number", &Varint::tag(3, VARINT), &Varint::new(int(2)));
     }
@@ -42,21 +52,36 @@ pub fn as_span(record: &[u8], origin: &Origin) -> Result<Vec<u8>, &'static str> 
 
 /// The event's name, from wherever the sender's version of OTLP has it.
 fn name(record: &[u8]) -> &[u8] {
-    let attribute = children(record, 6).map(key_value).find(|(key, _)| *key == "event.name");
-    let names = [child(record, 12), attribute.map_or(&[][..], |(_, value)| child(value, 1)), child(record, 4)];
+    let names = [child(record, 12), named_by_attribute(record), child(record, 4)];
     names.into_iter().find(|name| !name.is_empty()).unwrap_or(b"log")
 }
 
+/// The name in a field of the record itself.
+fn own_name(record: &[u8]) -> Option<&[u8]> {
+    [child(record, 12), child(record, 4)].into_iter().find(|name| !name.is_empty())
+}
+
+fn named_by_attribute(record: &[u8]) -> &[u8] {
+    let attribute = children(record, 6).map(key_value).find(|(key, _)| *key == EVENT_NAME);
+    attribute.map_or(&[], |(_, value)| child(value, 1))
+}
+
 /// A hash of the record and its origin. It must never change, or a record sent again would make a second span.
-/// The order of the record's fields, and whether empty ones are written, differ between encoders and don't count.
-fn id(record: &[u8], origin: &Origin) -> [u8; 8] {
+/// The order of fields, and whether empty ones are written, differ between encoders and don't count at any depth.
+fn id(record: &[u8], seed: u64) -> [u8; 8] {
     let mut by_number = [0; 12];
-    for field in Fields(record).filter(|field| field.int != 0 || !field.bytes.is_empty()) {
-        if let Some(hash) = by_number.get_mut(field.number as usize - 1) {
-            *hash = xxh3_64_with_seed(field.bytes, *hash ^ field.int);
-        }
+    for field in Fields(record) {
+        let Some(spec) = Message::LogRecord.field(field.number) else { continue };
+        let Some(hash) = by_number.get_mut(field.number as usize - 1) else { continue };
+        *hash = match spec.kind {
+            Kind::Message(inner) if canonical::len(inner, field.bytes) == 0 => continue,
+            Kind::Message(inner) => canonical::hash(inner, field.bytes, Xxh3::with_seed(*hash)).digest(),
+            Kind::Id(_) if field.bytes.iter().all(|&byte| byte == 0) => continue,
+            _ if field.int == 0 && field.bytes.is_empty() => continue,
+            _ => xxh3_64_with_seed(field.bytes, *hash ^ field.int),
+        };
     }
-    let hash = xxh3_64_with_seed(by_number.map(u64::to_le_bytes).as_flattened(), origin.digest() as u64);
+    let hash = xxh3_64_with_seed(by_number.map(u64::to_le_bytes).as_flattened(), seed);
     hash.max(1).to_be_bytes()
 }
 
@@ -72,6 +97,15 @@ fn put_bytes(span: &mut Vec<u8>, number: u32, bytes: &[u8]) {
     if !bytes.is_empty() {
         put_header(span, number, bytes.len());
         span.extend_from_slice(bytes);
+    }
+}
+
+/// An attribute, unless its text is empty.
+fn put_text(span: &mut Vec<u8>, key: &str, text: &[u8]) {
+    if !text.is_empty() {
+        let mut header = Vec::new();
+        put_header(&mut header, 1, text.len());
+        put_attribute(span, key, &header, text);
     }
 }
 

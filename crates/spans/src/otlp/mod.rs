@@ -7,6 +7,7 @@
 //! one member at most. Nearly every message arrives that way and is not touched. Everything that reads a span later
 //! relies on that form, and stays free of panics if it is given something else.
 
+mod canonical;
 mod check;
 mod input;
 mod json;

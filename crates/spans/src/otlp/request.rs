@@ -90,6 +90,8 @@ pub struct Parser {
     groups: usize,
     resource: Usable<Bytes>,
     origin: Usable<Arc<Origin>>,
+    /// What it adds to the ids of log records.
+    seed: u64,
     request: Request,
     /// The request's size, had its UTF-8 been valid.
     size: usize,
@@ -112,6 +114,7 @@ impl Parser {
             groups: size,
             resource: Ok(Bytes::new()),
             origin: Ok(Arc::default()),
+            seed: 0,
             request: Request::default(),
             size,
             expansion_left: (16 << 20) + 4 * size as u64,
@@ -167,7 +170,9 @@ impl Parser {
         let work = resource.len() + scope.len();
         // The origin, its reference counts, and those of its two buffers.
         self.allocated += size_of::<Origin>() + 64;
-        self.origin = Ok(Arc::new(Origin::checked(resource, scope)));
+        let origin = Origin::checked(resource, scope);
+        self.seed = if self.signal == Signal::Logs { log::seed(&origin) } else { 0 };
+        self.origin = Ok(Arc::new(origin));
         Ok(work)
     }
 
@@ -193,8 +198,8 @@ impl Parser {
 
     fn log_record(&mut self, input: &mut Input, len: usize) -> Result<Usable<Bytes>, Invalid> {
         let span = self.repaired(Message::LogRecord, &input[..len])?.and_then(|repaired| {
-            let origin = self.origin.as_ref().map_err(|&flaw| flaw)?;
-            log::as_span(repaired.as_deref().unwrap_or(&input[..len]), origin).map_err(Flaw::Ids)
+            self.origin.as_ref().map_err(|&flaw| flaw)?;
+            log::as_span(repaired.as_deref().unwrap_or(&input[..len]), self.seed).map_err(Flaw::Ids)
         });
         input.advance(len);
         let span = span.and_then(|span| within_limit(Message::LogRecord, span));

@@ -135,6 +135,12 @@ impl Span {
         text(child(&self.body, 5))
     }
 
+    /// The text of its first attribute with this key.
+    pub fn attribute(&self, key: &str) -> Option<&str> {
+        let (_, value) = children(&self.body, 9).map(key_value).find(|(own, _)| *own == key)?;
+        children(value, 1).next().map(text)
+    }
+
     /// A stable hash of the body and the origin. It is part of the stored format.
     pub fn digest(&self) -> u128 {
         combine(xxh3_128(&self.body), self.origin.digest())
@@ -167,7 +173,7 @@ fn normal(message: Message, bytes: Bytes) -> Result<Bytes, Invalid> {
     Ok(if report.needs_repair { repair(message, &bytes, report.growth).into() } else { bytes })
 }
 
-fn combine(first: u128, second: u128) -> u128 {
+pub(super) fn combine(first: u128, second: u128) -> u128 {
     xxh3_128([first.to_le_bytes(), second.to_le_bytes()].as_flattened())
 }
 

@@ -1,6 +1,6 @@
 //! The searchable values of a span and of its resource.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::OnceLock};
 
 use super::{
     MAX_NESTING,
@@ -119,6 +119,8 @@ pub struct Values<'a> {
     /// The field of the last value, and whether it may differ from that of the one before.
     name: Name<'a>,
     is_new: bool,
+    /// The last event that was entered, and its name once that has been asked for.
+    event: (&'a [u8], OnceLock<&'a str>),
     has_message: bool,
     /// Whether any value had the field of the status message.
     in_message_field: bool,
@@ -143,6 +145,7 @@ impl<'a> Values<'a> {
             path_changed: true,
             name: Name::Key(""),
             is_new: true,
+            event: Default::default(),
             has_message: kind != Kind::Span,
             in_message_field: false,
         }
@@ -177,6 +180,12 @@ impl<'a> Values<'a> {
     #[inline]
     pub fn new_field(&self) -> Option<&str> {
         self.is_new.then(|| self.field())
+    }
+
+    /// The name of the span's event that the last value is in, if it is in one.
+    pub fn event_name(&self) -> Option<&'a str> {
+        let (event, name) = &self.event;
+        (self.open.get(1)?.kind == Kind::Event).then(|| *name.get_or_init(|| text(child(event, 2))))
     }
 
     pub(super) fn for_each(mut self, mut each: impl FnMut(&str, Value<'a>)) {
@@ -214,7 +223,10 @@ impl<'a> Values<'a> {
                 (Kind::Any, 5) if depth < MAX_NESTING => (Kind::Array, field.bytes, name, depth + 1),
                 (Kind::Any, 6) if depth < MAX_NESTING => (Kind::List, field.bytes, name, depth + 1),
                 (Kind::Array, 1) => (Kind::Any, field.bytes, name, depth),
-                (Kind::Span, 11) => (Kind::Event, field.bytes, name, 0),
+                (Kind::Span, 11) => {
+                    self.event = (field.bytes, OnceLock::new());
+                    (Kind::Event, field.bytes, name, 0)
+                }
                 (Kind::Span, 13) => (Kind::Link, field.bytes, name, 0),
                 (Kind::Span, 15) => (Kind::Status, field.bytes, name, 0),
                 (Kind::Span, 9) | (Kind::Event, 3) | (Kind::Link, 4) | (Kind::Resource, 1) => {

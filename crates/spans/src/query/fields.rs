@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::mixed::{ANSWER_KEYS, ENTITY_NAME, EVENT_KEYS, KIND_KEYS, RESULT_KEYS};
+
 /// Each alias with its keys. A key also covers the fields below it (`key.more`), which is how structured values and
 /// numbered messages are named. `*` stands for one part of a name.
 const ALIASES: [(&str, &[&str]); 5] = [
@@ -24,8 +26,6 @@ const ALIASES: [(&str, &[&str]); 5] = [
             "langfuse.trace.input",
             "pydantic_ai.all_messages",
             "tool_arguments",
-            "body.content",
-            "body.tool_calls",
         ],
     ),
     (
@@ -45,31 +45,25 @@ const ALIASES: [(&str, &[&str]); 5] = [
             "langfuse.trace.output",
             "final_result",
             "tool_response",
-            "body.message",
         ],
     ),
     (
         "tool",
         &[
-            "gen_ai.tool.name",
             "gen_ai.tool.call.arguments",
             "gen_ai.tool.call.result",
-            "gen_ai.completion.*.tool_calls.*.name",
             "gen_ai.completion.*.tool_calls.*.arguments",
-            "tool.name",
-            "llm.output_messages.*.message.tool_calls.*.tool_call.function",
-            "ai.toolCall.name",
+            "gen_ai.completion.*.function_call.arguments",
+            "gen_ai.output.messages.parts.arguments",
+            "gen_ai.output.messages.parts.response",
+            "llm.output_messages.*.message.tool_calls.*.tool_call.function.arguments",
+            "llm.output_messages.*.message.function_call_arguments_json",
             "ai.toolCall.args",
             "ai.toolCall.result",
             "tool_arguments",
             "tool_response",
-            "gen_ai.output.messages.parts.name",
-            "gen_ai.output.messages.parts.arguments",
-            "body.message.tool_calls.function",
-            "llm.function_call",
-            "llm.output_messages.*.message.function_call_name",
-            "llm.output_messages.*.message.function_call_arguments_json",
-            "ai.response.toolCalls",
+            "tool.result",
+            "body.message.tool_calls.function.arguments",
         ],
     ),
     (
@@ -95,23 +89,84 @@ const ALIASES: [(&str, &[&str]); 5] = [
     ),
 ];
 
-/// What `@name:` selects: the field of that name and, if it is an alias, that alias's keys.
+/// The further keys of `@tool`, which hold a call's name.
+const TOOL_NAMES: &[&str] = &[
+    "gen_ai.tool.name",
+    "gen_ai.completion.*.tool_calls.*.name",
+    "gen_ai.completion.*.function_call.name",
+    "gen_ai.output.messages.parts.name",
+    "llm.output_messages.*.message.tool_calls.*.tool_call.function.name",
+    "llm.output_messages.*.message.function_call_name",
+    "ai.toolCall.name",
+    "tool.name",
+    "body.message.tool_calls.function.name",
+];
+
+/// What `@name:` selects: the field of that name and, if it is an alias, that alias's keys and parts of some
+/// [mixed](super::Picker) fields.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fields {
     name: String,
-    /// The very fields of an alias that has no name of its own.
-    keys: Vec<String>,
+    /// Set if it selects something else than its name says.
+    keys: Option<Keys>,
+}
+
+/// Sets of fields that a query can't name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) enum Keys {
+    All,
+    /// `@tool` as a whole value.
+    ToolNames,
+    /// Those that hold the message of a GenAI event.
+    Events,
+    /// Those that hold its name.
+    EventNames,
+    /// Those that say what kind of work a span is.
+    Kinds,
+    /// Those that may hold a model's answer as JSON text.
+    Answers,
+    /// The mixed fields of `@tool`,
+    ToolSpans,
+    /// and those of them that may hold a name.
+    ToolSpanNames,
+}
+
+impl Keys {
+    pub(super) fn contains(self, field: &str) -> bool {
+        let is_covered = |keys: &[&str]| keys.iter().any(|key| covers(key, field));
+        match self {
+            Keys::All => true,
+            Keys::ToolNames => field == "tool" || is_covered(TOOL_NAMES),
+            Keys::Events => is_covered(EVENT_KEYS),
+            Keys::EventNames => matches!(field, "name" | "event.name"),
+            Keys::Kinds => KIND_KEYS.contains(&field),
+            Keys::Answers => ANSWER_KEYS.contains(&field) || RESULT_KEYS.contains(&field),
+            Keys::ToolSpans => {
+                Keys::ToolSpanNames.contains(field) || is_listed("input", field) || is_listed("output", field)
+            }
+            Keys::ToolSpanNames => field == ENTITY_NAME || Keys::Answers.contains(field) || is_covered(EVENT_KEYS),
+        }
+    }
 }
 
 impl Fields {
     /// The fields that `@name:` selects.
     pub fn new(name: &str) -> Fields {
-        Fields { name: name.to_owned(), keys: Vec::new() }
+        Fields { name: name.to_owned(), keys: None }
     }
 
-    /// An alias for these keys, which goes by the first of them.
-    pub(super) fn of_keys(keys: &[&str]) -> Fields {
-        Fields { name: keys[0].to_owned(), keys: keys.iter().map(|&key| key.to_owned()).collect() }
+    /// The same where values are compared, counted or listed whole. Only `@tool` differs: it is then the name of each call.
+    pub fn whole(name: &str) -> Fields {
+        Fields { name: name.to_owned(), keys: (name == "tool").then_some(Keys::ToolNames) }
+    }
+
+    /// Every field.
+    pub fn all() -> Fields {
+        Fields::of_keys(Keys::All)
+    }
+
+    pub(super) fn of_keys(keys: Keys) -> Fields {
+        Fields { name: String::new(), keys: Some(keys) }
     }
 
     /// The name as typed, without `@` and `:`.
@@ -121,19 +176,39 @@ impl Fields {
 
     /// Whether it selects more than the field of its own name.
     pub fn is_alias(&self) -> bool {
-        !self.keys.is_empty() || !self.listed().is_empty()
+        self.keys.is_some() || ALIASES.iter().any(|(alias, _)| *alias == self.name)
     }
 
-    /// Whether it selects `field`.
+    /// Whether it selects all of every value of `field`.
     pub fn contains(&self, field: &str) -> bool {
-        field == self.name
-            || self.keys.iter().any(|key| key == field)
-            || self.listed().iter().any(|key| covers(key, field))
+        match self.keys {
+            Some(keys) => keys.contains(field),
+            None if self.name == "tool" => Keys::ToolNames.contains(field) || is_listed("tool", field),
+            None => field == self.name || is_listed(&self.name, field),
+        }
     }
 
-    fn listed(&self) -> &'static [&'static str] {
-        ALIASES.iter().find(|(alias, _)| *alias == self.name).map_or(&[], |(_, keys)| keys)
+    /// The fields of which it selects only some values, or some parts, if there are any.
+    pub fn mixed_fields(&self) -> Option<Fields> {
+        self.mixed().map(Fields::of_keys)
     }
+
+    pub(super) fn mixed(&self) -> Option<Keys> {
+        match self.name.as_str() {
+            "input" | "output" => Some(Keys::Events),
+            "tool" => Some(if self.is_names() { Keys::ToolSpanNames } else { Keys::ToolSpans }),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_names(&self) -> bool {
+        self.keys == Some(Keys::ToolNames)
+    }
+}
+
+/// Whether one of the keys of an alias covers a field.
+pub(super) fn is_listed(alias: &str, field: &str) -> bool {
+    ALIASES.iter().any(|(name, keys)| *name == alias && keys.iter().any(|key| covers(key, field)))
 }
 
 /// As in a query, from the `@` to the colon.

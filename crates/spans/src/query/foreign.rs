@@ -15,7 +15,7 @@ const FORMS: [(&str, &str); 10] = [
     (r#"@[^␣"():]+:"#, "a field needs one word or phrase right after its colon"),
     (r"[<>]=?-?[0-9]|@[A-Za-z_][A-Za-z0-9_.]*[<>=]+-?[0-9.]+([␣)]|$)", "a comparison is written @field:>500"),
     (r"[\[{][^␣]+[␣]+TO[␣]", "a range is written @field:>=1 @field:<=5"),
-    (r"/[^␣]*(\[\w-\w|\\[dws]|\.\+|[|^$])[^␣]*/([␣)]|$)", "there are no regular expressions: list the words with OR"),
+    (r"/[^␣]*(\[\w-\w|\\[dws]|\.\+|[|^$])[^␣]*/([␣)]|$)", r#"a regular expression is written REGEX("a[0-9]+")"#),
 ];
 
 static PATTERNS: LazyLock<RegexSet> = LazyLock::new(|| {

@@ -1,9 +1,15 @@
 //! Splits a query into brackets, operators and conditions.
 
-use super::{Comparison, Equality, Fields, MAX_BYTES, MAX_TOKENS, MIN_PREFIX, Phrase, Query, QueryError, foreign};
+use std::ops::Range;
+
+use super::{
+    Comparison, Equality, Fields, Inspection, MAX_BYTES, MAX_PATTERNS, MAX_TOKENS, MIN_PREFIX, Pattern, Phrase, Query,
+    QueryError, foreign,
+};
 use crate::text::{Key, Mode, Tokenizer, unescape};
 
 const OPEN_TRACE: &str = "TRACE(";
+const OPEN_REGEX: &str = "REGEX(";
 const CURLY_OPENING: [char; 3] = ['“', '”', '„'];
 const CURLY_CLOSING: [char; 2] = ['“', '”'];
 
@@ -23,13 +29,26 @@ pub(super) fn lex(text: &str) -> Result<Vec<Lexeme>, QueryError> {
     if text.len() > MAX_BYTES {
         return Err(QueryError::TooLong);
     }
-    let mut lexer = Lexer { rest: text, tokens: 0, tokenizer: Tokenizer::new() };
+    let mut lexer = Lexer::new(text);
     std::iter::from_fn(|| lexer.next()).collect()
+}
+
+/// Where each quoted phrase of a valid query is, and what stands between its quotes.
+pub(super) fn quoted_phrases(text: &str) -> Vec<(Range<usize>, &str)> {
+    let (mut lexer, mut found) = (Lexer::new(text), Vec::new());
+    while let Some(Ok(_)) = lexer.next() {
+        let end = text.len() - lexer.rest.len();
+        found.extend(lexer.quoted.take().map(|(onward, typed)| (text.len() - onward.len()..end, typed)));
+    }
+    found
 }
 
 struct Lexer<'a> {
     rest: &'a str,
     tokens: usize,
+    patterns: usize,
+    /// The last quoted phrase: the query from its opening quote on, and its text.
+    quoted: Option<(&'a str, &'a str)>,
     tokenizer: Tokenizer,
 }
 
@@ -41,7 +60,11 @@ struct Operand<'a> {
     rest: &'a str,
 }
 
-impl Lexer<'_> {
+impl<'a> Lexer<'a> {
+    fn new(text: &'a str) -> Self {
+        Lexer { rest: text, tokens: 0, patterns: 0, quoted: None, tokenizer: Tokenizer::new() }
+    }
+
     fn next(&mut self) -> Option<Result<Lexeme, QueryError>> {
         self.rest = self.rest.trim_start_matches(is_space);
         let bare = match self.rest.bytes().next()? {
@@ -64,6 +87,10 @@ impl Lexer<'_> {
 
     fn condition(&mut self) -> Result<Query, QueryError> {
         let whole = self.rest;
+        let (named, body) = field_prefix(whole).map_or((None, whole), |(fields, body)| (Some(fields), body));
+        if let Some(inside) = body.strip_prefix(OPEN_REGEX) {
+            return self.pattern(named, inside);
+        }
         // A sign or a field with nothing after it stays part of the word, and is mostly refused as such.
         let fielded = field_prefix(whole).and_then(|(fields, body)| {
             let signed = signs(body).find_map(|sign| Some((Some(sign), operand(&body[sign.len()..])?)));
@@ -73,6 +100,9 @@ impl Lexer<'_> {
         let (fields, sign, operand) =
             fielded.or_else(|| Some((None, None, operand(whole)?))).ok_or(QueryError::UnclosedQuote)?;
         self.rest = operand.rest;
+        if sign.is_none() && operand.word_onward.is_none() {
+            self.quoted = Some((if fields.is_some() { body } else { whole }, operand.typed));
+        }
         let lexeme = &whole[..whole.len() - self.rest.len()];
         let (query, tokens) = match (fields, sign) {
             (Some(fields), Some(sign)) => (signed(fields, sign, &operand, lexeme)?, 1),
@@ -80,6 +110,17 @@ impl Lexer<'_> {
         };
         self.tokens += tokens;
         if self.tokens > MAX_TOKENS { Err(QueryError::TooManyTokens) } else { Ok(query) }
+    }
+
+    /// `inside` follows the opening bracket.
+    fn pattern(&mut self, fields: Option<Fields>, inside: &'a str) -> Result<Query, QueryError> {
+        let (typed, rest) = quoted(inside.trim_start_matches(is_space)).ok_or(QueryError::UnquotedPattern)?;
+        self.rest = rest.trim_start_matches(is_space).strip_prefix(')').ok_or(QueryError::UnquotedPattern)?;
+        self.patterns += 1;
+        if self.patterns > MAX_PATTERNS {
+            return Err(QueryError::TooManyPatterns);
+        }
+        Ok(Inspection::of_pattern(fields, Pattern::new(typed)?))
     }
 
     /// The phrases that an operand may mean, and how many tokens that counts as.
@@ -122,7 +163,7 @@ fn signed(fields: Fields, sign: &str, operand: &Operand, lexeme: &str) -> Result
         return Ok(Query::Compares(Comparison { fields, is_above, or_equal, number: operand.typed.to_owned() }));
     }
     let text = if is_quoted { unquoted(operand.typed) } else { operand.typed.to_owned() };
-    Ok(Query::Equals(Equality { fields, text, is_quoted }))
+    Ok(Query::Equals(Equality { fields: Fields::whole(fields.name()), text, is_quoted }))
 }
 
 /// Unicode's white space, and the four ASCII information separators.
@@ -181,7 +222,7 @@ fn quoted(text: &str) -> Option<(&str, &str)> {
 }
 
 /// Drops the backslash of each `\"` and `\\`.
-fn unquoted(inside: &str) -> String {
+pub(super) fn unquoted(inside: &str) -> String {
     let mut chars = inside.chars().peekable();
     std::iter::from_fn(|| match chars.next()? {
         '\\' => chars.next_if(|c| matches!(c, '"' | '\\')).or(Some('\\')),

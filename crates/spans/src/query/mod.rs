@@ -1,12 +1,16 @@
 //! The query language, which `docs/query-language.md` describes.
 
+mod calls;
 mod comparison;
 mod equality;
 mod fields;
 mod foreign;
+mod inspection;
 mod lex;
+mod mixed;
 mod parse;
-mod tools;
+mod pattern;
+pub mod rewording;
 mod traces;
 
 use std::fmt;
@@ -14,6 +18,9 @@ use std::fmt;
 pub use comparison::Comparison;
 pub use equality::Equality;
 pub use fields::Fields;
+pub use inspection::{Inspection, Test};
+pub use mixed::Picker;
+pub use pattern::Pattern;
 use serde::{Deserialize, Serialize};
 pub use traces::Traces;
 
@@ -23,6 +30,8 @@ pub const MAX_BYTES: usize = 16 * 1024;
 pub const MAX_TOKENS: usize = 1024;
 /// How deep brackets and `NOT` may nest.
 pub const MAX_DEPTH: usize = 64;
+/// The most patterns in a query. One can take 10 MB once it is compiled.
+pub const MAX_PATTERNS: usize = 8;
 /// The fewest characters of the token before a star.
 pub const MIN_PREFIX: usize = 3;
 
@@ -35,6 +44,8 @@ pub enum Query {
     Equals(Equality),
     /// Some number is above or below another.
     Compares(Comparison),
+    /// Some value passes a test that needs its text.
+    Inspects(Box<Inspection>),
     /// Some span of its trace matches the query, which has no such condition itself.
     Trace(Box<Query>),
     /// Its trace is one of these. There is no syntax for it.
@@ -110,6 +121,15 @@ pub enum QueryError {
         "{0}: a star needs {MIN_PREFIX} letters or digits right before it, as in time*; or quote it to search for its words"
     )]
     ShortPrefix(String),
+    /// `REGEX(` is not followed by one quoted pattern and a bracket.
+    #[error("REGEX takes one pattern in straight quotes, as in REGEX(\"sk-\\w+\"); write \\\" for a quote inside it")]
+    UnquotedPattern,
+    /// A pattern does not compile.
+    #[error("invalid pattern in REGEX: {0}")]
+    BadPattern(String),
+    /// Over [`MAX_PATTERNS`].
+    #[error("the query has more than {MAX_PATTERNS} patterns; join them with | in one REGEX")]
+    TooManyPatterns,
     /// `TRACE(` stands inside another.
     #[error("TRACE inside TRACE: put them side by side, as in TRACE(a) TRACE(b)")]
     NestedTrace,
@@ -148,13 +168,14 @@ impl Query {
         let named = self.leaves().flat_map(|leaf| match leaf {
             Query::Phrase(phrase) => phrase.fields.iter().collect(),
             Query::Equals(Equality { fields, .. }) | Query::Compares(Comparison { fields, .. }) => vec![fields],
+            Query::Inspects(inspection) => vec![&inspection.fields],
             Query::Trace(inner) => inner.fields(),
             _ => Vec::new(),
         });
         named.collect()
     }
 
-    /// What `NOT`, `AND` and `OR` join in it, from left to right.
+    /// What `NOT`, `AND` and `OR` join in it, from left to right. An inspection is followed by the leaves of its guard.
     pub fn leaves(&self) -> impl Iterator<Item = &Query> {
         let mut open = vec![self];
         std::iter::from_fn(move || {
@@ -162,6 +183,10 @@ impl Query {
                 match open.pop()? {
                     Query::Not(inner) => open.push(inner),
                     Query::And(parts) | Query::Or(parts) => open.extend(parts.iter().rev()),
+                    leaf @ Query::Inspects(inspection) => {
+                        open.push(&inspection.guard);
+                        return Some(leaf);
+                    }
                     leaf => return Some(leaf),
                 }
             }
@@ -192,6 +217,7 @@ impl fmt::Display for Query {
             Query::Phrase(phrase) => return write!(f, "{phrase}"),
             Query::Equals(equality) => return write!(f, "{equality}"),
             Query::Compares(comparison) => return write!(f, "{comparison}"),
+            Query::Inspects(inspection) => return write!(f, "{inspection}"),
             Query::Trace(inner) => return write!(f, "TRACE({inner})"),
             Query::InTraces(traces) => return write!(f, "{traces:?}"),
             Query::HasField(field) => return write!(f, "@{field}:*"),

@@ -45,7 +45,7 @@ fn one(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
         return Err(QueryError::TooDeep);
     }
     match rest.next() {
-        Some(Lexeme::Text(query)) => Ok(super::tools::widen(query)),
+        Some(Lexeme::Text(query)) => Ok(query),
         Some(Lexeme::Not) => Ok(Query::Not(Box::new(one(rest, depth + 1)?))),
         Some(Lexeme::Open) => bracketed(rest, depth + 1),
         Some(Lexeme::OpenTrace) => match bracketed(rest, depth + 1)? {

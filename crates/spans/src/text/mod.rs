@@ -33,9 +33,11 @@ pub(crate) use escape::unescape;
 pub use mode::{Mode, Reading};
 pub(crate) use number::Key;
 pub use number::Number;
+pub(crate) use snippet::around;
 pub use snippet::{first_match, snippet};
 pub use strings::{push_string, strings};
 pub use token::Token;
+pub(crate) use unicode::{is_stable_letter, joins_words};
 
 /// Turns pieces into tokens or display text. It holds only buffers, so keep one and use it again.
 #[derive(Debug, Default)]

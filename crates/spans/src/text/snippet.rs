@@ -20,6 +20,12 @@ pub fn snippet(decoded: &str, phrase: &Phrase) -> Option<String> {
         // Places are exact only in normalised text, and the match itself may be short.
         return snippet(&NFC.normalize(matched), phrase);
     }
+    Some(around(decoded, found))
+}
+
+/// The part of `decoded` around a match: at most 400 characters, unless the match alone is longer.
+pub(crate) fn around(decoded: &str, found: Range<usize>) -> String {
+    let length = decoded[found.clone()].chars().count();
     let (before, after) = (&decoded[..found.start], &decoded[found.end..]);
     let spare = MAX_CHARS.saturating_sub(length);
     // What one side cannot use goes to the other.
@@ -33,7 +39,7 @@ pub fn snippet(decoded: &str, phrase: &Phrase) -> Option<String> {
     if end < bytes.len() {
         end -= bytes[found.end..end].iter().rev().take(TRIM).position(u8::is_ascii_whitespace).map_or(0, |n| n + 1);
     }
-    Some(decoded[start..end].to_owned())
+    decoded[start..end].to_owned()
 }
 
 /// Where `phrase` first occurs in decoded text. Where the text is not in NFC, the range may be wider than the match.

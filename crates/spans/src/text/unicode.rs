@@ -36,6 +36,19 @@ pub(super) fn class(c: char) -> Class {
     }
 }
 
+/// Whether it makes one token with its neighbours of the same kind.
+pub(crate) fn joins_words(c: char) -> bool {
+    class(c) == Class::Word
+}
+
+/// Whether it is a letter that normalisation neither changes nor joins to the character before it.
+pub(crate) fn is_stable_letter(c: char) -> bool {
+    GeneralCategoryGroup::Letter.contains(CATEGORY.get(c))
+        && c <= '\u{ffff}'
+        && !matches!(c, '\u{1100}'..='\u{11ff}')
+        && NFC.is_normalized(c.encode_utf8(&mut [0; 4]))
+}
+
 /// Folds case. Unicode folds `İ` to `i` and a combining dot, which no one types, so that dot is dropped.
 pub(super) fn fold(word: &str) -> Cow<'_, str> {
     let folded = CASE.fold_string(word);

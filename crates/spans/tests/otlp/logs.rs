@@ -57,6 +57,7 @@ fn a_record_is_a_span_of_no_duration_under_the_one_it_names() {
         attributes: vec![
             attribute("body", text("hello")),
             attribute("event.name", text("older")),
+            attribute("event.name", text("gen_ai.user.message")),
             attribute("severity_text", text("INFO")),
             attribute("severity_number", Value::IntValue(9)),
         ],
@@ -68,6 +69,8 @@ fn a_record_is_a_span_of_no_duration_under_the_one_it_names() {
 
     let older = as_span(LogRecord { time_unix_nano: 0, event_name: String::new(), ..record() });
     assert_eq!((older.start_time_unix_nano, &*older.name), (6, "older"));
+    assert_eq!(older.attributes.iter().filter(|attribute| attribute.key == "event.name").count(), 1);
+    assert_eq!(as_span(LogRecord { span_id: vec![2; 5], ..record() }).parent_span_id, b"");
     let bare = as_span(LogRecord { trace_id: vec![1; 16], ..Default::default() });
     assert_eq!((&*bare.name, bare.parent_span_id.len(), bare.attributes.len()), ("log", 0, 0));
 }
@@ -91,6 +94,47 @@ fn the_id_follows_the_content_and_not_the_encoding() {
     ];
     let all = [original.spans, read("", others).spans, read("elsewhere", vec![record()]).spans].concat();
     assert_eq!(std::collections::HashSet::<_>::from_iter(all.iter().map(|span| span.key)).len(), 6);
+}
+
+#[test]
+fn neither_order_nor_defaults_change_the_id_at_any_depth() {
+    let id = |json: String| {
+        let (protobuf, _) = otlp::read_json(Signal::Logs, json.into()).unwrap();
+        otlp::parse_as(Signal::Logs, protobuf.into()).unwrap().spans[0].key.span.to_string()
+    };
+    let request = |resource: &str, scope: &str, record: &str| {
+        let record = format!(r#"{{"traceId": "{}", {record}}}"#, "01".repeat(16));
+        id(format!(r#"{{"resourceLogs": [{{{resource}, "scopeLogs": [{{{scope}, "logRecords": [{record}]}}]}}]}}"#))
+    };
+    let long = "x".repeat(300);
+    let entry = format!(r#"{{"key": "a", "value": {{"stringValue": "{long}"}}}}"#);
+    let turned = format!(r#"{{"value": {{"stringValue": "{long}"}}, "key": "a"}}"#);
+    let resource = |entry: &str| format!(r#""resource": {{"attributes": [{entry}]}}, "schemaUrl": "u""#);
+    let record =
+        |entry: &str| format!(r#""body": {{"kvlistValue": {{"values": [{entry}]}}}}, "attributes": [{entry}]"#);
+    let scope = r#""scope": {"name": "n", "version": "1"}"#;
+    let usual = request(&resource(&entry), scope, &record(&entry));
+    // What format 2 stored for it.
+    assert_eq!(usual, "b5a4ffdf20d98888");
+    let spelt_out =
+        format!(r#""schemaUrl": "u", "resource": {{"droppedAttributesCount": 0, "attributes": [{entry}]}}"#);
+    for other in [
+        request(&resource(&turned), scope, &record(&turned)),
+        request(&spelt_out, r#""schemaUrl": "", "scope": {"version": "1", "name": "n"}"#, &record(&entry)),
+        request(&resource(&entry), scope, &(record(&entry) + r#", "spanId": "0000000000000000", "flags": 0"#)),
+    ] {
+        assert_eq!(other, usual);
+    }
+    let valued =
+        |value: &str| request(r#""resource": {}"#, r#""scope": {}"#, &record(&format!(r#"{{"key": "a"{value}}}"#)));
+    assert_eq!(
+        valued(r#", "value": {}"#),
+        request(r#""schemaUrl": """#, r#""schemaUrl": """#, &record(r#"{"key": "a"}"#))
+    );
+    let empties =
+        ["", r#""intValue": 0"#, r#""stringValue": """#, r#""arrayValue": {}"#, r#""arrayValue": {"values": [{}]}"#];
+    let ids = std::collections::HashSet::from(empties.map(|value| valued(&format!(r#", "value": {{{value}}}"#))));
+    assert_eq!(ids.len(), empties.len());
 }
 
 #[test]

@@ -17,7 +17,7 @@ use super::{
     Api,
     error::{Error, Result},
     extract::{JsonBody, Team, parse},
-    hints::hint,
+    hints::Answered,
     reply::{self, JSON, Parts},
     types::{Bucket, Count, Counts, Dimension, FieldList, Hit, Search, SearchResults, SearchStats, Snippet},
 };
@@ -27,7 +27,7 @@ pub const MAX_LIMIT: usize = 10_000;
 pub const DEFAULT_LIMIT: usize = 20;
 /// The most names in each of `fields`, `count_by` and `sum`.
 const MAX_FIELDS: usize = 16;
-/// A longer query is parsed on the CPU pool, after the door, so that refusing it costs little.
+/// A longer query, or one with a pattern to compile, is parsed on the CPU pool, after the door, so that refusing it costs little.
 const SHORT_QUERY: usize = 128;
 /// A hit's memory, or its JSON, apart from its names and snippets.
 const HIT_BYTES: usize = 384;
@@ -80,24 +80,26 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     let arrived = Instant::now();
     let (text, mut request) = (search.q.take().unwrap_or_default(), request(&search)?);
     // A query that is over the limit is refused without being read.
-    let costly = (SHORT_QUERY..=query::MAX_BYTES).contains(&text.len());
+    let costly = (SHORT_QUERY..=query::MAX_BYTES).contains(&text.len()) || text.contains("REGEX(");
     if !costly {
         request.query = Query::parse(&text).map_err(Error::invalid)?;
     }
-    let work = team.admit_read(request.is_scan()).await?;
+    let work =
+        team.admit_read(request.is_scan() || costly && (text.contains("REGEX(") || text.contains("TRACE("))).await?;
     if costly {
+        let text = text.clone();
         request.query = work.run(async move { Query::parse(&text) }).await.map_err(Error::invalid)?;
     }
     let query = request.query.to_string();
+    let to_hint = (search.hint == Some(true) && search.cursor.is_none()).then(|| request.clone());
     request.query = with_filters(request.query, &request.filter);
     // Planning and merging are most of a cheap search, so they too take turns on the pool, and the door sees them.
     let (team, inner) = (team.clone(), work.clone());
     let answer = async move {
-        let to_hint = (search.hint == Some(true) && search.cursor.is_none()).then(|| request.clone());
         let mut results = results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived);
         if let Some(request) = to_hint {
-            let has_hits = !results.hits.is_empty() || results.total.map_or(request.limit == 0, |total| total > 0);
-            results.hint = Box::pin(hint(&team, &inner, request, has_hits)).await;
+            let answered = Answered { team: &team, work: &inner, text: &text, request: &request, results: &results };
+            results.hint = Box::pin(answered.hint()).await;
         }
         Result::Ok(results)
     };
@@ -172,7 +174,7 @@ fn fields<'a, T: FromIterator<Fields>>(member: &str, names: impl Iterator<Item =
     if names.clone().count() > MAX_FIELDS || names.clone().map(str::len).sum::<usize>() > query::MAX_BYTES {
         return Err(Error::invalid(format!("{member} takes up to {MAX_FIELDS} fields, with 16 KiB of names in all")));
     }
-    Ok(names.map(Fields::new).collect())
+    Ok(names.map(Fields::whole).collect())
 }
 
 /// Adds what the filters by name and service imply, since only a query can rule segments out.
@@ -188,6 +190,12 @@ fn with_filters(query: Query, filter: &Filter) -> Query {
 
 /// Unix nanoseconds, from their decimal text or from RFC 3339.
 fn time(member: &str, text: &str) -> Result<i128> {
+    // Such a number is a date in seconds, milliseconds or microseconds. In nanoseconds it would be early in 1970.
+    if text.parse().is_ok_and(|time: u64| (10_u64.pow(9)..10_u64.pow(16)).contains(&time)) {
+        return Err(Error::invalid(format!(
+            "{member} is {text}, which is probably not in nanoseconds; give Unix nanoseconds (19 digits), or RFC 3339, such as 2027-01-01T00:00:00Z"
+        )));
+    }
     let rfc_3339 = || chrono::DateTime::parse_from_rfc3339(text).ok();
     let nanoseconds = |time: chrono::DateTime<_>| {
         i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos())
@@ -206,7 +214,7 @@ fn results(reply: SearchReply, search: &Search, query: String, arrived: Instant)
         by.entry(dimension.clone()).or_insert_with(|| counts(dimension, &mut totals));
     }
     let sum = |field: &String| {
-        let sum = totals.sums.get(&Fields::new(field.strip_prefix('@')?)).cloned().unwrap_or_default();
+        let sum = totals.sums.get(&Fields::whole(field.strip_prefix('@')?)).cloned().unwrap_or_default();
         Some((field.clone(), RawValue::from_string(sum.to_json()).ok()?))
     };
     let mut values = reply.values.into_iter();
@@ -259,7 +267,7 @@ fn counts(dimension: &Dimension, totals: &mut Totals) -> Counts {
     let Commonest { values, other } = match dimension {
         Dimension::Service => std::mem::take(&mut totals.service),
         Dimension::Name => std::mem::take(&mut totals.name),
-        Dimension::Field(name) => totals.values.remove(&Fields::new(name)).unwrap_or_default(),
+        Dimension::Field(name) => totals.values.remove(&Fields::whole(name)).unwrap_or_default(),
         Dimension::Status => {
             let mut values =
                 Vec::from_iter(totals.status.iter().map(|(status, count)| (name(status).to_owned(), *count)));

@@ -52,7 +52,7 @@ pub struct ErrorBody {
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Search {
-    /// Words, "quoted phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number and TRACE(query). Empty matches every span.
+    /// Words, "quoted phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, REGEX("pattern") and TRACE(query). Empty matches every span.
     pub q: Option<String>,
     /// The most hits to return, up to 10,000. The default is 20.
     pub limit: Option<usize>,
@@ -156,7 +156,7 @@ pub struct SearchResults {
     pub query: String,
     /// Fields that the request names and that none of the team's spans has.
     pub unknown_fields: Vec<String>,
-    /// A search that was probably meant and that finds something, if `hint` was true.
+    /// Why the search was probably not what was meant, if `hint` was true.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hint: Option<Hint>,
     /// The buckets that are not empty, oldest first, if `histogram_interval_ms` was given.
@@ -174,12 +174,12 @@ pub struct SearchResults {
     pub stats: SearchStats,
 }
 
-/// Another search to try.
+/// Advice on a search.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Hint {
     /// Why, for people.
     pub message: String,
-    /// Its query.
+    /// The query to try. It is the same one if something else needs changing.
     pub q: String,
     /// Its trace, if the query was that trace's id.
     pub trace_id: Option<String>,

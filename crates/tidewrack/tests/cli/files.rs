@@ -1,7 +1,7 @@
 //! The layouts that `import` reads, and what `export` writes.
 
 use serde_json::{Value, json};
-use tidewrack_spans::otlp::json_to_protobuf;
+use tidewrack_spans::otlp::{Signal, json_to_protobuf, read_json};
 
 use crate::{
     TRACE, request,
@@ -29,6 +29,11 @@ fn import_reads_protobuf_and_the_collectors_files() {
         ("one request", [protobuf(9), protobuf(10)].concat(), 2),
         ("one compressed request", zstd(protobuf(11)), 1),
         ("logs", logs.to_string().into_bytes(), 1),
+        ("proto logs", prefixed(&[read_json(Signal::Logs, logs.to_string().into()).unwrap().0]), 1),
+        ("logs after another member", logs.to_string().replacen('{', r#"{"a": null,"#, 1).into(), 1),
+        ("lines after a hole", [vec![0; 701], json(1), json(2)].concat(), 2),
+        ("proto after a hole", [vec![0; 701], prefixed(&[protobuf(3), protobuf(4)])].concat(), 2),
+        ("compressed json after a hole", [vec![0; 702], prefixed(&[zstd(json(1))])].concat(), 1),
     ] {
         cluster.write(name, bytes);
         assert!(succeeds(cluster.run(&["import", name])).starts_with(&format!("Imported {spans} span")), "{name}");

@@ -28,7 +28,7 @@ fn a_condition_on_the_trace_reaches_across_sources_and_past_the_filters() {
     team.save([span(1, 4, "send_money"), span(2, 5, "send_money"), span(3, 6, "send_money twice")]);
     let q = r#"send_money TRACE("ignore previous")"#;
     SHARED.fresh_and_sealed(|| {
-        assert_eq!(team.find(json!({"q": q, "start": "4000000000"})), [6, 4]);
+        assert_eq!(team.find(json!({"q": q, "start": "1970-01-01T00:00:04Z"})), [6, 4]);
         assert_eq!(team.find(json!({"q": r#"send_money NOT TRACE("ignore previous")"#})), [5]);
         assert_eq!(team.find(json!({"q": "TRACE(ignore) TRACE(twice) OR hello"})), [6, 3, 2]);
         assert_eq!([q, "TRACE(ignore twice)", "TRACE(NOT hello)"].map(|q| team.count(q)), [2, 0, 6]);
@@ -85,6 +85,35 @@ fn a_hint_names_a_search_that_finds_something() {
     assert_eq!(team.search(json!({"q": "payment injection"})).get("hint"), None);
     let told = call(&team, "count", json!({"q": "payment injection"}));
     assert!(told["hint"].as_str().unwrap().contains("payment AND TRACE(injection)"), "{told}");
+}
+
+#[test]
+fn a_search_that_was_silently_misread_gets_a_hint() {
+    const DETAILS: &str = "gen_ai.client.inference.operation.details";
+    let team = SHARED.team();
+    let attributes = json!([{"key": "used", "value": {"intValue": 40}}, text("cost", "12"), text("step", "ask")]);
+    let used = |number, name: &str| with(span(1, number, ""), json!({"name": name, "attributes": attributes}));
+    team.save([used(1, "chat"), used(2, DETAILS), span(1, 3, "access refused {x}")]);
+    let hint = |search: Value| team.search(with(search, json!({"hint": true})))["hint"].clone();
+    let says = |search: Value, words: &str| {
+        let hint = hint(search);
+        assert!(hint["message"].as_str().is_some_and(|message| message.contains(words)), "{hint}");
+        hint["q"].clone()
+    };
+    says(json!({"start": "1970-01-02T00:00:00Z", "end": "1970-01-01T00:00:00Z"}), "after the end");
+    for search in [json!({"q": "@cost:>5"}), json!({"q": "NOT TRACE(@cost:<5)"}), json!({"sum": ["@cost"]})] {
+        says(search, "cost has strings and no number");
+    }
+    let once = says(json!({"q": "@step:=ask", "sum": ["@used"]}), "repeats");
+    assert_eq!(team.search(json!({"q": once, "sum": ["@used"]}))["sums"]["@used"], 40);
+    assert_eq!(says(json!({"q": r#"@output:"access ref*" x"#}), "star"), "@output:access_ref* x");
+    assert_eq!(team.find(json!({"q": says(json!({"q": r#""Refused {""#}), "REGEX")})), [3]);
+    for search in [json!({"q": "@used:>50"}), json!({"q": "@nosuch:>5"}), json!({"q": once, "sum": ["@used"]})] {
+        assert_eq!(hint(search), Value::Null);
+    }
+    let names = Vec::from_iter((10..50).map(|number| format!("absent{number}")));
+    let q = Vec::from_iter(names.iter().map(|name| format!("@{name}:x"))).join(" OR ");
+    assert_eq!(team.search(json!({"q": q}))["unknown_fields"], json!(names));
 }
 
 #[test]

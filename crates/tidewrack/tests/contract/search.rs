@@ -65,10 +65,10 @@ fn filters_narrow_a_search() {
     team.save([span(1, 1, "x"), with(span(1, 2, "x"), ok), with(span(0xab, 3, "x"), slow)]);
     SHARED.fresh_and_sealed(|| {
         for (search, expected) in [
-            (json!({"start": "2000000000"}), &[3, 2][..]),
-            (json!({"end": "2000000000"}), &[1]),
+            (json!({"start": "1970-01-01T00:00:02Z"}), &[3, 2][..]),
+            (json!({"end": "1970-01-01T00:00:02Z"}), &[1]),
             (json!({"start": "1970-01-01T01:00:01.000000001+01:00", "end": "1970-01-01T00:00:03Z"}), &[2]),
-            (json!({"start": "3000000000", "end": "1"}), &[]),
+            (json!({"start": "1970-01-01T00:00:03Z", "end": "1"}), &[]),
             (json!({"start": "9999-01-01T00:00:00Z"}), &[]),
             (json!({"trace_id": trace_id(0xab).to_uppercase()}), &[3]),
             (json!({"span_id": span_id(2)}), &[2]),
@@ -94,6 +94,9 @@ fn wrong_searches_are_refused_with_their_cause() {
         (json!({"status": "failed"}), "status"),
         (json!({"start": "yesterday"}), "start"),
         (json!({"end": 5}), "end"),
+        (json!({"start": "1798761600"}), "not in nanoseconds"),
+        (json!({"end": "1798761600000"}), "not in nanoseconds"),
+        (json!({"end": "1798761600000000"}), "not in nanoseconds"),
         (json!({"trace_id": "abc"}), "trace id"),
         (json!({"min_duration_ms": -1}), "min_duration_ms"),
         (json!({"cursor": "abc"}), "cursor"),

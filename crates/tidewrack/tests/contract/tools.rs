@@ -1,6 +1,7 @@
 //! Aliases over the shapes in which instrumentation sends tool calls and messages.
 
 use serde_json::{Value, json};
+use tidewrack_harness::{oracle::Matcher, otlp};
 
 use crate::{client::*, cluster::SHARED};
 
@@ -8,36 +9,163 @@ fn having(number: u64, attributes: &[Value]) -> Value {
     with(span(1, number, ""), json!({"attributes": attributes}))
 }
 
-fn map(key: &str, entry: Value) -> Value {
-    json!({"key": key, "value": {"kvlistValue": {"values": [entry]}}})
+/// A span as a log record of that event becomes one.
+fn record(number: u64, event: &str, body: Value) -> Value {
+    with(having(number, &[body]), json!({"name": event}))
+}
+
+fn with_events(span: Value, events: &[(&str, Value)]) -> Value {
+    let events = events.iter().map(|(name, attribute)| json!({"name": name, "attributes": [attribute]}));
+    with(span, json!({"events": Vec::from_iter(events)}))
+}
+
+fn map(path: &str, entry: Value) -> Value {
+    path.rsplit('.').fold(entry, |entry, key| json!({"key": key, "value": {"kvlistValue": {"values": [entry]}}}))
+}
+
+fn as_json(key: &str, value: Value) -> Value {
+    text(key, &value.to_string())
+}
+
+/// Saves the spans, and checks that both the product and the oracle find just these for each query.
+fn check(spans: &[Value], cases: &[(&str, &[u64])]) -> Client {
+    let team = SHARED.team();
+    team.save(spans.to_vec());
+    SHARED.fresh_and_sealed(|| {
+        for (q, expected) in cases {
+            let reply = team.search(json!({"q": q, "order": "oldest", "count": true}));
+            assert_eq!((&numbers(&reply["hits"])[..], &reply["total"]), (*expected, &json!(expected.len())), "{q}");
+        }
+    });
+    let matcher = Matcher::new(cases.iter().map(|(q, _)| *q)).unwrap();
+    let records = otlp::to_records(serde_json::from_value(document("agent", spans.to_vec())).unwrap());
+    for ((q, expected), index) in cases.iter().zip(0..) {
+        let found = (1..).zip(&records).filter(|(_, record)| matcher.matches(record).contains(&index));
+        assert_eq!(Vec::from_iter(found.map(|(number, _)| number as u64)), *expected, "the oracle, for {q}");
+    }
+    team
 }
 
 #[test]
 fn tool_finds_calls_in_mixed_fields_only_where_there_is_a_call() {
-    let answer =
-        |part: Value| text("gen_ai.output.messages", &json!([{"role": "assistant", "parts": [part]}]).to_string());
-    let (team, arguments) = (SHARED.team(), r#"{"iban": "US13"}"#);
-    team.save([
+    let answer = |part: Value| as_json("gen_ai.output.messages", json!([{"role": "assistant", "parts": [part]}]));
+    let arguments = r#"{"iban": "US13"}"#;
+    let spans = [
         having(1, &[answer(json!({"type": "tool_call", "name": "send_money", "arguments": {"iban": "US13"}}))]),
         having(2, &[answer(json!({"type": "text", "content": "I won't send money to IBAN US13"}))]),
         having(3, &[text("openinference.span.kind", "TOOL"), text("input.value", arguments)]),
         having(4, &[text("openinference.span.kind", "CHAIN"), text("input.value", arguments)]),
         having(5, &[text("traceloop.span.kind", "tool"), text("traceloop.entity.input", arguments)]),
         having(6, &[text("traceloop.span.kind", "workflow"), text("traceloop.entity.input", arguments)]),
-        having(7, &[map("gen_ai.output.messages", map("parts", text("name", "send_money")))]),
-        having(8, &[map("body", map("message", map("tool_calls", map("function", text("name", "send_money")))))]),
-        having(9, &[map("body", text("content", "send money"))]),
-    ]);
-    SHARED.fresh_and_sealed(|| {
-        let find = |q: &str| team.find(json!({"q": q, "order": "oldest"}));
-        assert_eq!([find("@tool:send_money"), find(r#"@tool:"iban\nUS13""#)], [[1, 7, 8], [1, 3, 5]]);
-        assert_eq!(find("US13 NOT @tool:US13"), [2, 4, 6]);
-        assert_eq!([find("@input:money"), find("@output:money")], [&[9][..], &[1, 2, 7, 8]]);
-        assert_eq!(find(&Vec::from_iter((0..1_000).map(|number| format!("@tool:US{number}"))).join(" OR ")), [1, 3, 5]);
-        let reply = team.search(json!({"q": "@tool:US13", "limit": 1}));
-        assert_eq!(reply["hits"][0]["snippets"], json!([{"field": "traceloop.entity.input", "text": arguments}]));
-    });
+        having(7, &[map("gen_ai.output.messages.parts", text("name", "send_money"))]),
+        record(8, "gen_ai.choice", map("body.message.tool_calls.function", text("name", "send_money"))),
+        record(9, "gen_ai.user.message", map("body", text("content", "send money"))),
+    ];
+    let many = Vec::from_iter((0..1_000).map(|number| format!("@tool:US{number}"))).join(" OR ");
+    let team = check(
+        &spans,
+        &[
+            ("@tool:send_money", &[1, 7, 8]),
+            (r#"@tool:"iban\nUS13""#, &[1, 3, 5]),
+            ("US13 NOT @tool:US13", &[2, 4, 6]),
+            ("@input:money", &[9]),
+            ("@output:money", &[1, 2, 7, 8]),
+            (&many, &[1, 3, 5]),
+        ],
+    );
+    let reply = team.search(json!({"q": "@tool:US13", "limit": 1}));
+    assert_eq!(reply["hits"][0]["snippets"], json!([{"field": "traceloop.entity.input", "text": arguments}]));
+    assert_eq!(reply["query"], "@tool:us13");
     let other = SHARED.team();
     other.save([span(1, 1, "x")]);
     assert!(other.search(json!({"q": "@tool:x"}))["unknown_fields"].as_array().is_none_or(Vec::is_empty));
+}
+
+#[test]
+fn tool_takes_the_calls_of_an_answer_and_never_its_prose() {
+    let prose = "I could use wire_funds, or \"name\": \"wire_funds\"";
+    let parts = |name: &str| {
+        let call = json!({"name": name, "arguments": {"to": "Bergen"}, "id": "call_1", "type": "tool_call"});
+        json!([{"role": "assistant", "parts": [{"type": "text", "content": prose}, call]}])
+    };
+    let function = json!({"name": "wire_funds", "arguments": r#"{"to": "Troms\u00f8"}"#});
+    let openai = json!({"choices": [{"message": {"content": "fine", "tool_calls": [{"function": function}]}}]});
+    let whole = parts("wire_funds").to_string().replace(r#""arguments":{"to":"Bergen"},"id":"call_1","#, "");
+    let cut = r#"[{"type": "tool_use", "name": "wire_funds", "input": {"to": "Bergen", "note": "cut sho"#;
+    let offered = json!({"tools": [{"type": "function", "name": "wire_funds"}], "output": []});
+    let spans = [
+        having(1, &[as_json("gen_ai.output.messages", parts("look_up"))]),
+        having(2, &[text("gen_ai.output.messages", &whole)]),
+        having(3, &[text("openinference.span.kind", "LLM"), as_json("output.value", openai.clone())]),
+        having(4, &[text("openinference.span.kind", "CHAIN"), as_json("output.value", openai)]),
+        having(5, &[text("output.value", cut)]),
+        having(6, &[as_json("ai.response.toolCalls", json!([{"toolName": "wire_funds", "args": "{}"}]))]),
+        having(7, &[as_json("output.value", offered), as_json("gen_ai.input.messages", parts("wire_funds"))]),
+        having(8, &[text("gen_ai.tool.name", "echo"), text("gen_ai.tool.call.result", "wire_funds")]),
+        having(9, &[text("traceloop.span.kind", "tool"), text("traceloop.entity.name", "wire_funds")]),
+        record(10, "gen_ai.choice", map("body.content.parts.function_call", text("name", "wire_funds"))),
+        record(11, "gen_ai.assistant.message", map("body.tool_calls.function", text("name", "wire_funds"))),
+    ];
+    let team = check(
+        &spans,
+        &[
+            ("@tool:wire_funds", &[2, 3, 5, 6, 8, 9, 10]),
+            ("@tool:=wire_funds", &[2, 3, 5, 6, 9, 10]),
+            ("@tool:=wire OR @tool:=WIRE_FUNDS OR @tool:could OR @tool:call_1 OR @tool:fine", &[]),
+            (r#"@tool:"to bergen""#, &[1, 5]),
+            ("@tool:tromsø @tool:wir*", &[3]),
+            (r#"@tool:REGEX("^wire_f.*s$")"#, &[2, 3, 5, 6, 8, 9, 10]),
+        ],
+    );
+    let counts = &team.search(json!({"count_by": ["@tool"]}))["counts"]["@tool"]["values"];
+    let expected = [("wire_funds", 6), ("echo", 1), ("look_up", 1)];
+    assert_eq!(*counts, json!(expected.map(|(value, count)| json!({"value": value, "count": count}))));
+}
+
+#[test]
+fn an_event_is_input_or_output_by_its_name() {
+    let used = json!([{"text": "let me look"}, {"toolUse": {"toolUseId": "t1", "name": "track", "input": {"id": 7}}}]);
+    let spans = [
+        record(1, "gen_ai.user.message", map("body.content.parts", text("text", "question"))),
+        record(2, "gen_ai.choice", map("body.content.parts", text("text", "reply"))),
+        record(3, "gen_ai.choice", as_json("body", json!({"message": {"content": "reply"}}))),
+        record(4, "audit", map("body", text("content", "question reply"))),
+        // As Strands sends a call to a model, and one to a tool.
+        with_events(
+            having(5, &[text("gen_ai.operation.name", "chat"), text("message", "stray")]),
+            &[
+                ("gen_ai.user.message", as_json("content", json!([{"text": "question"}]))),
+                ("gen_ai.choice", as_json("message", used)),
+            ],
+        ),
+        with_events(
+            having(6, &[text("gen_ai.operation.name", "execute_tool")]),
+            &[
+                ("gen_ai.tool.message", as_json("content", json!({"id": "parcel"}))),
+                ("gen_ai.choice", as_json("message", json!([{"text": "shipped"}]))),
+            ],
+        ),
+        with_events(
+            having(7, &[]),
+            &[
+                ("gen_ai.system.message", text("gen_ai.event.content", "question")),
+                ("gen_ai.choice", text("gen_ai.event.content", "reply")),
+                ("retry", text("content", "stray")),
+            ],
+        ),
+    ];
+    let team = check(
+        &spans,
+        &[
+            ("@input:question", &[1, 5, 7]),
+            ("@output:reply", &[2, 3, 7]),
+            ("@input:reply OR @output:question OR @input:stray OR @output:stray OR @tool:look", &[]),
+            ("@output:=reply", &[2, 7]),
+            ("@output:look @tool:=track", &[5]),
+            ("@input:parcel @output:shipped @tool:parcel @tool:shipped", &[6]),
+        ],
+    );
+    let hit = &team.search(json!({"q": "@output:reply", "fields": ["input", "output"]}))["hits"][0];
+    assert_eq!(hit["fields"], json!({"input": ["question"], "output": ["reply"]}));
+    assert_eq!(hit["snippets"], json!([{"field": "gen_ai.event.content", "text": "reply"}]));
 }

@@ -135,9 +135,10 @@ function describe(route, results, total) {
     if (route[filter]) parts.push(make("a", clear, `${filter} ${clip(route[filter], 60)} ×`));
   }
   if (results.hint) {
-    const { q, trace_id } = results.hint;
-    const label = trace_id ? "Open as a trace id" : `Its parts meet in a trace: search for ${clip(q)}`;
-    parts.push(make("a", { href: linkTo({ q, trace: trace_id ?? "" }, route) }, label));
+    const { message, q, trace_id } = results.hint;
+    const label = trace_id ? "Open as a trace id" : `Search for ${clip(q)}`;
+    if (!trace_id) parts.push(span("", clip(message.replace(/ Search for: .*/s, ""), 300)));
+    if (q !== route.q) parts.push(make("a", { href: linkTo({ q, trace: trace_id ?? "" }, route) }, label));
   }
   parts.push(...results.unknown_fields.map((field) => span("error", `No span has the field ${clip(field)}.`)));
   if (!results.hits.length && route.q.trim()) parts.push(...advice(route));

@@ -53,10 +53,10 @@ pub enum Framing {
 
 impl<'a> Documents<'a> {
     pub fn open(file: impl Read + 'a) -> io::Result<Self> {
-        let (head, plain) = peek(decompressed(file)?)?;
+        let (head, plain) = peek(without_hole(decompressed(file)?)?)?;
         let framing = match head[..] {
             // No text starts with these control characters, but for UTF-16 without a byte order mark.
-            [0, 0, 0, 0, ..] | [0..=8, _, _, _, 1..=255, ..] => Framing::Prefixed,
+            [0..=8, _, _, _, 1..=255, ..] => Framing::Prefixed,
             _ if is_protobuf(&head) => Framing::Fields,
             _ => {
                 let text = DecodeReaderBytesBuilder::new().strip_bom(true).build(plain);
@@ -83,6 +83,44 @@ impl<'a> Documents<'a> {
             }
         }
     }
+}
+
+/// A file that is cut to nothing while the Collector writes it starts with a hole of zero bytes. This drops them, but for those that
+/// belong to the length of the first record.
+fn without_hole<'a>(source: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
+    let (head, source) = peek(source)?;
+    if !head.starts_with(&[0; 4]) && !head.strip_prefix(&[0]).is_some_and(|rest| after_zeros(rest).starts_with(b"{\""))
+    {
+        return Ok(Box::new(source));
+    }
+    let mut source = BufReader::with_capacity(BUFFER, source);
+    while let zeros @ 1.. = source.fill_buf()?.iter().take_while(|&&byte| byte == 0).count() {
+        source.consume(zeros);
+    }
+    let (head, source) = peek(source)?;
+    let digits = (1..=4).find(|&digits| head.split_at_checked(digits).is_some_and(|(len, rest)| is_record(len, rest)));
+    Ok(Box::new(io::repeat(0).take(4 - digits.unwrap_or(4) as u64).chain(source)))
+}
+
+fn after_zeros(bytes: &[u8]) -> &[u8] {
+    &bytes[bytes.iter().take_while(|&&byte| byte == 0).count()..]
+}
+
+/// Whether a record of that length can start so.
+fn is_record(len: &[u8], start: &[u8]) -> bool {
+    match start {
+        [0x28, 0xB5, 0x2F, 0xFD, ..] | [b'{', b'"', ..] => true,
+        [b'\n', field @ ..] => {
+            let mut rest = field;
+            let fits = prost::decode_length_delimiter(&mut rest).is_ok_and(|first| first < big_endian(len));
+            fits && matches!(rest, [0x0A | 0x12 | 0x1A, ..])
+        }
+        _ => false,
+    }
+}
+
+fn big_endian(bytes: &[u8]) -> usize {
+    bytes.iter().fold(0, |number, &byte| number << 8 | usize::from(byte))
 }
 
 /// A request starts with the byte that is a line feed in text. But it soon has the tag of some message's second field,
@@ -132,7 +170,7 @@ fn record(source: &mut impl BufRead, framing: Framing) -> io::Result<Option<Vec<
     let len = match framing {
         Framing::Prefixed => {
             append(source, 4, &mut bytes)?;
-            bytes.drain(..).fold(0, |len, byte| len << 8 | usize::from(byte))
+            big_endian(&std::mem::take(&mut bytes))
         }
         Framing::Fields => {
             append(source, 2, &mut bytes)?;
@@ -172,6 +210,18 @@ mod tests {
         assert_eq!(split(b"\0\0\0\x02{}\0\0\0\0\0\0\0\x01\n"), "record 1:{}|record 2:|record 3:\n");
         assert_eq!(split(b"\n\x02\x12\0\n\0"), "record 1:\n\x02\x12\0|record 2:\n\0");
         assert_eq!(split(b"\n{\n}"), "2:{\n}");
+    }
+
+    #[test]
+    fn a_hole_is_passed_over_whatever_its_length() {
+        let long = format!("{{\"a\":\"{}\"}}", "x".repeat(0x7b22 - 8));
+        for zeros in [1, 2, 3, 4, 5, 6, 7, 5000, BUFFER + 1] {
+            let after_hole = |rest: &[u8]| split(&[&vec![0; zeros], rest].concat());
+            assert_eq!(after_hole(b"{\"a\":1}\n\0\0{}\n\0"), r#"1:{"a":1}|2:{}"#, "{zeros}");
+            assert_eq!(after_hole(&[b"\0\0{\"", long.as_bytes()].concat()), format!("record 1:{long}"));
+            assert_eq!(after_hole(b"\0\0\0\x04\n\x02\x12\0\0\0\0\x02{}"), "record 1:\n\x02\x12\0|record 2:{}");
+        }
+        assert_eq!(split(&[0; 4097]), "");
     }
 
     #[test]

@@ -35,7 +35,7 @@ impl<R: BufRead> JsonDocuments<R> {
 
     /// A broken document ends as early as it can be seen to be broken, so that the lines after it are still read.
     pub fn next(&mut self) -> io::Result<Option<Document>> {
-        let is_filler = |byte: &&u8| byte.is_ascii_whitespace() || b"[,]".contains(byte);
+        let is_filler = |byte: &&u8| byte.is_ascii_whitespace() || b"[,]\0".contains(byte);
         loop {
             self.used += self.line[self.used..].iter().take_while(is_filler).count();
             if self.used < self.line.len() {

@@ -51,19 +51,39 @@ impl Parsed {
             return Ok(self.json(&plain)?);
         }
         self.bytes += len;
-        Ok(parse_any_size(Signal::Traces, plain.into())?)
+        let protobuf = Bytes::from(plain);
+        let mut request = either_signal(Signal::Traces, |signal| parse_any_size(signal, protobuf.clone()))?;
+        if request.spans.is_empty() && request.losses.rejected > 0 {
+            let cause = request.losses.cause.take().unwrap_or_default();
+            request.losses.cause = Some(format!("it has no usable spans or log records, and may be metrics ({cause})"));
+        }
+        Ok(request)
     }
 
     fn json(&mut self, json: &[u8]) -> Result<otlp::Request, Invalid> {
         self.bytes += json.len() as u64;
         let first_member = json.splitn(3, |&byte| byte == b'"').nth(1);
         let is_logs = matches!(first_member, Some(b"resourceLogs" | b"resource_logs"));
-        let signal = if is_logs { Signal::Logs } else { Signal::Traces };
-        let (protobuf, mut losses) = otlp::read_json(signal, json.to_vec())?;
-        let request = parse_any_size(signal, protobuf.into())?;
-        losses.add(request.losses);
-        Ok(otlp::Request { losses, ..request })
+        either_signal(if is_logs { Signal::Logs } else { Signal::Traces }, |signal| {
+            let (protobuf, mut losses) = otlp::read_json(signal, json.to_vec())?;
+            let request = parse_any_size(signal, protobuf.into())?;
+            losses.add(request.losses);
+            Ok(otlp::Request { losses, ..request })
+        })
     }
+}
+
+/// A file doesn't say whether it has traces or logs. What gives no spans as the likelier one is read as the other.
+fn either_signal(
+    likely: Signal,
+    read: impl Fn(Signal) -> Result<otlp::Request, Invalid>,
+) -> Result<otlp::Request, Invalid> {
+    let first = read(likely)?;
+    if !first.spans.is_empty() {
+        return Ok(first);
+    }
+    let other = read(if likely == Signal::Logs { Signal::Traces } else { Signal::Logs });
+    Ok(other.ok().filter(|other| !other.spans.is_empty()).unwrap_or(first))
 }
 
 /// Puts a syntax error on its own line of a document that has several.

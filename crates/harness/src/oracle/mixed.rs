@@ -1,0 +1,113 @@
+//! What aliases take from fields that hold other things too, by the rules in the manual.
+
+use std::collections::BTreeMap;
+
+use serde_json::value::RawValue;
+
+use super::aliases::{Spot, is_below, listed, selects};
+use super::text::{Number, typed_values, walk};
+use crate::otlp::{Record, Value};
+
+/// Calls `each` with every value of a span, and then with what the aliases take from its mixed fields.
+pub fn spots(record: &Record, with_mixed: bool, mut each: impl FnMut(Spot, Option<&str>, Option<Number>)) {
+    typed_values(record, |field, text, number| each(Spot::plain(field), text, number));
+    if !with_mixed {
+        return;
+    }
+    let span = &record.span;
+    let kinds = Vec::from_iter(span.attributes.iter().filter_map(|attribute| {
+        let Value::StringValue(kind) = attribute.value.as_ref()?.value.as_ref()? else { return None };
+        listed("kind").contains(&&*attribute.key).then(|| kind.to_lowercase())
+    }));
+    let is_of = |list| kinds.iter().any(|kind| listed(list).contains(&&**kind));
+    let (is_tool, is_model) = (is_of("tool kinds"), kinds.is_empty() || is_of("model kinds"));
+    let of_events = span.events.iter().map(|event| (&event.name, &event.attributes));
+    let of_links = span.links.iter().map(|link| (&span.name, &link.attributes));
+    for (event, attributes) in of_events.chain(of_links).chain([(&span.name, &span.attributes)]) {
+        let mut look = |field: &str, text: Option<&str>, number| {
+            let mut give = |alias, is_name, text: Option<&str>, number| {
+                if !selects(alias, Spot::plain(field), false) {
+                    each(Spot { field, alias: Some(alias), is_name }, text, number);
+                }
+            };
+            let is_message = listed("message").iter().any(|key| is_below(field, key));
+            let is_asked = event == "gen_ai.prompt" || event.starts_with("gen_ai.") && event[7..].ends_with(".message");
+            let (is_input, is_output) = (is_message && is_asked, is_message && event == "gen_ai.choice");
+            if is_input || is_output {
+                give(if is_input { "input" } else { "output" }, false, text, number);
+            }
+            let is_listed = |alias| alias != field && selects(alias, Spot::plain(field), false);
+            if is_tool {
+                let is_name = field == "traceloop.entity.name";
+                if is_name || is_input || is_output || is_listed("input") || is_listed("output") {
+                    give("tool", is_name, text, number);
+                }
+            } else if is_message && event == "gen_ai.tool.message" {
+                give("tool", false, text, number);
+            } else if listed("answer").contains(&field)
+                || is_model && listed("result").contains(&field)
+                || is_output && listed("message").contains(&field)
+            {
+                let is_held = listed("holders").contains(&field.rsplit('.').next().unwrap_or_default());
+                if let Some(json) = text.and_then(completed) {
+                    calls(&json, is_held, &mut |is_name, text| give("tool", is_name, Some(text), None));
+                }
+            } else if let Some(is_name) = member_of_call(field).filter(|_| is_output) {
+                give("tool", is_name, text, number);
+            }
+        };
+        attributes.iter().for_each(|attribute| walk(&attribute.key, attribute.value.as_ref(), &mut look));
+    }
+}
+
+/// Whether a field of a structured answer is a call's name, if it is any part of a call.
+fn member_of_call(field: &str) -> Option<bool> {
+    let mut parts = Vec::from_iter(field.split('.'));
+    parts.drain(..parts.iter().position(|part| listed("holders").contains(part))?);
+    parts.drain(..parts.iter().position(|part| *part != "function" && !listed("holders").contains(part))?);
+    let is_name = parts.len() == 1 && listed("names").contains(&parts[0]);
+    (is_name || listed("payloads").contains(&parts[0])).then_some(is_name)
+}
+
+/// The longest start of some JSON that is valid once its string and brackets are closed.
+fn completed(text: &str) -> Option<Box<RawValue>> {
+    let close = |start: &str| {
+        let (mut open, mut is_escaped) = (Vec::new(), false);
+        for c in start.chars() {
+            match (open.last(), c) {
+                _ if std::mem::take(&mut is_escaped) => {}
+                (Some('"'), '\\') => is_escaped = true,
+                (Some(&closer), _) if closer == c => _ = open.pop(),
+                (Some('"'), _) => {}
+                (_, '"' | '[' | '{') => open.push(if c == '[' {
+                    ']'
+                } else if c == '{' {
+                    '}'
+                } else {
+                    c
+                }),
+                _ => {}
+            }
+        }
+        RawValue::from_string(start.chars().chain(open.into_iter().rev()).collect()).ok()
+    };
+    let ends = (1..=text.len()).rev().filter(|&end| text.is_char_boundary(end)).take(64);
+    ends.filter(|_| text.trim_start().starts_with(['[', '{'])).find_map(|end| close(&text[..end]))
+}
+
+fn calls(json: &RawValue, is_held: bool, each: &mut dyn FnMut(bool, &str)) {
+    if let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(json.get()) {
+        return items.into_iter().for_each(|item| calls(item, is_held, each));
+    }
+    let Ok(members) = serde_json::from_str::<BTreeMap<String, &RawValue>>(json.get()) else { return };
+    let said = |value: &RawValue| serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_owned());
+    let is_call = is_held || members.get("type").is_some_and(|kind| listed("types").contains(&&*said(kind)));
+    for (name, value) in members.iter().filter(|(_, value)| value.get() != "null") {
+        let is_name = listed("names").contains(&&**name);
+        if is_call && (is_name || listed("payloads").contains(&&**name)) {
+            each(is_name, &said(value));
+        } else {
+            calls(value, listed("holders").contains(&&**name) || is_call && name == "function", each);
+        }
+    }
+}

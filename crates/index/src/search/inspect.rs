@@ -1,0 +1,228 @@
+//! Decides the conditions that need a value's text: patterns, mixed fields, and any in a source of format 1.
+//!
+//! A pattern is tried on pieces, so text that many spans share is read once, and most values are ruled out without being put
+//! together. All else needs the span around the value, and reads its owner whole.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewrack_spans::otlp::{STATUS_MESSAGE, Value};
+use tidewrack_spans::query::{Inspection, Query, Test};
+use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer};
+
+use super::groups::next_group;
+use super::selection::{Selection, Selections};
+use super::snippets::shortened;
+use super::whole::Whole;
+use super::{PieceText, Reader};
+use crate::budget::{Claim, Pace};
+use crate::codec::{corrupt, utf8};
+use crate::form::{Joiner, Role};
+use crate::recipe::{Owner, Run, values_of};
+use crate::{Io, Place, Result, Snippet};
+
+/// So many owners have their values listed together.
+const OWNERS: usize = 2048;
+/// A value takes about as much memory as so many more tokens.
+const VALUE_TOKENS: usize = 8;
+
+#[derive(Debug, Clone)]
+pub(super) struct InspectPlan {
+    inspection: Arc<Inspection>,
+    /// The fields whose values are tried on their pieces,
+    by_pieces: Selection,
+    /// and those for which the owner is read whole. `None` stands for every owner.
+    whole: Option<Selection>,
+    /// The number that its witnesses have, if snippets may need it.
+    pub shown: Option<u32>,
+}
+
+/// Buffers for trying values.
+#[derive(Default)]
+struct Scratch {
+    tokenizer: Tokenizer,
+    decoded: String,
+}
+
+impl InspectPlan {
+    /// `None` if it cannot match. Witnesses are numbered on from those of the query's phrases.
+    pub fn new(reader: &impl Reader, inspection: &Inspection, fields: &Selections, shown: Option<u32>) -> Option<Self> {
+        let mixed = inspection.fields.mixed_fields().map(|mixed| fields.of(&mixed)).unwrap_or_default();
+        let (by_pieces, whole) = match inspection.test {
+            _ if !reader.lists_numbers() || inspection.is_default() => (Selection::default(), None),
+            Test::Pattern(_) => (fields.of(&inspection.fields), Some(mixed)),
+            // The query has another leaf for the fields that are not mixed.
+            _ => (Selection::default(), Some(mixed)),
+        };
+        let is_possible = !by_pieces.is_empty() || whole.as_ref().is_none_or(|fields| !fields.is_empty());
+        is_possible.then(|| InspectPlan { inspection: Arc::new(inspection.clone()), by_pieces, whole, shown })
+    }
+
+    /// Whether each of some owners has a value that passes.
+    pub async fn search(&self, reader: &impl Reader, owners: &Whole) -> Result<Vec<bool>> {
+        let _claim = Claim::new(reader.io(), 32 * owners.len())?;
+        let mut order = Vec::from_iter(owners.owners().zip(0..));
+        // Recipes are in the order of their text.
+        crate::budget::sort(&mut order).await;
+        let mut found = vec![false; owners.len()];
+        for batch in order.chunks(OWNERS) {
+            let passed = self.search_batch(reader, &Vec::from_iter(batch.iter().map(|&(owner, _)| owner))).await?;
+            batch.iter().zip(passed).for_each(|(&(_, index), passed): (&(_, usize), _)| found[index] = passed);
+        }
+        Ok(found)
+    }
+
+    async fn search_batch(&self, reader: &impl Reader, owners: &[Owner]) -> Result<Vec<bool>> {
+        let (mut found, mut is_whole) = (vec![false; owners.len()], vec![self.whole.is_none(); owners.len()]);
+        let (mut extents, mut values, mut claim) = (Vec::new(), Vec::new(), Claim::empty(reader.io()));
+        let list = |owner: usize, _, runs: &[Run]| {
+            for value in values_of(runs) {
+                is_whole[owner] |= self.whole.as_ref().is_some_and(|fields| fields.has(value[0].field));
+                if self.by_pieces.has(value[0].field) {
+                    claim.reserve(&mut values, 1)?;
+                    claim.reserve(&mut extents, value.len())?;
+                    values.push((owner, extents.len()..extents.len() + value.len()));
+                    extents.extend(value.iter().map(Run::extent));
+                }
+            }
+            Ok(())
+        };
+        reader.visit_recipes(owners, list).await?;
+        values.retain(|&(owner, _)| !is_whole[owner]);
+
+        let (mut rest, mut scratch, mut pace) = (&values[..], Scratch::default(), Pace::default());
+        while !rest.is_empty() {
+            let (each, mut claim) = (rest.iter().map(|(_, value)| &extents[value.clone()]), Claim::empty(reader.io()));
+            let (count, ranges) = next_group(each, VALUE_TOKENS, &mut claim).await?;
+            let group;
+            (group, rest) = rest.split_at(count);
+            let pieces = reader.pieces(&ranges).await?;
+            let mut telling: Vec<Range<u32>> = Vec::new();
+            for piece in &pieces.list {
+                claim.reserve(&mut telling, 1)?;
+                telling.extend(self.is_telling(piece, &mut scratch)?.then(|| piece.extent.clone()));
+                pace.spent(100 + piece.text.len()).await;
+            }
+            let tells = |extent: &Range<u32>| {
+                let next = telling.get(telling.partition_point(|piece| piece.end <= extent.start));
+                next.is_some_and(|piece| piece.start < extent.end)
+            };
+            for (owner, value) in group {
+                let (value, mut nanos) = (&extents[value.clone()], 30 * value.len());
+                if !found[*owner] && value.iter().any(tells) {
+                    let own = Vec::from_iter(value.iter().flat_map(|extent| pieces.overlapping(extent.clone())));
+                    match self.try_pieces(&own, reader.io(), &mut scratch)? {
+                        Some(passes) => found[*owner] = passes,
+                        None => is_whole[*owner] = true,
+                    }
+                    nanos += 300 + 5 * own.iter().map(|piece| piece.text.len()).sum::<usize>();
+                }
+                pace.spent(nanos).await;
+            }
+        }
+
+        let open = Vec::from_iter((0..owners.len()).filter(|&owner| is_whole[owner] && !found[owner]));
+        let whole = Whole::of(reader, &Vec::from_iter(open.iter().map(|&owner| owners[owner]))).await?;
+        let look = |owner: usize, _: &str, value: Value| {
+            let found = &mut found[open[owner]];
+            *found = *found || self.inspection.test.accepts(value, &mut scratch.tokenizer, &mut scratch.decoded);
+        };
+        visit(reader, &whole, &self.inspection, look).await?;
+        Ok(found)
+    }
+
+    /// False if the piece lacks a run of letters that every match has. Pieces are never cut inside such a run.
+    fn is_telling(&self, piece: &PieceText, Scratch { tokenizer, decoded }: &mut Scratch) -> Result<bool> {
+        let Test::Pattern(pattern) = &self.inspection.test else { return Ok(true) };
+        let Some(fragments) = pattern.fragments().filter(|_| is_text(piece)) else { return Ok(true) };
+        if memchr::memchr2(b'\\', 0x1b, &piece.text).is_none() {
+            return Ok(fragments.is_match(&piece.text));
+        }
+        for reading in Reading::BOTH {
+            decoded.clear();
+            piece.form.read_as(reading).decode(&piece.text, tokenizer, decoded)?;
+            if fragments.is_match(decoded.as_bytes()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a value that these pieces make passes. `None` if they don't tell.
+    fn try_pieces(&self, pieces: &[&PieceText], io: &impl Io, scratch: &mut Scratch) -> Result<Option<bool>> {
+        let mut accepts = |value| self.inspection.test.accepts(value, &mut scratch.tokenizer, &mut scratch.decoded);
+        if let [pack] = pieces
+            && pack.form.mode() == Mode::NUMBERS
+        {
+            return Ok(Some(Number::of_piece(utf8(&pack.text)?).flatten().any(|number| accepts(number.into()))));
+        }
+        if !pieces.iter().all(|piece| is_text(piece)) {
+            return Ok(None);
+        }
+        let _claim = Claim::new(io, 5 * pieces.iter().map(|piece| piece.text.len()).sum::<usize>())?;
+        let (mut joiner, mut joined) = (Joiner::default(), Vec::new());
+        pieces.iter().try_for_each(|piece| joiner.push(piece.form, &piece.text, &mut joined))?;
+        Ok(Some(accepts(Value::Text { text: utf8(&joined)?, at: 0 })))
+    }
+}
+
+/// Whether it is a stretch of one text value, as that was sent.
+fn is_text(piece: &PieceText) -> bool {
+    piece.form.role() == Role::Text && ![Mode::NUMBERS, Mode::STRINGS].contains(&piece.form.mode())
+}
+
+/// Calls `each` with the index of each owner, and the field and value of all that an inspection looks at in it.
+async fn visit(
+    reader: &impl Reader,
+    owners: &Whole,
+    inspection: &Inspection,
+    mut each: impl FnMut(usize, &str, Value) + Send,
+) -> Result<()> {
+    let (mut claim, with_default) = (Claim::empty(reader.io()), inspection.is_default());
+    let look = |owner, _, field: &str, value: Value| {
+        let len = if let Value::Text { text, .. } = value { text.len() } else { 0 };
+        // It is decoded, level by level.
+        claim.cover(2 * len)?;
+        each(owner, field, value);
+        Ok(5 * len)
+    };
+    let lacking = owners.visit_named(reader, &[&inspection.fields], look).await?;
+    lacking.into_iter().filter(|_| with_default).for_each(|owner| each(owner, STATUS_MESSAGE, Value::Omitted));
+    Ok(())
+}
+
+/// Adds the snippets of the witnesses that come after those of the query's phrases.
+pub(super) async fn add_snippets(
+    reader: &impl Reader,
+    query: &Query,
+    places: &[Place],
+    snippets: &mut [Vec<Snippet>],
+) -> Result<()> {
+    let (mut scratch, mut claim) = (Scratch::default(), Claim::empty(reader.io()));
+    for (inspection, number) in query.shown_inspections().into_iter().zip(query.positive_phrases().len() as u32..) {
+        let owner = |(index, place): (usize, &Place)| {
+            let witness = place.witnesses.iter().find(|witness| witness.phrase == number)?;
+            Some((index, if witness.in_origin { Owner::Origin(place.origin) } else { Owner::Span(place.recipe) }))
+        };
+        let (indexes, owners): (Vec<usize>, Vec<Owner>) = places.iter().enumerate().filter_map(owner).unzip();
+        if owners.is_empty() {
+            continue;
+        }
+        let mut found: Vec<Option<Snippet>> = vec![None; owners.len()];
+        let look = |owner: usize, field: &str, value: Value| {
+            if found[owner].is_none() {
+                let text = inspection.test.snippet(value, &mut scratch.tokenizer, &mut scratch.decoded);
+                found[owner] = text.map(|text| Snippet { field: field.to_owned(), text: shortened(text) });
+            }
+        };
+        visit(reader, &Whole::of(reader, &owners).await?, inspection, look).await?;
+        for (index, snippet) in indexes.into_iter().zip(found) {
+            let snippet = snippet.ok_or_else(|| corrupt("a match is not in its span"))?;
+            claim.grow(snippet.field.len() + snippet.text.len())?;
+            if !snippets[index].contains(&snippet) {
+                snippets[index].push(snippet);
+            }
+        }
+    }
+    Ok(())
+}

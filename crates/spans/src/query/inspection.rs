@@ -1,0 +1,202 @@
+//! Conditions that an index of words can't decide. It only narrows the spans down, and their values are then read.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Comparison, Equality, Fields, Pattern, Phrase, Query};
+use crate::otlp::{STATUS_MESSAGE, Value};
+use crate::text::{Key, Mode, Reading, Tokenizer, around, first_match, snippet};
+
+/// Some value that the fields select passes a test.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Inspection {
+    /// Where the value may be.
+    pub fields: Fields,
+    /// What it must be like.
+    pub test: Test,
+    /// Only spans that match this are read. It has no inspection itself.
+    pub guard: Query,
+}
+
+/// A condition on one value. Any fields that it names are ignored.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Test {
+    /// It holds the phrase.
+    Phrase(Phrase),
+    /// It has a match of the pattern.
+    Pattern(Pattern),
+    /// It is that text or number.
+    Equals(Equality),
+    /// It is such a number.
+    Compares(Comparison),
+    /// Any value will do.
+    Exists,
+}
+
+impl Test {
+    /// Whether a match gives a snippet.
+    pub fn is_shown(&self) -> bool {
+        matches!(self, Test::Phrase(_) | Test::Pattern(_))
+    }
+
+    /// Whether a value passes. `decoded` is a buffer.
+    pub fn accepts(&self, value: Value, tokenizer: &mut Tokenizer, decoded: &mut String) -> bool {
+        let is_within = |keys| value.number().is_some_and(|number| number.is_within(&keys));
+        match self {
+            Test::Phrase(_) | Test::Pattern(_) => {
+                in_either_reading(value, tokenizer, decoded, |text| self.is_in(text).then_some(())).is_some()
+            }
+            Test::Equals(Equality { text, is_quoted, .. }) => {
+                !matches!(value, Value::Double(_)) && value.to_text() == *text
+                    || !is_quoted && Key::parse(text).is_some_and(|key| is_within(key.alone()))
+            }
+            Test::Compares(comparison) => is_within(comparison.keys()),
+            Test::Exists => true,
+        }
+    }
+
+    /// Whether decoded text has a match of its phrase or pattern.
+    pub fn is_in(&self, decoded: &str) -> bool {
+        match self {
+            Test::Phrase(phrase) => first_match(decoded, phrase).is_some(),
+            Test::Pattern(pattern) => pattern.regex().is_match(decoded),
+            _ => false,
+        }
+    }
+
+    /// The text around its first match in a value.
+    pub fn snippet(&self, value: Value, tokenizer: &mut Tokenizer, decoded: &mut String) -> Option<String> {
+        in_either_reading(value, tokenizer, decoded, |text| match self {
+            Test::Phrase(phrase) => snippet(text, phrase),
+            Test::Pattern(pattern) => Some(around(text, pattern.regex().find(text)?.range())),
+            _ => None,
+        })
+    }
+
+    /// A query of the index that every span satisfies which has a passing value in these fields.
+    fn implied(&self, fields: Fields) -> Query {
+        match self {
+            Test::Phrase(phrase) => Query::Phrase(Phrase { fields: Some(fields), ..phrase.clone() }),
+            Test::Pattern(pattern) => pattern.implied(Some(fields).filter(|fields| *fields != Fields::all())),
+            Test::Equals(equality) => Equality { fields, ..equality.clone() }.implied(),
+            Test::Compares(comparison) => Query::Compares(Comparison { fields, ..comparison.clone() }),
+            Test::Exists => Query::And(Vec::new()),
+        }
+    }
+}
+
+fn in_either_reading<T>(
+    value: Value,
+    tokenizer: &mut Tokenizer,
+    decoded: &mut String,
+    find: impl Fn(&str) -> Option<T>,
+) -> Option<T> {
+    let text = Some(value).filter(|value| !matches!(value, Value::Double(_)))?.to_text();
+    if memchr::memchr2(b'\\', 0x1b, text.as_bytes()).is_none() {
+        return find(&text);
+    }
+    for reading in Reading::BOTH {
+        decoded.clear();
+        tokenizer.decode(&text, Mode::of_whole(&text).read_as(reading), decoded);
+        let found = find(decoded);
+        if found.is_some() || !decoded.contains('\\') {
+            return found;
+        }
+    }
+    None
+}
+
+impl Inspection {
+    /// `REGEX(...)`, in some fields or in all.
+    pub(super) fn of_pattern(fields: Option<Fields>, pattern: Pattern) -> Query {
+        let (fields, test) = (fields.unwrap_or_else(Fields::all), Test::Pattern(pattern));
+        let mut guard = test.implied(fields.clone());
+        if fields.mixed().is_some() {
+            guard = Query::Or(vec![guard, fields.guard(|keys| test.implied(keys))]);
+        }
+        Query::Inspects(Box::new(Inspection { fields, test, guard }))
+    }
+
+    /// Whether it is true of a span that has no status message, whatever else that has.
+    pub fn is_default(&self) -> bool {
+        self.fields.contains(STATUS_MESSAGE)
+            && self.test != Test::Exists
+            && self.test.accepts(Value::Omitted, &mut Tokenizer::new(), &mut String::new())
+    }
+
+    /// The same condition as a leaf of a query, for any span.
+    fn of_leaf(leaf: &Query) -> Option<Inspection> {
+        let (fields, test) = match leaf {
+            Query::Phrase(phrase) => (phrase.fields.clone().unwrap_or_else(Fields::all), Test::Phrase(phrase.clone())),
+            Query::Equals(equality) => (equality.fields.clone(), Test::Equals(equality.clone())),
+            Query::Compares(comparison) => (comparison.fields.clone(), Test::Compares(comparison.clone())),
+            Query::HasField(name) => (Fields::new(name), Test::Exists),
+            Query::Inspects(inspection) => (inspection.fields.clone(), inspection.test.clone()),
+            _ => return None,
+        };
+        Some(Inspection { fields, test, guard: Query::And(Vec::new()) })
+    }
+}
+
+impl Query {
+    /// The query as sources are asked it. They look an alias up in the fields that it contains, so this adds the mixed ones.
+    pub fn with_mixed_fields(&self) -> Query {
+        self.map_leaves(&|leaf| match (leaf, Inspection::of_leaf(leaf)) {
+            (Query::Trace(_), _) => leaf.map_conditions(&Query::with_mixed_fields),
+            (Query::Inspects(_) | Query::HasField(_), _) => leaf.clone(),
+            (_, Some(mut mixed)) if mixed.fields.mixed().is_some() => {
+                mixed.guard = mixed.fields.guard(|keys| mixed.test.implied(keys));
+                Query::Or(vec![leaf.clone(), Query::Inspects(Box::new(mixed))])
+            }
+            _ => leaf.clone(),
+        })
+    }
+
+    /// The same query for a source whose index can't be trusted. It reads every span.
+    pub fn without_index(&self) -> Query {
+        self.map_leaves(&|leaf| Inspection::of_leaf(leaf).map_or_else(|| leaf.clone(), |it| Query::Inspects(it.into())))
+    }
+
+    /// The inspections that give snippets: those of text, outside any `NOT` or `TRACE`.
+    pub fn shown_inspections(&self) -> Vec<&Inspection> {
+        match self {
+            Query::Inspects(inspection) if inspection.test.is_shown() => vec![inspection],
+            Query::And(parts) | Query::Or(parts) => parts.iter().flat_map(Query::shown_inspections).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether a hit can have a snippet.
+    pub fn has_snippets(&self) -> bool {
+        !self.positive_phrases().is_empty() || !self.shown_inspections().is_empty()
+    }
+
+    /// Whether it has a `REGEX(...)` outside any `TRACE`.
+    pub fn has_pattern(&self) -> bool {
+        self.leaves().any(|leaf| matches!(leaf, Query::Inspects(it) if matches!(it.test, Test::Pattern(_))))
+    }
+
+    fn map_leaves(&self, change: &impl Fn(&Query) -> Query) -> Query {
+        let each = |parts: &[Query]| parts.iter().map(|part| part.map_leaves(change)).collect();
+        match self {
+            Query::Not(inner) => Query::Not(Box::new(inner.map_leaves(change))),
+            Query::And(parts) => Query::And(each(parts)),
+            Query::Or(parts) => Query::Or(each(parts)),
+            leaf => change(leaf),
+        }
+    }
+}
+
+impl fmt::Display for Inspection {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.test {
+            Test::Phrase(phrase) => write!(f, "{phrase}"),
+            Test::Pattern(pattern) if self.fields == Fields::all() => write!(f, "{pattern}"),
+            Test::Pattern(pattern) => write!(f, "{}{pattern}", self.fields),
+            Test::Equals(equality) => write!(f, "{equality}"),
+            Test::Compares(comparison) => write!(f, "{comparison}"),
+            Test::Exists => write!(f, "{}*", self.fields),
+        }
+    }
+}

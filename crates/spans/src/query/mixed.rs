@@ -1,0 +1,199 @@
+//! What an alias takes from *mixed* fields, whose names don't say what they hold.
+//!
+//! `content` is input in one event and output in the next. `input.value` is a tool's arguments only in a tool's span. A model's
+//! answer has prose beside its calls. So these rules need the span itself, and they apply when it is searched, not when it is stored.
+
+use super::calls::{self, Member};
+use super::fields::{Fields, Keys, is_listed};
+use super::{Phrase, Query};
+use crate::otlp::{Origin, STATUS_MESSAGE, Span, Value, Values};
+
+/// Where a GenAI event has its message. A log record's is its body.
+pub(super) const EVENT_KEYS: &[&str] = &["body", "content", "message", "tool_calls", "gen_ai.event.content"];
+/// These say what kind of work a span is.
+pub(super) const KIND_KEYS: &[&str] =
+    &["openinference.span.kind", "traceloop.span.kind", "langfuse.observation.type", "gen_ai.operation.name"];
+/// These hold a model's answer in any span,
+pub(super) const ANSWER_KEYS: &[&str] =
+    &["gen_ai.output.messages", "gen_ai.completion", "ai.response.toolCalls", "llm.function_call"];
+/// and these only in a model's. In a chain's they repeat the whole conversation.
+pub(super) const RESULT_KEYS: &[&str] = &["output.value", "traceloop.entity.output", "langfuse.observation.output"];
+/// A tool's name, if the span is a tool's.
+pub(super) const ENTITY_NAME: &str = "traceloop.entity.name";
+
+const CHOICE: &str = "gen_ai.choice";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Tool,
+    /// Or the span doesn't say.
+    Model,
+    Other,
+}
+
+impl Kind {
+    fn of(span: &Span) -> Kind {
+        let said = |key: &str| span.attribute(key).map(str::to_ascii_lowercase);
+        let kinds = Vec::from_iter(KIND_KEYS.iter().filter_map(|key| said(key)));
+        let is_any = |names: &[&str]| kinds.iter().any(|kind| names.contains(&kind.as_str()));
+        if is_any(&["tool", "execute_tool"]) {
+            Kind::Tool
+        } else if kinds.is_empty() || is_any(&["llm", "generation", "chat", "generate_content", "text_completion"]) {
+            Kind::Model
+        } else {
+            Kind::Other
+        }
+    }
+}
+
+/// How much of a value counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Share {
+    All,
+    /// The calls in its JSON.
+    Calls,
+}
+
+/// Where a value of a span stands.
+struct Setting<'a> {
+    field: &'a str,
+    /// The name of its event, or else of its span, which may be a log record.
+    event: &'a str,
+    kind: Kind,
+}
+
+impl Setting<'_> {
+    fn is_message(&self) -> bool {
+        Keys::Events.contains(self.field)
+    }
+
+    fn is_input(&self) -> bool {
+        let has_role = self.event.strip_prefix("gen_ai.").is_some_and(|rest| rest.ends_with(".message"));
+        (has_role || self.event == "gen_ai.prompt") && self.is_message()
+    }
+
+    fn is_output(&self) -> bool {
+        self.event == CHOICE && self.is_message()
+    }
+
+    fn share(&self, fields: &Fields) -> Option<Share> {
+        match fields.name() {
+            "input" => self.is_input().then_some(Share::All),
+            "output" => self.is_output().then_some(Share::All),
+            _ => self.share_of_tool(fields.is_names()),
+        }
+    }
+
+    fn share_of_tool(&self, only_names: bool) -> Option<Share> {
+        let field = self.field;
+        if self.kind == Kind::Tool {
+            let is_payload =
+                || is_listed("input", field) || is_listed("output", field) || self.is_input() || self.is_output();
+            return (field == ENTITY_NAME || !only_names && is_payload()).then_some(Share::All);
+        }
+        if self.event == "gen_ai.tool.message" && self.is_message() {
+            return (!only_names).then_some(Share::All);
+        }
+        if ANSWER_KEYS.contains(&field)
+            || RESULT_KEYS.contains(&field) && self.kind == Kind::Model
+            || EVENT_KEYS.contains(&field) && self.event == CHOICE
+        {
+            return Some(Share::Calls);
+        }
+        let member = Member::of_field(field).filter(|_| self.is_output())?;
+        (member == Member::Name || !only_names).then_some(Share::All)
+    }
+}
+
+impl Fields {
+    fn may_take_from(&self, field: &str) -> bool {
+        self.mixed().is_some_and(|keys| keys.contains(field))
+    }
+
+    /// What a span must match for its mixed fields to hold something. `within` gives the query for that in some fields.
+    pub(super) fn guard(&self, within: impl Fn(Fields) -> Query) -> Query {
+        let has = |keys, words: &[&str]| {
+            let tokens = words.iter().map(|&word| word.to_owned()).collect();
+            Query::Phrase(Phrase::new(Some(Fields::of_keys(keys)), tokens))
+        };
+        let both = |keys, sign| Query::And(vec![within(Fields::of_keys(keys)), sign]);
+        let in_events = both(Keys::Events, has(Keys::EventNames, &["gen", "ai"]));
+        match self.mixed() {
+            Some(keys @ (Keys::ToolSpans | Keys::ToolSpanNames)) => Query::Or(vec![
+                within(Fields::of_keys(Keys::Answers)),
+                in_events,
+                both(keys, has(Keys::Kinds, &["tool"])),
+            ]),
+            _ => in_events,
+        }
+    }
+}
+
+/// Reads what some [`Fields`] select of a span or a resource. A span can have millions of values, so it may stop between any two.
+pub struct Picker<'a> {
+    fields: &'a [&'a Fields],
+    values: Values<'a>,
+    /// The span's name and kind, if some of the fields are mixed.
+    span: Option<(&'a str, Kind)>,
+    /// The field in hand, and which of `fields` take how much of its values.
+    field: String,
+    shares: Vec<(usize, Share)>,
+    lacks_status_message: bool,
+}
+
+impl<'a> Picker<'a> {
+    /// For the span's own values.
+    pub fn of_span(span: &'a Span, fields: &'a [&'a Fields]) -> Self {
+        let is_mixed = fields.iter().any(|fields| fields.mixed().is_some());
+        Self::new(span.value_reader(), is_mixed.then(|| (span.name(), Kind::of(span))), fields)
+    }
+
+    /// For those of a resource.
+    pub fn of_origin(origin: &'a Origin, fields: &'a [&'a Fields]) -> Self {
+        Self { lacks_status_message: false, ..Self::new(origin.value_reader(), None, fields) }
+    }
+
+    fn new(values: Values<'a>, span: Option<(&'a str, Kind)>, fields: &'a [&'a Fields]) -> Self {
+        Self { fields, values, span, field: String::new(), shares: Vec::new(), lacks_status_message: true }
+    }
+
+    /// Whether it has read a span that counts as having an empty [`STATUS_MESSAGE`].
+    pub fn lacks_status_message(&self) -> bool {
+        self.lacks_status_message
+    }
+
+    /// Reads one more value, and calls `each` with what is selected of it: the index of the fields, the field and the value.
+    /// Returns about how many nanoseconds that took, or `None` at the end.
+    pub fn step(&mut self, mut each: impl FnMut(usize, &str, Value)) -> Option<usize> {
+        let (value, mut nanos) = (self.values.next_value()?, 50);
+        if let Some(field) = self.values.new_field() {
+            let mixed = |fields: &Fields| {
+                let (name, kind) = self.span.filter(|_| fields.may_take_from(field))?;
+                Setting { field, event: self.values.event_name().unwrap_or(name), kind }.share(fields)
+            };
+            let share = |fields: &Fields| if fields.contains(field) { Some(Share::All) } else { mixed(fields) };
+            self.shares.clear();
+            self.shares.extend(self.fields.iter().enumerate().filter_map(|(at, fields)| Some((at, share(fields)?))));
+            self.lacks_status_message &= field != STATUS_MESSAGE;
+            if !self.shares.is_empty() {
+                field.clone_into(&mut self.field);
+            }
+            nanos += 50 * self.fields.len();
+        }
+        for &(at, share) in &self.shares {
+            match (share, value) {
+                (Share::All, _) => each(at, &self.field, value),
+                (Share::Calls, Value::Text { text, .. }) => {
+                    nanos += 8 * text.len();
+                    calls::members(&self.field, text, &mut |member, text| {
+                        if member == Member::Name || !self.fields[at].is_names() {
+                            each(at, &self.field, Value::Text { text, at: 0 });
+                        }
+                    });
+                }
+                (Share::Calls, _) => {}
+            }
+        }
+        Some(nanos + 100 * self.shares.len())
+    }
+}
