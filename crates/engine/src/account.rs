@@ -30,6 +30,13 @@ const LEVELS: [Duration; 5] = [
     Duration::from_millis(512),
 ];
 
+/// The [price](Flow::price) of upkeep when it is in full debt, and when it is in none. Searches and ingest pay 1, so
+/// beside them it gets between a fifth and a sixty-fifth. See `journal/upkeep-priority.md`.
+const UPKEEP_PRICE: (u8, u8) = (2, 32);
+/// A job is in full debt once it has waited this long, and so many times the CPU that it has had. So a seal gives way
+/// for about the length of a burst, and a long merge for a minute or two.
+const UPKEEP_PATIENCE: (Duration, u32) = (Duration::from_secs(4), 3);
+
 /// What a request cost.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
@@ -149,7 +156,17 @@ impl Account {
     pub fn flow(&self) -> Flow {
         let attained = Duration::from_nanos(self.attained.load(Relaxed));
         let level = LEVELS.iter().take_while(|end| attained >= **end).count() as u8;
-        Flow { class: self.class, team: self.team, work: self.number.load(Relaxed), level }
+        Flow { class: self.class, team: self.team, work: self.number.load(Relaxed), level, price: self.price() }
+    }
+
+    /// Upkeep gets cheaper the longer it has been kept waiting, for the CPU, memory and the store alike.
+    fn price(&self) -> u8 {
+        if self.class != Class::Upkeep {
+            return 1;
+        }
+        let (tally, (least, most)) = (self.tally.lock(), UPKEEP_PRICE);
+        let debt = tally.waited().div_duration_f32(UPKEEP_PATIENCE.0 + UPKEEP_PATIENCE.1 * tally.local.cpu);
+        (f32::from(least) / debt).clamp(least.into(), most.into()) as u8
     }
 
     /// Moves the request down its team's order.

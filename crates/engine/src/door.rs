@@ -231,11 +231,6 @@ impl Door {
         self.control.lock().refusing.is_some_and(|(_, last)| last.elapsed() < FORGET_AFTER)
     }
 
-    /// Whether a request is waiting for a place, or has just found none, or queued for too long inside.
-    pub fn is_crowded(&self) -> bool {
-        self.places.usage().waiting > 0 || self.control.lock().last_crowded.elapsed() < FORGET_AFTER
-    }
-
     pub fn is_closed_to(&self, account: &Account) -> bool {
         !self.places.has_room(account, 1) && !self.has_room_to_wait(account)
     }

@@ -194,11 +194,6 @@ impl Engine {
         self.0.searches.is_refusing() || self.0.scans.is_refusing()
     }
 
-    /// Whether more ingest is being offered than the door lets in at once.
-    pub fn is_ingest_crowded(&self) -> bool {
-        self.0.ingest.is_crowded()
-    }
-
     /// Refuses a search or scan that its door would refuse at once, and leaves any other to come there. This is for
     /// a caller whose refusals are cheap, and who holds each back itself for the time given.
     pub fn refusal(&self, team: u32, scan: bool) -> Option<(Overloaded, Duration)> {

@@ -41,7 +41,6 @@ pub enum Service {
     Running,
     Checkpoint,
     Seats,
-    Hurry,
     Extend,
     Clock,
     AcceptLoss,

@@ -121,3 +121,8 @@ pub fn memory(view: &View, inputs: &Inputs) -> usize {
         merge_memory(&Vec::from_iter(ids.filter_map(|id| Some(view.segments.get(&id)?.segment.clone()))))
     }
 }
+
+/// The stored length of a merge's inputs.
+pub fn stored(view: &View, inputs: &Inputs) -> u64 {
+    inputs.ids().iter().filter_map(|id| view.object(*id)).map(|object| object.len).sum()
+}

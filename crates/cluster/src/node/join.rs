@@ -41,9 +41,7 @@ pub(super) async fn join(parts: Arc<Parts>) {
             parts
                 .members
                 .note_starting(format!("waiting for {} extents that this disk lacks to be sealed", doubtful.len()));
-            let holders =
-                doubtful.iter().flat_map(|held| &held.replicas).filter(|node| !parts.cx.network.suspect(node));
-            futures::join!(parts.upkeep.hurry_seals(holders.collect::<BTreeSet<_>>()), sleep(RETRY));
+            sleep(RETRY).await;
         }
         parts.members.note_started();
         tracing::info!("joined the cluster");

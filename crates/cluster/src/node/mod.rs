@@ -89,7 +89,7 @@ impl Node {
         parts.cx.tasks.keep_running(parts.bucket.clone().watch(parts.cx.me.clone()));
         parts.writing.start();
         parts.reading.start();
-        parts.upkeep.start(&parts.reading, &tails);
+        parts.upkeep.start();
         parts.ledger.start();
         Ok(Self(parts))
     }

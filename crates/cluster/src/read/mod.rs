@@ -20,10 +20,7 @@ mod trace;
 mod warm;
 mod waves;
 
-use std::{
-    sync::{Arc, atomic::AtomicUsize},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bounded_set::BoundedSet;
 pub use trace::TraceReader;
@@ -46,8 +43,6 @@ pub struct Reading {
     known_fields: BoundedSet<(TeamId, u64)>,
     routes: route::Routes,
     warming: warm::Queue,
-    /// How many sources were searched here since upkeep last looked.
-    pub searched: AtomicUsize,
 }
 
 impl Reading {
@@ -61,7 +56,6 @@ impl Reading {
             known_fields: BoundedSet::new(KNOWN_FIELDS, Duration::MAX),
             routes: route::Routes::default(),
             warming: warm::Queue::default(),
-            searched: AtomicUsize::new(0),
         }
     }
 

@@ -1,10 +1,6 @@
 //! Searches the extents and segments that a coordinator names, as of the snapshot that it describes.
 
-use std::{
-    borrow::Cow,
-    collections::HashMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{borrow::Cow, collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -238,7 +234,6 @@ impl Reading {
             large.for_each(|segment| self.warming.hurry(segment.into()));
         }
         let work = &if ask.is_for_a_page() { work.urgent() } else { work.clone() };
-        self.searched.fetch_add(ask.targets.len(), Relaxed);
         let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.cx.config.cores);
         let each = stream::iter(&ask.targets).map(|target| {
             self.answer_one(&ask.question, target, work).inspect_ok(|_| pace.finished(target.stored_bytes()))

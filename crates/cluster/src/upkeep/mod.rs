@@ -4,11 +4,8 @@
 //! is deposed or a worker that is presumed dead can waste effort and nothing more.
 
 mod assign;
-mod burst;
 mod collector;
-mod credit;
 mod damage;
-mod deferral;
 mod leader;
 mod planner;
 mod purge;
@@ -18,8 +15,6 @@ mod sweeper;
 use std::sync::Arc;
 
 pub use collector::Checkpointed;
-use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::{
     base::Context,
@@ -27,8 +22,6 @@ use crate::{
     duplicates::Checkers,
     ledger_client::LedgerClient,
     members::Members,
-    read::Reading,
-    tails::Tails,
     views::Views,
     worker::{Assign, Running, Worker},
     write::Writing,
@@ -44,8 +37,6 @@ pub struct Upkeep {
     checkers: Arc<Checkers>,
     worker: Arc<Worker>,
     writing: Arc<Writing>,
-    /// When seals were last told not to stand aside.
-    hurried: Mutex<Option<Instant>>,
     /// For each group, the last checkpoint that this node stored.
     checkpoints: Vec<tokio::sync::Mutex<Option<u64>>>,
 }
@@ -71,19 +62,14 @@ impl Upkeep {
             checkers: checkers.clone(),
             worker: worker.clone(),
             writing: writing.clone(),
-            hurried: Mutex::default(),
             checkpoints: (0..ledger.group_count).map(|_| tokio::sync::Mutex::default()).collect(),
         }
     }
 
-    /// Seals stand aside for a burst of `reading`, for as long as `tails` have room.
-    pub fn start(self: &Arc<Self>, reading: &Arc<Reading>, tails: &Arc<Tails>) {
+    pub fn start(self: &Arc<Self>) {
         self.cx.serve::<Assign>(self);
         self.cx.serve::<Running>(&self.worker);
-        self.cx.serve::<burst::Hurry>(self);
         self.cx.serve::<Checkpointed>(self);
-        self.cx.tasks.keep_running(deferral::defer_merges(self.clone()));
-        self.cx.tasks.keep_running(burst::defer_seals(self.clone(), reading.clone(), tails.clone()));
         self.cx.tasks.keep_running(damage::confirm(self.clone()));
         self.cx.tasks.keep_running(leader::lead(self.clone()));
         self.cx.tasks.keep_running(sweeper::sweep(self.clone()));

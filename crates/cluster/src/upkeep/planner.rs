@@ -1,10 +1,6 @@
 //! A leader's round: gives up jobs whose workers are gone, and finds workers for the seals and merges that are due.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tidewrack_mesh::Addr;
@@ -14,7 +10,7 @@ use super::Upkeep;
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::{
-        Extent, Inputs, Job, TeamCommand, TeamId, View,
+        Extent, Inputs, TeamCommand, TeamId, View,
         policy::{self, Caps},
     },
     members::Placement,
@@ -22,25 +18,22 @@ use crate::{
 };
 
 const ROUND: Duration = Duration::from_millis(400);
-/// How long a worker may be silent before its seal, or its merge, is given to another.
-const SILENCE: (Duration, Duration) = (Duration::from_millis(800), Duration::from_secs(5));
+/// How long a worker may be silent before its seal is given to another.
+const SEAL_SILENCE: Duration = Duration::from_millis(800);
+/// The same for a merge, at least and at most. The larger it is, the more work is lost with it.
+const MERGE_SILENCE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(300));
+/// A merge gets a second for so many bytes of its inputs, which is about the time that it takes.
+const MERGE_RATE: u64 = 50 << 20;
 /// The writer retires an extent by itself. The leader steps in when it is this much overdue.
 const OVERDUE: Duration = Duration::from_secs(3);
 const MERGES_PER_TEAM: usize = 8;
-/// With more closed extents than this a team's seals don't wait out a burst. Every start renews the time for which they
-/// may, so restarts could otherwise pile extents up until the ledger refuses the team's writes.
-const BACKLOG: usize = 8;
 
 pub async fn plan(upkeep: Arc<Upkeep>, group: u32) {
     let seals = async {
         let mut silent = BTreeMap::new();
         loop {
             sleep(ROUND).await;
-            futures::join!(
-                upkeep.start_seals(group),
-                upkeep.check_jobs(group, &mut silent),
-                upkeep.hurry_repairs(group)
-            );
+            futures::join!(upkeep.start_seals(group), upkeep.check_jobs(group, &mut silent));
         }
     };
     let merges = async {
@@ -59,6 +52,22 @@ fn is_at_risk(extent: &Extent, placement: &Placement) -> bool {
         placement.roster.members.get(node).is_some_and(|member| !member.takes_work() && member.changed > extent.roster)
     };
     extent.replicas.len() < placement.replicas || extent.replicas.iter().any(troubled)
+}
+
+/// A job whose worker is asked whether it still has it.
+struct Watched {
+    team: TeamId,
+    id: u64,
+    ticket: u64,
+    patience: Duration,
+}
+
+/// How long the worker of a job may be silent. One that answers without the job has lost it at once.
+fn patience(view: &View, inputs: &Inputs) -> Duration {
+    match inputs {
+        Inputs::Extent(_) => SEAL_SILENCE,
+        _ => Duration::from_secs(policy::stored(view, inputs) / MERGE_RATE).clamp(MERGE_SILENCE.0, MERGE_SILENCE.1),
+    }
 }
 
 impl Upkeep {
@@ -82,19 +91,6 @@ impl Upkeep {
         drop(ledger);
         let seal = async |(team, id, holders)| drop(self.assign(Assign::seal(team, id), holders).await);
         stream::iter(due).for_each_concurrent(64, seal).boxed().await;
-    }
-
-    /// Hurries the seals of extents that have lost a holder, and of teams with a backlog.
-    async fn hurry_repairs(&self, group: u32) {
-        let (placement, mut workers) = (self.members.placement(), BTreeSet::new());
-        for (view, _) in self.ledger.groups.leading(group).iter().flat_map(|ledger| ledger.views()) {
-            let closed = view.extents.values().filter(|extent| extent.closed && !extent.saved.is_empty()).count();
-            let presses = |extent: &Arc<Extent>| closed > BACKLOG || is_at_risk(extent, &placement);
-            let is_repair =
-                |job: &&Job| matches!(job.inputs, Inputs::Extent(id) if view.extents.get(&id).is_some_and(presses));
-            workers.extend(view.jobs.values().filter(is_repair).map(|job| job.worker.clone()));
-        }
-        self.hurry_seals(&workers).await;
     }
 
     /// Offers a job to each of the nodes in turn, healthy ones first. For a seal they are the holders, writer first.
@@ -164,9 +160,11 @@ impl Upkeep {
     async fn check_jobs(&self, group: u32, silent: &mut BTreeMap<Addr, Instant>) {
         let mut jobs = BTreeMap::<Addr, Vec<_>>::new();
         for view in self.ledger.led_views(group) {
-            view.jobs
-                .iter()
-                .for_each(|(&id, job)| jobs.entry(job.worker.clone()).or_default().push((view.team, id, job.clone())));
+            for (&id, job) in view.jobs.iter() {
+                let watched =
+                    Watched { team: view.team, id, ticket: job.ticket, patience: patience(&view, &job.inputs) };
+                jobs.entry(job.worker.clone()).or_default().push(watched);
+            }
         }
         let answers = join_all(jobs.keys().map(|worker| self.cx.call(worker, &Running))).await;
         silent.retain(|worker, _| jobs.contains_key(worker));
@@ -175,17 +173,14 @@ impl Upkeep {
             if answer.is_ok() {
                 silent.remove(&worker);
             }
-            lost.extend(jobs.into_iter().filter(|(_, _, job)| match &answer {
+            lost.extend(jobs.into_iter().filter(|job| match &answer {
                 Ok(tickets) => !tickets.contains(&job.ticket),
-                Err(_) => {
-                    let patience = if matches!(job.inputs, Inputs::Extent(_)) { SILENCE.0 } else { SILENCE.1 };
-                    silent.entry(worker.clone()).or_insert_with(Instant::now).elapsed() >= patience
-                }
+                Err(_) => silent.entry(worker.clone()).or_insert_with(Instant::now).elapsed() >= job.patience,
             }));
         }
         // A job that finished while its worker was asked is not lost.
         let views = self.ledger.led_views(group);
-        lost.retain(|(team, id, _)| views.iter().any(|view| view.team == *team && view.jobs.contains_key(id)));
-        join_all(lost.into_iter().map(|(team, job, _)| self.ledger.propose(team, TeamCommand::Abort { job }))).await;
+        lost.retain(|job| views.iter().any(|view| view.team == job.team && view.jobs.contains_key(&job.id)));
+        join_all(lost.into_iter().map(|job| self.ledger.propose(job.team, TeamCommand::Abort { job: job.id }))).await;
     }
 }

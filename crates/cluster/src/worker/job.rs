@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Permit, Work};
+use tidewrack_engine::{Class, Work};
 use tidewrack_index::{self as index, Keep, Mark, Source, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
-use super::{Deferring, Worker};
+use super::Worker;
 use crate::{
     Error,
     base::{
@@ -28,6 +28,8 @@ use crate::{
 const REST: Duration = Duration::from_secs(3);
 /// Spans that are dated further ahead of the clock are sealed apart. A wrong clock here costs only a segment more.
 const AHEAD: Duration = Duration::from_secs(3_600);
+/// How often a job makes sure that the ledger still lists it.
+const LISTED_CHECK: Duration = Duration::from_secs(1);
 const HEAVY_BYTES: u64 = 16 << 20;
 
 /// Asks a node to do a job. It answers once the job has begun, or will begin by itself.
@@ -47,8 +49,8 @@ impl Assign {
     }
 
     pub fn merge(view: &View, inputs: Inputs) -> Self {
-        let stored: u64 = inputs.ids().iter().filter_map(|id| view.object(*id)).map(|object| object.len).sum();
-        Self { team: view.team, memory: policy::memory(view, &inputs), inputs, heavy: stored > HEAVY_BYTES }
+        let heavy = policy::stored(view, &inputs) > HEAVY_BYTES;
+        Self { team: view.team, memory: policy::memory(view, &inputs), inputs, heavy }
     }
 }
 
@@ -82,7 +84,7 @@ impl Drop for RunningJob {
 
 impl Worker {
     /// Claims the inputs in the ledger, and leaves the rest of the job running.
-    pub async fn begin_job(self: &Arc<Self>, Assign { team, inputs, heavy, .. }: Assign) -> Outcome<()> {
+    pub async fn begin_job(self: &Arc<Self>, Assign { team, inputs, heavy, memory }: Assign) -> Outcome<()> {
         let (key, ticket) = ((team, inputs.clone()), self.cx.random.number());
         self.failed.lock().retain(|_, at| at.elapsed() < REST);
         if self.failed.lock().contains_key(&key) {
@@ -103,6 +105,7 @@ impl Worker {
             _ if heavy && (self.members.load.is_above_mean(10) || self.members.lag.is_strained()) => {
                 return Err(Fault::elsewhere("busy with writes"));
             }
+            _ if self.is_filled_by_heavy_merges(memory) => return Err(Fault::elsewhere("busy with a large merge")),
             _ => Some(self.merge_slots[usize::from(heavy)].clone().try_acquire_owned().map_err(Fault::elsewhere)?),
         };
         let job = self
@@ -117,6 +120,12 @@ impl Worker {
         });
         Ok(())
     }
+
+    /// Whether a merge that needs so much memory would wait here for a long one to end, with its inputs claimed.
+    fn is_filled_by_heavy_merges(&self, memory: usize) -> bool {
+        self.merge_slots[1].available_permits() < Self::heavy_slots(self.cx.config.cores)
+            && self.merging.available_permits() < memory.min(self.merging_bytes) >> 10
+    }
 }
 
 impl RunningJob {
@@ -124,10 +133,21 @@ impl RunningJob {
         let worker = &self.worker;
         let view = worker.views.latest(self.team).await?.view;
         worker.bucket.check().await?;
-        let outputs = match &self.inputs {
-            Inputs::Extent(extent) => self.seal(job, &view, *extent).await?,
-            Inputs::Segments(ids) => self.merge_segments(job, &view, ids).await?,
-            Inputs::Directories(ids) => self.merge_directories(job, &view, ids).await?,
+        let work = async {
+            match &self.inputs {
+                Inputs::Extent(extent) => self.seal(job, &view, *extent).await,
+                Inputs::Segments(ids) => self.merge_segments(job, &view, ids).await,
+                Inputs::Directories(ids) => self.merge_directories(job, &view, ids).await,
+            }
+        };
+        let outputs = tokio::select! {
+            biased;
+            outputs = work => outputs?,
+            () = self.given_up(job) => {
+                tracing::warn!(team = self.team, job, "a seal or merge was given up by the ledger, and is stopped");
+                worker.cx.metrics.failed_jobs.inc();
+                return Ok(());
+            }
         };
         // The work is worth keeping through a change of leader.
         let finish = TeamCommand::Finish { job, outputs: outputs.clone() };
@@ -163,6 +183,16 @@ impl RunningJob {
             warm(&worker.members, &worker.cx, current.catalog(), segments.iter().map(|(segment, _)| segment)).await;
         }
         Ok(())
+    }
+
+    /// Ends once the ledger no longer lists the job, which then can never commit.
+    async fn given_up(&self, job: u64) {
+        loop {
+            sleep(LISTED_CHECK).await;
+            if self.worker.views.latest(self.team).await.is_ok_and(|current| !current.view.jobs.contains_key(&job)) {
+                return;
+            }
+        }
     }
 
     async fn fail(&self, job: u64, fault: Fault) {
@@ -210,8 +240,6 @@ impl RunningJob {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
         }
         let _slot = self.worker.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
-        let mut bursting = self.worker.bursting.subscribe();
-        bursting.wait_for(|bursting| !bursting).await.ok();
         let tail = async || self.worker.replica.tail(self.team, id, extent.saved.len() as u32).await;
         if extent.outdated {
             return Ok(outputs(
@@ -222,12 +250,12 @@ impl RunningJob {
         }
         // The tail is let go in between, so that it can be dropped while this waits for memory.
         let memory = index::seal_memory(&*tail().await?);
-        let _memory = self.reserve_for_seal(memory + UPLOAD_MEMORY.min(memory)).await?;
-        let (tail, mut out) = (tail().await?, Deferring(self.uploader(job), bursting));
+        let _memory = self.work.reserve_step(memory + UPLOAD_MEMORY.min(memory)).await?;
+        let (tail, mut out) = (tail().await?, self.uploader(job));
         let written = self.work.run(async move {
             let written = index::seal(&tail, &extent.visible(), &keep, &mut out).await?;
             drop(tail);
-            out.0.stored().await.map(|()| written)
+            out.stored().await.map(|()| written)
         });
         Ok(outputs(written.await?, marked_through, view))
     }
@@ -248,13 +276,6 @@ impl RunningJob {
         metered(&self.work, memory + UPLOAD_MEMORY.min(memory), rewrite).await
     }
 
-    async fn reserve_for_seal(&self, memory: usize) -> Outcome<Permit> {
-        let worker = &self.worker;
-        let is_large = memory > self.worker.cx.engine.shares().upkeep - worker.merging_bytes;
-        let _waiting = is_large.then(|| worker.large_seals_waiting.enter());
-        Ok(self.work.reserve_step(memory).await?)
-    }
-
     async fn merge_segments(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
         let inputs: Vec<_> =
             ids.iter().map(|id| view.segments.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
@@ -272,13 +293,13 @@ impl RunningJob {
         };
         let merge = |io: Arc<_>| {
             let (segments, (keep, marked_through)) = (segments.clone(), self.keep(view, &bounds, None));
-            let mut out = Deferring(self.uploader(job), self.worker.deferring.subscribe());
+            let mut out = self.uploader(job);
             async move {
                 let written = match is_rewrite {
                     true => Source::Segment(&segments[0]).rewrite(&*io, &keep, memory, &mut out).await?,
                     false => index::merge(&*io, &segments, &keep, &mut out).await?,
                 };
-                out.0.stored().await.map(|()| (written, marked_through))
+                out.stored().await.map(|()| (written, marked_through))
             }
         };
         let (written, marked_through) = self.merge(memory + 3 * marks * size_of::<Mark>(), stored, merge).await?;

@@ -1,21 +1,16 @@
 //! Does the seals and merges that this node has taken on. Its writer starts the seals, and a group's leader the rest.
 
-mod deferring;
 mod job;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-pub use deferring::Deferring;
 pub use job::{Assign, Running};
 use parking_lot::Mutex;
 use tidewrack_engine::Engine;
-use tokio::{
-    sync::{Semaphore, watch},
-    time::Instant,
-};
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    base::{Context, headcount::Headcount, objects::UPLOAD_MEMORY},
+    base::{Context, objects::UPLOAD_MEMORY},
     bucket::Bucket,
     duplicates::Checkers,
     ledger::{Inputs, TeamId, policy},
@@ -41,14 +36,8 @@ pub struct Worker {
     /// The KiB of upkeep's memory that merges may take. The rest is sealing's own, since only sealing frees tails.
     merging: Semaphore,
     merging_bytes: usize,
-    /// Seals that wait for more than sealing's own memory, and so perhaps for a merge to end.
-    pub large_seals_waiting: Headcount,
     /// For light merges and for heavy ones. A node with none free refuses, and the merge goes to another.
     merge_slots: [Arc<Semaphore>; 2],
-    /// Whether merges stand aside for writes.
-    pub deferring: watch::Sender<bool>,
-    /// Whether seals stand aside for searches.
-    pub bursting: watch::Sender<bool>,
     /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
     seal_slots: [Semaphore; 2],
 }
@@ -78,12 +67,14 @@ impl Worker {
             failed: Mutex::default(),
             merging: Semaphore::new(merging >> 10),
             merging_bytes: merging,
-            large_seals_waiting: Headcount::default(),
-            merge_slots: [2 * config.cores + 2, (config.cores - 1).max(1)].map(|slots| Arc::new(Semaphore::new(slots))),
-            deferring: watch::Sender::new(false),
-            bursting: watch::Sender::new(false),
+            merge_slots: [2 * config.cores + 2, Self::heavy_slots(config.cores)]
+                .map(|slots| Arc::new(Semaphore::new(slots))),
             seal_slots: [32, config.cores + 1].map(Semaphore::new),
         }
+    }
+
+    fn heavy_slots(cores: usize) -> usize {
+        (cores - 1).max(1)
     }
 
     fn merging_bytes(engine: &Engine) -> usize {
@@ -98,9 +89,5 @@ impl Worker {
 
     pub fn is_sealing(&self) -> bool {
         self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Extent(_)))
-    }
-
-    pub fn is_merging(&self) -> bool {
-        self.running.lock().keys().any(|(_, inputs)| matches!(inputs, Inputs::Segments(_)))
     }
 }

@@ -50,7 +50,6 @@ pub struct Writing {
     uploads: uploads::Kept,
     inflow: inflow::Inflow,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
-    pub at_this_writer: pressure::Pressure,
     at_all_writers: pressure::Pressure,
 }
 
@@ -79,7 +78,6 @@ impl Writing {
             batchers: Default::default(),
             uploads: Default::default(),
             inflow: Default::default(),
-            at_this_writer: Default::default(),
             at_all_writers: Default::default(),
         }
     }

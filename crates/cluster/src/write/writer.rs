@@ -164,7 +164,6 @@ impl Writing {
                 other => other,
             })?;
         let stages = Stages { checking, stats: work.stats(), ..stages };
-        self.at_this_writer.note(stages.stats.queued);
         Ok((Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, checked_in, sealed }, stages))
     }
 

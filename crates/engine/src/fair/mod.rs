@@ -26,14 +26,6 @@ pub enum Class {
 
 impl Class {
     pub(crate) const ALL: [Class; 3] = [Class::Search, Class::Ingest, Class::Upkeep];
-
-    /// What a unit of service counts for. When all three are busy they get 2/5, 2/5 and 1/5.
-    fn price(self) -> u128 {
-        match self {
-            Class::Search | Class::Ingest => 1,
-            Class::Upkeep => 2,
-        }
-    }
 }
 
 /// One turn in this many goes to a team's oldest request.
@@ -48,6 +40,8 @@ pub(crate) struct Flow {
     pub work: u64,
     /// How much service the request has had, coarsely.
     pub level: u8,
+    /// What a unit of its service counts for against its class. Busy classes share in inverse proportion to this.
+    pub price: u8,
 }
 
 /// Names a queued item. Earlier ones sort first.
@@ -245,12 +239,12 @@ impl<T> FairQueue<T> {
 
     /// Records service given out of turn, for which no team pays.
     pub fn charge_class(&mut self, class: Class, cost: u128) {
-        self.lanes[class as usize].served += cost * class.price();
+        self.lanes[class as usize].served += cost;
     }
 
     /// Records service given, and the request's new level.
     pub fn charge(&mut self, flow: Flow, cost: u128) {
-        self.charge_class(flow.class, cost);
+        self.charge_class(flow.class, cost * u128::from(flow.price));
         let lane = &mut self.lanes[flow.class as usize];
         let team = lane.team(flow.team, self.credit);
         let before = team.served;

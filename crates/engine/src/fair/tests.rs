@@ -1,9 +1,12 @@
+use std::time::Duration;
+
 use proptest::prelude::*;
 
 use super::*;
+use crate::account::{Account, Phase};
 
 fn flow(class: Class, team: u32, work: u64, level: u8) -> Flow {
-    Flow { class, team, work, level }
+    Flow { class, team, work, level, price: if class == Class::Upkeep { 2 } else { 1 } }
 }
 
 fn serve(queue: &mut FairQueue<(Flow, u128)>) -> (Flow, u128) {
@@ -37,6 +40,24 @@ fn classes_keep_their_shares_however_many_teams_they_have() {
     let searches = (0..4).map(|team| (flow(Class::Search, team, 0, 0), 7));
     let others = [(flow(Class::Ingest, 0, 1, 0), 3), (flow(Class::Upkeep, 0, 2, 0), 20)];
     assert_eq!(shares(&searches.chain(others).collect::<Vec<_>>()), [10, 10, 10, 10, 40, 20]);
+}
+
+/// The shares of searches, ingest and a job of upkeep that has computed and waited for so many seconds.
+async fn shares_beside_a_job(computed: u64, waited: u64) -> Vec<u128> {
+    let accounts = Class::ALL.map(|class| Account::new(class, 1, 1));
+    accounts[2].spend_cpu(Duration::from_secs(computed), Duration::ZERO);
+    let _waiting = accounts.each_ref().map(|account| account.enter(Phase::Waiting));
+    tokio::time::sleep(Duration::from_secs(waited)).await;
+    shares(&accounts.each_ref().map(|account| (account.flow(), 10)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn upkeep_gives_way_until_it_is_in_debt_and_never_takes_more_than_a_fifth() {
+    assert_eq!(shares_beside_a_job(0, 0).await, [49, 49, 2], "a seal as a burst begins");
+    assert_eq!(shares_beside_a_job(30, 3).await, [49, 49, 2], "a long merge as the burst ends");
+    assert_eq!(shares_beside_a_job(0, 2).await, [44, 44, 11]);
+    assert_eq!(shares_beside_a_job(0, 4).await, [40, 40, 20]);
+    assert_eq!(shares_beside_a_job(30, 3_600).await, [40, 40, 20], "a backlog");
 }
 
 #[test]

@@ -181,12 +181,12 @@ impl World {
 }
 
 #[test]
-fn a_burst_holds_up_a_flush_but_not_a_node_that_has_lost_its_disk() {
+fn a_burst_holds_up_neither_a_flush_nor_a_node_that_has_lost_its_disk() {
     play_every_cast(Config { segment_max_spans: 1, ..calm() }, async |world, [wiped, other, _]| {
         world.seal_many_segments().await;
         world.save(TEAM, &[span(201)]).await;
         let flush = world.in_a_burst(time_until(async || other.ask(async |node| node.flush().await).await.is_some()));
-        assert!(flush.await > seconds(3));
+        assert!(flush.await < Duration::from_millis(2_500));
 
         wait(5_000).await;
         world.save(TEAM, &[span(202)]).await;
@@ -220,7 +220,6 @@ fn a_burst_does_not_hold_up_the_seal_of_an_extent_that_has_lost_a_holder() {
     });
 }
 
-/// Each start renews the time for which seals stand aside, and no life is as long as that.
 #[test]
 fn a_crash_loop_under_searches_piles_up_no_extents() {
     play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {

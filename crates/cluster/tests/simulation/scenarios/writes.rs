@@ -246,37 +246,3 @@ fn an_upload_that_finds_the_door_full_is_kept_for_a_while() {
         world.any().ask(upload).await.unwrap();
     });
 }
-
-#[test]
-fn a_merge_stands_aside_while_the_door_is_crowded_but_not_for_ever() {
-    play(1, calm(), async |world| {
-        world.seal_each([1, 2]).await;
-        world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Get && path.starts_with("data"));
-        world.restart_all().await;
-        let machine = world.any();
-        let compact = async || machine.ask(async |node| node.compact().await).await?.ok();
-        world.until("a compaction is begun", compact).await;
-        let crowd = machine.ask(async |node| {
-            let mut inside = Vec::new();
-            loop {
-                match node.engine().admit(0, Class::Ingest).await {
-                    Ok(work) => inside.push(work),
-                    Err(_) => wait(100).await,
-                }
-            }
-        });
-        let watch = async {
-            wait(1_500).await;
-            world.bucket.release();
-            wait(100_000).await;
-            assert_eq!(world.team_statuses().await[0].segments, 2);
-            wait(30_000).await;
-            assert_eq!(world.team_statuses().await[0].segments, 1);
-        };
-        tokio::select! {
-            biased;
-            () = watch => {}
-            _ = crowd => panic!("the node stopped"),
-        }
-    });
-}
