@@ -46,6 +46,7 @@ pub enum Service {
     AcceptLoss,
     Echo,
     Test,
+    Records,
     Sift,
 }
 

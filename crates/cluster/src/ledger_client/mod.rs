@@ -14,7 +14,7 @@ use crate::{
         fault::{Fault, Outcome},
         peer::Service,
     },
-    ledger::{Answer, Command, Done, ExtentSummary, Ledger, Query, TeamCommand, TeamId, View, root::Roster},
+    ledger::{Answer, Command, Done, ExtentSummary, Ledger, Query, Refusal, TeamCommand, TeamId, View, root::Roster},
 };
 
 pub struct LedgerClient {
@@ -48,6 +48,14 @@ impl LedgerClient {
 
     pub async fn propose(&self, team: TeamId, command: TeamCommand) -> Outcome<Done> {
         Ok(self.groups.propose(self.group_of(team), Command::Team(team, command)).await??)
+    }
+
+    /// Proposes a step of a duty that covers many teams. For a team that has been deleted there is nothing left to do.
+    pub async fn tend(&self, team: TeamId, command: TeamCommand) -> Outcome<()> {
+        match self.propose(team, command).await {
+            Ok(_) | Err(Fault::Ledger(Refusal::NoTeam)) => Ok(()),
+            Err(fault) => Err(fault),
+        }
     }
 
     /// Proposes a command that numbers something.

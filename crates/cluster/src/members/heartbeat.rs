@@ -113,7 +113,7 @@ impl Members {
             sick: self.health.is_sick(),
         };
         let led = (0..self.ledger.group_count).filter(|&group| self.ledger.groups.leads(group));
-        let led = led.filter_map(|group| Some((group, self.ledger.groups.voters(group)?))).collect();
+        let led = led.filter_map(|group| Some((group, self.ledger.groups.settled_voters(group)?))).collect();
         let load = self.load.own.load(Ordering::Relaxed);
         let lag = self.lag.own.load(Ordering::Relaxed);
         Report {

@@ -110,7 +110,7 @@ impl Members {
             return None;
         }
         term.chosen = (roster.version, Instant::now());
-        let mut led = vec![(self.ledger.group_count, self.ledger.root.voters(0)?)];
+        let mut led = Vec::from_iter(self.ledger.root.settled_voters(0).map(|own| (self.ledger.group_count, own)));
         let heard = self.heard.lock();
         led.extend(
             heard.values().filter(|heard| heard.at.elapsed() < SILENCE).flat_map(|heard| heard.heartbeat.led.clone()),

@@ -1,6 +1,10 @@
 //! Whether a node counts as a working member, and if not, why.
 
 use super::Members;
+use crate::{
+    base::fault::{Fault, Outcome},
+    ledger::Ledger,
+};
 
 impl Members {
     pub fn note_started(&self) {
@@ -9,6 +13,33 @@ impl Members {
 
     pub fn note_starting(&self, step: String) {
         *self.starting.lock() = Some(step);
+    }
+
+    /// Fails while a group, or one of its extents, has fewer copies than the cluster's size promises. Each group's newest
+    /// voter waits for this as it starts, so a cluster that has grown can spare its minority once all nodes are ready.
+    pub fn check_growth(&self) -> Outcome<()> {
+        let placement = self.placement();
+        let working = placement.roster.members.values().filter(|member| member.takes_work()).count();
+        let copies = placement.replicas.min(working);
+        for (group, listed) in (0..).zip(placement.roster.voters.iter()) {
+            if listed.len() >= copies && !listed.contains(&self.cx.me) {
+                continue;
+            }
+            let voters = if group == self.ledger.group_count {
+                self.ledger.root.settled_voters(0)
+            } else {
+                self.ledger.groups.settled_voters(group)
+            };
+            if voters.is_none_or(|voters| voters.len() < copies) {
+                return Err(Fault::elsewhere(format!("waiting for group {group} to get its voters")));
+            }
+            let ledger = self.ledger.groups.local(group);
+            let mut extents = ledger.iter().flat_map(Ledger::views).flat_map(|(view, _)| view.extents.values());
+            if extents.any(|extent| extent.replicas.len() < copies) {
+                return Err(Fault::elsewhere(format!("waiting for extents of under {copies} replicas to be sealed")));
+            }
+        }
+        Ok(())
     }
 
     pub fn readiness(&self) -> Result<(), String> {
@@ -23,16 +54,18 @@ impl Members {
         }
         let placement = self.placement();
         for (group, voters) in (0..).zip(placement.roster.voters.iter()) {
-            let caught_up = if group == self.ledger.group_count {
-                self.ledger.root.caught_up(0)
+            let (caught_up, actual) = if group == self.ledger.group_count {
+                (self.ledger.root.caught_up(0), self.ledger.root.voters(0))
             } else {
-                self.ledger.groups.caught_up(group)
+                (self.ledger.groups.caught_up(group), self.ledger.groups.voters(group))
             };
+            // A newcomer has the group's state before it has a vote.
+            let votes = caught_up && actual.is_some_and(|actual| actual.contains(&self.cx.me));
             let serving = placement.roster.members.get(&self.cx.me).is_some_and(|member| member.takes_work());
             if serving && voters.len() < placement.replicas && !voters.contains(&self.cx.me) {
                 return Err(format!("waiting for group {group} to get its voters"));
             }
-            if voters.contains(&self.cx.me) && !caught_up {
+            if voters.contains(&self.cx.me) && !votes {
                 return Err(format!("catching up with group {group}"));
             }
         }

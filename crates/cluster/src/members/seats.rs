@@ -64,7 +64,8 @@ impl Members {
     }
 
     async fn follow<M: Machine>(&self, groups: &Groups<M>, group: u32, listed_at: usize, wanted: &[Addr]) {
-        if groups.voters(group).is_none_or(|voters| same(&voters, wanted)) || !groups.leads(group) {
+        // An earlier leader may have left a change halfway, where the old voters and the new must both agree.
+        if groups.settled_voters(group).is_some_and(|voters| same(&voters, wanted)) || !groups.leads(group) {
             return;
         }
         // This node's roster may be old, and must not undo a move.

@@ -31,8 +31,7 @@ pub(super) async fn join(parts: Arc<Parts>) {
         // fixes what they hold; sealing them is the repair.
         let mut doubtful = parts.held_extents().await;
         for extents in doubtful.chunks(32) {
-            let close =
-                |held: &ExtentSummary| parts.ledger.propose(held.team, TeamCommand::Close { extent: held.extent });
+            let close = |held: &ExtentSummary| parts.ledger.tend(held.team, TeamCommand::Close { extent: held.extent });
             parts.persist(|| try_join_all(extents.iter().map(close))).await;
         }
         while !doubtful.is_empty() {
@@ -43,6 +42,7 @@ pub(super) async fn join(parts: Arc<Parts>) {
                 .note_starting(format!("waiting for {} extents that this disk lacks to be sealed", doubtful.len()));
             sleep(RETRY).await;
         }
+        parts.persist(|| ready(parts.members.check_growth())).await;
         parts.members.note_started();
         tracing::info!("joined the cluster");
     };

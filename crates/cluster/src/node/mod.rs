@@ -22,7 +22,7 @@ use crate::{
     ledger_client::LedgerClient,
     members::{self, Members},
     read::Reading,
-    tails::{Replica, Tails},
+    tails::{Records, Replica, Tails},
     upkeep::Upkeep,
     views::Views,
     worker::Worker,
@@ -84,6 +84,7 @@ impl Node {
         let parts = Arc::new(Parts { cx, bucket, ledger, members, views, replica, writing, reading, upkeep, rescuing });
 
         parts.cx.serve::<rescue::AcceptLoss>(&parts);
+        parts.cx.serve::<Records>(&parts.replica);
         let writing = parts.writing.clone();
         parts.members.start(join::join(parts.clone()), move || _ = writing.retire_open());
         parts.cx.tasks.keep_running(parts.bucket.clone().watch(parts.cx.me.clone()));

@@ -112,7 +112,7 @@ impl Parts {
         let lengths = try_join_all(held.replicas.iter().filter(remains).map(|node| self.cx.call(node, &holds))).await?;
         let batches = lengths.into_iter().max().unwrap_or(0);
         if batches < held.batches {
-            self.ledger.propose(held.team, TeamCommand::GiveUp { extent: held.extent, batches }).await?;
+            self.ledger.tend(held.team, TeamCommand::GiveUp { extent: held.extent, batches }).await?;
         }
         Ok(held.batches.saturating_sub(batches))
     }

@@ -3,6 +3,7 @@
 //! The writer builds a tail as it goes. Any holder can build it again from its journal, so apart from the open ones
 //! tails are a cache, and are dropped when memory is short.
 
+mod copy;
 mod growth;
 mod replica;
 
@@ -16,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+pub use copy::Records;
 use growth::Growth;
 pub use growth::Turn;
 use parking_lot::Mutex;

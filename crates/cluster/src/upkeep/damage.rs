@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tidewrack_engine::{StoreError, Suspect};
 use tokio::time::sleep;
 
@@ -52,9 +52,10 @@ async fn look_again(upkeep: &Upkeep, suspects: &mut BTreeMap<u128, (Suspect, u32
         tracing::error!(team = object_maker(id).0, object = format!("{id:032x}"), "an object is missing or corrupt");
         upkeep.cx.metrics.damage_found.inc();
     }
-    for (team, objects) in confirmed {
-        upkeep.ledger.propose(team, TeamCommand::Damaged { objects }).await?;
-    }
+    let reports =
+        confirmed.into_iter().map(|(team, objects)| upkeep.ledger.tend(team, TeamCommand::Damaged { objects }));
+    // A report that fails is made again after the next failed read.
+    join_all(reports).await;
     Ok(())
 }
 

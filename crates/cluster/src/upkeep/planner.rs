@@ -98,8 +98,15 @@ impl Upkeep {
         if let (Inputs::Extent(id), [_writer, others @ ..]) = (&call.inputs, &mut nodes[..]) {
             others.sort_by_key(|holder| Placement::succession(holder, *id));
         }
+        let placement = self.members.placement();
+        let (fit, up) =
+            (|node: &Addr| self.members.fit(&placement, node), |node| self.members.healthy(&placement, node));
+        // If every holder that is up has lost the bucket, another node can seal a copy.
+        if !nodes.iter().any(fit) && nodes.iter().any(up) {
+            nodes.extend(placement.compactors(self.cx.random.number(), 0).into_iter().find(fit));
+        }
         let mut outcome = Err(Fault::elsewhere("no node takes the job"));
-        for node in self.members.healthy_first(&self.members.placement(), nodes) {
+        for node in self.members.healthy_first(&placement, nodes) {
             outcome = self.cx.call(&node, &call).await;
             if !matches!(outcome, Err(Fault::Elsewhere(_))) {
                 break;

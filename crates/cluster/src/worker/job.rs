@@ -239,6 +239,10 @@ impl RunningJob {
         if extent.sequences().next().is_none() {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
         }
+        self.worker
+            .replica
+            .complete(&self.worker.cx, stream(self.team, id), extent.saved.len() as u32, &extent.replicas)
+            .await?;
         let _slot = self.worker.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
         let tail = async || self.worker.replica.tail(self.team, id, extent.saved.len() as u32).await;
         if extent.outdated {

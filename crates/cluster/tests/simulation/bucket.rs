@@ -61,6 +61,8 @@ struct Weather {
     held: u64,
     panic_on: Option<&'static str>,
     access: BTreeMap<Addr, Access>,
+    /// Objects that it refuses to delete.
+    locked: Vec<Path>,
 }
 
 fn injected() -> Error {
@@ -80,6 +82,7 @@ impl Bucket {
             held: 0,
             panic_on: None,
             access: BTreeMap::new(),
+            locked: Vec::new(),
         };
         Self {
             objects: Arc::default(),
@@ -134,6 +137,11 @@ impl Bucket {
 
     pub fn set_access(&self, machine: &Addr, access: Access) {
         self.weather.lock().access.insert(machine.clone(), access);
+    }
+
+    /// Refuses to delete these objects, as under a legal hold, until the next call.
+    pub fn lock(&self, objects: Vec<Path>) {
+        self.weather.lock().locked = objects;
     }
 
     /// Fails every request for a while.
@@ -272,8 +280,13 @@ impl ObjectStore for Client {
         let delete = move |paths: Vec<Path>| {
             let client = client.clone();
             let first = paths[0].clone();
+            let allow = |path: Path| match client.bucket.weather.lock().locked.contains(&path) {
+                true => Err(Error::PermissionDenied { path: path.to_string(), source: "AccessDenied".into() }),
+                false => Ok(path),
+            };
+            let paths: Vec<_> = paths.into_iter().map(allow).collect();
             let delete = async |objects: Arc<InMemory>, _| {
-                Ok(objects.delete_stream(stream::iter(paths).map(Ok).boxed()).collect::<Vec<_>>().await)
+                Ok(objects.delete_stream(stream::iter(paths).boxed()).collect::<Vec<_>>().await)
             };
             async move { client.request(Verb::Delete, &first, delete).await.map(stream::iter) }
         };

@@ -18,6 +18,7 @@ mod random;
 mod scenarios;
 mod spans;
 mod upgrade;
+mod visitors;
 mod workload;
 mod world;
 

@@ -13,7 +13,7 @@ use crate::{
     faults::{self, Nemesis},
     history::Moment,
     spans::Version,
-    workload,
+    visitors, workload,
     world::{World, busy_config, seconds},
 };
 
@@ -85,11 +85,13 @@ pub fn run(seed: u64) -> Report {
             sleep(CURSORS_EXPIRE).await;
         }
         let chaos = nemesis.run(&kinds, gap_ms, CHAOS);
-        let ((), (), backup) = tokio::join!(chaos, workload::run(&world, CHAOS), flush_and_copy(&world, rng.fork()));
+        let clients = async { tokio::join!(workload::run(&world, CHAOS), visitors::run(&world, CHAOS)) };
+        let ((), _, backup) = tokio::join!(chaos, clients, flush_and_copy(&world, rng.fork()));
 
         tracing::info!("the faults have ended");
         world.bucket.set_weather(30..100, 0.0);
         let overrides = overrides + u64::from(revive(&world, world.destroyed_and_more()).await);
+        visitors::see_off(&world).await;
         // Together, since a dead member still counts toward the number of replicas that the others must make up.
         join_all(nemesis.leaving.take().iter().map(|machine| world.retire(machine))).await;
         let report = Report { faults: nemesis.struck.get(), overrides, ..examine(&world, rng.chance(0.25)).await };

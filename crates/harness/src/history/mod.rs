@@ -137,7 +137,7 @@ async fn finish(cluster: &Cluster, load: &Arc<Load>, clients: JoinSet<()>) -> Hi
     }
     if is_whole() {
         match timeout(Duration::from_secs(120), cluster.flush()).await {
-            Ok(Ok(())) => load.sweep().await,
+            Ok(Ok(())) => _ = tokio::join!(load.sweep(), load.wait_for_purges()),
             failed => load.history.lock().breakdowns.push(format!("the last flush failed: {failed:?}")),
         }
     }

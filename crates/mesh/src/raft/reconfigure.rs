@@ -6,10 +6,10 @@ use std::time::Duration;
 use openraft::{ChangeMembers, Instant as _, LogIdOptionExt};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Machine;
 use super::running::Running;
 use super::types::{Metrics, names};
 use super::wire::{Refusal, refuse};
+use super::{Groups, Machine};
 use crate::Addr;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -28,6 +28,18 @@ fn keeps_up(metrics: &Metrics, node: &Addr, index: Option<u64>) -> bool {
     let matched = metrics.replication.as_ref().and_then(|all| all.get(node)?.index());
     let heard = metrics.heartbeat.as_ref().and_then(|all| *all.get(node)?);
     *node == metrics.id || (matched >= index && heard.is_some_and(|at| at.elapsed() < RESPONSIVE))
+}
+
+impl<M: Machine> Groups<M> {
+    /// The voters as this member knows them, sorted, unless a change of them has begun and is not yet committed.
+    pub fn settled_voters(&self, group: u32) -> Option<Vec<Addr>> {
+        self.running(group).ok()?.metrics(|metrics| match &metrics.membership_config.get_joint_config()[..] {
+            [voters] if metrics.membership_config == metrics.committed_membership_config => {
+                Some(voters.iter().cloned().collect())
+            }
+            _ => None,
+        })
+    }
 }
 
 impl<M: Machine> Running<M> {

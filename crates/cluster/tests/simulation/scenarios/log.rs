@@ -144,6 +144,8 @@ fn a_node_is_not_ready_until_what_its_disk_lost_is_safe() {
     play(3, calm(), async |world| {
         world.save(TEAM, &[span(1)]).await;
         world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        // A copy from another holder would make it safe too.
+        world.sim.intercept(|message| only_if(is(message, Service::Records), Verdict::Lose));
         let machines = world.machines();
         world.sim.disk(&machines[0].addr).wipe();
         world.boot(&machines[0]);

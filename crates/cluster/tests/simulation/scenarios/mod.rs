@@ -20,6 +20,7 @@ mod restores;
 mod retention;
 mod sickness;
 mod snapshots;
+mod stalls;
 mod storage;
 mod teams;
 mod wild;

@@ -1,13 +1,14 @@
 //! A deleted team's keys stop at once, its data leaves, its number stays taken and its name is free.
 
 use futures::FutureExt;
-use tidewrack_cluster::{Error, Node};
+use tidewrack_cluster::Error;
 
 use super::*;
 use crate::{
     faults::{self, Nemesis},
     history::History,
     random::{examine, flush_now},
+    visitors::{Visitor, delete_team},
     workload,
 };
 
@@ -21,23 +22,12 @@ async fn create(world: &World) -> String {
 }
 
 async fn delete(world: &World) {
-    // A try that reports failure may have succeeded.
-    let delete = async |node: Node| match node.delete_team("doomed").await {
-        Err(Error::NotFound(_)) => Ok(()),
-        outcome => outcome,
-    };
-    world.admin("the team is deleted", delete).await;
+    delete_team(world, "doomed").await;
 }
 
 /// Sends one span with a key that the history check does not follow.
 async fn send(via: &Machine, key: &str, id: u64) -> Option<tidewrack_cluster::Result<()>> {
-    let key = key.to_owned();
-    let send = async move |node: Node| {
-        let caller = node.authenticate(&key, tidewrack_cluster::Scope::Full).await?;
-        let spans = vec![span(id).span(&Default::default())];
-        node.ingest(&caller, &node.admit_write(&caller).await?, spans, None).await.map(drop)
-    };
-    via.ask(send).await
+    Visitor { name: String::new(), key: key.into() }.send(via, span(id)).await
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod probes;
 mod reads;
+mod visitors;
 mod writes;
 
 use std::sync::Arc;
@@ -81,6 +82,8 @@ impl Load {
             }
         }
         clients.spawn(self.clone().revoke_forever(rng()));
+        clients.spawn(self.clone().visit_forever(rng()));
+        clients.spawn(self.clone().visit_forever(rng()));
         clients.spawn(self.clone().flush_forever(rng()));
         clients
     }
