@@ -11,6 +11,7 @@ use anyhow::{Context, ensure};
 use prost::Message;
 use rayon::prelude::*;
 
+use crate::figures::percentile;
 use crate::generate::{EPOCH, Model, Stream, Trace};
 use crate::otlp::{self, Record};
 use crate::rng::{Rng, zipf_shares};
@@ -151,11 +152,31 @@ impl Recipe {
         for (number, trace) in traces.into_iter().enumerate() {
             teams[if number < shares.len() { number } else { rng.weighted(&shares) }].fixed.push(trace);
         }
-        let sized = |spans: Spans| {
+        let sized = |mut spans: Spans| {
+            interleave(&mut spans.fixed, self.model.agents);
             let size = spans.fixed.iter().map(|trace| Size::of(trace)).sum();
             (spans, size)
         };
         Ok(teams.into_iter().map(sized).collect())
+    }
+}
+
+/// Moves whole traces in time, so that about `agents` are in progress at once and the last ends before generated ones
+/// begin. Recorded runs often follow one another, which would let each be stored in one piece.
+fn interleave(traces: &mut [Vec<Record>], agents: u32) {
+    let end = |trace: &[Record]| trace.iter().map(|record| record.span.end_time_unix_nano).max().unwrap_or(0);
+    let length = |trace: &Vec<Record>| {
+        end(trace).saturating_sub(trace.iter().map(|record| record.span.start_time_unix_nano).min().unwrap_or(0)) as f64
+    };
+    let gap = (percentile(traces.iter().map(length), 0.5) as u64 / u64::from(agents)).max(1);
+    for (trace, later) in traces.iter_mut().rev().zip(1..) {
+        let (from, to) = (end(trace), EPOCH.saturating_sub(gap.saturating_mul(later)));
+        for Record { span, .. } in trace {
+            let of_events = span.events.iter_mut().map(|event| &mut event.time_unix_nano);
+            for time in of_events.chain([&mut span.start_time_unix_nano, &mut span.end_time_unix_nano]) {
+                *time = time.saturating_add(to).saturating_sub(from);
+            }
+        }
     }
 }
 
@@ -210,8 +231,6 @@ pub fn read_folder(folder: &Path) -> anyhow::Result<Vec<Vec<Record>>> {
     let mut traces: BTreeMap<Vec<u8>, BTreeMap<_, Record>> = BTreeMap::new();
     for record in records {
         let span = &record.span;
-        // The oracle tells the spans of live requests by their end.
-        ensure!(span.end_time_unix_nano < EPOCH, "a span ends after generated ones begin, on 2026-01-01");
         traces
             .entry(span.trace_id.clone())
             .or_default()
@@ -229,4 +248,16 @@ fn a_corpus_is_the_start_of_each_stream() {
         assert_eq!((Size::of(&batch.spans), batch.ends), (*size, spans.ends.clone()));
         assert_eq!((0..spans.traces()).map(|index| Size::of(&spans.trace(index))).sum::<Size>(), *size);
     }
+}
+
+#[test]
+fn real_traces_that_followed_one_another_arrive_interleaved() {
+    let one = Trace::new(Model::typical(1), 0, 0).collect::<Vec<_>>();
+    let mut traces = vec![one; 40];
+    interleave(&mut traces, 10);
+    let roots = Vec::from_iter(traces.iter().map(|trace| &trace[trace.len() - 1].span));
+    let time = roots[20].end_time_unix_nano - 1000;
+    let in_progress = roots.iter().filter(|root| (root.start_time_unix_nano..root.end_time_unix_nano).contains(&time));
+    assert_eq!(in_progress.count(), 10);
+    assert!(roots.iter().all(|root| root.end_time_unix_nano < EPOCH));
 }

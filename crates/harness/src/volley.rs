@@ -62,12 +62,13 @@ impl Shot {
     }
 }
 
-/// Sends the searches evenly over a window that starts now, without waiting for answers in between.
+/// Sends the searches evenly over a window that starts now, without waiting for answers in between. They take
+/// the client's nodes in their order.
 pub async fn open_loop(client: &Client, teams: &[Team], asks: &[Ask], window: Duration) -> anyhow::Result<Vec<Shot>> {
     let (start, mut tasks) = (Instant::now(), Vec::new());
     for (index, ask) in asks.iter().cloned().enumerate() {
         let due = start + window.mul_f64(index as f64 / asks.len() as f64);
-        let (client, team) = (client.clone(), teams[ask.team].clone());
+        let (client, team) = (client.starting_at(client.next_node()), teams[ask.team].clone());
         tokio::time::sleep_until(due.into()).await;
         tasks.push(tokio::spawn(async move { Shot::fire(&client, &team, ask, due).await }));
     }

@@ -158,6 +158,11 @@ impl Client {
         Client { urls: self.urls.clone(), turn: Arc::new(node.into()), step: 0, ..Client::new([]) }
     }
 
+    /// A client with the same connections that takes turns by itself, beginning with one node.
+    pub fn starting_at(&self, node: usize) -> Client {
+        Client { turn: Arc::new(node.into()), ..self.clone() }
+    }
+
     /// Says which node freezes, and when. A write that has waited on it for a second since then goes to the next node
     /// as well, because a longer wait would time only the client. All other requests are treated as before.
     pub fn expect_freeze(&self, freeze: Option<(usize, Instant)>) {

@@ -3,18 +3,23 @@
 //! The machines never talk to each other. Each sends its own lanes of the teams' traces and makes its share of the
 //! searches, drawn from those lanes. It checks three things: words planted in single requests, just after their
 //! acknowledgment; the searches, by a scan of its lanes; and at the end, that each lane holds exactly the spans that
-//! were acknowledged. For a team in one lane the scan is a full check. For a larger one it sees only its own part.
+//! were acknowledged, less those replaced or deleted. For a team in one lane the scan is a full check. For a larger one it sees only its own part.
 
 mod costs;
 mod lanes;
+mod machines;
 mod report;
+mod tally;
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 use tokio::time::{sleep_until, timeout};
@@ -24,23 +29,25 @@ pub use report::{PoolOptions, pool};
 use self::costs::{BURST_SECONDS, Readings};
 use self::lanes::Lane;
 use self::report::{PERIOD, Report};
+use self::tally::Tally;
 use crate::client::{Client, Failure, PATIENCE, Search, Team};
-use crate::cluster::{Cluster, Setup, process};
-use crate::corpus::Spans;
+use crate::cluster::{Cluster, Setup, process, store};
+use crate::corpus::{Deletion, Spans};
 use crate::feed::{self, Feed, NEEDLE_FIELD, Sent, Shape, Source};
 use crate::figures::Sample;
-use crate::generate::{EPOCH, Model};
+use crate::generate::Model;
+use crate::live::{self, Deleter, FROM};
 use crate::oracle::History;
-use crate::queries::{self, Ask, Kind};
+use crate::queries::{self, Ask, COUNT_EVERY, Kind};
 use crate::rng::Rng;
 use crate::units::parse_bytes;
 use crate::volley::{self, Shot};
 
-/// Streams start this far in, where traces of every age are in progress.
-const FROM: u64 = EPOCH + 1_200_000_000_000;
 /// The largest teams make the searches.
 const SEARCHING_TEAMS: usize = 40;
 const BURST_WINDOW: Duration = Duration::from_secs(3);
+/// Drawing takes seconds for each team, so bursts share a drawing until this many times as much has been sent.
+const REDRAW_AT: f64 = 1.5;
 
 /// Options of `fleet`. All but `--index` and `--out` must be the same on every machine.
 #[derive(Debug, clap::Args)]
@@ -51,7 +58,7 @@ pub struct Options {
     /// How many load machines there are.
     #[arg(long, default_value_t = 1)]
     count: usize,
-    /// Where to write this machine's report, for `pool`.
+    /// Where to write this machine's report, for `pool`. It is written anew every ten seconds.
     #[arg(long)]
     out: PathBuf,
     /// When to begin, in Unix seconds. Leave time to make the teams and draw the searches.
@@ -66,6 +73,19 @@ pub struct Options {
     /// Protobuf a second from all machines, counted before compression.
     #[arg(long, value_parser = parse_bytes, default_value = "1.5GB")]
     rate: u64,
+    /// What the largest team sends in a second on top of that.
+    #[arg(long, value_parser = parse_bytes, default_value = "0B")]
+    extra: u64,
+    /// The share of spans that are replaced.
+    #[arg(long, default_value_t = live::REPLACED)]
+    replaced: f64,
+    /// The mean seconds between deletions of the largest team's traces, or 0 for none.
+    #[arg(long, default_value_t = 20)]
+    delete_every: u64,
+    /// The test stores behind `--urls`, separated by commas. The run fails unless they have `--latency-ms` and
+    /// `--fail-rate`.
+    #[arg(long, value_delimiter = ',', requires = "urls")]
+    store_urls: Vec<String>,
     /// Teams, whose sizes follow Zipf's law.
     #[arg(long, default_value_t = 900)]
     teams: usize,
@@ -93,7 +113,7 @@ pub struct Options {
     /// Its counts of common phrases a second, from all machines. They are not sent again when refused.
     #[arg(long, default_value_t = 2000)]
     flood_rate: usize,
-    /// The most that this machine scans to check searches. Smaller lanes come first.
+    /// The most that this machine scans to check searches. Smaller lanes come first, and then earlier bursts.
     #[arg(long, value_parser = parse_bytes, default_value = "20GB")]
     scan: u64,
     /// First leave local nodes alone for this many seconds, and then measure their CPU for as long again.
@@ -102,6 +122,9 @@ pub struct Options {
     #[command(flatten)]
     setup: Setup,
 }
+
+/// The count of a planted word, and the requests of its lane that held it.
+type Planted = (Shot, Range<usize>);
 
 /// Searches that are sent evenly over a window.
 struct Phase {
@@ -121,12 +144,20 @@ struct Machine<'a> {
 }
 
 fn burst_name(at: u64) -> String {
-    format!("burst at {at:>3} s")
+    format!("burst at {at:>4} s")
 }
 
 impl Options {
     fn team_name(&self, team: usize) -> String {
         format!("fleet-{}-{team:03}", self.run)
+    }
+
+    fn whole_rate(&self) -> u64 {
+        self.rate + self.extra
+    }
+
+    fn lanes(&self) -> Vec<Lane> {
+        lanes::plan(self.teams, self.extra as f64 / self.whole_rate() as f64, self.count)
     }
 
     fn agents(&self, share: f64) -> usize {
@@ -136,7 +167,7 @@ impl Options {
 
 impl<'a> Machine<'a> {
     async fn new(options: &'a Options, cluster: &Cluster) -> anyhow::Result<Machine<'a>> {
-        let mut lanes = lanes::plan(options.teams, options.count);
+        let mut lanes = options.lanes();
         lanes.retain(|lane| lane.machine == options.index);
         anyhow::ensure!(!lanes.is_empty(), "machine {} of {} has nothing to send", options.index, options.count);
         let create = |lane: &Lane| {
@@ -144,15 +175,10 @@ impl<'a> Machine<'a> {
             async move { cluster.team(&name).await }
         };
         let teams = stream::iter(&lanes).map(create).buffered(4).try_collect().await?;
-        // Searches are drawn from what will surely have been sent by the time of the first.
-        let probes_at = options.flood_at.map(|at| at.saturating_sub(options.flood_seconds));
-        let first = options.burst_at.iter().copied().chain(probes_at).min().unwrap_or(0).min(options.seconds).max(1);
         let spans = |lane: &Lane| {
-            let team_share = lane.share * lane.lane.1 as f64;
-            let agents = options.agents(team_share) as u32;
-            let model = Model { seed: options.run, repetition: options.repetition, agents, replaced: 0.0 };
-            let ends = FROM..FROM + model.time_for(0.8 * team_share * (options.rate * first) as f64);
-            Spans { lane: lane.lane, ends, ..Spans::new(model, lane.team as u32) }
+            let agents = options.agents(lane.share * lane.lane.1 as f64) as u32;
+            let model = Model { seed: options.run, repetition: options.repetition, agents, replaced: options.replaced };
+            Spans { lane: lane.lane, ends: FROM..FROM, ..Spans::new(model, lane.team as u32) }
         };
         Ok(Machine { options, client: cluster.client.clone(), spans: lanes.iter().map(spans).collect(), lanes, teams })
     }
@@ -164,35 +190,43 @@ impl<'a> Machine<'a> {
     fn sources(&self) -> Vec<Source> {
         let source = |(index, lane): (usize, &Lane)| {
             let mut rng = Rng::new(&[lane.team as u64, lane.lane.0]);
-            let agent = |_| self.client.staying_with(rng.below(self.client.urls().len()));
             Source {
                 team: self.teams[index].clone(),
-                clients: (0..self.options.agents(lane.share)).map(agent).collect(),
-                stream: Spans { ends: FROM..FROM, ..self.spans[index].clone() }.rest(),
+                clients: live::agents(&self.client, self.options.agents(lane.share), &mut rng),
+                stream: self.spans[index].rest(),
                 until: u64::MAX,
-                rate: Some(self.options.rate as f64 * lane.share),
+                rate: Some(self.options.whole_rate() as f64 * lane.share),
                 needle: Some(self.word(index)),
             }
         };
         self.lanes.par_iter().enumerate().map(source).collect()
     }
 
-    /// This machine's part of phases that have these numbers of searches, by the teams from `first_team` on.
-    fn draw(&self, sizes: &[usize], first_team: usize, count_every: usize) -> anyhow::Result<Vec<Vec<Ask>>> {
+    /// What a lane will surely have been sent by some second.
+    fn sent_by(&self, lane: usize, second: u64) -> Spans {
+        let (Lane { share, lane: (_, parts), .. }, spans) = (self.lanes[lane], &self.spans[lane]);
+        let bytes = share * (parts * self.options.whole_rate() * second.min(self.options.seconds).max(1)) as f64;
+        Spans { ends: FROM..FROM + spans.model.time_for(0.9 * bytes), ..spans.clone() }
+    }
+
+    /// This machine's part of phases from some second on that have these numbers of searches, by the teams from
+    /// `first_team` on.
+    fn draw(&self, second: u64, sizes: &[usize], first_team: usize) -> anyhow::Result<Vec<Vec<Ask>>> {
         let activity = |lanes: &[Lane]| -> Vec<f64> {
             lanes
                 .iter()
                 .map(|lane| if (first_team..SEARCHING_TEAMS).contains(&lane.team) { lane.share } else { 0.0 })
                 .collect()
         };
-        let all = lanes::plan(self.options.teams, self.options.count);
-        let (weights, mut rng) = (activity(&all), Rng::new(&[self.options.run]));
+        let all = self.options.lanes();
+        let (weights, mut rng) = (activity(&all), Rng::new(&[self.options.run, second]));
         let own =
             |&size: &usize| (0..size).filter(|_| all[rng.weighted(&weights)].machine == self.options.index).count();
         let sizes: Vec<usize> = sizes.iter().map(own).collect();
-        let seed = Rng::new(&[self.options.run, self.options.index as u64, first_team as u64]).bits();
-        let spans: Vec<&Spans> = self.spans.iter().collect();
-        let asks = queries::mix(&spans, &activity(&self.lanes), &Kind::ALL, (sizes.iter().sum(), count_every), seed)?;
+        let seed = Rng::new(&[self.options.run, self.options.index as u64, first_team as u64, second]).bits();
+        let spans: Vec<Spans> = (0..self.lanes.len()).map(|lane| self.sent_by(lane, second)).collect();
+        let spans: Vec<&Spans> = spans.iter().collect();
+        let asks = queries::mix(&spans, &activity(&self.lanes), &Kind::ALL, (sizes.iter().sum(), COUNT_EVERY), seed)?;
         let mut asks = asks.into_iter();
         Ok(sizes.into_iter().map(|size| asks.by_ref().take(size).collect()).collect())
     }
@@ -202,10 +236,15 @@ impl<'a> Machine<'a> {
         let sizes: Vec<usize> = (0..burst_at.len()).map(|i| searches[i.min(searches.len() - 1)]).collect();
         let burst =
             |(&at, asks)| Phase { name: burst_name(at), at: Duration::from_secs(at), window: BURST_WINDOW, asks };
-        let mut phases: Vec<Phase> = burst_at.iter().zip(self.draw(&sizes, 0, 10)?).map(burst).collect();
+        let mut asks = Vec::new();
+        while let Some(&first) = burst_at.get(asks.len()) {
+            let alike = burst_at[asks.len()..].iter().take_while(|&&at| at as f64 <= REDRAW_AT * first as f64).count();
+            asks.extend(self.draw(first, &sizes[asks.len()..][..alike], 0)?);
+        }
+        let mut phases: Vec<Phase> = burst_at.iter().zip(asks).map(burst).collect();
         if let Some(at) = flood_at.map(Duration::from_secs) {
             let window = Duration::from_secs(*flood_seconds);
-            let probes = self.draw(&[15 * *flood_seconds as usize; 2], 1, 10)?;
+            let probes = self.draw(at.saturating_sub(window).as_secs(), &[15 * *flood_seconds as usize; 2], 1)?;
             let names = [("quiet", at.saturating_sub(window)), ("flooded", at)];
             phases.extend(names.into_iter().zip(probes).map(|((name, at), asks)| Phase {
                 name: name.into(),
@@ -217,11 +256,19 @@ impl<'a> Machine<'a> {
         Ok(phases)
     }
 
-    async fn fire(&self, phase: &Phase, start: Instant) -> anyhow::Result<Vec<Shot>> {
+    /// Makes a phase's searches, and adds them to the report unchecked.
+    async fn fire(&self, phase: &Phase, start: Instant, report: &Mutex<Report>) -> anyhow::Result<Vec<Shot>> {
         // Machines take turns within each gap, instead of all sending at the same instants.
         let turn = self.options.index as f64 / (self.options.count * phase.asks.len().max(1)) as f64;
         sleep_until((start + phase.at + phase.window.mul_f64(turn)).into()).await;
-        volley::open_loop(&self.client, &self.teams, &phase.asks, phase.window).await
+        let (urls, first) =
+            (self.client.urls(), Rng::new(&[self.options.index as u64, phase.at.as_secs()]).below(1 << 20));
+        let shots = volley::open_loop(&self.client.starting_at(first), &self.teams, &phase.asks, phase.window).await?;
+        let nodes = (first..first + shots.len()).map(|turn| urls[turn % urls.len()].clone()).collect();
+        let mut report = report.lock();
+        report.asked.insert(phase.name.clone(), (phase.at.as_secs(), nodes));
+        report.samples.insert(phase.name.clone(), shots.iter().map(Shot::sample).collect());
+        Ok(shots)
     }
 
     async fn flood(&self, flooder: Option<(Team, Vec<Ask>)>, start: Instant) -> anyhow::Result<[u64; 3]> {
@@ -243,18 +290,14 @@ impl<'a> Machine<'a> {
         Ok([0, 1, 2].map(|outcome| outcomes.iter().filter(|&&got| got == outcome).count() as u64))
     }
 
-    /// Counts a planted word, which must be in exactly `expected` spans.
-    async fn count(&self, label: &'static str, lane: usize, word: String, expected: u64) -> Sample {
+    /// Counts a word that was planted in some of a lane's requests.
+    async fn count(&self, label: &'static str, lane: usize, word: String, requests: Range<usize>) -> Planted {
         let ask = Ask { team: lane, label, search: Search::count(format!("@{NEEDLE_FIELD}:{word}")) };
-        let shot = Shot::fire(&self.client, &self.teams[lane], ask, Instant::now()).await;
-        let total = shot.tried.result.as_ref().ok().map(|reply| reply.total).filter(|&total| total != Some(expected));
-        let wrong =
-            total.map(|total| shot.describe(&format!("the total is {total:?}, and {expected} were acknowledged")));
-        Sample { matches: Some(expected), wrong, ..shot.sample() }
+        (Shot::fire(&self.client, &self.teams[lane], ask, Instant::now()).await, requests)
     }
 
     /// Once a second, looks for a request of a random lane: the latest that was acknowledged, or any.
-    async fn needles(&self, feed: &Feed, start: Instant) -> Vec<Sample> {
+    async fn needles(&self, feed: &Feed, start: Instant) -> Vec<Planted> {
         let look = |second: u64| async move {
             let mut rng = Rng::new(&[self.options.index as u64, second]);
             sleep_until((start + Duration::from_secs_f64(second as f64 - rng.unit())).into()).await;
@@ -262,43 +305,75 @@ impl<'a> Machine<'a> {
             let log = feed.log(lane);
             let before = if rng.chance(0.5) { log.len() } else { rng.below(log.len() + 1) };
             let request = log[..before].iter().rposition(|sent| sent.acknowledged.is_some())?;
-            Some(self.count("needle", lane, feed::needle(&self.word(lane), request), log[request].size.spans).await)
+            Some(self.count("needle", lane, feed::needle(&self.word(lane), request), request..request + 1).await)
         };
         join_all((1..=self.options.seconds).map(look)).await.into_iter().flatten().collect()
     }
 
-    async fn account(&self, logs: &[Vec<Sent>]) -> Vec<Sample> {
-        let count = |(lane, log): (usize, &Vec<Sent>)| {
-            self.count("lane", lane, self.word(lane), log.iter().map(|sent| sent.size.spans).sum())
+    async fn totals(&self, logs: &[Vec<Sent>]) -> Vec<Planted> {
+        let count = |(lane, log): (usize, &Vec<Sent>)| self.count("lane", lane, self.word(lane), 0..log.len());
+        stream::iter(logs.iter().enumerate()).map(count).buffered(8).collect().await
+    }
+
+    /// Deletes traces of each of the largest team's lanes until the run ends. The result is by lane.
+    async fn delete(&self, feed: &Feed, end: Instant) -> anyhow::Result<Vec<BTreeMap<u128, Deletion>>> {
+        let of_lane = |(index, lane): (usize, &Lane)| {
+            let every = Duration::from_secs(if lane.team == 0 { self.options.delete_every * lane.lane.1 } else { 0 });
+            let (client, team, spans) = (&self.client, &self.teams[index], &self.spans[index]);
+            let deleter = Deleter { client, team, spans, feed: (feed, index), every };
+            async move { deleter.until(sleep_until(end.into())).await }
         };
-        stream::iter(logs.iter().enumerate()).map(count).buffered(4).collect().await
+        try_join_all(self.lanes.iter().enumerate().map(of_lane)).await
     }
 
+    /// Judges the shots that `--scan` allows, and leaves the others unchecked.
     fn judge(&mut self, logs: &[Vec<Sent>], shots: &[Shot]) -> anyhow::Result<Vec<Sample>> {
-        let mut budget = self.options.scan;
-        let mut histories = Vec::new();
+        let (mut budget, mut samples) = (self.options.scan, Vec::from_iter(shots.iter().map(Shot::sample)));
+        let mut chosen = Vec::new();
         for (lane, (spans, log)) in self.spans.iter_mut().zip(logs).enumerate().rev() {
-            spans.ends.end = log.last().map_or(FROM, |sent| sent.ends.end);
-            let left = budget.checked_sub(log.iter().map(|sent| sent.size.bytes).sum());
-            let left = left.filter(|_| shots.iter().any(|shot| shot.ask.team == lane));
-            histories.push(left.map(|_| History { shared: spans.lane.1 > 1, spans, live: log }));
-            budget = left.unwrap_or(budget);
+            let before = |shot: &Shot| &log[..log.partition_point(|sent| sent.sent <= shot.received)];
+            let bytes = |shot: &Shot| before(shot).iter().map(|sent| sent.size.bytes).sum::<u64>();
+            let own = (0..shots.len()).filter(|&at| shots[at].ask.team == lane && bytes(&shots[at]) <= budget);
+            let own: Vec<usize> = own.collect();
+            let last = own.iter().map(|&at| &shots[at]).max_by_key(|shot| shot.received);
+            spans.ends.end = last.and_then(|shot| before(shot).last()).map_or(FROM, |sent| sent.ends.end);
+            budget -= last.map_or(0, bytes);
+            chosen.extend(own);
         }
-        histories.reverse();
-        volley::judge(&histories, shots)
+        let histories = self.spans.iter().zip(logs);
+        let histories: Vec<_> =
+            histories.map(|(spans, live)| Some(History { shared: spans.lane.1 > 1, spans, live })).collect();
+        let judged = volley::judge(&histories, &Vec::from_iter(chosen.iter().map(|&at| shots[at].clone())))?;
+        chosen.into_iter().zip(judged).for_each(|(at, sample)| samples[at] = sample);
+        Ok(samples)
     }
-}
 
-/// The cluster's backlog at the end of each period.
-async fn watch(cluster: &Cluster, options: &Options, start: Instant) -> Vec<(u64, [u64; 4])> {
-    let look = |period: u64| async move {
-        sleep_until((start + Duration::from_secs((period + 1) * PERIOD)).into()).await;
-        let status = timeout(Duration::from_secs(PERIOD), cluster.status()).await.ok()?.ok()?;
-        let sum = status.sum();
-        Some((period * PERIOD, [status.unsealed_bytes, status.compactions_pending, sum.segments, sum.stored_bytes]))
-    };
-    let periods = if options.index == 0 { options.seconds / PERIOD } else { 0 };
-    join_all((0..periods).map(look)).await.into_iter().flatten().collect()
+    /// Writes the report after each period, so that a run that is cut short leaves one. The first machine adds the
+    /// cluster's backlog.
+    async fn watch(
+        &self,
+        cluster: &Cluster,
+        feed: &Feed,
+        start: Instant,
+        report: &Mutex<Report>,
+    ) -> anyhow::Result<()> {
+        for second in (0..self.options.seconds / PERIOD).map(|period| period * PERIOD) {
+            sleep_until((start + Duration::from_secs(second + PERIOD)).into()).await;
+            if self.options.index == 0
+                && let Ok(Ok(status)) = timeout(Duration::from_secs(PERIOD / 2), cluster.status()).await
+            {
+                let sum = status.sum();
+                let backlog = [status.unsealed_bytes, status.compactions_pending, sum.segments, sum.stored_bytes];
+                report.lock().timeline.entry(second).or_default().status = Some(backlog);
+            }
+            block_in_place(|| {
+                let mut copy = report.lock().clone();
+                (0..self.lanes.len()).for_each(|lane| copy.add_requests(feed.log(lane).iter(), start));
+                copy.save(&self.options.out)
+            })?;
+        }
+        Ok(())
+    }
 }
 
 fn start_time(options: &Options) -> anyhow::Result<Instant> {
@@ -309,6 +384,7 @@ fn start_time(options: &Options) -> anyhow::Result<Instant> {
 
 /// Runs this machine's part, writes its report, and prints its own figures.
 pub async fn run(options: &Options) -> anyhow::Result<()> {
+    anyhow::ensure!(options.burst_at.is_sorted_by(|a, b| a < b), "each burst must be later than the one before");
     let opening = Instant::now();
     let cluster = Cluster::open(&options.setup).await?;
     if options.setup.urls.is_empty() && !options.setup.attach {
@@ -321,47 +397,62 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let (phases, sources) = block_in_place(|| anyhow::Ok((machine.phases()?, machine.sources())))?;
     let mut flooder = None;
     if options.flood_at.is_some() {
-        let asks = block_in_place(|| queries::mix(&[&machine.spans[0]], &[1.0], &[Kind::CommonPhrase], (200, 1), 0))?;
+        let spans = machine.sent_by(0, options.flood_at.unwrap_or(0));
+        let asks = block_in_place(|| queries::mix(&[&spans], &[1.0], &[Kind::CommonPhrase], (200, 1), 0))?;
         flooder = Some((cluster.team(&options.team_name(0)).await?, asks));
     }
     let connections = sources.iter().map(|source| source.clients.len()).sum();
-    let Options { index, count: machines, seconds, rate, .. } = *options;
-    let mut report = Report { index, machines, seconds, rate, connections, ..Report::default() };
-
+    let Options { index, count: machines, seconds, .. } = *options;
     let (pinned, start) = (cluster.pin_load()?, start_time(options)?);
+    let (rate, start_at) = (options.whole_rate(), options.start_at.unwrap_or(0));
+    let report = Mutex::new(Report { index, machines, start_at, seconds, rate, connections, ..Report::default() });
     println!("ready: {} lanes, {connections} connections, {:.0?} to wait", sources.len(), start - Instant::now());
     sleep_until(start.into()).await;
     let own_cpu = || process::cpu_seconds(std::process::id()).unwrap_or(0.0);
     let (cpu, shape) =
         (own_cpu(), Shape { request_bytes: options.request_size, compress: true, in_flight: connections.max(64) });
     let feed = Feed::start(sources, shape);
-    let (shots, flood, needles, statuses, readings, ()) = tokio::join!(
-        try_join_all(phases.iter().map(|phase| machine.fire(phase, start))),
+    let end = start + Duration::from_secs(seconds);
+    let (shots, flood, needles, deleted, watched, readings, ()) = tokio::join!(
+        try_join_all(phases.iter().map(|phase| machine.fire(phase, start, &report))),
         machine.flood(flooder, start),
         machine.needles(&feed, start),
-        watch(&cluster, options, start),
+        machine.delete(&feed, end),
+        machine.watch(&cluster, &feed, start, &report),
         Readings::take(&cluster, start, options.burst_at.iter().map(|at| at + BURST_SECONDS).fold(seconds, u64::max)),
-        feed.stop_at(start + Duration::from_secs(seconds)),
+        feed.stop_at(end),
     );
-    let logs = feed.finish().await?;
+    let (mut report, kept_rate) = (report.into_inner(), feed.require_rate());
+    report.lag_seconds = feed.lag().as_secs_f64();
+    let logs = watched.and(feed.finish().await)?;
     (report.cpu_seconds, report.flood) = (own_cpu() - cpu, flood?);
     drop(pinned);
-
     report.add_requests(logs.iter().flatten(), start);
-    statuses.into_iter().for_each(|(second, status)| report.timeline.entry(second).or_default().status = Some(status));
-    report.samples.insert("needles".into(), needles);
-    report.samples.insert("totals of lanes".into(), machine.account(&logs).await);
+    report.save(&options.out)?;
+
+    let totals = machine.totals(&logs).await;
+    let store_as_stated = match options.store_urls.get(index % options.store_urls.len().max(1)) {
+        Some(url) => store::check(&Client::new([url.clone()]), &options.setup).await,
+        None => cluster.check_store(&options.setup).await,
+    };
+    report.failure = kept_rate.and(store_as_stated).err().map(|error| error.to_string());
+    machine.spans.iter_mut().zip(deleted?).for_each(|(spans, deleted)| spans.deleted = deleted);
+    let tallies: Vec<Tally> = block_in_place(|| machine.spans.par_iter().zip(&logs).map(Tally::new).collect());
+    for (name, counts) in [("needles", needles), ("totals of lanes", totals)] {
+        let judge = |(shot, requests): Planted| tallies[shot.ask.team].judge(&shot, requests);
+        report.samples.insert(name.into(), counts.into_iter().map(judge).collect());
+    }
+    report.save(&options.out)?;
     let mut samples = block_in_place(|| machine.judge(&logs, &shots?.concat()))?.into_iter();
     for phase in phases {
         report.samples.insert(phase.name, samples.by_ref().take(phase.asks.len()).collect());
     }
     report.samples.values_mut().flatten().for_each(|sample| sample.team = machine.lanes[sample.team].team);
-    std::fs::write(&options.out, serde_json::to_vec(&report)?)
-        .with_context(|| format!("writing {}", options.out.display()))?;
+    report.is_finished = true;
+    report.save(&options.out)?;
     readings.print_ingest(report.acknowledged.bytes, seconds, &options.burst_at);
     let late: Vec<u64> = options.burst_at.iter().copied().filter(|&at| at >= seconds).collect();
     readings.print_searches(&late, &Vec::from_iter(late.iter().flat_map(|&at| &report.samples[&burst_name(at)])));
-    cluster.check_store(&options.setup).await?;
-    report::print(&[report])?;
+    report::print(&[report], &Default::default())?;
     cluster.check_health()
 }

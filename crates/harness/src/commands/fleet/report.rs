@@ -1,12 +1,14 @@
 //! What each load machine writes down, and the figures of all of them together.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::machines::Machines;
+use crate::client::Stats;
 use crate::corpus::Size;
 use crate::feed::Sent;
 use crate::figures::{self, Sample, latency, mb};
@@ -15,25 +17,42 @@ use crate::figures::{self, Sample, latency, mb};
 pub const PERIOD: u64 = 10;
 
 /// One load machine's results.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Report {
     pub index: usize,
     pub machines: usize,
+    /// In Unix seconds, if the run had `--start-at`.
+    pub start_at: u64,
     pub seconds: u64,
     /// The bytes a second that all machines together were to send.
     pub rate: u64,
     pub connections: usize,
     /// This machine's own CPU time while it sent.
     pub cpu_seconds: f64,
+    /// The furthest that its generator was behind.
+    pub lag_seconds: f64,
     pub acknowledged: Size,
     pub timeline: BTreeMap<u64, Period>,
     /// Searches, by the phase that they belong to.
     pub samples: BTreeMap<String, Vec<Sample>>,
     /// The flooding team's searches: answered, refused, and neither.
     pub flood: [u64; 3],
+    /// Each phase's second, and the URL that each of its searches was first sent to.
+    pub asked: BTreeMap<String, (u64, Vec<String>)>,
+    /// Whether the run has ended and its answers have been checked.
+    pub is_finished: bool,
+    /// Why its figures don't count, if the load or the store was not as stated.
+    pub failure: Option<String>,
 }
 
 impl Report {
+    /// Replaces the file in one step, so that a reader never sees half a report.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let draft = path.with_extension("draft");
+        let saved = std::fs::write(&draft, serde_json::to_vec(self)?).and_then(|()| std::fs::rename(&draft, path));
+        saved.with_context(|| format!("writing {}", path.display()))
+    }
+
     /// Adds the acknowledged requests of a run that began at `start`.
     pub fn add_requests<'a>(&mut self, requests: impl Iterator<Item = &'a Sent>, start: Instant) {
         for (sent, at) in requests.filter_map(|sent| Some((sent, sent.acknowledged?))) {
@@ -48,7 +67,7 @@ impl Report {
 }
 
 /// One line of the timeline.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Period {
     /// Acknowledged in this period.
     pub bytes: u64,
@@ -80,23 +99,31 @@ impl Period {
 /// Options of `pool`.
 #[derive(Debug, clap::Args)]
 pub struct PoolOptions {
-    /// The report of every machine.
+    /// The report of every load machine, and any of the `.tsv` logs that `scale/machine.sh` leaves.
     #[arg(required = true)]
-    reports: Vec<PathBuf>,
+    files: Vec<PathBuf>,
 }
 
-/// Reads the reports of one run, and prints its figures.
+/// Reads the files of one run, and prints its figures.
 pub fn pool(options: &PoolOptions) -> anyhow::Result<()> {
-    let read = |path: &PathBuf| anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-    let reports = options.reports.iter().map(|path| read(path).with_context(|| format!("reading {}", path.display())));
-    let mut reports = reports.collect::<anyhow::Result<Vec<Report>>>()?;
+    let (mut reports, mut machines) = (Vec::<Report>::new(), Machines::default());
+    let mut read = |path: &Path| {
+        let text = std::fs::read_to_string(path)?;
+        if path.extension().is_some_and(|extension| extension == "tsv") {
+            return machines.add(&text);
+        }
+        reports.push(serde_json::from_str(&text)?);
+        Ok(())
+    };
+    options.files.iter().try_for_each(|path| read(path).with_context(|| format!("reading {}", path.display())))?;
     reports.sort_by_key(|report| report.index);
-    let machines = reports[0].machines;
+    let expected = reports.first().context("none of the files is a report")?.machines;
+    print(&reports, &machines)?;
     ensure!(
-        reports.iter().map(|report| report.index).eq(0..machines),
-        "need one report from each of {machines} machines"
+        reports.iter().map(|report| report.index).eq(0..expected),
+        "need one report from each of {expected} machines"
     );
-    print(&reports)
+    Ok(())
 }
 
 fn print_ingest(reports: &[Report]) {
@@ -125,14 +152,59 @@ fn print_ingest(reports: &[Report]) {
     );
     let [p50, p99, max] = [0.5, 0.99, 1.0].map(|p| whole.percentile(p));
     let busiest = reports.iter().map(|report| report.cpu_seconds / seconds).fold(0.0, f64::max);
-    println!(
-        "acknowledged at p50 {p50} ms, p99 {p99} ms, max {max} ms; the busiest load machine used {busiest:.2} cores"
-    );
+    let lag = reports.iter().map(|report| report.lag_seconds).fold(0.0, f64::max);
+    println!("acknowledged at p50 {p50} ms, p99 {p99} ms, max {max} ms");
+    println!("the busiest load machine used {busiest:.2} cores, and a generator lagged by {lag:.2} s at most");
 }
 
-/// Prints the figures of some machines, and fails if an answer was wrong.
-pub fn print(reports: &[Report]) -> anyhow::Result<()> {
+/// A line for each phase. `live` is the p99 of the searches that were first sent to a node that was running.
+fn print_phases(reports: &[Report], machines: &Machines) {
+    let mut phases: BTreeMap<&str, Vec<(&Sample, bool)>> = BTreeMap::new();
+    for report in reports {
+        for (name, (second, urls)) in &report.asked {
+            let from = report.start_at + second;
+            let is_live = urls.iter().map(|url| !machines.was_down(url, from..from + super::BURST_WINDOW.as_secs()));
+            phases.entry(name).or_default().extend(report.samples[name].iter().zip(is_live));
+        }
+    }
+    println!(
+        "{:<16}     n | top 20: p50    p99   live | counts: p99   live | top 20's means: requests     KB  cpu ms  queued",
+        "ms"
+    );
+    for (name, samples) in &phases {
+        let of = |count: bool, only_live: bool| {
+            samples
+                .iter()
+                .filter(move |(sample, live)| sample.count == count && (*live || !only_live))
+                .map(|pair| pair.0)
+        };
+        let mean = |figure: fn(&Stats) -> f64| {
+            of(false, false).map(|sample| figure(&sample.stats)).sum::<f64>() / of(false, false).count() as f64
+        };
+        println!(
+            "{name:<16}{:>6} |{:>12.0}{:>7.0}{:>7.0} |{:>12.0}{:>7.0} |{:>25.1}{:>7.0}{:>8.1}{:>8.1}",
+            samples.len(),
+            latency(of(false, false), 0.5),
+            latency(of(false, false), 0.99),
+            latency(of(false, true), 0.99),
+            latency(of(true, false), 0.99),
+            latency(of(true, true), 0.99),
+            mean(|stats| stats.store_requests.saturating_sub(stats.store_copies) as f64),
+            mean(|stats| stats.store_bytes as f64 / 1e3),
+            mean(|stats| stats.cpu_ms),
+            mean(|stats| stats.queued_ms),
+        );
+    }
+}
+
+/// Prints the figures of some machines, and fails if an answer was wrong or one of them did not finish.
+pub fn print(reports: &[Report], machines: &Machines) -> anyhow::Result<()> {
     print_ingest(reports);
+    let Report { start_at, seconds, asked, .. } = &reports[0];
+    // Ingest alone: the last half of the time before the first search, by when merges have begun.
+    let quiet = asked.values().map(|phase| phase.0).fold(*seconds, u64::min);
+    machines.print("before the first search", start_at + quiet / 2..start_at + quiet);
+    machines.print("in the run's second half", start_at + seconds / 2..start_at + seconds);
     let mut phases: BTreeMap<&str, Vec<Sample>> = BTreeMap::new();
     for (phase, samples) in reports.iter().flat_map(|report| &report.samples) {
         phases.entry(phase).or_default().extend_from_slice(samples);
@@ -142,21 +214,17 @@ pub fn print(reports: &[Report]) -> anyhow::Result<()> {
     };
     let bursts = of("burst");
     figures::print_table(&bursts);
-    for (phase, samples) in &phases {
-        for (count, kind) in [(false, "top 20"), (true, "counts")] {
-            let times: Vec<_> =
-                samples.iter().filter(|sample| sample.count == count).map(|one| one.latency_ms).collect();
-            if !times.is_empty() {
-                println!("{phase}, {kind}: {}", figures::spread(&times));
-            }
-        }
-    }
+    print_phases(reports, machines);
     if phases.contains_key("flooded") {
         let [answered, refused, other] = [0, 1, 2].map(|i| reports.iter().map(|report| report.flood[i]).sum::<u64>());
         let ratio = latency(&of("flooded"), 0.5) / latency(&of("quiet"), 0.5);
         println!("flood: {answered} answered, {refused} refused, {other} neither; others' median {ratio:.2}x of quiet");
     }
     figures::require_exact(&of(""))?;
+    for Report { index, failure, is_finished, .. } in reports {
+        ensure!(*is_finished, "load machine {index} has not finished, so its answers are unchecked");
+        ensure!(failure.is_none(), "load machine {index}: {}", failure.as_deref().unwrap_or_default());
+    }
     println!("every acknowledged span is accounted for");
     if !bursts.is_empty() {
         let p99 = |count| latency(bursts.iter().filter(|sample| sample.count == count), 0.99);
