@@ -127,16 +127,25 @@ impl<K: Key> Counter<K> {
     where
         K: Borrow<Q>,
     {
+        self.add(key, 1)
+    }
+
+    /// The same so many times.
+    #[inline]
+    fn add<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q, times: u64) -> usize
+    where
+        K: Borrow<Q>,
+    {
         if key < self.first.borrow() || self.counts.cut.as_ref().is_some_and(|cut| key >= cut.borrow()) {
             return 10;
         }
         if let Some(count) = self.recent.get_mut(key) {
-            *count += 1;
+            *count += times;
             return 30;
         }
         let key = key.to_owned();
         self.recent_bytes += weight(&key);
-        self.recent.insert(key, 1);
+        self.recent.insert(key, times);
         if self.recent.len() == RECENT || self.recent_bytes > self.counts.room / 4 {
             self.flush();
         }
@@ -248,11 +257,34 @@ impl FacetCounter {
 
     /// Returns about how many nanoseconds that took.
     pub fn count(&mut self, row: &Row) -> usize {
-        self.time.as_mut().map_or(0, |time| time.count(&(row.key.start - row.key.start % self.interval)))
-            + self.service.as_mut().map_or(0, |service| service.count(row.service))
-            + self.name.as_mut().map_or(0, |name| name.count(row.name))
-            + self.status.as_mut().map_or(0, |status| status.count(&row.status))
+        self.count_start(row.key.start, 1)
+            + self.count_label(row.name, row.service, row.status, 1)
             + self.trace.as_mut().map_or(0, |trace| trace.count(&row.key.trace))
+    }
+
+    /// Counts so many spans by their start alone.
+    pub fn count_start(&mut self, start: u64, spans: u64) -> usize {
+        self.time.as_mut().map_or(0, |time| time.add(&(start - start % self.interval), spans))
+    }
+
+    /// Counts so many spans by their name, service and status alone.
+    pub fn count_label(&mut self, name: &str, service: &str, status: Status, spans: u64) -> usize {
+        self.name.as_mut().map_or(0, |names| names.add(name, spans))
+            + self.service.as_mut().map_or(0, |services| services.add(service, spans))
+            + self.status.as_mut().map_or(0, |statuses| statuses.add(&status, spans))
+    }
+
+    /// That of the histogram, if it makes one.
+    pub fn interval(&self) -> Option<u64> {
+        self.time.as_ref().map(|_| self.interval)
+    }
+
+    pub fn counts_labels(&self) -> bool {
+        self.name.is_some() || self.service.is_some() || self.status.is_some()
+    }
+
+    pub fn counts_traces(&self) -> bool {
+        self.trace.is_some()
     }
 
     pub fn memory(&self) -> usize {

@@ -35,7 +35,7 @@ pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Sni
 pub use rewrite::rewrite_memory;
 pub use scalar::{Scalar, Values};
 pub use seal::{seal, seal_memory};
-pub use segment::{Fingerprint, Segment, Written};
+pub use segment::{Burial, Dead, Fingerprint, Segment, Written};
 pub use source::Source;
 pub use sum::Sum;
 pub use tail::{Draft, Prepared, Tail};

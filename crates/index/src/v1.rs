@@ -75,6 +75,7 @@ impl From<&Segment> for crate::Segment {
             last_replaced: old.last_replaced,
             is_ahead: false,
             stretches: Vec::new(),
+            dead: Default::default(),
             layout: crate::segment::Layout {
                 fingerprints_at: 0,
                 hot_len,

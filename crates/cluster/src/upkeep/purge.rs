@@ -186,7 +186,7 @@ async fn confirm(view: &View, suspects: &mut Suspects, through: u64, work: &Work
     let ask = async |id: u128| {
         let holds = |io: Arc<_>| {
             let (sealed, traces) = (view.segments[&id].clone(), traces.clone());
-            async move { sealed.segment.holds_any(&*io, &traces).await }
+            async move { Ok(sealed.segment.burial(&*io, &[], &traces).await?.rows.has_deleted()) }
         };
         (id, metered(work, USUAL_MEMORY, holds).await)
     };

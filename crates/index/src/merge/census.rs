@@ -7,7 +7,7 @@ use crate::budget::Pace;
 use crate::codec::corrupt;
 use crate::keep::Keeper;
 use crate::recipe::Run;
-use crate::segment::{Fingerprint, RowBlock, Table};
+use crate::segment::{Fingerprint, Table};
 use crate::term::coalesce;
 use crate::{Io, Mark, Result};
 
@@ -66,8 +66,8 @@ impl Census {
         let (spans, origins) = (feed.reader.segment.spans as usize, feed.reader.footer.origins as usize);
         let mut kept = Kept { spans: vec![false; spans], origins: vec![false; origins], positions: None, fields: None };
         let mut pace = Pace::default();
-        while let Some((_, bytes)) = feed.next().await? {
-            let block = RowBlock::read(bytes)?;
+        while let Some((number, bytes)) = feed.next().await? {
+            let block = feed.reader.row_block(number, bytes)?;
             for row in (0..block.rows()).map(|row| block.row(row)) {
                 let row = row?;
                 self.applied.extend(keeper.marks_of(&row));

@@ -16,6 +16,7 @@ mod feed;
 mod fields;
 mod grams;
 mod remap;
+mod row_map;
 mod sets;
 mod tables;
 mod terms;
@@ -101,7 +102,7 @@ impl Shares {
             + grams
             + remap::PIECE_MEMORY * pieces
             + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * rows;
-        let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()));
+        let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()) + input.dead.memory() as u64);
 
         let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
         // With less than two bytes a token the filter is both slow and coarse, and a smaller merge is the better choice.
@@ -139,7 +140,7 @@ fn holders_len(inputs: &[Segment]) -> usize {
 /// About how long the hot tables before the holders will be. Rows of different inputs share less in one block.
 fn held_len(inputs: &[Segment]) -> usize {
     let len =
-        |input: &Segment| input.layout.hot_len.saturating_sub(input.layout.hottest_len) + 32 * u64::from(input.spans);
+        |input: &Segment| input.layout.hot_len.saturating_sub(input.layout.hottest_len) + 42 * u64::from(input.spans);
     inputs.iter().map(len).sum::<u64>() as usize
 }
 
@@ -190,9 +191,13 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     let rest = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
     if let Some(grams) = grams {
         let held = writer.take_held();
-        let sets = SetBuilder::new(&rest, positions, holders_len(inputs), grams.room()).await?;
+        let map = sets::row_map(&rest, positions, holders_len(inputs)).await?;
+        let sets = map.as_ref().map(|map| SetBuilder::new(&rest, map, positions, holders_len(inputs), grams.room()));
         terms::merge(&readers, (&remaps, positions), Some(grams), sets, &mut writer).await?;
         writer.release(held).await?;
+        if let Some(map) = map {
+            map.write(&mut writer).await?;
+        }
     }
     rest.holders.finish(&mut writer, &rest.origin_rows).await?;
     let fields = rest.fields.write(&readers, &mut writer).await?;

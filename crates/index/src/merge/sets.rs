@@ -1,60 +1,45 @@
 //! Makes the sets of rows of frequent terms, as their lists go by in the terms pass.
 //!
-//! Following one list through the holders takes a pass over all of them, so terms are followed a batch at a time, each
-//! in one bit of a mask. The ends of all runs cut the stream into *stretches*. A term marks the stretches that it is in,
-//! a run has the terms of its stretches, and a row has those of its runs.
+//! A term marks the cells of the [`RowMap`] that it is in, and a row has the terms of the cells that it holds. Terms go through
+//! the map a batch at a time, each in one bit of a mask.
 
-use std::ops::Range;
-
+use super::row_map::RowMap;
 use super::tables::Rest;
 use crate::budget::Pace;
-use crate::codec::{compress, corrupt};
-use crate::prefetch::prefetch;
-use crate::segment::{HolderWriter, SegmentWriter};
+use crate::codec::compress;
+use crate::segment::SegmentWriter;
+use crate::segment::row_map::GROUP_CELLS;
 use crate::term::Term;
 use crate::{Output, Result};
 
-const LANES: usize = 2;
+const LANES: usize = 4;
 /// One bit for each term of a batch.
 type Mask = [u64; LANES];
 
-/// A term gets a set if it has a position for every so many rows. Rarer ones are quick to look up in the holders.
+/// A term gets a set if it has a position for every so many rows. Rarer ones are quick to look up in the map.
 const ROWS_PER_POSITION: usize = 64;
 /// And it must have one in so many of all positions, which bounds the number of sets when spans are few and large.
 const MOST_SETS: usize = 1 << 18;
-/// The masks may take so many times the length of the holders. An entry of five bytes or more adds at most two stretches.
-const MASK_ROOM: usize = (2 * size_of::<Mask>()).div_ceil(5);
-/// Runs that overlap without sharing their starts could make a batch take quadratic time. They may cover each stretch
-/// this many times on average.
-const MOST_OVERLAP: usize = 64;
+/// The map may take so many times the length of the holders. An entry of five bytes or more adds at most two cells of eight.
+const MAP_ROOM: usize = 5;
+/// With the marks it may take so many times. Those of 64 terms take less than the map does, so they always fit.
+const ROOM: usize = 2 * MAP_ROOM;
+/// What the map of a small segment may take besides.
+const SLACK: usize = 64 << 10;
+/// The search for a position's cell starts from that of every so many positions.
+const STRIDE: u32 = 256;
 const LEVEL: i32 = 1;
 
-/// The memory that it needs apart from the sets, for a stream of this length, and holders of this one.
+/// The memory that it and the map need apart from the sets, for a stream of this length, and holders of this one.
 pub(super) fn memory(positions: u64, rows: usize, holders: usize) -> usize {
-    (positions as usize / 32 + 1) * size_of::<Cell>() + 16 * rows + mask_room(rows, holders)
+    let for_rows = 2 * RowMap::OWNER_MEMORY.max(size_of::<Mask>()) + 16;
+    (positions / u64::from(STRIDE) + 1) as usize * size_of::<u32>() + for_rows * rows + ROOM * holders + 2 * SLACK
 }
 
-fn mask_room(rows: usize, holders: usize) -> usize {
-    MASK_ROOM * holders + 2 * size_of::<Mask>() * rows
-}
-
-/// Of 32 positions, a bit for each at which a stretch starts, and how many start before them.
-#[derive(Clone, Copy, Default)]
-struct Cell {
-    starts: u32,
-    before: u32,
-}
-
-/// Numbers the stretches.
-struct Cuts(Vec<Cell>);
-
-impl Cuts {
-    #[inline(always)]
-    fn stretch(&self, position: u32) -> usize {
-        // Only damaged inputs have positions past the end.
-        let Cell { starts, before } = self.0[(position as usize / 32).min(self.0.len() - 1)];
-        (before + (starts << (31 - position % 32)).count_ones()) as usize
-    }
+/// The map of a stream of this length, unless it takes more than [`memory`] allows for holders of `holders_len`.
+pub(super) async fn row_map(rest: &Rest, positions: u32, holders_len: usize) -> Result<Option<RowMap>> {
+    let owners = rest.origins.len() + rest.origin_rows.len();
+    RowMap::new(&rest.holders, owners, positions, MAP_ROOM * holders_len + SLACK).await
 }
 
 struct Set {
@@ -64,11 +49,12 @@ struct Set {
 }
 
 pub(super) struct SetBuilder<'a> {
-    holders: &'a HolderWriter,
-    /// The origin of each row.
-    origins: &'a [u32],
-    cuts: Cuts,
-    stretches: Vec<Mask>,
+    rest: &'a Rest,
+    map: &'a RowMap,
+    /// For every [`STRIDE`] positions, the first cell that ends after the first of them.
+    first_cells: Vec<u32>,
+    /// For each term that a batch can have, a bit for each cell.
+    marks: Vec<Vec<u64>>,
     /// Of the rows, and after them of the origins.
     owners: Vec<Mask>,
     batch: Vec<Term>,
@@ -82,55 +68,27 @@ pub(super) struct SetBuilder<'a> {
 }
 
 impl<'a> SetBuilder<'a> {
-    /// A builder for a stream of this length, which may start with `room` bytes of sets. It is `None` if it would take more than
-    /// [`memory`] allows for holders of `holders_len`, or too long.
-    pub async fn new(
-        rest: &'a Rest,
-        positions: u32,
-        holders_len: usize,
-        room: usize,
-    ) -> Result<Option<SetBuilder<'a>>> {
-        let (holders, origins) = (&rest.holders, &rest.origins[..]);
-        let (mut cells, mut pace) = (vec![Cell::default(); positions as usize / 32 + 1], Pace::default());
-        for entry in holders.entries() {
-            let entry = entry?;
-            if entry.end() > positions {
-                return Err(corrupt("a run is outside the text"));
-            }
-            [entry.start, entry.end()].into_iter().for_each(|cut| cells[cut as usize / 32].starts |= 1 << (cut % 32));
-            pace.spent(20).await;
+    /// A builder that may start with `room` bytes of sets. The other arguments are those of [`row_map`].
+    pub fn new(rest: &'a Rest, map: &'a RowMap, positions: u32, holders_len: usize, room: usize) -> SetBuilder<'a> {
+        let mut first_cells = Vec::with_capacity((positions / STRIDE) as usize + 1);
+        for (end, cell) in map.ends.iter().zip(0..) {
+            first_cells.resize(end.div_ceil(STRIDE) as usize, cell);
         }
-        let mut cuts = 0;
-        for cells in cells.chunks_mut(1 << 16) {
-            for cell in &mut *cells {
-                (cell.before, cuts) = (cuts, cuts + cell.starts.count_ones());
-            }
-            pace.spent(2 * cells.len()).await;
-        }
-        let owners = origins.len() + rest.origin_rows.len();
-        let (stretches, cuts) = (cuts as usize + 1, Cuts(cells));
-        if (stretches + owners) * size_of::<Mask>() > mask_room(origins.len(), holders_len) {
-            return Ok(None);
-        }
-        let (mut covered, mut last) = (0, 0..0);
-        for entry in holders.entries() {
-            let entry = entry?;
-            covered += unseen(&mut last, cuts.stretch(entry.start)..cuts.stretch(entry.end())).0.len();
-            pace.spent(20).await;
-        }
-        Ok((covered <= MOST_OVERLAP * stretches).then(|| SetBuilder {
-            holders,
-            origins,
-            cuts,
-            stretches: vec![Mask::default(); stretches],
-            owners: vec![Mask::default(); owners],
+        let words = map.ends.len() / 64 + 1;
+        let terms = (ROOM * holders_len).saturating_sub(map.memory()) / (words * size_of::<u64>());
+        SetBuilder {
+            rest,
+            map,
+            first_cells,
+            marks: vec![vec![0; words]; terms.clamp(64, 64 * LANES)],
+            owners: vec![Mask::default(); rest.origins.len() + rest.origin_rows.len()],
             batch: Vec::new(),
             term: Term::default(),
             held: Vec::new(),
-            least: (origins.len() / ROWS_PER_POSITION).max(positions as usize / MOST_SETS).max(2),
+            least: (rest.origins.len() / ROWS_PER_POSITION).max(positions as usize / MOST_SETS).max(2),
             sets: Vec::new(),
             room,
-        }))
+        }
     }
 
     /// Lets the sets take memory that has come free.
@@ -150,40 +108,55 @@ impl<'a> SetBuilder<'a> {
                 self.held.extend_from_slice(positions);
                 return Ok(());
             }
-            if self.batch.len() == 64 * LANES {
+            if self.batch.len() == self.marks.len() {
                 self.end_batch().await?;
             }
             self.batch.push(*term);
-            mark(&self.cuts, &self.held, self.batch.len() - 1, &mut self.stretches);
+            mark(self.map, &self.first_cells, &self.held, &mut self.marks[self.batch.len() - 1]);
             self.held.resize(self.least, 0);
         }
-        mark(&self.cuts, positions, self.batch.len() - 1, &mut self.stretches);
+        mark(self.map, &self.first_cells, positions, &mut self.marks[self.batch.len() - 1]);
+        Ok(())
+    }
+
+    /// Gives each owner the terms of its cells, and clears the marks.
+    async fn hand_out(&mut self) -> Result<()> {
+        let (mut pace, mut groups) = (Pace::default(), self.map.groups());
+        for word in 0..self.map.ends.len().div_ceil(64) {
+            let mut cells = [Mask::default(); 64];
+            for (lane, marks) in self.marks[..self.batch.len()].chunks_mut(64).enumerate() {
+                let square =
+                    std::array::from_fn(|at| marks.get_mut(at).map_or(0, |own| std::mem::take(&mut own[word])));
+                cells.iter_mut().zip(transposed(square)).for_each(|(cell, terms)| cell[lane] = terms);
+            }
+            for (cells, group) in cells.as_chunks::<GROUP_CELLS>().0.iter().zip(&mut groups) {
+                let (group, len) = group?;
+                group.shares(|mut held, share| {
+                    let mut terms = Mask::default();
+                    while held != 0 {
+                        terms = union(terms, &cells[held.trailing_zeros() as usize]);
+                        held &= held - 1;
+                    }
+                    if terms != Mask::default() {
+                        share
+                            .owners()
+                            .for_each(|at| self.owners[at as usize] = union(terms, &self.owners[at as usize]));
+                    }
+                })?;
+                pace.spent(1000 + 5 * len).await;
+            }
+        }
         Ok(())
     }
 
     async fn end_batch(&mut self) -> Result<()> {
-        let (mut pace, mut last, mut terms) = (Pace::default(), 0..0, Mask::default());
-        for entry in self.holders.entries() {
-            let entry = entry?;
-            let (more, goes_on) = unseen(&mut last, self.cuts.stretch(entry.start)..self.cuts.stretch(entry.end()));
-            let mut nanos = 20 + more.len();
-            terms = self.stretches[more].iter().fold(if goes_on { terms } else { Mask::default() }, union);
-            for owner in entry.owners().take_while(|_| terms != Mask::default()) {
-                let owner = &mut self.owners[owner as usize];
-                (*owner, nanos) = (union(terms, owner), nanos + 5);
-            }
-            pace.spent(nanos).await;
-        }
-        for stretches in self.stretches.chunks_mut(1 << 16) {
-            stretches.fill(Mask::default());
-            pace.spent(4 * stretches.len()).await;
-        }
-
-        let (rows, of_origins) = self.owners.split_at_mut(self.origins.len());
+        self.hand_out().await?;
+        let (Rest { origins, replaced, .. }, mut pace) = (self.rest, Pace::default());
+        let (rows, of_origins) = self.owners.split_at_mut(origins.len());
         let set_len = rows.len().div_ceil(64) * size_of::<u64>();
         let (mut bitmaps, mut block) = (vec![0; 64 * set_len], Vec::new());
         for (lane, terms) in self.batch.chunks(64).enumerate() {
-            for (word, (rows, origins)) in rows.chunks(64).zip(self.origins.chunks(64)).enumerate() {
+            for (word, (rows, origins)) in rows.chunks(64).zip(origins.chunks(64)).enumerate() {
                 let mut square = [0; 64];
                 for (bits, (row, &origin)) in square.iter_mut().zip(rows.iter().zip(origins)) {
                     *bits = row[lane] | of_origins[origin as usize][lane];
@@ -197,7 +170,8 @@ impl<'a> SetBuilder<'a> {
                 block.clear();
                 compress(bitmap, LEVEL, &mut block);
                 if let Some(room) = self.room.checked_sub(block.len() + 2 * size_of::<Set>()) {
-                    let rows = bitmap.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word).count_ones()).sum();
+                    let words = bitmap.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).enumerate();
+                    let rows = words.map(|(index, word)| (word & !replaced.word(index)).count_ones()).sum();
                     self.sets.push(Set { term: *term, rows, block: block[..].into() });
                     self.room = room;
                 }
@@ -220,23 +194,19 @@ impl<'a> SetBuilder<'a> {
     }
 }
 
-/// The stretches of a run that the `last` one did not have, and whether it has all of that one's. A conversation's runs
-/// start together and grow, so each adds little.
-fn unseen(last: &mut Range<usize>, run: Range<usize>) -> (Range<usize>, bool) {
-    let last = std::mem::replace(last, run.clone());
-    if last.start == run.start && last.end <= run.end { (last.end..run.end, true) } else { (run, false) }
-}
-
-fn mark(cuts: &Cuts, positions: &[u32], term: usize, stretches: &mut [Mask]) {
-    // Nearly every position misses the CPU's cache twice, so many are fetched before any is used.
-    let mut found = [0; 256];
-    for positions in positions.chunks(found.len()) {
-        positions.iter().for_each(|&position| prefetch(&cuts.0, position as usize / 32));
-        for (stretch, &position) in found.iter_mut().zip(positions) {
-            *stretch = cuts.stretch(position);
-            prefetch(stretches, *stretch);
-        }
-        found[..positions.len()].iter().for_each(|&stretch| stretches[stretch][term / 64] |= 1 << (term % 64));
+/// Marks the cells of some positions.
+fn mark(map: &RowMap, first_cells: &[u32], positions: &[u32], marks: &mut [u64]) {
+    // So many ends are compared at once, which mostly leaves no branch to mispredict.
+    const NEAR: usize = 4;
+    for &position in positions {
+        let Some(&first) = first_cells.get((position / STRIDE) as usize) else { continue };
+        let ends = &map.ends[first as usize..];
+        let passed = match ends.first_chunk::<NEAR>() {
+            Some(near) if near[NEAR - 1] > position => near.iter().filter(|&&end| end <= position).count(),
+            _ => ends.iter().take_while(|&&end| end <= position).count(),
+        };
+        let cell = first as usize + passed;
+        marks[cell / 64] |= u64::from(map.starts.get(cell).is_some_and(|&start| start <= position)) << (cell % 64);
     }
 }
 

@@ -15,6 +15,7 @@ use crate::codec::corrupt;
 use crate::keep::Keeper;
 use crate::recipe::{Run, SKELETON, write_recipe};
 use crate::row::Row;
+use crate::search::Bits;
 use crate::segment::{HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentWriter, Table};
 use crate::{Io, Output, Result};
 
@@ -48,6 +49,7 @@ pub(super) struct Rest {
     /// The origin of each row, and the first and last row of each origin.
     pub origins: Vec<u32>,
     pub origin_rows: Vec<(u32, u32)>,
+    pub replaced: Bits,
     pub fields: FieldMap,
 }
 
@@ -124,10 +126,10 @@ pub(super) async fn write<I: Io>(
         }
     }
     recipes.flush(&mut writer.tables);
-    let of_rows = row_writer.origins().to_vec();
+    let (of_rows, replaced) = (row_writer.origins().to_vec(), row_writer.replaced().clone());
     let origin_rows = row_writer.finish(writer, origins).await?;
     holders.sort().await;
-    Ok(Rest { holders, origins: of_rows, origin_rows, fields })
+    Ok(Rest { holders, origins: of_rows, origin_rows, replaced, fields })
 }
 
 /// One input's rows.
@@ -144,8 +146,8 @@ impl<I: Io> Rows<'_, I> {
             match &self.block {
                 Some(block) if self.next < block.rows() => return Ok(Some(block.row(self.next)?.key)),
                 _ => {
-                    let Some((_, bytes)) = self.feed.next().await? else { return Ok(None) };
-                    (self.block, self.next) = (Some(RowBlock::read(bytes)?), 0);
+                    let Some((number, bytes)) = self.feed.next().await? else { return Ok(None) };
+                    (self.block, self.next) = (Some(self.feed.reader.row_block(number, bytes)?), 0);
                 }
             }
         }

@@ -13,6 +13,11 @@ impl Bits {
         Bits(vec![0; size.div_ceil(64) as usize])
     }
 
+    /// The set that is stored as little-endian words.
+    pub fn of_bytes(bytes: &[u8]) -> Bits {
+        Bits(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+    }
+
     /// The numbers of `ranges` that lie in `within`, counted from its start.
     pub fn of_ranges(ranges: &[Range<u32>], within: &Range<u32>) -> Bits {
         let mut bits = Bits::with_size(within.len() as u32);
@@ -43,6 +48,43 @@ impl Bits {
         let mut bits = Bits::with_size(range.len() as u32);
         bits.add(self, range);
         bits
+    }
+
+    /// Its numbers, each greater by so much.
+    pub fn raised(&self, by: u32) -> Bits {
+        let (mut words, shift) = (vec![0; by as usize / 64], by % 64);
+        let below = |index: usize| self.word(index.wrapping_sub(1)).unbounded_shr(64 - shift);
+        words.extend((0..=self.0.len()).map(|index| self.word(index) << shift | below(index)));
+        Bits(words)
+    }
+
+    /// The words that overlap a range, each without the numbers outside it, and after its first number.
+    #[inline]
+    fn words_in(&self, Range { start, end }: Range<u32>) -> impl Iterator<Item = (u32, u64)> {
+        let words = self.0.iter().take(end.div_ceil(64) as usize).enumerate().skip(start as usize / 64);
+        words.map(move |(index, word)| {
+            let first = 64 * index as u32;
+            (first, word & u64::MAX << start.saturating_sub(first) & !u64::MAX.unbounded_shl(end - first))
+        })
+    }
+
+    pub fn has_any_in(&self, range: Range<u32>) -> bool {
+        self.words_in(range).any(|(_, word)| word != 0)
+    }
+
+    pub fn count_in(&self, range: Range<u32>) -> usize {
+        self.words_in(range).map(|(_, word)| word.count_ones() as usize).sum()
+    }
+
+    /// Calls `each` with its numbers in a range, ascending.
+    #[inline]
+    pub fn each_in(&self, range: Range<u32>, mut each: impl FnMut(u32)) {
+        for (first, mut word) in self.words_in(range) {
+            while word != 0 {
+                each(first + word.trailing_zeros());
+                word &= word - 1;
+            }
+        }
     }
 
     /// Keeps the numbers that are also in another set.

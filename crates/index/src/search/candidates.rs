@@ -86,6 +86,13 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// The anchors, if each is a match for whoever holds it, in any field, and no snippet will show it.
+    pub fn plain_matches(&self) -> Option<&'a [u32]> {
+        let phrase = self.phrase;
+        (self.exact && phrase.is_one_window() && phrase.fields.is_none() && phrase.shown.is_none())
+            .then_some(self.whole)
+    }
+
     /// Every anchor, in no order.
     pub fn anchors(&self) -> impl Iterator<Item = u32> {
         self.whole.iter().copied().chain(self.partial.iter().map(|partial| partial.anchor))

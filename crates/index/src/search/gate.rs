@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use tidewrack_spans::Status;
+
 use crate::row::{Row, marks_of};
 use crate::{Filter, Order, Search, Segment, Visible};
 
@@ -35,14 +37,19 @@ impl<'a> Gate<'a> {
         self.times.contains(&row.key.start)
             && filter.trace.is_none_or(|trace| trace == row.key.trace)
             && filter.span.is_none_or(|span| span == row.key.span)
-            && filter.status.is_none_or(|status| status == row.status)
-            && filter.name.as_ref().is_none_or(|name| name == row.name)
-            && filter.service.as_ref().is_none_or(|service| service == row.service)
+            && self.admits_label(row.name, row.service, row.status)
             && row.end.saturating_sub(row.key.start) >= filter.min_duration_ns
             && (1..=snapshot).contains(&row.saved)
             && !(1..=snapshot).contains(&row.replaced)
             && marks_of(&self.visible.marks, &row.key, row.saved).all(|mark| mark.replaced > snapshot)
             && self.visible.deleted.binary_search(&row.key.trace).is_err()
+    }
+
+    #[inline]
+    pub fn admits_label(&self, name: &str, service: &str, status: Status) -> bool {
+        self.filter.status.is_none_or(|wanted| wanted == status)
+            && self.filter.name.as_ref().is_none_or(|wanted| wanted == name)
+            && self.filter.service.as_ref().is_none_or(|wanted| wanted == service)
     }
 
     /// Whether it admits none of a segment's rows.

@@ -1,7 +1,7 @@
 //! The footer: an index of every table's blocks, searched in place.
 //!
 //! ```text
-//! footer = version:u8  origins:varint  (offset:varint  grid)*tables  term keys:bytes  [grams]
+//! footer = version:u8  origins:varint  (offset:varint  grid)*tables  term keys:bytes  replaced:bytes  [grams]
 //! ```
 //!
 //! A table's grid has a row for each block: its key, where it ends, and two more numbers.
@@ -16,9 +16,12 @@
 //! | traces | first trace hash | | |
 //! | holders | first position | first row that holds a run | last such row |
 //! | fields | first number | uncompressed length | |
-//! | sets | length of its term | end of its term among the keys | its number of rows |
+//! | sets | length of its term | end of its term among the keys | its number of standing rows |
+//! | starts | first row | first start time | last start time |
+//! | labels | first row | | |
+//! | row map | first position | | |
 //!
-//! Format 1 has no table of sets.
+//! Format 2 has neither the last three tables nor the replaced rows, and counts all the rows of a set. Format 1 has no sets.
 
 use std::ops::Range;
 
@@ -44,9 +47,12 @@ pub(crate) enum Table {
     Holders,
     Fields,
     Sets,
+    Starts,
+    Labels,
+    RowMap,
 }
 
-pub(super) const TABLES: usize = Table::Sets as usize + 1;
+pub(super) const TABLES: usize = Table::RowMap as usize + 1;
 
 impl Table {
     pub const ALL: [Table; TABLES] = [
@@ -61,11 +67,17 @@ impl Table {
         Table::Holders,
         Table::Fields,
         Table::Sets,
+        Table::Starts,
+        Table::Labels,
+        Table::RowMap,
     ];
 
     /// Whether a search that lacks it takes a round more.
     pub fn is_hottest(self) -> bool {
-        matches!(self, Table::RowOrigins | Table::Traces | Table::Holders | Table::Fields)
+        matches!(
+            self,
+            Table::RowOrigins | Table::Labels | Table::Traces | Table::RowMap | Table::Holders | Table::Fields
+        )
     }
 
     pub fn is_hot(self) -> bool {
@@ -80,7 +92,12 @@ pub(super) struct IndexRows {
     pub blocks: Vec<[u64; 4]>,
 }
 
-pub(super) fn write_footer(origins: u32, tables: &[IndexRows; TABLES], term_keys: &[u8], out: &mut Vec<u8>) {
+pub(super) fn write_footer(
+    origins: u32,
+    tables: &[IndexRows; TABLES],
+    (term_keys, replaced): (&[u8], &[u8]),
+    out: &mut Vec<u8>,
+) {
     out.push(VERSION);
     put_varint(out, origins);
     for table in tables {
@@ -88,6 +105,7 @@ pub(super) fn write_footer(origins: u32, tables: &[IndexRows; TABLES], term_keys
         write_grid(&table.blocks, out);
     }
     put_bytes(out, term_keys);
+    put_bytes(out, replaced);
 }
 
 #[derive(Debug)]
@@ -97,6 +115,8 @@ pub(crate) struct Footer {
     pub origins: u32,
     tables: Vec<(u64, Grid<4>)>,
     term_keys: Range<usize>,
+    /// As [`super::replaced`] stores them, from format 3 on.
+    pub(super) replaced: Option<Bytes>,
     pub(super) grams: Option<Grams>,
     object_len: u64,
 }
@@ -108,17 +128,32 @@ impl Footer {
         check_version("a segment", version, VERSION)?;
         let origins = rest.u32()?;
         let mut tables = Vec::with_capacity(TABLES);
-        for _ in 0..TABLES - usize::from(version == 1) {
+        let stored = match version {
+            1 => Table::Sets as usize,
+            2 => Table::Starts as usize,
+            _ => TABLES,
+        };
+        for _ in 0..stored {
             tables.push((rest.u64()?, Grid::read(&bytes, &mut rest)?));
         }
         tables.resize(TABLES, (0, Grid::EMPTY));
         let keys_len = rest.bytes()?.len();
         let keys_end = bytes.len() - rest.0.len();
+        let replaced = if version > 2 { Some(bytes.slice_ref(rest.bytes()?)) } else { None };
         let grams = (!rest.is_empty()).then(|| Grams::read(&bytes, &mut rest)).transpose()?;
         if !rest.is_empty() {
             return Err(corrupt("a footer is too long"));
         }
-        Ok(Footer { bytes, version, origins, tables, term_keys: keys_end - keys_len..keys_end, grams, object_len })
+        Ok(Footer {
+            bytes,
+            version,
+            origins,
+            tables,
+            term_keys: keys_end - keys_len..keys_end,
+            replaced,
+            grams,
+            object_len,
+        })
     }
 
     #[inline]

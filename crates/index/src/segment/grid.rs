@@ -73,6 +73,12 @@ impl<const N: usize> Grid<N> {
         self.rows
     }
 
+    /// A column's base and bytes, if it has one for each row.
+    pub fn as_bytes<'a>(&self, all: &'a [u8], column: usize) -> Option<(u64, &'a [u8])> {
+        let Column { base, at, width, .. } = self.columns[column];
+        Some((base, all.get(at..at + self.rows as usize).filter(|_| width == 1)?))
+    }
+
     /// A row past the end gives some number, not a panic.
     #[inline]
     pub fn get(&self, all: &[u8], row: u32, column: usize) -> u64 {

@@ -2,19 +2,21 @@
 //!
 //! ```text
 //! block = zstd(entry*)        format 1 has it plain
-//! entry = start:varint, from the entry before  len:varint  field:varint  owners:bytes
-//! owners = delta:varint*      an owner is a row, or the number of rows plus an origin
+//! entry = start:varint, from the entry before  len:varint  field:varint  first owner:step from the entry before  more:bytes
+//! more  = delta:varint*       an owner is a row, or the number of rows plus an origin
 //! ```
 //!
 //! An entry is a run, and entries are in order of start. A block has every run that overlaps its positions, so a long
 //! run is repeated. Listing runs rather than pieces keeps a conversation of `n` turns at `n` entries, not `n` squared.
+//! Before format 3 the first owner stands whole at the start of `more`.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
 use super::{SegmentWriter, Table, Tables};
 use crate::budget;
-use crate::codec::{Cursor, compress, corrupt, put_bytes, put_varint};
+use crate::codec::{Cursor, after_step, compress, corrupt, put_bytes, put_varint, step};
 use crate::recipe::Run;
 use crate::term::MAX_POSITIONS;
 use crate::{Output, Result};
@@ -27,23 +29,53 @@ const BLOCK_POSITIONS: u32 = 32 << 10;
 /// How many uses are held unsorted, at 16 bytes each. Sorted, they take two or three.
 const UNSORTED: usize = 1 << 18;
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry<'a> {
     pub start: u32,
     len: u32,
     field: u32,
-    owners: &'a [u8],
+    first_owner: u32,
+    more: &'a [u8],
+}
+
+/// An owner, and those that follow it by some deltas.
+#[inline]
+pub(super) fn owners(first: u32, more: &[u8]) -> impl Iterator<Item = u32> {
+    let (mut bytes, mut owner) = (more.iter(), first);
+    std::iter::once(first).chain(std::iter::from_fn(move || {
+        let mut byte = *bytes.next()?;
+        let (mut delta, mut shift) = (u32::from(byte & 0x7f), 7);
+        while byte >= 0x80 {
+            byte = *bytes.next()?;
+            delta |= u32::from(byte & 0x7f).wrapping_shl(shift);
+            shift = shift.wrapping_add(7);
+        }
+        owner = owner.wrapping_add(delta);
+        Some(owner)
+    }))
 }
 
 impl<'a> Entry<'a> {
-    /// Reads the entry after one that starts at `previous`.
+    /// Reads the entry after this one. The default stands before the first.
     #[inline]
-    pub fn read(bytes: &mut Cursor<'a>, previous: u32) -> Result<Entry<'a>> {
-        let (start, len, field) = (previous.saturating_add(bytes.u32()?), bytes.u32()?, bytes.u32()?);
+    pub fn next(&self, bytes: &mut Cursor<'a>) -> Result<Entry<'a>> {
+        let run = self.next_run(bytes)?;
+        Ok(Entry { first_owner: after_step(self.first_owner, bytes.u32()?), more: bytes.bytes()?, ..run })
+    }
+
+    #[inline]
+    pub fn next_before_3(&self, bytes: &mut Cursor<'a>) -> Result<Entry<'a>> {
+        let (run, mut owners) = (self.next_run(bytes)?, Cursor(bytes.bytes()?));
+        Ok(Entry { first_owner: owners.u32()?, more: owners.0, ..run })
+    }
+
+    #[inline]
+    fn next_run(&self, bytes: &mut Cursor<'a>) -> Result<Entry<'a>> {
+        let (start, len, field) = (self.start.saturating_add(bytes.u32()?), bytes.u32()?, bytes.u32()?);
         if start.saturating_add(len) >= MAX_POSITIONS {
             return Err(corrupt("a run is too long"));
         }
-        Ok(Entry { start, len, field, owners: bytes.bytes()? })
+        Ok(Entry { start, len, field, ..Entry::default() })
     }
 
     #[inline]
@@ -56,29 +88,21 @@ impl<'a> Entry<'a> {
         Run { start: self.start, len: self.len, field: self.field, opens: true }
     }
 
-    fn write(&self, previous: u32, out: &mut Vec<u8>) {
-        [self.start - previous, self.len, self.field].into_iter().for_each(|number| put_varint(out, number));
-        put_bytes(out, self.owners);
+    /// Writes it after an entry with this start and first owner, and puts its own in their place.
+    fn write(&self, previous: &mut (u32, u32), out: &mut Vec<u8>) {
+        let (start, first_owner) = std::mem::replace(previous, (self.start, self.first_owner));
+        let numbers = [self.start - start, self.len, self.field, step(first_owner, self.first_owner)];
+        numbers.into_iter().for_each(|number| put_varint(out, number));
+        put_bytes(out, self.more);
     }
 
     #[inline]
     pub fn owners(&self) -> impl Iterator<Item = u32> {
-        let (mut bytes, mut owner) = (self.owners.iter(), 0u32);
-        std::iter::from_fn(move || {
-            let mut byte = *bytes.next()?;
-            let (mut delta, mut shift) = (u32::from(byte & 0x7f), 7);
-            while byte >= 0x80 {
-                byte = *bytes.next()?;
-                delta |= u32::from(byte & 0x7f).wrapping_shl(shift);
-                shift = shift.wrapping_add(7);
-            }
-            owner = owner.wrapping_add(delta);
-            Some(owner)
-        })
+        owners(self.first_owner, self.more)
     }
 
     fn size(&self) -> usize {
-        5 + self.owners.len()
+        7 + self.more.len()
     }
 }
 
@@ -107,30 +131,38 @@ impl HolderWriter {
         }
     }
 
-    /// All that was added before the last [`HolderWriter::sort`], in stretches that are in order of start and length.
-    pub fn entries(&self) -> impl Iterator<Item = Result<Entry<'_>>> {
-        self.sorted.iter().flat_map(|entries| {
-            let (mut entries, mut previous) = (Cursor(entries), 0);
-            std::iter::from_fn(move || {
-                (!entries.is_empty())
-                    .then(|| Entry::read(&mut entries, previous).inspect(|entry| previous = entry.start))
-            })
+    /// All that was added before the last [`HolderWriter::sort`], in order of start.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let mut sources = Vec::from_iter(self.sorted.iter().map(|entries| (Cursor(entries), Entry::default())));
+        // These bytes never left memory, so reading fails only at their end.
+        fn advance<'a>((bytes, entry): &mut (Cursor<'a>, Entry<'a>)) -> bool {
+            !bytes.is_empty() && entry.next(bytes).map(|next| *entry = next).is_ok()
+        }
+        let firsts = sources.iter_mut().enumerate();
+        let mut heap: BinaryHeap<_> =
+            firsts.filter_map(|(at, source)| advance(source).then_some(Reverse((source.1.start, at)))).collect();
+        std::iter::from_fn(move || {
+            let mut least = heap.peek_mut()?;
+            let source = &mut sources[least.0.1];
+            let entry = source.1;
+            if advance(source) {
+                least.0.0 = source.1.start;
+            } else {
+                PeekMut::pop(least);
+            }
+            Some(entry)
         })
     }
 
     pub async fn sort(&mut self) {
         budget::sort(&mut self.uses).await;
         self.uses.dedup();
-        let (mut entries, mut owners, mut previous) = (Vec::new(), Vec::new(), 0);
+        let (mut entries, mut more, mut previous) = (Vec::new(), Vec::new(), (0, 0));
         for uses in self.uses.chunk_by(|a, b| a >> 32 == b >> 32) {
-            let [start, len, field] = [96, 64, 32].map(|shift| (uses[0] >> shift) as u32);
-            owners.clear();
-            uses.iter().fold(0, |before, &owner| {
-                put_varint(&mut owners, owner as u32 - before);
-                owner as u32
-            });
-            Entry { start, len, field, owners: &owners }.write(previous, &mut entries);
-            previous = start;
+            let [start, len, field, first_owner] = [96, 64, 32, 0].map(|shift| (uses[0] >> shift) as u32);
+            more.clear();
+            uses.windows(2).for_each(|pair| put_varint(&mut more, (pair[1] - pair[0]) as u32));
+            Entry { start, len, field, first_owner, more: &more }.write(&mut previous, &mut entries);
         }
         entries.shrink_to_fit();
         self.sorted.push(entries);
@@ -145,21 +177,13 @@ impl HolderWriter {
     ) -> Result<()> {
         self.sort().await;
         self.uses = Vec::new();
-        let mut sources: Vec<(Cursor, u32)> = self.sorted.iter().map(|entries| (Cursor(entries), 0)).collect();
-        let next_start = |&(mut bytes, previous): &(Cursor, u32)| bytes.u32().ok().map(|delta| previous + delta);
-        let mut heap: BinaryHeap<_> =
-            sources.iter().enumerate().filter_map(|(at, source)| Some(Reverse((next_start(source)?, at)))).collect();
         let mut block = OpenBlock { entries: Vec::new(), start: 0, fresh: 0, next_try: 0, origin_rows };
-        let mut group = Vec::new();
-        while let Some(Reverse((start, at))) = heap.pop() {
-            let source = &mut sources[at];
-            while next_start(source) == Some(start) {
-                group.push(Entry::read(&mut source.0, std::mem::replace(&mut source.1, start))?);
-            }
-            heap.extend(next_start(source).map(|start| Reverse((start, at))));
-            if heap.peek().is_none_or(|next| next.0.0 > start) {
+        let (mut entries, mut group) = (self.entries().peekable(), Vec::new());
+        while let Some(entry) = entries.next() {
+            group.push(entry);
+            if entries.peek().is_none_or(|next| next.start > entry.start) {
                 let size = group.iter().map(Entry::size).sum();
-                block.add(&mut writer.tables, start, size, &mut group);
+                block.add(&mut writer.tables, entry.start, size, &mut group);
                 writer.spent(8 * size).await?;
             }
         }
@@ -205,11 +229,8 @@ impl<'a> OpenBlock<'a> {
             (first, last) = (first.min(reach.0), last.max(reach.1));
         }
         if !self.entries.is_empty() {
-            let mut raw = Vec::new();
-            self.entries.iter().fold(0, |previous, entry| {
-                entry.write(previous, &mut raw);
-                entry.start
-            });
+            let (mut raw, mut previous) = (Vec::new(), (0, 0));
+            self.entries.iter().for_each(|entry| entry.write(&mut previous, &mut raw));
             tables.segment.layout.resident_len += raw.len() as u64;
             tables.add(Table::Holders, self.start, [first.into(), last.into()], |out| compress(&raw, LEVEL, out));
             tables.nanos += 3 * raw.len();

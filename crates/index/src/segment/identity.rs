@@ -17,7 +17,7 @@ use tidewrack_spans::SpanKey;
 
 use super::grid::partition_point;
 use super::stretch::{Stretch, stretches};
-use super::{RowBlock, Segment, SegmentReader, SegmentWriter, Table};
+use super::{Segment, SegmentReader, SegmentWriter, Table};
 use crate::budget::{self, Claim, Pace};
 use crate::codec::corrupt;
 use crate::{Io, Output, Result, Reuse, Saved};
@@ -180,13 +180,9 @@ impl Segment {
         }
         budget::sort(&mut wanted).await;
         let reader = SegmentReader::open(io, self).await?;
-        let mut blocks: Vec<u32> = Vec::new();
-        for (key, _) in &wanted {
-            let holding = reader.row_blocks(&(key.start..=key.start));
-            blocks.extend(holding.start.max(blocks.last().map_or(0, |last| last + 1))..holding.end);
-        }
-        let look = |_, bytes: &Bytes| {
-            let block = RowBlock::read(bytes)?;
+        let blocks = reader.blocks_at(wanted.iter().map(|(key, _)| key.start));
+        let look = |number, bytes: &Bytes| {
+            let block = reader.row_block(number, bytes)?;
             for row in (0..block.rows()).map(|row| block.row(row)) {
                 let row = row?;
                 let first = partition_point(wanted.len() as u32, |at| wanted[at as usize].0 < row.key) as usize;

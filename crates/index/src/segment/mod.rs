@@ -8,17 +8,22 @@
 //! hot    origins       their recipes                                     (recipes.rs)
 //!        rows          one for each copy of a span, in order of key      (rows.rs)
 //!        recipes       the spans' recipes, a trace's together            (recipes.rs)
+//!        starts        each row's start time again                       (columns.rs)
 //!        row origins   each row's origin and recipe again, in columns; the hottest tables start here
+//!        labels        each row's name, service and status again         (columns.rs)
 //!        traces        which row blocks hold a trace
+//!        row map       who holds each position, in a large segment       (row_map.rs)
 //!        holders       runs in order of position, with who holds each    (holders.rs)
 //!        fields        their names                                       (fields.rs)
 //!        footer        the version, and an index of every table's blocks (footer.rs)
 //! ```
 //!
 //! Every table is a sequence of blocks that can be read alone. The [`Segment`] record says where the footer is, so
-//! opening takes one read. Checksums are the business of whatever implements [`Io`].
+//! opening takes one read. It also has the segment's one mutable part, its [`Dead`] rows. Checksums are the business of whatever implements [`Io`].
 
 mod ahead;
+mod columns;
+mod dead;
 mod fields;
 mod footer;
 mod frame;
@@ -27,16 +32,18 @@ mod grid;
 mod holders;
 mod identity;
 mod open;
+mod owners;
 mod pieces;
 mod reader;
 mod recipes;
+mod replaced;
+pub(crate) mod row_map;
 mod rows;
 mod sets;
 mod sift;
 mod stretch;
 mod terms;
 mod text;
-mod traces;
 mod union;
 mod writer;
 
@@ -44,9 +51,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::dead::{Burial, Dead};
 pub(crate) use self::fields::{FieldWriter, read_names};
 pub(crate) use self::footer::Table;
-pub(crate) use self::holders::HolderWriter;
+pub(crate) use self::holders::{Entry, HolderWriter};
 pub use self::identity::Fingerprint;
 use self::open::SMALL_TABLES;
 pub(crate) use self::open::SegmentReader;
@@ -67,7 +75,7 @@ pub struct Segment {
     pub object: Object,
     /// How many copies of spans it holds.
     pub spans: u32,
-    /// How many of them were not replaced when it was written.
+    /// How many of them are not known to be replaced or deleted.
     pub standing: u32,
     /// Their length as protobuf.
     pub input_bytes: u64,
@@ -88,6 +96,9 @@ pub struct Segment {
     /// In order. Format 1 has none.
     pub(crate) stretches: Vec<stretch::Stretch>,
     pub(crate) layout: Layout,
+    /// The copies that were replaced or deleted after it was written. Searches hide them, and merges apply them.
+    #[serde(with = "crate::stored::since_3")]
+    pub dead: Dead,
 }
 
 /// Where to start reading a segment, and the sizes that bound the memory of merging it.
@@ -159,6 +170,7 @@ impl Segment {
             is_ahead: false,
             stretches: Vec::new(),
             layout: Layout::default(),
+            dead: Dead::default(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Opens a segment, and reads its blocks in as few rounds as memory allows.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ pub(crate) struct SegmentReader<'a, I: Io> {
     /// The end of the object, as it was read with the footer.
     resident: Bytes,
     pub(super) ahead: Mutex<Ahead>,
+    /// The record's dead rows, once a block of rows has needed them.
+    pub(super) dead: OnceLock<Vec<(u32, u64)>>,
     _claim: Claim<'a, I>,
 }
 
@@ -41,13 +44,21 @@ impl<'a, I: Io> SegmentReader<'a, I> {
     pub async fn open_with(io: &'a I, segment: &'a Segment, len: u64, reuse: Reuse) -> Result<Self> {
         let (object, footer_len) = (segment.object, segment.layout.footer_len);
         let range = object.len.saturating_sub(len.max(footer_len.into()))..object.len;
-        let claim = Claim::new(io, (range.end - range.start) as usize)?;
+        let claim = Claim::new(io, (range.end - range.start) as usize + segment.dead.memory())?;
         let resident = io.read(object, &[range], reuse).await?.pop().unwrap_or_default();
         let footer = Footer::read(resident.slice(resident.len().saturating_sub(footer_len as usize)..), object.len)?;
         if footer.origins > segment.spans {
             return Err(corrupt("a segment has more origins than spans"));
         }
-        Ok(SegmentReader { io, segment, footer, resident, ahead: Mutex::default(), _claim: claim })
+        Ok(SegmentReader {
+            io,
+            segment,
+            footer,
+            resident,
+            ahead: Mutex::default(),
+            dead: OnceLock::new(),
+            _claim: claim,
+        })
     }
 
     /// A range, if it came with the footer.
@@ -120,6 +131,15 @@ impl<'a, I: Io> SegmentReader<'a, I> {
             blocks = later;
         }
         Ok(())
+    }
+
+    /// The blocks of rows that may start at any of some sorted times, in order.
+    pub(super) fn blocks_at(&self, starts: impl Iterator<Item = u64>) -> Vec<u32> {
+        let mut blocks: Vec<u32> = Vec::new();
+        for holding in starts.map(|start| self.row_blocks(&(start..=start))) {
+            blocks.extend(holding.start.max(blocks.last().map_or(0, |last| last + 1))..holding.end);
+        }
+        blocks
     }
 
     /// The blocks of rows that may start within some times.

@@ -7,12 +7,12 @@ use tidewrack_spans::TraceId;
 
 use super::ahead::BULKY_BLOCK;
 use super::grid::{Grid, partition_point};
-use super::holders::Entry;
 use super::rows::trace_hash;
 use super::terms::decode_term;
-use super::{RowBlock, SegmentReader, Table};
+use super::{SegmentReader, Table};
 use crate::budget::Claim;
-use crate::codec::{Cursor, corrupt, decompress, first_frame};
+use crate::codec::{Cursor, corrupt, decompress};
+use crate::counts::FacetCounter;
 use crate::recipe::{Owner, Run, read_parts};
 use crate::row::Row;
 use crate::search::{
@@ -20,9 +20,6 @@ use crate::search::{
 };
 use crate::term::{CONTEXT, Term, TermRange, coalesce};
 use crate::{Io, Result};
-
-/// The most bytes of holders that are gone through in one step, counted once for each phrase.
-const JUDGED_BYTES: usize = 1 << 20;
 
 /// Looking a trace up costs about as much as checking so many rows.
 const ROWS_PER_LOOK_UP: usize = 16;
@@ -102,31 +99,6 @@ impl<I: Io> SegmentReader<'_, I> {
     }
 }
 
-/// Notes the owners of a block's runs that hold one of a judge's candidates.
-fn note_holders<I: Io>(block: &[u8], mut judge: Judge, rows: u32, findings: &mut Findings<I>) -> Result<()> {
-    let (mut entries, mut start) = (Cursor(block), 0);
-    let (first_row, wave_rows) = (findings.rows.start, findings.origin_slot(0));
-    let slot = |owner: u32| match owner.wrapping_sub(first_row) {
-        slot if slot < wave_rows => slot,
-        _ => owner.checked_sub(rows).map_or(u32::MAX, |origin| wave_rows.saturating_add(origin)),
-    };
-    let mut anchor = judge.skip_to(0).unwrap_or(u32::MAX);
-    while !entries.is_empty() {
-        let entry = Entry::read(&mut entries, start)?;
-        start = entry.start;
-        if anchor < start {
-            let Some(next) = judge.skip_to(start) else { break };
-            anchor = next;
-        }
-        if anchor < entry.end()
-            && let Some(evidence) = judge.evidence(&entry.run())
-        {
-            findings.note(judge.leaf, entry.owners().map(slot), evidence);
-        }
-    }
-    Ok(())
-}
-
 impl<I: Io> Reader for SegmentReader<'_, I> {
     type Io = I;
 
@@ -190,6 +162,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
 
     async fn sift(&self, gate: &Gate<'_>) -> Result<Option<Sifted>> {
         self.sift_rows(gate).await
+    }
+
+    async fn count_facets(&self, first: u32, rows: &Bits, facets: &mut FacetCounter) -> Result<Bits> {
+        Ok(self.count_columns(rows.raised(first), facets).await?.within(&(first..self.rows())))
     }
 
     fn zones(&self, rows: &[Range<u32>]) -> Vec<Range<u32>> {
@@ -292,46 +268,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     }
 
     async fn holders(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
-        let index = self.footer.index(Table::Holders);
-        let mut blocks = Vec::new();
-        for judge in judges {
-            let (mut judge, mut from) = (*judge, 0);
-            while let Some(anchor) = judge.skip_to(from).filter(|&anchor| anchor < self.positions()) {
-                let block = index.find(anchor);
-                blocks.push(block);
-                from = index.keys(block, u32::MAX).end.max(anchor + 1);
-            }
-        }
-        blocks.sort_unstable();
-        blocks.dedup();
-        let (mut raw, mut claim) = (Vec::new(), Claim::empty(self.io));
-        // Runs with one start share a block, so a value in a million fields makes a long one, which takes several turns.
-        let mut judged = vec![0; blocks.len()];
-        while !blocks.is_empty() {
-            let mut turns = judged.iter_mut();
-            let note = |block, stored: &Bytes| {
-                let mut entries = &stored[..];
-                if self.footer.version > 1 {
-                    let (_, len) = first_frame(stored)?;
-                    claim.cover(len)?;
-                    raw.clear();
-                    decompress(stored, len, &mut raw)?;
-                    entries = &raw;
-                }
-                let (Some(judged), mut bytes) = (turns.next(), 0) else { return Ok(0) };
-                while let Some(judge) = judges.get(*judged).filter(|_| bytes < JUDGED_BYTES) {
-                    *judged += 1;
-                    if let Some(judge) = judge.within(index.keys(block, u32::MAX)) {
-                        note_holders(entries, judge, self.rows(), findings)?;
-                        bytes += entries.len();
-                    }
-                }
-                Ok(2 * (entries.len() + bytes))
-            };
-            self.visit_paced(Table::Holders, &blocks, note).await?;
-            (blocks, judged) = blocks.into_iter().zip(judged).filter(|&(_, judged)| judged < judges.len()).unzip();
-        }
-        Ok(())
+        self.note_owners(judges, findings).await
     }
 
     async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {
@@ -366,7 +303,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         let open = |number, bytes: &Bytes| {
             // Its names are copied.
             claim.cover(bytes.len())?;
-            let (block, held) = (RowBlock::read(bytes)?, index.keys(number, self.rows()));
+            let (block, held) = (self.row_block(number, bytes)?, index.keys(number, self.rows()));
             while let Some(&row) = rows.next_if(|row| held.contains(row)) {
                 each(row, &block.row(row - held.start)?);
             }

@@ -15,12 +15,14 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
+use super::columns::ColumnWriter;
 use super::grid::{Grid, write_grid};
-use super::{SegmentReader, SegmentWriter, Table, Tables};
+use super::{SegmentReader, SegmentWriter, Table, Tables, replaced};
 use crate::budget;
 use crate::codec::{Cursor, corrupt, put_bytes};
 use crate::names::{NameList, Names};
 use crate::row::{Row, parent_of, status_code, status_of};
+use crate::search::Bits;
 use crate::{Io, Output, Result};
 
 const START: usize = 0;
@@ -60,11 +62,13 @@ pub(crate) struct RowWriter {
     recipes: Vec<u32>,
     /// A trace's hash in the high half and a block in the low.
     trace_blocks: Vec<u64>,
+    columns: ColumnWriter,
+    replaced: Bits,
 }
 
 impl RowWriter {
     /// The memory that it needs for each row.
-    pub const ROW_MEMORY: usize = 2 * (4 + 4 + 8);
+    pub const ROW_MEMORY: usize = 2 * (4 + 4 + 8 + 8 + 2);
 
     pub fn push(&mut self, writer: &mut SegmentWriter<impl Output>, row: &Row) {
         let block = writer.tables.blocks(Table::Rows);
@@ -94,6 +98,11 @@ impl RowWriter {
         self.ids.extend_from_slice(&row.key.span.0);
         self.ids.extend_from_slice(&row.parent.unwrap_or_default().0);
         self.ids.extend_from_slice(&row.digest.to_le_bytes());
+        self.columns.push(row);
+        if row.replaced != 0 {
+            self.replaced.0.resize(self.origins.len() / 64 + 1, 0);
+            self.replaced.insert(self.origins.len() as u32);
+        }
         self.origins.push(row.origin);
         self.recipes.push(row.recipe);
 
@@ -113,6 +122,11 @@ impl RowWriter {
     /// The origin of each row so far.
     pub fn origins(&self) -> &[u32] {
         &self.origins
+    }
+
+    /// The rows so far that are replaced.
+    pub fn replaced(&self) -> &Bits {
+        &self.replaced
     }
 
     /// Writes the open block, as must be done before any other table begins.
@@ -139,6 +153,11 @@ impl RowWriter {
         writer: &mut SegmentWriter<'_, impl Output>,
         origins: u32,
     ) -> Result<Vec<(u32, u32)>> {
+        writer.tables.replaced = replaced::write(&self.replaced);
+        let has_columns = writer.tables.blocks(Table::Rows) > 1;
+        if has_columns {
+            self.columns.write_starts(writer).await?;
+        }
         let mut origin_rows = vec![(u32::MAX, 0); origins as usize];
         for (origins, first) in self.origins.chunks(ORIGIN_BLOCK_ROWS).zip((0..).step_by(ORIGIN_BLOCK_ROWS)) {
             for (&origin, row) in origins.iter().zip(first..) {
@@ -152,6 +171,9 @@ impl RowWriter {
                 .collect();
             writer.tables.add(Table::RowOrigins, first, [0, 0], |out| write_grid(&grid, out));
             writer.spent(5 * origins.len()).await?;
+        }
+        if has_columns {
+            self.columns.write_labels(writer).await?;
         }
 
         budget::sort(&mut self.trace_blocks).await;
@@ -169,6 +191,16 @@ impl RowWriter {
 }
 
 impl<I: Io> SegmentReader<'_, I> {
+    /// Opens a block of rows, in which those that have died since count as replaced.
+    pub fn row_block<B: AsRef<[u8]>>(&self, number: u32, bytes: B) -> Result<RowBlock<B>> {
+        let (mut block, first) = (RowBlock::read(bytes)?, self.footer.index(Table::Rows).key(number));
+        let dead = self.dead.get_or_init(|| self.segment.dead.iter().collect());
+        let from = dead[dead.partition_point(|&(row, _)| row < first)..].iter();
+        let within = from.map(|&(row, replaced)| (row.wrapping_sub(first), replaced));
+        block.dead = within.take_while(|&(row, _)| row < block.rows()).collect();
+        Ok(block)
+    }
+
     /// Calls `each` with the origin and recipe of each of some rows, in order. In format 1 the recipe is always 0.
     pub(super) async fn visit_row_origins(
         &self,
@@ -197,10 +229,12 @@ pub(crate) struct RowBlock<B> {
     traces: Range<usize>,
     labels: NameList,
     ids_at: usize,
+    /// Its part of the segment's dead rows.
+    dead: Vec<(u32, u64)>,
 }
 
 impl<B: AsRef<[u8]>> RowBlock<B> {
-    pub fn read(bytes: B) -> Result<Self> {
+    fn read(bytes: B) -> Result<Self> {
         let all = bytes.as_ref();
         let mut rest = Cursor(all);
         let grid = Grid::read(all, &mut rest)?;
@@ -211,7 +245,7 @@ impl<B: AsRef<[u8]>> RowBlock<B> {
             return Err(corrupt("a block of rows has the wrong length"));
         }
         let ids_at = all.len() - rest.0.len();
-        Ok(RowBlock { bytes, grid, traces: traces_end - traces_len..traces_end, labels, ids_at })
+        Ok(RowBlock { bytes, grid, traces: traces_end - traces_len..traces_end, labels, ids_at, dead: Vec::new() })
     }
 
     pub fn rows(&self) -> u32 {
@@ -227,6 +261,8 @@ impl<B: AsRef<[u8]>> RowBlock<B> {
             all[self.traces.clone()].as_chunks().0.get(get(TRACE) as usize).ok_or_else(|| corrupt("unknown trace"))?;
         let key = SpanKey { start: get(START), trace: TraceId(*trace), span: SpanId(ids.array()?) };
         let (saved, stood) = (get(SAVED), get(STOOD));
+        let stored = (stood != 0).then(|| saved.saturating_add(stood));
+        let later = self.dead.binary_search_by_key(&row, |&(row, _)| row).ok().map(|at| self.dead[at].1.max(saved));
         Ok(Row {
             key,
             end: key.start.wrapping_add(get(DURATION)),
@@ -237,7 +273,7 @@ impl<B: AsRef<[u8]>> RowBlock<B> {
             size: get(SIZE),
             digest: u128::from_le_bytes(ids.array()?),
             saved,
-            replaced: if stood == 0 { 0 } else { saved.saturating_add(stood) },
+            replaced: stored.into_iter().chain(later).min().unwrap_or(0),
             recipe: get(RECIPE) as u32,
             origin: get(ORIGIN) as u32,
         })

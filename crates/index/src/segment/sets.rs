@@ -46,7 +46,7 @@ impl<I: Io> SegmentReader<'_, I> {
         for block in self.blocks(Table::Sets, blocks, &mut stored).await? {
             raw.clear();
             decompress(&block, len, &mut raw)?;
-            sets.push(Bits(raw.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()));
+            sets.push(Bits::of_bytes(&raw));
             pace.spent(2 * len).await;
         }
         Ok(sets)

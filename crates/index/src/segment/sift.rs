@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{SegmentReader, Table};
+use super::{SegmentReader, Table, replaced};
 use crate::budget::Pace;
 use crate::search::{Bits, Gate, Reader, Sifted};
 use crate::{Filter, Io, Mark, Result};
@@ -10,10 +10,10 @@ use crate::{Filter, Io, Mark, Result};
 impl<I: Io> SegmentReader<'_, I> {
     /// `None` if every row must be read to tell.
     pub(super) async fn sift_rows(&self, gate: &Gate<'_>) -> Result<Option<Sifted>> {
-        if !self.can_sift(gate) || gate.asks_for_labels() {
+        if !self.can_sift(gate) || (gate.asks_for_labels() && !self.has_columns()) {
             return Ok(None);
         }
-        let (index, all) = (self.footer.index(Table::Rows), 0..self.rows());
+        let (index, all, snapshot) = (self.footer.index(Table::Rows), 0..self.rows(), gate.visible.snapshot);
         let rows_of = |blocks: Range<u32>| self.first_row(blocks.start)..self.first_row(blocks.end);
         let (in_time, mut unknown, mut pace) =
             (self.row_blocks(&gate.times), Bits::with_size(all.end), Pace::default());
@@ -34,15 +34,28 @@ impl<I: Io> SegmentReader<'_, I> {
             let Some(near) = self.rows_near(&gate.visible.deleted).await? else { return Ok(None) };
             near.into_iter().for_each(|rows| unknown.fill(rows));
         }
-        if self.segment.last_replaced > 0 {
-            let with_replaced = (0..index.blocks()).filter(|&block| index.second_extra(block) != 0);
-            with_replaced.for_each(|block| unknown.fill(rows_of(block..block + 1)));
-        }
-
         let mut admitted = Bits::of_ranges(&[rows_of(in_time)], &all);
+        match &self.footer.replaced {
+            Some(rows) if self.segment.last_replaced <= snapshot => admitted.subtract(&replaced::read(rows, all.end)?),
+            Some(rows) => unknown.unite(&replaced::read(rows, all.end)?),
+            None if self.segment.last_replaced == 0 => {}
+            None => {
+                let with_replaced = (0..index.blocks()).filter(|&block| index.second_extra(block) != 0);
+                with_replaced.for_each(|block| unknown.fill(rows_of(block..block + 1)));
+            }
+        }
+        self.segment
+            .dead
+            .iter()
+            .filter(|&(_, replaced)| replaced <= snapshot)
+            .for_each(|(row, _)| admitted.remove(row));
         unknown.keep(&admitted);
         admitted.subtract(&unknown);
-        Ok(Some(Sifted { admitted, unknown }))
+        let mut sifted = Sifted { admitted, unknown };
+        if gate.asks_for_labels() {
+            self.sift_labels(gate, &mut sifted).await?;
+        }
+        Ok(Some(sifted))
     }
 
     /// Whether a gate admits just the rows that the sizes of the sets count.
@@ -51,7 +64,8 @@ impl<I: Io> SegmentReader<'_, I> {
         Ok(self.can_sift(gate)
             && !gate.asks_for_labels()
             && [segment.first_start, segment.last_start].iter().all(|start| gate.times.contains(start))
-            && segment.last_replaced == 0
+            && segment.last_replaced <= if self.footer.replaced.is_some() { gate.visible.snapshot } else { 0 }
+            && segment.dead.rows() == 0
             && self.marks_in_force(gate).next().is_none()
             && (deleted.is_empty() || self.rows_near(deleted).await?.is_some_and(|rows| rows.is_empty())))
     }

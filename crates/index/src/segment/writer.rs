@@ -23,6 +23,7 @@ pub(crate) struct Tables {
     sent: u64,
     indexes: [IndexRows; TABLES],
     pub(super) term_keys: Vec<u8>,
+    pub(super) replaced: Vec<u8>,
     pub grams: Option<Grams>,
     /// The record so far.
     pub(super) segment: Segment,
@@ -99,6 +100,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             sent: 0,
             indexes: Default::default(),
             term_keys: Vec::new(),
+            replaced: Vec::new(),
             grams: None,
             segment: Segment::placeholder(Object { id: 0, len: 0 }),
             hot_at: None,
@@ -160,7 +162,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         fields.flush(&mut self);
         let tables = &mut self.tables;
         let footer_at = tables.len();
-        write_footer(origins, &tables.indexes, &tables.term_keys, &mut tables.pending);
+        write_footer(origins, &tables.indexes, (&tables.term_keys, &tables.replaced), &mut tables.pending);
         tables.grams.iter().for_each(|grams| grams.write(&mut tables.pending));
         tables.segment.layout = Layout {
             hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),

@@ -4,6 +4,7 @@
 
 mod corpus;
 mod corruption;
+mod counts;
 mod deletions;
 mod exact;
 mod fingerprints;

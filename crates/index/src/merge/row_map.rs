@@ -1,0 +1,190 @@
+//! Makes the [row map](crate::segment::row_map) of a large segment, in one sweep over its holders.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use crate::budget::Pace;
+use crate::codec::corrupt;
+use crate::segment::row_map::{BLOCK, GROUP_CELLS, Group, write_group};
+use crate::segment::{Entry, HolderWriter, SegmentWriter};
+use crate::term::CONTEXT;
+use crate::{Output, Result};
+
+/// A gap of this length between runs is a whole lead: an empty position, and words that every owner of the next piece has
+/// just before it. Whatever ends there is theirs too, so the gap joins the next cell, which often joins the one before.
+const LEAD: u32 = CONTEXT as u32 + 1;
+
+#[derive(Default)]
+pub(super) struct RowMap {
+    /// Where each cell starts and ends.
+    pub starts: Vec<u32>,
+    pub ends: Vec<u32>,
+    bytes: Vec<u8>,
+    /// Where each group's bytes end.
+    group_ends: Vec<u32>,
+}
+
+/// What the sweep knows of one owner.
+#[derive(Clone, Copy, Default)]
+struct Owner {
+    /// How many of its runs cover the present position.
+    runs: u32,
+    /// The cells of the open group that it holds, as if nothing were to change any more.
+    cells: u32,
+    is_member: bool,
+}
+
+impl Owner {
+    fn holds_last_cell(&self) -> bool {
+        self.cells >> (GROUP_CELLS - 1) == 1
+    }
+}
+
+#[derive(Default)]
+struct Sweep<'a> {
+    map: RowMap,
+    owners: Vec<Owner>,
+    /// The runs that cover the present position, by their ends.
+    open: BinaryHeap<Reverse<(u32, Entry<'a>)>>,
+    /// The owners that have got their first run or lost their last since a cell was added to.
+    changed: Vec<u32>,
+    /// Those that hold a cell of the open group.
+    members: Vec<u32>,
+    nanos: usize,
+}
+
+impl RowMap {
+    /// The memory that making it takes for each owner.
+    pub const OWNER_MEMORY: usize = size_of::<Owner>() + 32;
+
+    /// The map of so many rows and origins in a stream of this length. It is `None` if it would take more than `room` bytes, as
+    /// it can if many owners of a long run are listed again for each group.
+    pub async fn new(holders: &HolderWriter, owners: usize, positions: u32, room: usize) -> Result<Option<RowMap>> {
+        let mut sweep = Sweep { owners: vec![Owner::default(); owners], ..Sweep::default() };
+        let (mut entries, mut position, mut pace) = (holders.entries().peekable(), 0, Pace::default());
+        loop {
+            let next_end = sweep.open.peek().map(|open| open.0.0);
+            let Some(next) = entries.peek().map(|entry| entry.start).into_iter().chain(next_end).min() else { break };
+            if next > positions {
+                return Err(corrupt("a run is outside the text"));
+            }
+            if next_end.is_some() {
+                sweep.cover(position..next);
+            }
+            position = next;
+            while let Some(&Reverse((_, entry))) = sweep.open.peek().filter(|open| open.0.0 == position) {
+                sweep.open.pop();
+                sweep.count(&entry, -1);
+            }
+            while let Some(entry) = entries.next_if(|entry| entry.start == position) {
+                sweep.count(&entry, 1);
+                sweep.open.push(Reverse((entry.end(), entry)));
+            }
+            if sweep.map.memory() + size_of::<(u32, Entry)>() * sweep.open.capacity() > room {
+                return Ok(None);
+            }
+            pace.spent(std::mem::take(&mut sweep.nanos)).await;
+        }
+        sweep.end_group();
+        Ok(Some(sweep.map))
+    }
+
+    pub fn memory(&self) -> usize {
+        self.bytes.len() + size_of::<u32>() * (self.starts.len() + self.ends.len() + self.group_ends.len())
+    }
+
+    /// Each group's first position and bytes.
+    fn stored_groups(&self) -> impl Iterator<Item = (u32, &[u8])> {
+        self.group_ends.iter().enumerate().map(|(group, &end)| {
+            let start = group.checked_sub(1).map_or(0, |before| self.group_ends[before]);
+            (self.first_position(group), &self.bytes[start as usize..end as usize])
+        })
+    }
+
+    fn first_position(&self, group: usize) -> u32 {
+        (GROUP_CELLS * group).checked_sub(1).map_or(0, |cell| self.ends[cell])
+    }
+
+    /// Each group, with its stored length.
+    pub fn groups(&self) -> impl Iterator<Item = Result<(Group<'_>, usize)>> {
+        self.stored_groups().map(|(position, bytes)| Ok((Group::read(bytes, position, drop)?, bytes.len())))
+    }
+
+    /// Writes the table.
+    pub async fn write(self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        let (mut groups, mut block, mut len) = (self.stored_groups().peekable(), Vec::new(), 0);
+        while let Some(group) = groups.next() {
+            block.push(group);
+            len += group.1.len();
+            if groups.peek().is_none_or(|(_, next)| len + next.len() > BLOCK) {
+                writer.tables.add_groups(&block);
+                block.clear();
+                writer.spent(std::mem::take(&mut len)).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Sweep<'_> {
+    /// Notes that a run starts or ends.
+    fn count(&mut self, entry: &Entry, change: i32) {
+        for number in entry.owners() {
+            let owner = &mut self.owners[number as usize];
+            let before = owner.runs;
+            owner.runs = before.wrapping_add_signed(change);
+            self.changed.extend((before == 0 || owner.runs == 0).then_some(number));
+            self.nanos += 10;
+        }
+        self.nanos += 50;
+    }
+
+    /// Adds positions that the open runs cover.
+    fn cover(&mut self, mut positions: Range<u32>) {
+        let last_end = self.map.ends.last().copied();
+        if last_end.is_some_and(|end| end + LEAD == positions.start) {
+            positions.start -= LEAD;
+        }
+        let differs = |owner: &Owner| (owner.runs > 0) != owner.holds_last_cell();
+        let is_same = !self.changed.iter().any(|&number| differs(&self.owners[number as usize]));
+        if is_same && let Some(end) = self.map.ends.last_mut().filter(|end| **end == positions.start) {
+            *end = positions.end;
+            return self.changed.clear();
+        }
+        if self.map.ends.len() == GROUP_CELLS * (self.map.group_ends.len() + 1) {
+            self.end_group();
+        }
+        let from_here_on = u32::MAX << (self.map.ends.len() % GROUP_CELLS);
+        for number in self.changed.drain(..) {
+            let owner = &mut self.owners[number as usize];
+            if differs(owner) {
+                self.members.extend((!std::mem::replace(&mut owner.is_member, true)).then_some(number));
+                owner.cells ^= from_here_on;
+            }
+        }
+        self.map.starts.push(positions.start);
+        self.map.ends.push(positions.end);
+    }
+
+    fn end_group(&mut self) {
+        let Sweep { map, owners, members, .. } = self;
+        let first = GROUP_CELLS * map.group_ends.len();
+        let cells = Vec::from_iter((first..map.ends.len()).map(|cell| map.starts[cell]..map.ends[cell]));
+        let all = u32::MAX.unbounded_shr((GROUP_CELLS - cells.len()) as u32);
+        let mut held = Vec::from_iter(members.iter().map(|&number| (owners[number as usize].cells & all, number)));
+        held.retain(|&(cells, _)| cells != 0);
+        held.sort_unstable();
+        if !cells.is_empty() {
+            write_group(map.first_position(map.group_ends.len()), &cells, &held, &mut map.bytes);
+            map.group_ends.push(map.bytes.len() as u32);
+        }
+        self.nanos += 50 * members.len();
+        members.retain(|&number| {
+            let owner = &mut owners[number as usize];
+            owner.is_member = owner.holds_last_cell();
+            owner.cells = if owner.is_member { u32::MAX } else { 0 };
+            owner.is_member
+        });
+    }
+}

@@ -1,0 +1,209 @@
+//! The columns that a histogram and the counts by name, service and status read in place of rows.
+//!
+//! ```text
+//! starts block = grid of (start time)
+//! labels block = grid of (label)             0 if only its row tells, else one more than its place in the legend
+//! legend       = count:varint name:bytes*  grid of (name, service, status)       the last block of the labels
+//! ```
+//!
+//! A *label* is a name, a service and a status together. Most segments have under 256, so it takes a byte a row. Rows are in order
+//! of time, so only a block of starts in which a histogram's interval ends is read. A segment with one block of rows has no
+//! columns, nor has one of format 2.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use tidewrack_spans::Status;
+
+use super::grid::{Grid, write_grid};
+use super::{SegmentReader, SegmentWriter, Table};
+use crate::budget::Claim;
+use crate::codec::Cursor;
+use crate::counts::FacetCounter;
+use crate::names::{NameList, Names};
+use crate::row::{Row, status_code, status_of};
+use crate::search::{Bits, Gate, Reader, Sifted};
+use crate::{Io, Output, Result};
+
+const BLOCK_STARTS: usize = 1 << 10;
+const BLOCK_LABELS: usize = 8 << 10;
+/// Every count by label reads the whole legend, so it has at most so many labels, and so many bytes of names.
+const LEGEND: (usize, usize) = (4_000, 48 << 10);
+/// A longer name is unlikely to recur, and is not given room there.
+const LONGEST_NAME: usize = 256;
+const UNLISTED: u16 = 0;
+
+#[derive(Debug, Default)]
+pub(super) struct ColumnWriter {
+    starts: Vec<u64>,
+    labels: Vec<u16>,
+    names: Names,
+    legend: Vec<[u64; 3]>,
+    known: HashMap<[u64; 3], u16>,
+}
+
+impl ColumnWriter {
+    pub fn push(&mut self, row: &Row) {
+        let label = self.label(row).unwrap_or(UNLISTED);
+        self.labels.push(label);
+        self.starts.push(row.key.start);
+    }
+
+    fn label(&mut self, row: &Row) -> Option<u16> {
+        let has_room = self.legend.len() < LEGEND.0 && self.names.list.bytes() < LEGEND.1;
+        let mut number = |name: &str| match name.len() {
+            ..=LONGEST_NAME if has_room => Some(self.names.id(name)),
+            ..=LONGEST_NAME => self.names.find(name),
+            _ => None,
+        };
+        let label = [number(row.name)?.into(), number(row.service)?.into(), status_code(row.status).into()];
+        self.known.get(&label).copied().or_else(|| {
+            has_room.then(|| {
+                self.legend.push(label);
+                *self.known.entry(label).or_insert(self.legend.len() as u16)
+            })
+        })
+    }
+
+    pub async fn write_starts(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        for (starts, first) in self.starts.chunks(BLOCK_STARTS).zip((0..).step_by(BLOCK_STARTS)) {
+            let extremes = [starts[0], starts[starts.len() - 1]];
+            writer.tables.add(Table::Starts, first, extremes, |out| write_grid(starts.as_chunks::<1>().0, out));
+            writer.spent(5 * starts.len()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn write_labels(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        for (labels, first) in self.labels.chunks(BLOCK_LABELS).zip((0..).step_by(BLOCK_LABELS)) {
+            let grid = Vec::from_iter(labels.iter().map(|&label| [label.into()]));
+            writer.tables.add(Table::Labels, first, [0, 0], |out| write_grid(&grid, out));
+            writer.spent(5 * labels.len()).await?;
+        }
+        writer.tables.add(Table::Labels, self.labels.len() as u32, [0, 0], |out| {
+            self.names.list.write(out);
+            write_grid(&self.legend, out);
+        });
+        Ok(())
+    }
+}
+
+/// The legend, opened.
+struct Legend {
+    bytes: Bytes,
+    names: NameList,
+    grid: Grid<3>,
+}
+
+impl Legend {
+    fn read(bytes: Bytes) -> Result<Legend> {
+        let mut rest = Cursor(&bytes);
+        let (names, grid) = (NameList::read(&mut rest)?, Grid::read(&bytes, &mut rest)?);
+        Ok(Legend { bytes, names, grid })
+    }
+
+    /// The name, service and status of each label from 1 on.
+    fn labels(&self) -> impl Iterator<Item = Result<(&str, &str, Status)>> {
+        (0..self.grid.rows()).map(|row| {
+            let [name, service, status] = [0, 1, 2].map(|column| self.grid.get(&self.bytes, row, column));
+            Ok((self.names.get(name as u32), self.names.get(service as u32), status_of(status)?))
+        })
+    }
+}
+
+impl<I: Io> SegmentReader<'_, I> {
+    pub(super) fn has_columns(&self) -> bool {
+        self.footer.index(Table::Labels).blocks() > 0
+    }
+
+    /// Calls `each` with some rows and their labels, and returns the legend. That all takes one round.
+    async fn visit_labels(
+        &self,
+        rows: &Bits,
+        claim: &mut Claim<'_, I>,
+        mut each: impl FnMut(u32, usize) + Send,
+    ) -> Result<Legend> {
+        let index = self.footer.index(Table::Labels);
+        let (held, last) = (|block| index.keys(block, self.rows()), index.blocks() - 1);
+        let blocks = Vec::from_iter((0..last).filter(|&block| rows.has_any_in(held(block))));
+        let open = |block, bytes: &Bytes| {
+            let (grid, held) = (Grid::<1>::read(bytes, &mut Cursor(bytes))?, held(block));
+            match grid.as_bytes(bytes, 0).filter(|(_, labels)| labels.len() == held.len()) {
+                Some((base, labels)) => rows.each_in(held.clone(), |row| {
+                    each(row, (base as usize).wrapping_add(labels[(row - held.start) as usize].into()))
+                }),
+                None => rows.each_in(held.clone(), |row| each(row, grid.get(bytes, row - held.start, 0) as usize)),
+            }
+            Ok(())
+        };
+        let last = [last];
+        let (mut legend, ()) =
+            futures::try_join!(self.blocks(Table::Labels, &last, claim), self.visit(Table::Labels, &blocks, open))?;
+        let legend = legend.pop().unwrap_or_default();
+        claim.grow(10 * legend.len())?;
+        Legend::read(legend)
+    }
+
+    /// Shuts out the admitted rows whose labels a gate does not ask for.
+    pub(super) async fn sift_labels(&self, gate: &Gate<'_>, Sifted { admitted, unknown }: &mut Sifted) -> Result<()> {
+        let (mut claim, none) = (Claim::empty(self.io), Bits::default());
+        let legend = self.visit_labels(&none, &mut claim, |_, _| {}).await?;
+        let is_wanted =
+            legend.labels().map(|label| label.map(|(name, service, status)| gate.admits_label(name, service, status)));
+        let is_wanted = is_wanted.collect::<Result<Vec<bool>>>()?;
+        let asked = std::mem::replace(admitted, Bits::with_size(self.rows()));
+        let sift = |row, label: usize| match is_wanted.get(label.wrapping_sub(1)) {
+            Some(true) => _ = admitted.insert(row),
+            Some(false) => {}
+            None => _ = unknown.insert(row),
+        };
+        self.visit_labels(&asked, &mut claim, sift).await.map(drop)
+    }
+
+    /// Counts some rows, and returns those of them that the columns don't tell enough about.
+    pub(super) async fn count_columns(&self, mut rows: Bits, facets: &mut FacetCounter) -> Result<Bits> {
+        if !self.has_columns() || facets.counts_traces() {
+            return Ok(rows);
+        }
+        let (mut left, mut claim) = (Bits::with_size(self.rows()), Claim::empty(self.io));
+        if facets.counts_labels() {
+            claim.grow(size_of::<u32>() * (LEGEND.0 + 1))?;
+            let mut counts = vec![0u32; LEGEND.0 + 1];
+            let count = |row, label: usize| match counts.get_mut(label).filter(|_| label != usize::from(UNLISTED)) {
+                Some(count) => *count += 1,
+                None => _ = left.insert(row),
+            };
+            let legend = self.visit_labels(&rows, &mut claim, count).await?;
+            for (label, &count) in legend.labels().zip(&counts[1..]).filter(|(_, count)| **count > 0) {
+                let (name, service, status) = label?;
+                facets.count_label(name, service, status, count.into());
+            }
+            rows.subtract(&left);
+        }
+        self.count_starts(&rows, facets).await?;
+        Ok(left)
+    }
+
+    async fn count_starts(&self, rows: &Bits, facets: &mut FacetCounter) -> Result<()> {
+        let Some(interval) = facets.interval() else { return Ok(()) };
+        let (index, mut divided) = (self.footer.index(Table::Starts), Vec::new());
+        let held = |block| -> Range<u32> { index.keys(block, self.rows()) };
+        for block in 0..index.blocks() {
+            let (first, last, count) =
+                (index.first_extra(block), index.second_extra(block), rows.count_in(held(block)));
+            if count > 0 && first / interval == last / interval {
+                facets.count_start(first, count as u64);
+            } else if count > 0 {
+                divided.push(block);
+            }
+        }
+        let mut claim = Claim::empty(self.io);
+        let open = |block, bytes: &Bytes| {
+            let (grid, held) = (Grid::<1>::read(bytes, &mut Cursor(bytes))?, held(block));
+            rows.each_in(held.clone(), |row| _ = facets.count_start(grid.get(bytes, row - held.start, 0), 1));
+            claim.cover(facets.memory()).map(|()| 40 * held.len())
+        };
+        self.visit_paced(Table::Starts, &divided, open).await
+    }
+}
