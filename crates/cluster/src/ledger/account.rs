@@ -33,7 +33,7 @@ const CHANGES_KEPT: (usize, usize) = (8_192, 128);
 const MARKS_KEPT: (usize, usize) = (1_000, 100_000);
 /// A team may always delete this many traces. Beyond that, its group's deleted ids may be so many times its allowance.
 const DELETED: (usize, u64) = (10_000, 8);
-/// Deletions that may wait to leave storage. Every search is sent all of them.
+/// Deletions that may wait to leave storage. Every search is sent those that are not buried yet.
 pub const MAX_PURGING: usize = 50_000;
 
 pub type Deleted = Paged<TraceId, ()>;

@@ -225,6 +225,10 @@ impl Ledger {
             }
             TeamCommand::GiveUp { extent, batches } => Ok(account.give_up(extent, batches)),
             TeamCommand::Repaired { marks, last } => account.repaired(marks, last),
+            TeamCommand::Bury { epoch, segment, burial, clean_through } => {
+                account.bury(epoch, segment, burial, clean_through)
+            }
+            TeamCommand::Buried { epoch, through } => account.buried(epoch, through),
         });
         if ends_job && self.durable == durable {
             self.abandoned += 1;

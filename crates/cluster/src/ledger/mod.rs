@@ -4,6 +4,7 @@
 //! its writes and knows which extent or segment holds each of them. Every command is safe to apply twice or late.
 
 mod account;
+mod burial;
 mod commit;
 pub mod epoch;
 mod group;
@@ -26,7 +27,7 @@ pub mod scale;
 #[cfg(test)]
 mod tests;
 
-pub use account::Deleted;
+pub use account::{Deleted, MAX_PURGING};
 pub use group::{Checkpoint, Ledger, RETIRED_MS};
 pub use records::*;
 pub use view::*;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_index::{Segment, merge_memory};
 
 pub use self::directories::{directory_memory, is_keepable, live_columns};
+pub use self::rewrites::MOST_DEAD;
 use self::{directories::directory_merges, rewrites::rewrites};
 use super::{Inputs, Sealed, View};
 

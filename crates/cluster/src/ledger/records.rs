@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Mark, Segment, directory::Directory};
+use tidewrack_index::{Burial, Mark, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
@@ -114,6 +114,18 @@ pub enum TeamCommand {
     Repaired {
         marks: Vec<Mark>,
         last: bool,
+    },
+    /// Adds dead rows to a segment, and removes the marks that named them.
+    Bury {
+        epoch: Epoch,
+        segment: u128,
+        burial: Burial,
+        clean_through: u64,
+    },
+    /// The traces of the deletions up to this one are left only in dead rows.
+    Buried {
+        epoch: Epoch,
+        through: u64,
     },
 }
 

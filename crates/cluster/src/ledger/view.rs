@@ -166,6 +166,9 @@ pub struct Settings {
     pub lost: BTreeSet<u64>,
     /// The team was deleted. Its view stays, empty, so that its number is not given out again.
     pub deleted: bool,
+    /// The traces of the deletions up to this number are left only in dead rows, so searches need not be told of them.
+    #[serde(with = "tidewrack_index::stored::since_3")]
+    pub buried_through: u64,
 }
 
 /// One team at one position of the ledger. Cloning it is cheap.

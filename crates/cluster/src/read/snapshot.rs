@@ -148,7 +148,7 @@ impl Snapshot {
         Arc::new(Question {
             team: view.team,
             snapshot: self.sequence,
-            deleted: view.deleted_since(0).into(),
+            deleted: view.deleted_since(view.settings.buried_through).into(),
             operation,
         })
     }

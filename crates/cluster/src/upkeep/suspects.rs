@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 pub enum Step {
     /// Ask its directory, which answers for many segments at once, but with false positives.
     Filter,
-    /// Ask the segment itself.
+    /// Ask the segment itself, and bury the rows that it names.
     Confirm,
+    /// It could not be read.
     Rewrite,
 }
 
-/// A segment holds no trace of the deletions up to `clean_through`, and `step` is what to do about later ones.
+/// A segment holds no trace of the deletions up to `clean_through` but in dead rows, and `step` is what to do about later ones.
 #[derive(Clone, Copy)]
 struct Known {
     clean_through: u64,
@@ -52,7 +53,7 @@ impl Suspects {
         }
     }
 
-    /// Whether no segment holds a trace of the deletions up to this one.
+    /// Whether all segments are clean of the deletions up to this one.
     pub fn are_clean(&self, through: u64) -> bool {
         self.0.values().all(|known| known.clean_through >= through)
     }

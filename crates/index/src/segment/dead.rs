@@ -6,6 +6,8 @@
 //!
 //! A row without a number is dead at every snapshot: its trace was deleted, or no cursor is old enough to see it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
@@ -22,7 +24,7 @@ const ALWAYS: u64 = 0;
 /// Some rows of one segment, each with the sequence number from which on it is hidden.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dead {
-    entries: Bytes,
+    entries: Arc<[u8]>,
     rows: u32,
     last_replaced: u64,
     has_deleted: bool,
@@ -41,7 +43,7 @@ impl Dead {
                 put_varint(&mut bytes, last_replaced - replaced);
             }
         }
-        Dead { entries: Bytes::copy_from_slice(&bytes), rows: entries.len() as u32, last_replaced, has_deleted }
+        Dead { entries: bytes.into(), rows: entries.len() as u32, last_replaced, has_deleted }
     }
 
     /// How many they are.

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 
 use crate::ledger::{Sealed, View};
 
-/// Marks that a team may leave in the ledger before the segments that they name are rewritten.
-const MAX_MARKS: usize = 1_000;
+/// A segment's dead rows are in the ledger, and go with every search of it. With more than this it is rewritten at once.
+pub const MOST_DEAD: u32 = 16 << 10;
+/// It keeps them for good if they are no more than so many, or than one row in so many.
+const FEW_DEAD: (u32, u32) = (4 << 10, 64);
 
 /// Segments that should be written again by themselves.
 pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
@@ -16,28 +18,14 @@ pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
     let slack = settings.retention.map_or(0, |retention| (retention.as_secs() / 4).clamp(60, 86_400) * 1_000_000_000);
     let stale = |sealed: &Sealed| {
         let segment = &sealed.segment;
-        let mostly_replaced =
-            segment.standing < segment.spans - segment.spans / 4 && segment.last_replaced <= settings.horizon;
-        mostly_replaced
+        let (dead, is_mostly_dead) = (&segment.dead, segment.standing < segment.spans - segment.spans / 4);
+        // Until then a rewrite would have to keep them, for cursors.
+        let can_drop = segment.last_replaced.max(dead.last_replaced()) <= settings.horizon;
+        (can_drop && (is_mostly_dead || dead.rows() > FEW_DEAD.0.max(segment.spans / FEW_DEAD.1)))
+            || dead.rows() > MOST_DEAD
             || segment.first_start.saturating_add(slack) < settings.retain_from
             || settings.former_cutoffs.iter().any(|&(to, from)| segment.last_saved <= to && segment.first_start < from)
             || !listed.contains(&sealed.id())
     };
-    let mut due: BTreeSet<_> = free.iter().filter(|sealed| stale(sealed)).map(|sealed| sealed.id()).collect();
-    if view.marks.len() > MAX_MARKS {
-        let sealed_through = view.sealed_through();
-        let marks = |sealed: &Sealed| {
-            let new = |replaced| replaced > sealed.marked_through && replaced <= sealed_through;
-            view.marks_within(sealed.bounds()).filter(|mark| new(mark.replaced) && mark.replaced != mark.saved).count()
-        };
-        let mut marked: Vec<_> =
-            free.iter().map(|sealed| (marks(sealed), sealed.id())).filter(|&(marks, _)| marks > 0).collect();
-        marked.sort_unstable();
-        let mut left: usize = marked.iter().map(|&(marks, _)| marks).sum();
-        while let Some((marks, id)) = marked.pop().filter(|_| left > MAX_MARKS) {
-            due.insert(id);
-            left -= marks;
-        }
-    }
-    due.into_iter().collect()
+    free.iter().filter(|sealed| stale(sealed)).map(|sealed| sealed.id()).collect()
 }

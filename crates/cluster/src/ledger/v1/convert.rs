@@ -77,6 +77,7 @@ fn view(old: &old::View) -> View {
 fn settings(old: &old::Settings) -> Settings {
     let old::Settings { name, keys, retention, retain_from, horizon, compact_through, lost } = old.clone();
     Settings {
+        buried_through: 0,
         name,
         keys,
         retention,

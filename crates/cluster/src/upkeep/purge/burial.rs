@@ -1,0 +1,193 @@
+//! Finds the rows that marks and deletions name, and has the ledger add them to their segments' dead rows.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, stream};
+use tidewrack_engine::Work;
+use tidewrack_index::{Burial, Mark};
+use tidewrack_spans::TraceId;
+
+use crate::{
+    base::{
+        fault::{Fault, Outcome},
+        objects::{USUAL_MEMORY, metered},
+    },
+    ledger::{Refusal, Sealed, TeamCommand, View, epoch::Epoch, policy::MOST_DEAD},
+    upkeep::{
+        Upkeep,
+        suspects::{Step, Suspects},
+    },
+};
+
+/// How many segments are asked in one round, and how many of them at once.
+const ASKED: (usize, usize) = (256, 16);
+/// Asking a segment about any number of traces costs about as much as looking so many up in a directory.
+const LOOK_UPS_PER_SEGMENT: usize = 32;
+
+/// How far a team's marks and deletions have got. A new leader starts afresh.
+#[derive(Default)]
+pub struct Progress {
+    epoch: Epoch,
+    /// By segment, the sequence number through which it has been asked about marks.
+    marked_through: BTreeMap<u128, u64>,
+    /// It stays put until the deletions up to it are buried. Otherwise new ones could keep any from ever finishing.
+    goal: u64,
+    pub suspects: Suspects,
+}
+
+impl Progress {
+    /// An epoch may begin from a checkpoint that lacks the latest burials.
+    fn keep_to(&mut self, view: &View) {
+        if self.epoch != view.epoch() {
+            *self = Progress { epoch: view.epoch(), ..Progress::default() };
+        }
+    }
+}
+
+/// The traces of the deletions after `since` and up to `through`, sorted.
+fn deleted(view: &View, since: u64, through: u64) -> Arc<[TraceId]> {
+    view.purging.iter().filter(|&(_, &number)| since < number && number <= through).map(|(&trace, _)| trace).collect()
+}
+
+/// Whether its record keeps sequence numbers that no cursor can need any more.
+pub fn can_forget(view: &View, sealed: &Sealed) -> bool {
+    (1..=view.settings.horizon).contains(&sealed.segment.dead.last_replaced()) && !sealed.damaged
+}
+
+impl Upkeep {
+    /// As in a merge, a mark waits until its replacement is sealed, so that a restore can bring the old copy back.
+    pub(super) async fn bury_marks(&self, view: &View, progress: &mut Progress, work: &Work) -> Outcome<()> {
+        progress.keep_to(view);
+        let (through, busy, asked) = (view.sealed_through(), view.busy(), &mut progress.marked_through);
+        asked.retain(|id, _| view.segments.contains_key(id));
+        // The rewrite that is due for one with too many dead rows will apply its marks.
+        let is_free = |sealed: &&Arc<Sealed>| {
+            !sealed.damaged && !busy.contains(&sealed.id()) && sealed.segment.dead.rows() <= MOST_DEAD
+        };
+        let marks = |sealed: &Sealed| {
+            let since = asked.get(&sealed.id()).copied().unwrap_or(sealed.marked_through);
+            view.marks_within(sealed.bounds()).filter(move |mark| since < mark.replaced && mark.replaced <= through)
+        };
+        let due = view.segments.values().filter(is_free);
+        let due = due.filter(|sealed| marks(sealed).next().is_some() || can_forget(view, sealed));
+        let ask = async |sealed: Arc<Sealed>| {
+            let mut outcome = Ok(());
+            let (mut marks, mut sealed) = (marks(&sealed).peekable(), sealed);
+            // Most of the marks may be those of other segments that overlap it.
+            while let some = Arc::from_iter(marks.by_ref().take(MOST_DEAD as usize + 1))
+                && (!some.is_empty() || can_forget(view, &sealed))
+                && sealed.segment.dead.rows() <= MOST_DEAD
+                && outcome.is_ok()
+            {
+                outcome = self.bury(view, &mut sealed, (some, Arc::default()), 0, work).await;
+            }
+            (sealed.id(), outcome)
+        };
+        let due = Vec::from_iter(due.take(ASKED.0).cloned());
+        let answers: Vec<_> = stream::iter(due).map(ask).buffer_unordered(ASKED.1).boxed().collect().await;
+        let mut outcome = Ok(());
+        for (id, answer) in answers {
+            match answer {
+                Ok(()) => drop(asked.insert(id, through)),
+                Err(Fault::Moved(_) | Fault::Ledger(Refusal::Taken | Refusal::Gone)) => {}
+                Err(fault) => outcome = Err(fault),
+            }
+        }
+        outcome
+    }
+
+    /// A deletion is buried when, in one view, no extent is older than it and every segment has its trace only in dead rows.
+    /// Every later segment is made of those, or of extents in which the ledger marked the trace's spans as never saved.
+    pub(super) async fn bury_deletions(&self, view: &View, progress: &mut Progress, work: &Work) -> Outcome<()> {
+        progress.keep_to(view);
+        let (Progress { goal, suspects, .. }, before) = (progress, view.settings.buried_through);
+        let reachable = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
+        // A damaged segment may hold up the goal for good, and the other segments must not wait for it.
+        let damaged = view.segments.values().any(|sealed| sealed.damaged);
+        if damaged || view.purging.values().all(|number| *number <= before || number > goal) {
+            *goal = reachable;
+        }
+        let through = reachable.min(*goal);
+        suspects.update(view.segments.values().map(|sealed| (sealed.id(), sealed.purged_through.max(before))));
+        if deleted(view, before, through).is_empty() {
+            return Ok(());
+        }
+        filter(view, suspects, through, work).await?;
+        self.confirm(view, suspects, through, work).await?;
+        if suspects.are_clean(through) {
+            self.ledger.propose(view.team, TeamCommand::Buried { epoch: view.epoch(), through }).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks the suspects themselves. One that fails is asked again in the next round, and holds up no other.
+    async fn confirm(&self, view: &View, suspects: &mut Suspects, through: u64, work: &Work) -> Outcome<()> {
+        let due = suspects.due(Step::Confirm, through);
+        let Some(traces) = due.values().min().map(|&since| deleted(view, since, through)) else { return Ok(()) };
+        let ask = async |(id, since): (u128, u64)| {
+            (id, self.bury(view, &mut view.segments[&id].clone(), (Arc::default(), traces.clone()), since, work).await)
+        };
+        let mut answers = stream::iter(due).take(ASKED.0).map(ask).buffered(ASKED.1).boxed();
+        let mut outcome = Ok(());
+        while let Some((id, answer)) = answers.next().await {
+            match answer {
+                Ok(()) => suspects.learn(id, through, false),
+                // Its rewrite will find out whether it is damaged.
+                Err(Fault::Moved(_) | Fault::Corrupt(_)) => suspects.learn(id, through, true),
+                // A job has it, whose output is asked in its place.
+                Err(Fault::Ledger(Refusal::Taken | Refusal::Gone)) => {}
+                Err(fault) => outcome = Err(fault),
+            }
+        }
+        outcome
+    }
+
+    /// Buries what a segment has of some marks and traces, and changes `sealed` as the ledger does.
+    async fn bury(
+        &self,
+        view: &View,
+        sealed: &mut Arc<Sealed>,
+        (marks, traces): (Arc<[Mark]>, Arc<[TraceId]>),
+        clean_through: u64,
+        work: &Work,
+    ) -> Outcome<()> {
+        let find = |io: Arc<_>| {
+            let (sealed, marks, traces) = (sealed.clone(), marks.clone(), traces.clone());
+            async move { sealed.segment.burial(&*io, &marks, &traces).await }
+        };
+        let burial: Burial = metered(work, USUAL_MEMORY, find).await?;
+        if burial.rows.rows() > 0 || can_forget(view, sealed) {
+            let (epoch, segment) = (view.epoch(), sealed.segment.after(&burial, view.settings.horizon));
+            self.ledger
+                .propose(view.team, TeamCommand::Bury { epoch, segment: sealed.id(), burial, clean_through })
+                .await?;
+            Arc::make_mut(sealed).segment = segment.ok_or(Refusal::Gone)?;
+        }
+        Ok(())
+    }
+}
+
+/// Rules segments out by their directories. Those that no directory answers for remain suspects.
+async fn filter(view: &View, suspects: &mut Suspects, through: u64, work: &Work) -> Outcome<()> {
+    let mut due = suspects.due(Step::Filter, through);
+    for listing in view.directories.values() {
+        let of_listed: Vec<u64> = listing.segments.iter().filter_map(|id| due.get(id).copied()).collect();
+        let Some(traces) = of_listed.iter().min().map(|&since| deleted(view, since, through)) else { continue };
+        if traces.len() > LOOK_UPS_PER_SEGMENT * of_listed.len() {
+            continue;
+        }
+        let look_up = |io: Arc<_>| {
+            let (listing, traces) = (listing.clone(), traces.clone());
+            async move { listing.directory.with_traces(&*io, &traces).await }
+        };
+        let may_hold = match metered(work, USUAL_MEMORY, look_up).await {
+            Err(Fault::Moved(_) | Fault::Corrupt(_)) => continue,
+            outcome => outcome?,
+        };
+        for (id, may_hold) in listing.segments.iter().zip(may_hold).filter(|(id, _)| due.remove(id).is_some()) {
+            suspects.learn(*id, through, may_hold);
+        }
+    }
+    due.into_keys().for_each(|id| suspects.learn(id, through, true));
+    Ok(())
+}
