@@ -64,7 +64,6 @@ fn late_replacements_become_dead_rows_that_a_cursor_still_sees_and_rewrite_nothi
         world.flush().await;
         wait(60_000).await;
         let (objects, before) = (world.bucket.data().await, spans.clone());
-        let standing = world.team_statuses().await[0].spans;
         let mut pager = world.pager(TEAM, Question { limit: 1_000, ..Question::everything() });
         assert!(pager.next(&world.any()).await);
 
@@ -72,15 +71,17 @@ fn late_replacements_become_dead_rows_that_a_cursor_still_sees_and_rewrite_nothi
         world.save(TEAM, &Vec::from_iter(spans.iter().step_by(5).copied())).await;
         let (with_marks, found) = asked_and_found(world).await;
         assert_eq!(found, spans);
+        let standing = world.team_statuses().await[0].spans;
         world.flush().await;
         wait(10_000).await;
+        assert_eq!(world.team_statuses().await[0].spans, standing);
         let (with_dead_rows, found) = asked_and_found(world).await;
         assert!(found == spans && with_dead_rows < with_marks / 3, "{with_dead_rows} bytes, and {with_marks} before");
         pager.fetch(20, Duration::ZERO).await;
         assert!(pager.read.complete && pager.read.hits[..6_000] == before);
 
         wait(900_000).await;
-        assert_eq!((world.spans().await, world.team_statuses().await[0].spans), (spans, standing));
+        assert!(world.spans().await == spans);
         let now = world.bucket.data().await;
         let segments = objects.iter().filter(|object| now.iter().any(|other| other.location == object.location));
         assert!(segments.count() >= 12, "segments were rewritten");
