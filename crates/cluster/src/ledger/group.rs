@@ -330,7 +330,7 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
         .map(|segment| u64::from(segment.standing))
         .chain(contents().map(|content| content.spans))
         .sum::<u64>();
-    let directories = view.directories.values().map(|listing| listing.directory.object.len);
+    let directories = view.directories.values().map(|listing| listing.directory.stored());
     let merging = view.jobs.values().filter(|job| !matches!(job.inputs, super::Inputs::Extent(_))).count();
     let damaged = view.segments.values().filter(|sealed| sealed.damaged);
     TeamStatus {

@@ -50,6 +50,7 @@ impl Account {
         let mut swap = Swap::default();
         match inputs {
             Inputs::Extent(extent) => swap.extent = Some(extent),
+            Inputs::Segments(_) if matches!(outputs, Outputs::Directory(_)) => {}
             Inputs::Segments(ids) | Inputs::Directories(ids) => swap.objects = ids,
         }
         match outputs {
@@ -82,7 +83,9 @@ impl Account {
                 !leaving.contains(id) && !busy.contains(id) && !listing.segments.iter().any(stays)
             });
         swap.objects.extend(useless.map(|(&id, _)| id));
-        self.retired.extend(&swap.objects);
+        let directories = swap.objects.iter().filter_map(|id| self.view.directories.get(id));
+        let parts = directories.flat_map(|listing| listing.directory.objects().skip(1)).map(|part| part.id);
+        self.retired.extend(swap.objects.iter().copied().chain(parts));
         self.change(Change::Swap(Arc::new(swap)));
     }
 
@@ -90,7 +93,7 @@ impl Account {
     pub fn damaged(&mut self, objects: &[u128]) -> Done {
         let segments = objects.iter().filter_map(|id| self.view.segments.get(id));
         self.swap(Swap {
-            objects: objects.iter().copied().filter(|id| self.view.directories.contains_key(id)).collect(),
+            objects: objects.iter().filter_map(|&id| Some(self.view.directory_with(id)?.object.id)).collect(),
             new_segments: segments.map(|sealed| Arc::new(Sealed { damaged: true, ..Sealed::clone(sealed) })).collect(),
             ..Swap::default()
         });

@@ -189,7 +189,13 @@ pub struct Copy {
 /// What a job made.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Outputs {
-    Segments { segments: Vec<(Segment, Directory)>, applied: Vec<Mark>, marked_through: u64, purged_through: u64 },
+    Segments {
+        segments: Vec<(Segment, Directory)>,
+        applied: Vec<Mark>,
+        marked_through: u64,
+        purged_through: u64,
+    },
+    /// It replaces directories. If the input is a segment, this is its new filter, and the segment stays.
     Directory(Option<Arc<Listing>>),
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewrack_index::Mark;
+use tidewrack_index::{Mark, Object, Segment};
 use tidewrack_mesh::raft::Machine;
 use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
@@ -223,6 +223,31 @@ fn a_job_swaps_only_while_it_holds_its_inputs_and_keeps_later_marks() {
     team.finish(job, vec![Mark { key: key(1), saved: 2, replaced: 2 }]).unwrap();
     assert_eq!(team.finish(job, Vec::new()), Err(Refusal::Gone));
     assert_eq!(team.marks(), [(1, 3)]);
+}
+
+#[test]
+fn a_directorys_parts_stay_and_go_together_and_its_segment_stays_for_a_new_filter() {
+    let mut team = Team::new();
+    let extent = team.open();
+    team.save(extent, 1, version(5, 1)).unwrap();
+    let Ok(Done::Id(job)) = team.begin(extent, 1) else { panic!() };
+    let [id, first, second, third] = [0, 1, 2, 3].map(|at| Object { id: object_id(team.id, job, at), len: 9 });
+    let mut directory = futures::executor::block_on(scale::some_directory());
+    let filter = directory.clone();
+    (directory.object, directory.further) = (first, vec![second, third]);
+    let segments = vec![(Segment::placeholder(id), directory)];
+    let outputs = Outputs::Segments { segments, applied: Vec::new(), marked_through: 0, purged_through: 0 };
+    team.run(TeamCommand::Finish { job, outputs }).unwrap();
+    assert_eq!(Vec::from_iter(team.view().objects()), [id, first, second, third]);
+    assert!(team.view().may_need(third.id) && !team.view().may_need(third.id + 1));
+
+    team.run(TeamCommand::Damaged { objects: vec![second.id] }).unwrap();
+    let inputs = Inputs::Segments(vec![id.id]);
+    let job = team.numbered(TeamCommand::Begin(Job { inputs, worker: "a".into(), ticket: 0 }));
+    let outputs = Outputs::Directory(Some(Arc::new(Listing::new(filter.clone(), vec![id.id], None))));
+    team.run(TeamCommand::Finish { job, outputs }).unwrap();
+    assert_eq!(Vec::from_iter(team.view().objects()), [id, filter.object]);
+    assert_eq!(Vec::from_iter(team.ledger.retired.iter().map(|&(_, id)| id)), [first.id, second.id, third.id]);
 }
 
 #[test]

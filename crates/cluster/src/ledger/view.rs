@@ -346,18 +346,24 @@ impl View {
         self.may_issue(job)
             || self.jobs.contains_key(&job)
             || self.segments.contains_key(&id)
-            || self.directories.contains_key(&id)
+            || self.directory_with(id).is_some()
     }
 
     /// Its segments and directories.
     pub fn objects(&self) -> impl Iterator<Item = Object> + '_ {
-        let directories = self.directories.values().map(|listing| listing.directory.object);
+        let directories = self.directories.values().flat_map(|listing| listing.directory.objects());
         self.segments.values().map(|sealed| sealed.segment.object).chain(directories)
     }
 
-    /// The segment or directory with this id.
+    /// The directory that this object is a part of. A job numbers its objects in turn.
+    pub fn directory_with(&self, id: u128) -> Option<&Directory> {
+        let (_, listing) = self.directories.range(..=id).next_back()?;
+        Some(&listing.directory).filter(|directory| directory.objects().any(|object| object.id == id))
+    }
+
+    /// The segment or part of a directory with this id.
     pub fn object(&self, id: u128) -> Option<Object> {
-        let directory = || self.directories.get(&id).map(|listing| listing.directory.object);
+        let directory = || self.directory_with(id)?.objects().find(|object| object.id == id);
         self.segments.get(&id).map(|sealed| sealed.segment.object).or_else(directory)
     }
 

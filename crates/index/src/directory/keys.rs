@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use tidewrack_spans::{TraceId, text::Token};
 
 use super::{
-    Directory, HEADER, LONG, LONG_RUNS, SHORT_RUNS, VERSION,
+    Directory, HEADER, LONG, LONG_RUNS, SHORT_RUNS,
     common::Common,
     key::{self, Key},
     key_set::KeySet,
@@ -190,7 +190,7 @@ impl Keys {
             });
         }
         sections.push(self.common.write(section::end(&sections), out).await?);
-        Ok(Directory { object: out.finish().await?, version: VERSION, sections })
+        Ok(Directory::new(out.finish().await?, sections))
     }
 }
 

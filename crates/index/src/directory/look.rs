@@ -3,16 +3,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{join_all, try_join3};
 use tidewrack_spans::TraceId;
 
 use super::{
     COMMON_WORDS, Directory, KEYS_PER_ROUND, SHORT_RUNS, corrupt,
     key::Key,
     plan::{FIRST_LOOK, Lookup, Plan, Purpose, Ranks},
-    section::LEFT_OUT,
+    section::{LEFT_OUT, Section},
 };
-use crate::{Io, Result, Reuse, budget::Claim, pause};
+use crate::{Error, Io, Result, Reuse, budget::Claim, pause};
 
 /// Searching a segment in vain costs about so many requests, and one more for so many bytes of its filter.
 const VISIT: (usize, u64) = (3, 8 << 20);
@@ -20,6 +20,9 @@ const VISIT: (usize, u64) = (3, 8 << 20);
 const SECOND_LOOK_SHARE: f64 = 3.0;
 /// Below this cost, the segments that pass are too likely to be those that match.
 const LEAST_STAKE: f64 = 120.0;
+
+/// A guide that is not cached is read in pieces of this length, and at most so many beside one look.
+const GUIDE_PIECES: (u64, usize) = (64 << 10, 2);
 
 /// Every key of a first look, for when they cost no request.
 const FREE: Ranks = [FIRST_LOOK as u16; _];
@@ -44,8 +47,9 @@ impl Directory {
         self.check()?;
         let mut look = Look::new(self, lookup, vec![true; self.columns()]);
         let mut claim = Claim::empty(io);
-        let is_cached = |&key: &usize| !io.lacks(self.object, &look.locate(key));
-        let cached: Vec<_> = lookup.within(self.useful(FREE)).filter(is_cached).collect();
+        let mut cached: Vec<_> = lookup.within(self.useful(FREE)).collect();
+        look.consult_guides(io, &cached).await?;
+        cached.retain(|&key| !self.lacks(io, &look.locate(key)));
         look.read(io, cached, &mut claim).await?;
         look.read(io, lookup.within(self.useful(self.depths())).collect(), &mut claim).await?;
         Ok(look.passes)
@@ -61,14 +65,15 @@ impl Directory {
         // Those of the first look count too, for an `OR` needs all its branches. They are likely to be cached.
         let known = lookup.within(self.useful(self.depths())).count();
         keys.truncate(known + ((stake / SECOND_LOOK_SHARE) as usize).min(KEYS_PER_ROUND));
+        look.consult_guides(io, &keys).await?;
         look.read(io, keys, &mut Claim::empty(io)).await?;
         Ok(look.passes)
     }
 
-    /// The same as [`Directory::candidates`], given all the bytes of its object.
+    /// The same as [`Directory::candidates`], given all the bytes of its only object.
     pub fn candidates_in(&self, object: &Bytes, lookup: &Lookup) -> Result<Vec<bool>> {
         self.check()?;
-        if object.len() as u64 != self.object.len {
+        if object.len() as u64 != self.stored() {
             return Err(corrupt("these are not its bytes"));
         }
         let mut look = Look::new(self, lookup, vec![true; self.columns()]);
@@ -92,7 +97,7 @@ impl Directory {
 
     /// How many keys are worth a request each.
     fn depths(&self) -> Ranks {
-        let (columns, weight) = (self.columns(), (self.object.len / VISIT.1) as usize);
+        let (columns, weight) = (self.columns(), (self.stored() / VISIT.1) as usize);
         // With `k` keys about one large segment in `k` squared passes a passage in vain. Small ones do so far less often.
         let runs = (3..FIRST_LOOK).find(|keys| (keys - 2).pow(3) > weight + columns / 100).unwrap_or(FIRST_LOOK);
         [runs as u16, 2, 2, ((VISIT.0 * columns + weight) / 256).min(2) as u16]
@@ -116,6 +121,8 @@ struct Look<'a> {
     widths: Vec<u64>,
     /// For each of the lookup's keys, the frames around its row once they are read. Till then it rules nothing out.
     frames: Vec<Option<Bytes>>,
+    /// And its cells in the guide, if there is one and they were cached.
+    cells: Vec<Bytes>,
     /// Which columns hold each key that has been decoded.
     holders: Vec<Option<Vec<bool>>>,
     passes: Vec<bool>,
@@ -124,13 +131,58 @@ struct Look<'a> {
 impl<'a> Look<'a> {
     fn new(directory: &'a Directory, lookup: &'a Lookup, passes: Vec<bool>) -> Look<'a> {
         let (widths, keys) = (directory.sections.iter().map(|section| section.width()).collect(), lookup.keys.len());
-        Look { directory, lookup, widths, frames: vec![None; keys], holders: vec![None; keys], passes }
+        let cells = vec![Bytes::new(); keys];
+        Look { directory, lookup, widths, frames: vec![None; keys], cells, holders: vec![None; keys], passes }
+    }
+
+    /// A key's section, and the positions of its row.
+    fn row(&self, key: usize) -> (&'a Section, Range<u64>) {
+        let key = self.lookup.keys[key].0;
+        let width = self.widths[key.section];
+        (&self.directory.sections[key.section], key.row() * width..(key.row() + 1) * width)
     }
 
     fn locate(&self, key: usize) -> Range<u64> {
-        let key = self.lookup.keys[key].0;
-        let width = self.widths[key.section];
-        self.directory.sections[key.section].locate(key.row() * width..(key.row() + 1) * width)
+        let (section, row) = self.row(key);
+        section.locate(row, &self.cells[key])
+    }
+
+    /// Takes the cells of some keys from the cache. Waiting for others would cost a round, and spare only bytes.
+    async fn consult_guides(&mut self, io: &impl Io, keys: &[usize]) -> Result<()> {
+        let place = |&key: &usize| {
+            let (section, row) = self.row(key);
+            Some((key, section.guide.as_ref()?.locate(&row))).filter(|(_, cells)| !self.directory.lacks(io, cells))
+        };
+        let (keys, places): (Vec<_>, Vec<_>) = keys.iter().filter_map(place).unzip();
+        for (key, cells) in keys.into_iter().zip(self.read_intact(io, &places, Reuse::Always).await?) {
+            self.cells[key] = cells.unwrap_or_default();
+        }
+        Ok(())
+    }
+
+    /// Pieces of the guides that some keys had to do without. Reading them spares later searches.
+    fn missed_guides(&self, keys: &[usize]) -> Vec<Range<u64>> {
+        let piece = |&key: &usize| {
+            let (section, row) = self.row(key);
+            let guide = section.guide.as_ref().filter(|_| self.cells[key].is_empty())?;
+            let (cells, len) = (guide.locate(&row), GUIDE_PIECES.0);
+            Some((cells.start / len * len).max(guide.bytes.start)..cells.end.next_multiple_of(len).min(guide.bytes.end))
+        };
+        keys.iter().filter_map(piece).take(GUIDE_PIECES.1).collect()
+    }
+
+    /// Reads some ranges, of which the damaged or missing ones give `None`.
+    async fn read_intact(&self, io: &impl Io, ranges: &[Range<u64>], reuse: Reuse) -> Result<Vec<Option<Bytes>>> {
+        let intact = |read| match read {
+            Err(Error::Corrupt(_) | Error::Gone(_)) => Ok(None),
+            read => Result::map(read, Some),
+        };
+        if let Some(all) = intact(self.directory.read(io, ranges, reuse).await)? {
+            return Ok(all.into_iter().map(Some).collect());
+        }
+        let singly = ranges.chunks(1).filter(|_| ranges.len() > 1 && self.directory.outlives_damage());
+        let reads = join_all(Vec::from_iter(singly.map(|range| self.directory.read(io, range, reuse)))).await;
+        reads.into_iter().map(|read| Ok(intact(read)?.and_then(|mut one| one.pop()))).collect()
     }
 
     /// Reads some keys in one round, unless no column is left, and applies them.
@@ -144,15 +196,15 @@ impl<'a> Look<'a> {
         let (common, rest): (Vec<_>, Vec<_>) = keys.iter().partition(|key| section(key) == COMMON_WORDS);
         let [of_common, of_rest] =
             [&common, &rest].map(|keys| Vec::from_iter(keys.iter().map(|&key| self.locate(key))));
-        let bytes: u64 = of_common.iter().chain(&of_rest).map(|range| range.end - range.start).sum();
+        let guides = self.missed_guides(&keys);
+        let bytes: u64 = of_common.iter().chain(&of_rest).chain(&guides).map(|range| range.end - range.start).sum();
         claim.grow(bytes as usize + keys.len() * self.passes.len())?;
-        let read = async |ranges: &[Range<u64>], reuse| match ranges {
-            [] => Ok(Vec::new()),
-            _ => io.read(self.directory.object, ranges, reuse).await,
-        };
-        let (first, second) = try_join(read(&of_common, Reuse::Always), read(&of_rest, Reuse::Maybe)).await?;
+        let read = |ranges, reuse| self.read_intact(io, ranges, reuse);
+        let (first, second, _) =
+            try_join3(read(&of_common, Reuse::Always), read(&of_rest, Reuse::Maybe), read(&guides, Reuse::Always))
+                .await?;
         for (key, frames) in common.into_iter().zip(first).chain(rest.into_iter().zip(second)) {
-            self.frames[key] = Some(frames);
+            self.frames[key] = frames;
         }
         // A row of a wide directory takes tens of microseconds, so many of them are decoded over several steps.
         for keys in keys.chunks(32).skip(1) {
@@ -164,8 +216,10 @@ impl<'a> Look<'a> {
 
     fn holders(&mut self, key: usize) -> Result<Option<&[bool]>> {
         if let (None, Some(frames)) = (&self.holders[key], &self.frames[key]) {
-            let (wanted, sections) = (self.lookup.keys[key].0, &self.directory.sections);
-            self.holders[key] = Some(sections[wanted.section].holders(wanted, frames.clone())?);
+            let (wanted, (section, _)) = (self.lookup.keys[key].0, self.row(key));
+            if !section.lost.iter().any(|rows| rows.contains(&(wanted.row() as u32))) {
+                self.holders[key] = Some(section.holders(wanted, frames.clone())?);
+            }
         }
         Ok(self.holders[key].as_deref())
     }

@@ -1,22 +1,29 @@
 //! Puts directories side by side, dropping the columns of segments that are gone.
 //!
 //! All directories have the same rows, so a row of the output is the inputs' rows one after another. The merge reads a
-//! window of rows from every input at once, and works through it in steps that fit the CPU's cache.
+//! window of rows from every input at once, and works through it in steps that fit the CPU's cache while the next is read.
 
 use std::ops::Range;
 
-use futures::future::try_join_all;
+use futures::{
+    FutureExt,
+    future::{maybe_done, try_join_all},
+};
 
 use super::{
-    Directory, HEADER, ROW_BITS, SECTIONS, VERSION, corrupt,
+    Directory, HEADER, ROW_BITS, SECTIONS, corrupt,
     frame::FRAME,
+    guide::GuideWriter,
+    parts::Parts,
     section::{self, MAX_WIDTH, Reader, Section, WRITE_BYTES, Writer},
 };
-use crate::{Io, Object, Output, Result, Reuse, pause};
+use crate::{Error, Io, Output, Result, Reuse, pause, term::coalesce};
 
 const ROWS: u64 = 1 << ROW_BITS;
 /// About how much is read at once, from all inputs together.
 const WINDOW_BYTES: u64 = 8 << 20;
+/// A damaged window is halved until it has so few rows, and those are lost.
+const LEAST_LOST: u64 = ROWS >> 14;
 /// About how many positions one step handles.
 const STEP_POSITIONS: u64 = 32 << 10;
 /// What a step's buffers and the writer take, with room for steps of twice the usual size.
@@ -24,9 +31,31 @@ const STEP_MEMORY: usize = 64 * STEP_POSITIONS as usize + 3 * WRITE_BYTES;
 /// A frame decodes to at most a position a bit.
 const READER_MEMORY: usize = 8 * 8 * FRAME;
 
+/// The lengths from which a directory is treated as a long one.
+#[derive(Clone, Copy)]
+pub(super) struct Lengths {
+    /// That of a part.
+    pub part: u64,
+    /// A section this long gets a guide. In a shorter one the spline is only a few frames off.
+    pub guided: u64,
+    /// Whether an input's damaged rows are given up. If not, they fail the merge.
+    pub outlives_damage: fn(&Directory) -> bool,
+}
+
+const LENGTHS: Lengths = Lengths { part: 1 << 30, guided: 512 << 20, outlives_damage: Directory::outlives_damage };
+
 impl Directory {
     /// Writes a new directory that has the inputs' columns that are marked true, in order.
     pub async fn merge(io: &impl Io, inputs: &[(Directory, Vec<bool>)], out: &mut impl Output) -> Result<Directory> {
+        Directory::merge_with(io, inputs, LENGTHS, out).await
+    }
+
+    pub(super) async fn merge_with(
+        io: &impl Io,
+        inputs: &[(Directory, Vec<bool>)],
+        lengths: Lengths,
+        out: &mut impl Output,
+    ) -> Result<Directory> {
         for (directory, keep) in inputs {
             directory.check()?;
             if keep.len() != directory.columns() {
@@ -35,21 +64,25 @@ impl Directory {
         }
         let memory = Directory::merge_memory(inputs);
         io.claim(memory)?;
+        let out = &mut Parts::new(out, lengths.part);
         out.write(HEADER).await?;
         let mut sections = Vec::new();
         for index in 0..SECTIONS {
-            sections.push(Merge::new(inputs, index).write(io, section::end(&sections), out).await?);
+            sections.push(Merge::new(inputs, index, lengths).write(io, section::end(&sections), out).await?);
         }
         io.release(memory);
-        Ok(Directory { object: out.finish().await?, version: VERSION, sections })
+        let last = out.finish().await?;
+        out.full.push(last);
+        Ok(Directory { further: out.full.split_off(1), ..Directory::new(out.full[0], sections) })
     }
 
     /// The memory that [`Directory::merge`] claims for these inputs.
     pub fn merge_memory(inputs: &[(Directory, Vec<bool>)]) -> usize {
-        let stored = inputs.iter().map(|(directory, _)| directory.object.len).fold(0, u64::saturating_add);
+        let stored = inputs.iter().map(|(directory, _)| directory.stored()).fold(0, u64::saturating_add);
         // Each read is wider than its rows by the spline's reach, which grows with the root of the length.
-        let margins: u64 = inputs.iter().map(|(directory, _)| 2 * directory.object.len.isqrt()).sum();
-        (stored.min(WINDOW_BYTES + WINDOW_BYTES / 4) + margins) as usize + inputs.len() * READER_MEMORY + STEP_MEMORY
+        let margins: u64 = inputs.iter().map(|(directory, _)| 4 * directory.stored().isqrt()).sum();
+        let windows = stored.min(2 * WINDOW_BYTES + WINDOW_BYTES / 2) + margins;
+        windows as usize + GuideWriter::memory(stored / FRAME as u64) + inputs.len() * READER_MEMORY + STEP_MEMORY
     }
 }
 
@@ -57,10 +90,11 @@ impl Directory {
 struct Merge<'a> {
     inputs: Vec<Input<'a>>,
     slot_bits: Vec<u8>,
+    lengths: Lengths,
 }
 
 struct Input<'a> {
-    object: Object,
+    directory: &'a Directory,
     section: &'a Section,
     width: u64,
     /// The stretches of slots that are kept, in order, each with where it starts in the output's rows.
@@ -72,12 +106,12 @@ type Bit = u64;
 const SLOT_BITS: u32 = MAX_WIDTH.ilog2();
 
 impl<'a> Merge<'a> {
-    fn new(directories: &'a [(Directory, Vec<bool>)], index: usize) -> Merge<'a> {
-        let mut merge = Merge { inputs: Vec::new(), slot_bits: Vec::new() };
+    fn new(directories: &'a [(Directory, Vec<bool>)], index: usize, lengths: Lengths) -> Merge<'a> {
+        let mut merge = Merge { inputs: Vec::new(), slot_bits: Vec::new(), lengths };
         let mut output_width = 0;
         for (directory, keep) in directories.iter().filter(|(_, keep)| keep.contains(&true)) {
             let section = &directory.sections[index];
-            let mut input = Input { object: directory.object, section, width: 0, kept: Vec::new() };
+            let mut input = Input { directory, section, width: 0, kept: Vec::new() };
             for (&bits, &keep) in section.slot_bits.iter().zip(keep) {
                 let slots = input.width..input.width + section::slots(bits);
                 input.width = slots.end;
@@ -107,9 +141,28 @@ impl<'a> Merge<'a> {
         let window_rows = ROWS.div_ceil(total(Section::len).div_ceil(WINDOW_BYTES).max(1));
         let step_rows = ROWS.div_ceil(positions.div_ceil(STEP_POSITIONS).max(1));
         let mut writer = Writer::new(offset, positions);
-        let mut bits = Vec::new();
-        for window in split(0..ROWS, window_rows) {
-            let mut readers = try_join_all(self.inputs.iter().map(|input| input.read(io, window.clone()))).await?;
+        let frames = total(Section::len) / FRAME as u64;
+        writer.guide = (total(Section::len) >= self.lengths.guided).then(|| GuideWriter::new(ROWS * width, frames));
+        let mut lost: Vec<_> = self.inputs.iter().flat_map(|input| input.section.lost.iter().cloned()).collect();
+        let (mut bits, mut windows) = (Vec::new(), Vec::from_iter(split(0..ROWS, window_rows)));
+        windows.reverse();
+        let start = |window: &Range<u64>| maybe_done(self.read(io, window.clone()).boxed());
+        let mut next = None;
+        while let Some(window) = windows.pop() {
+            let mut reading = next.take().unwrap_or_else(|| start(&window));
+            (&mut reading).await;
+            let read = std::pin::Pin::new(&mut reading).take_output().transpose()?.unwrap_or_default();
+            let is_damaged = read.iter().any(Option::is_none);
+            if is_damaged && window.end - window.start > LEAST_LOST {
+                let middle = window.start.midpoint(window.end);
+                windows.extend([middle..window.end, window.start..middle]);
+                continue;
+            }
+            lost.extend(is_damaged.then_some(window.start as u32..window.end as u32));
+            let mut readers: Vec<_> = read.into_iter().map(Option::unwrap_or_default).collect();
+            // One poll sets a read going.
+            next = windows.last().map(start);
+            next.iter_mut().for_each(|next| _ = next.now_or_never());
             for rows in split(window, step_rows) {
                 bits.clear();
                 for (input, reader) in self.inputs.iter().zip(&mut readers) {
@@ -122,14 +175,29 @@ impl<'a> Merge<'a> {
                 pause().await;
             }
         }
-        writer.finish(self.slot_bits, out).await
+        coalesce(&mut lost, 0);
+        let mut section = writer.finish(self.slot_bits.clone(), out).await?;
+        section.lost = lost;
+        Ok(section)
+    }
+
+    /// Some rows of each input, unless they are damaged.
+    async fn read(&self, io: &impl Io, rows: Range<u64>) -> Result<Vec<Option<Reader>>> {
+        let mut reads = Vec::new();
+        for input in &self.inputs {
+            reads.push(input.read(io, rows.clone()).map(|read| match read {
+                Err(Error::Corrupt(_)) if (self.lengths.outlives_damage)(input.directory) => Ok(None),
+                read => read.map(Some),
+            }));
+        }
+        try_join_all(reads).await
     }
 }
 
 impl Input<'_> {
     async fn read(&self, io: &impl Io, rows: Range<u64>) -> Result<Reader> {
-        let range = self.section.locate(rows.start * self.width..rows.end * self.width);
-        let frames = if range.is_empty() { None } else { io.read(self.object, &[range], Reuse::Never).await?.pop() };
+        let range = self.section.locate(rows.start * self.width..rows.end * self.width, &[]);
+        let frames = self.directory.read(io, &[range], Reuse::Never).await?.pop();
         Reader::new(frames.unwrap_or_default(), rows.start * self.width)
     }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     HEADER, ROW_BITS, corrupt,
     frame::{self, Encoder, FRAME, POSITION_BITS},
+    guide::{Guide, GuideWriter},
     key::Key,
     spline::{Fitter, Spline},
 };
@@ -30,6 +31,11 @@ pub struct Section {
     /// Each column has two to this power of slots in every row, unless it is [`LEFT_OUT`].
     pub slot_bits: Vec<u8>,
     spline: Spline,
+    #[serde(with = "crate::stored::since_3")]
+    pub guide: Option<Guide>,
+    /// The rows that an input of some merge had lost to damage, in order. Every column may hold their keys.
+    #[serde(with = "crate::stored::since_3")]
+    pub lost: Vec<Range<u32>>,
 }
 
 /// The number of slots that a column has in a row.
@@ -45,7 +51,9 @@ pub fn width(slot_bits: &[u8]) -> u64 {
 
 /// The offset at which the section after these starts.
 pub fn end(sections: &[Section]) -> u64 {
-    sections.last().map_or(HEADER.len() as u64, |section| section.bytes.end)
+    sections
+        .last()
+        .map_or(HEADER.len() as u64, |last| last.guide.as_ref().map_or(&last.bytes, |guide| &guide.bytes).end)
 }
 
 impl Section {
@@ -60,6 +68,7 @@ impl Section {
     pub fn is_sound(&self, object_len: u64) -> bool {
         self.bytes.start <= self.bytes.end
             && self.bytes.end <= object_len
+            && self.guide.iter().all(|Guide { bytes, .. }| bytes.start <= bytes.end && bytes.end <= object_len)
             && self.positions / 8 <= self.len()
             && self.slot_bits.iter().all(|&bits| bits == LEFT_OUT || u32::from(bits) <= MAX_WIDTH.ilog2())
             && width(&self.slot_bits) <= MAX_WIDTH
@@ -69,14 +78,21 @@ impl Section {
         width(&self.slot_bits)
     }
 
-    /// The whole frames that hold the positions, as a range of the object.
-    pub fn locate(&self, positions: Range<u64>) -> Range<u64> {
-        let frames = self.spline.frames(positions);
+    pub fn lost_rows(&self) -> u64 {
+        self.lost.iter().map(|rows| rows.len() as u64).sum()
+    }
+
+    /// The whole frames that hold the positions, as a range of the directory. `cells` are theirs in the guide, or empty.
+    pub fn locate(&self, positions: Range<u64>, cells: &[u8]) -> Range<u64> {
+        let near = self.guide.as_ref().map_or(0..u64::MAX, |guide| guide.frames(&positions, cells));
+        let wide = self.spline.frames(positions);
+        let frames = wide.start.max(near.start).min(wide.end)..wide.end.min(near.end);
+        let frames = frames.start..frames.end.max(frames.start);
         let offset = |frame: u64| self.bytes.start + frame.saturating_mul(FRAME as u64).min(self.len());
         offset(frames.start)..offset(frames.end)
     }
 
-    /// For each column, whether it has the key's bit set. `frames` are those located for the key's row.
+    /// For each column, whether it has the key's bit set. `frames` are those located for the key's row, which is not lost.
     pub fn holders(&self, key: Key, frames: Bytes) -> Result<Vec<bool>> {
         let width = width(&self.slot_bits);
         let mut run = key.row() * width;
@@ -97,6 +113,7 @@ impl Section {
 }
 
 /// Goes through the positions in consecutive frames.
+#[derive(Default)]
 pub struct Reader {
     frames: Bytes,
     decoded: Vec<u64>,
@@ -138,6 +155,7 @@ pub struct Writer {
     pub queue: Vec<u64>,
     encoder: Encoder,
     fitter: Fitter,
+    pub guide: Option<GuideWriter>,
     frames: Vec<u8>,
     bytes: Range<u64>,
     positions: u64,
@@ -153,6 +171,7 @@ impl Writer {
             queue: Vec::new(),
             encoder: Encoder::new(),
             fitter: Fitter::new(reach),
+            guide: None,
             frames: Vec::new(),
             bytes: offset..offset,
             positions: 0,
@@ -167,7 +186,12 @@ impl Writer {
     /// Ends the section, and returns its layout.
     pub async fn finish(mut self, slot_bits: Vec<u8>, out: &mut impl Output) -> Result<Section> {
         self.encode(true, out).await?;
-        Ok(Section { bytes: self.bytes, positions: self.positions, slot_bits, spline: self.fitter.finish() })
+        let (guide, cells) = self.guide.map(|guide| guide.finish(self.bytes.end)).unzip();
+        if let Some(cells) = cells {
+            out.write(cells.into()).await?;
+        }
+        let (positions, spline) = (self.positions, self.fitter.finish());
+        Ok(Section { bytes: self.bytes, positions, slot_bits, spline, guide, lost: Vec::new() })
     }
 
     async fn encode(&mut self, last: bool, out: &mut impl Output) -> Result<()> {
@@ -175,7 +199,10 @@ impl Writer {
         self.queue.drain(..taken);
         self.positions += taken as u64;
         if self.frames.len() >= WRITE_BYTES || (last && !self.frames.is_empty()) {
-            self.frames.chunks(FRAME).for_each(|frame| self.fitter.push(frame::first(frame)));
+            for first in self.frames.chunks(FRAME).map(frame::first) {
+                self.fitter.push(first);
+                self.guide.iter_mut().for_each(|guide| guide.push(first));
+            }
             self.bytes.end += self.frames.len() as u64;
             out.write(Bytes::copy_from_slice(&self.frames)).await?;
             self.frames.clear();

@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use parking_lot::Mutex;
 use proptest::{collection::vec, prelude::*, sample::select};
 use tidewrack_spans::{
     TraceId,
@@ -18,8 +19,10 @@ use tidewrack_spans::{
 use super::{
     Detail, Directory, Keys, Lookup,
     frame::{self, Encoder, FRAME},
+    guide::GuideWriter,
     key::Key,
     key_set::KeySet,
+    merge::Lengths,
     plan::Plan,
     spline::Fitter,
 };
@@ -33,12 +36,21 @@ struct Shelf {
     objects: Vec<Bytes>,
     /// Whether all of them count as cached.
     is_cached: bool,
+    /// Otherwise, only what was read to be kept does.
+    kept: Mutex<Vec<(u128, Range<u64>)>>,
+    /// A byte of an object whose checksum fails.
+    damaged: Option<(u128, u64)>,
     reads: AtomicUsize,
     bytes_read: AtomicUsize,
 }
 
 impl Io for Shelf {
-    async fn read(&self, object: Object, ranges: &[Range<u64>], _: Reuse) -> Result<Vec<Bytes>> {
+    async fn read(&self, object: Object, ranges: &[Range<u64>], reuse: Reuse) -> Result<Vec<Bytes>> {
+        if self.damaged.is_some_and(|(id, at)| id == object.id && ranges.iter().any(|range| range.contains(&at))) {
+            return Err(Error::Corrupt("a checksum".into()));
+        }
+        let kept = ranges.iter().filter(|_| reuse == Reuse::Always).map(|range| (object.id, range.clone()));
+        self.kept.lock().extend(kept);
         self.reads.fetch_add(ranges.len(), Relaxed);
         let read = |range: &Range<u64>| {
             self.bytes_read.fetch_add((range.end - range.start) as usize, Relaxed);
@@ -47,8 +59,10 @@ impl Io for Shelf {
         Ok(ranges.iter().map(read).collect())
     }
 
-    fn lacks(&self, _: Object, _: &Range<u64>) -> bool {
-        !self.is_cached
+    fn lacks(&self, object: Object, range: &Range<u64>) -> bool {
+        let holds =
+            |(id, kept): &(u128, Range<u64>)| *id == object.id && kept.start <= range.start && range.end <= kept.end;
+        !self.is_cached && !self.kept.lock().iter().any(holds)
     }
 
     fn claim(&self, _: usize) -> Result<()> {
@@ -58,8 +72,8 @@ impl Io for Shelf {
     fn release(&self, _: usize) {}
 }
 
-/// The shelf's next object.
-struct Draft(u128, Vec<u8>);
+/// The shelf's next objects: the number of the first, the open one and those before it.
+struct Draft(u128, Vec<u8>, Vec<Bytes>);
 
 impl Output for Draft {
     async fn write(&mut self, bytes: Bytes) -> Result<()> {
@@ -68,15 +82,17 @@ impl Output for Draft {
     }
 
     async fn finish(&mut self) -> Result<Object> {
-        Ok(Object { id: self.0, len: self.1.len() as u64 })
+        let object = Object { id: self.0 + self.2.len() as u128, len: self.1.len() as u64 };
+        self.2.push(std::mem::take(&mut self.1).into());
+        Ok(object)
     }
 }
 
 impl Shelf {
     fn add<T>(&mut self, write: impl AsyncFnOnce(&Shelf, &mut Draft) -> T) -> T {
-        let mut draft = Draft(self.objects.len() as u128, Vec::new());
+        let mut draft = Draft(self.objects.len() as u128, Vec::new(), Vec::new());
         let written = block_on(write(self, &mut draft));
-        self.objects.push(draft.1.into());
+        self.objects.extend(draft.2.into_iter().chain([draft.1.into()]));
         written
     }
 
@@ -100,6 +116,13 @@ impl Shelf {
 
     fn merge(&mut self, inputs: &[(Directory, Vec<bool>)]) -> Result<Directory> {
         self.add(async |io, out| Directory::merge(io, inputs, out).await)
+    }
+
+    /// Merges them as if they were long.
+    fn merge_long(&mut self, inputs: &[Directory]) -> Directory {
+        let inputs: Vec<_> = inputs.iter().map(|input| (input.clone(), vec![true; input.columns()])).collect();
+        let lengths = Lengths { part: 300 << 10, guided: 0, outlives_damage: |_| true };
+        self.add(async |io, out| Directory::merge_with(io, &inputs, lengths, out).await).unwrap()
     }
 
     fn directory(&mut self, segments: &[Content]) -> Directory {
@@ -234,6 +257,22 @@ proptest! {
     }
 
     #[test]
+    fn the_guide_reaches_both_ends_of_every_frame(firsts in rising(), expected in 0..20_000u64) {
+        let end = firsts.last().map_or(1, |last| last + 1000);
+        let mut writer = GuideWriter::new(end, expected);
+        firsts.iter().for_each(|&first| writer.push(first));
+        let (guide, cells) = writer.finish(0);
+        for (frame, &first) in firsts.iter().enumerate() {
+            for position in [first, firsts.get(frame + 1).unwrap_or(&end) - 1] {
+                let (positions, place) = (position..position + 1, guide.locate(&(position..position + 1)));
+                prop_assert_eq!(place.end - place.start, 12);
+                let frames = guide.frames(&positions, &cells[place.start as usize..place.end as usize]);
+                prop_assert!(frames.contains(&(frame as u64)));
+            }
+        }
+    }
+
+    #[test]
     fn no_match_is_pruned_through_merges_and_dropped_columns(
         groups in vec(vec(((vec(vec(token(), 0..40), 0..3), select(&DETAILS)), any::<bool>()), 1..4), 1..4),
         queries in vec(query(), 8),
@@ -291,6 +330,46 @@ fn a_merge_of_more_than_one_window_loses_nothing() {
     assert!(shelf.reads.load(Relaxed) > 24 * directory.sections.len(), "some section took several reads of each input");
     for tokens in segment.values[0].chunks(3).step_by(50) {
         assert_eq!(shelf.candidates(&directory, &phrase(tokens)), [true; 24]);
+    }
+}
+
+#[test]
+fn a_long_directory_is_cut_into_parts_and_its_guides_narrow_its_reads() {
+    let mut shelf = Shelf::default();
+    let segments: Vec<_> = (0..4).map(|number| prose(number, 200_000)).collect();
+    let plain = shelf.directory(&segments);
+    let long = shelf.merge_long(std::slice::from_ref(&plain));
+    assert!(long.objects().count() > 4 && long.objects().all(|object| object.len < 700 << 10));
+    let again = shelf.merge(&[(long.clone(), vec![true; 4])]).unwrap();
+    assert_eq!(shelf.objects[again.object.id as usize], shelf.objects[plain.object.id as usize]);
+    let queries: Vec<_> = segments[1].values[0].chunks(3).take(3000).map(phrase).collect();
+    let [(wide, expected), _, (narrow, found)] = [&plain, &long, &long].map(|directory| {
+        shelf.bytes_read.store(0, Relaxed);
+        let found: Vec<_> = queries.iter().map(|query| shelf.candidates(directory, query)).collect();
+        (shelf.bytes_read.load(Relaxed), found)
+    });
+    assert_eq!(found, expected);
+    assert!(narrow < wide * 3 / 4, "{narrow} bytes with the guides, and {wide} without");
+}
+
+#[test]
+fn a_damaged_page_costs_only_its_own_keys_even_after_merges() {
+    let mut shelf = Shelf::default();
+    let segments: Vec<_> = (0..2).map(|number| prose(number, 400_000)).collect();
+    let directory = shelf.directory(&segments);
+    let row = 1 << 22;
+    let (triples, width) = (&directory.sections[2], directory.sections[2].width());
+    let frames = triples.locate(row * width..(row + 1) * width, &[]);
+    shelf.damaged = Some((directory.object.id, frames.start.midpoint(frames.end)));
+    assert!(matches!(shelf.merge(&[(directory.clone(), vec![true; 2])]), Err(Error::Corrupt(_))), "it is short");
+    let once = shelf.merge_long(std::slice::from_ref(&directory));
+    let twice = shelf.merge_long(std::slice::from_ref(&once));
+    assert!((1..1 << 17).contains(&twice.sections[2].lost_rows()));
+    for directory in [directory, once, twice] {
+        assert_eq!(shelf.holders(&directory, Key { section: 2, hash: row << 41 }), [true; 2]);
+        assert!(segments[1].values[0].chunks(3).take(5000).all(|it| shelf.candidates(&directory, &phrase(it))[1]));
+        let absent = (0..1000).map(|index| Key { section: 2, hash: random(5, index) });
+        assert!(absent.filter(|&key| shelf.holders(&directory, key)[0]).count() < 30);
     }
 }
 
@@ -422,7 +501,7 @@ fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     assert!(len < 5 * BUDGET as u64 / 4, "at full precision it would take 6.7 MB, and it took {len}");
     let holds = |hash| {
         let key = Key { section: 0, hash };
-        let range = section.locate(key.row() * section.width()..(key.row() + 1) * section.width());
+        let range = section.locate(key.row() * section.width()..(key.row() + 1) * section.width(), &[]);
         section.holders(key, shelf.objects[0].slice(range.start as usize..range.end as usize)).unwrap()[0]
     };
     assert!((0..4_000_000).step_by(997).all(|index| holds(random(1, index))));

@@ -14,6 +14,7 @@
 mod census;
 mod feed;
 mod fields;
+mod filter;
 mod grams;
 mod remap;
 mod row_map;
@@ -28,6 +29,7 @@ use futures::future::try_join_all;
 
 use self::census::Census;
 use self::feed::Inputs;
+pub use self::filter::{filter, filter_memory};
 use self::grams::Collector;
 use self::sets::SetBuilder;
 use crate::budget::Claim;

@@ -351,6 +351,8 @@ fn run_case(seed: u64, batch_size: usize, filler: &[Span]) -> usize {
     }
     if let Some(last) = held.first() {
         case.check(&[Source::Segment(&last.segment)], &last.copies, Some(&last.filter), 30);
+        let remade = case.shelf.run(tidewrack_index::filter(&case.shelf, &last.segment, 0, &mut case.shelf.output()));
+        case.check(&[Source::Segment(&last.segment)], &last.copies, Some(&remade.unwrap()), 15);
     }
     case.matched
 }

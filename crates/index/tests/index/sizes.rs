@@ -146,6 +146,9 @@ fn only_a_segment_that_can_be_merged_gets_a_coarser_filter() {
     for (_, filter) in [finals.clone().map(seal_with), finals.map(merge_with)].concat() {
         assert!(filter.object.len > 2 * interim.object.len);
     }
+    let remade = shelf.run(tidewrack_index::filter(&shelf, &inputs[0], usize::MAX, &mut shelf.output())).unwrap();
+    let (_, full) = merge_with(Keep { max_spans: 1, ..Keep::default() });
+    assert_eq!(shelf.bytes(remade.object), shelf.bytes(full.object));
     for tokens in words.windows(4).step_by(97) {
         assert_eq!(
             shelf.run(interim.candidates(&shelf, &Lookup::new(&phrase(tokens), None).unwrap())).unwrap(),

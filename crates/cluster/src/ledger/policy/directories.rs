@@ -48,7 +48,7 @@ pub(super) fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) 
     let (mut due, mut pools) = (Vec::new(), BTreeMap::<Pool, Vec<_>>::new());
     for (&id, listing) in view.directories.iter().filter(|(id, _)| !busy.contains(id)) {
         let live: Vec<_> = listing.segments.iter().filter_map(|id| Some(&view.segments.get(id)?.segment)).collect();
-        let len = listing.directory.object.len;
+        let len = listing.directory.stored();
         let level = LEVELS.partition_point(|&end| end <= len);
         if 2 * live.len() <= listing.segments.len() {
             due.push(Inputs::Directories(vec![id]));
@@ -81,7 +81,7 @@ pub(super) fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) 
 fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize {
     let (mut inputs, mut bytes) = (Vec::new(), 0);
     for listing in pool.iter().take(MAX_DIRECTORY_INPUTS) {
-        let len = listing.directory.object.len;
+        let len = listing.directory.stored();
         inputs.push(live_columns(view, listing));
         let worthwhile = inputs.len() <= wanted || len <= bytes.max(256 << 10);
         if !worthwhile || bytes + len > MAX_DIRECTORY_BYTES || directory_memory(&inputs) > caps.memory {
@@ -94,7 +94,7 @@ fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize
 
 /// What merging these directories takes, beyond a usual upload.
 pub fn directory_memory(inputs: &[(Directory, Vec<bool>)]) -> usize {
-    let len = inputs.iter().map(|(directory, _)| directory.object.len).sum();
+    let len = inputs.iter().map(|(directory, _)| directory.stored()).sum();
     Directory::merge_memory(inputs) + Upload::memory(len) - Upload::MEMORY
 }
 
