@@ -3,7 +3,7 @@
 //! ```text
 //! tidewrack-harness export --size 5GB --teams 1 --out FOLDER
 //! replay build FILE [PAIR_BYTES] < FOLDER/*.spans
-//! replay search FILE < FOLDER/searches.jsonl
+//! replay search FILE [SETTING] < FOLDER/searches.jsonl
 //! ```
 //!
 //! `build` merges OTLP requests, each after its 4-byte big-endian length, into one segment. `search` repeats the searches
@@ -77,7 +77,7 @@ fn cost(shelf: &Shelf, segment: &Segment, search: &Search, cached: &Range<u64>) 
     (cost, (cpu_time() - start).as_micros() as u64)
 }
 
-fn search(file: &str) {
+fn search(file: &str, only: Option<&String>) {
     let (shelf, record) = (Shelf::default(), std::fs::read(format!("{file}.json")).unwrap());
     let segment: Segment = serde_json::from_slice(&record).unwrap();
     shelf.put(segment.object.id, std::fs::read(file).unwrap().into());
@@ -99,7 +99,7 @@ fn search(file: &str) {
         ("1000", 1000, Order::Newest, segment.hot()),
         ("count", 0, Order::Newest, segment.hottest()),
     ] {
-        for (kind, queries) in &kinds {
+        for (kind, queries) in kinds.iter().filter(|_| only.is_none_or(|only| only == name)) {
             let search = |query: &Query| Search {
                 count: limit == 0,
                 order,
@@ -131,7 +131,7 @@ fn main() {
         [command, file, rest @ ..] if command == "build" => {
             build(file, rest.first().map(|bytes| bytes.parse().unwrap()))
         }
-        [command, file] if command == "search" => search(file),
-        _ => eprintln!("usage: replay build FILE [PAIR_BYTES] < REQUESTS, or replay search FILE < SEARCHES"),
+        [command, file, rest @ ..] if command == "search" => search(file, rest.first()),
+        _ => eprintln!("usage: replay build FILE [PAIR_BYTES] < REQUESTS, or replay search FILE [SETTING] < SEARCHES"),
     }
 }

@@ -94,8 +94,6 @@ where
 pub struct Uploader {
     work: Work,
     next_id: u128,
-    /// About how long an object may be, if it is a very long one.
-    pub expected: u64,
     current: Option<(Upload, u64)>,
     finishing: JoinSet<Result<u64, StoreError>>,
     finishing_bytes: u64,
@@ -105,7 +103,7 @@ impl Uploader {
     /// `nonce` keeps a second try of one job from using the names of the first.
     pub fn new(work: &Work, team: TeamId, job: u64, nonce: u64) -> Self {
         let next_id = object_id(team, job, nonce as u32 >> 1);
-        Self { work: work.clone(), next_id, expected: 0, current: None, finishing: JoinSet::new(), finishing_bytes: 0 }
+        Self { work: work.clone(), next_id, current: None, finishing: JoinSet::new(), finishing_bytes: 0 }
     }
 
     async fn wait_for_one(&mut self) -> index::Result<()> {
@@ -127,8 +125,7 @@ impl Uploader {
 
 impl Output for Uploader {
     async fn write(&mut self, bytes: Bytes) -> index::Result<()> {
-        let (upload, len) =
-            self.current.get_or_insert_with(|| (self.work.upload(self.next_id).expecting(self.expected), 0));
+        let (upload, len) = self.current.get_or_insert_with(|| (self.work.upload(self.next_id), 0));
         *len += bytes.len() as u64;
         upload.write(bytes).await.map_err(index_error)
     }

@@ -8,9 +8,9 @@ mod tests;
 use std::{cmp::Reverse, collections::BTreeMap, iter::repeat_n, slice};
 
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Segment, merge_memory};
+use tidewrack_index::{Segment, directory::Directory, merge_memory};
 
-pub use self::directories::{directory_memory, is_keepable, live_columns};
+pub use self::directories::{is_keepable, live_columns};
 pub use self::rewrites::MOST_DEAD;
 use self::{directories::directory_merges, rewrites::rewrites};
 use super::{Inputs, Sealed, View};
@@ -117,7 +117,9 @@ fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
 pub fn memory(view: &View, inputs: &Inputs) -> usize {
     let ids = inputs.ids().into_iter();
     if let Inputs::Directories(_) = inputs {
-        directory_memory(&Vec::from_iter(ids.filter_map(|id| Some(live_columns(view, view.directories.get(&id)?)))))
+        Directory::merge_memory(&Vec::from_iter(
+            ids.filter_map(|id| Some(live_columns(view, view.directories.get(&id)?))),
+        ))
     } else {
         merge_memory(&Vec::from_iter(ids.filter_map(|id| Some(view.segments.get(&id)?.segment.clone()))))
     }
@@ -125,5 +127,7 @@ pub fn memory(view: &View, inputs: &Inputs) -> usize {
 
 /// The stored length of a merge's inputs.
 pub fn stored(view: &View, inputs: &Inputs) -> u64 {
-    inputs.ids().iter().filter_map(|id| view.object(*id)).map(|object| object.len).sum()
+    let of_segment = |id| view.segments.get(id).map(|sealed| sealed.segment.object.len);
+    let of_directory = |id| view.directories.get(id).map(|listing| listing.directory.stored());
+    inputs.ids().iter().filter_map(|id| of_segment(id).or_else(|| of_directory(id))).sum()
 }

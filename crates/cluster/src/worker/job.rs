@@ -289,6 +289,12 @@ impl RunningJob {
         // The marks are gathered, sorted and reported, which makes three copies.
         let marks: usize = bounds.iter().map(|&bounds| view.marks_within(bounds).count()).sum();
         let allowance = self.worker.caps.memory;
+        if let [only] = &segments[..]
+            && !only.is_outdated()
+            && !view.directories.values().any(|listing| listing.segments.contains(&only.object.id))
+        {
+            return self.remake_filter(job, only).await;
+        }
         let (is_rewrite, memory) = match &segments[..] {
             [old] if old.is_outdated() => {
                 (true, index::rewrite_memory(old.spans as usize, old.text_bytes as usize, allowance))
@@ -310,6 +316,26 @@ impl RunningJob {
         Ok(outputs(written, marked_through, view))
     }
 
+    /// Lists a segment whose directory was lost. If it is also due to be rewritten, that is another job.
+    async fn remake_filter(&self, job: u64, segment: &index::Segment) -> Outcome<Outputs> {
+        let allowance = self.worker.caps.memory;
+        let remake = |io: Arc<_>| {
+            let (segment, mut out) = (segment.clone(), self.uploader(job));
+            async move {
+                let filter = index::filter(&*io, &segment, allowance, &mut out).await?;
+                out.stored().await.map(|()| filter)
+            }
+        };
+        let filter = self.merge(index::filter_memory(segment, allowance), segment.object.len, remake).await?;
+        Ok(self.listed(filter, vec![segment.object.id]))
+    }
+
+    /// Leaves the segments unlisted if damage has made their directory of little use. They then get new filters.
+    fn listed(&self, directory: Directory, segments: Vec<u128>) -> Outputs {
+        let directory = Some(directory).filter(|directory| !directory.has_lost_too_much());
+        Outputs::Directory(directory.map(|it| Arc::new(Listing::new(it, segments, Some(&self.worker.cx.me)))))
+    }
+
     async fn merge_directories(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
         let listings: Vec<_> =
             ids.iter().map(|id| view.directories.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
@@ -319,17 +345,16 @@ impl RunningJob {
             return Ok(Outputs::Directory(None));
         }
         let inputs: Arc<Vec<_>> = Arc::new(listings.iter().map(|listing| live_columns(view, listing)).collect());
-        let stored = inputs.iter().map(|(directory, _)| directory.object.len).sum();
+        let stored = inputs.iter().map(|(directory, _)| directory.stored()).sum();
         let merge = |io: Arc<_>| {
             let (inputs, mut uploader) = (inputs.clone(), self.uploader(job));
-            uploader.expected = stored;
             async move {
                 let directory = Directory::merge(&*io, &inputs, &mut uploader).await?;
                 uploader.stored().await.map(|()| directory)
             }
         };
-        let directory = self.merge(policy::directory_memory(&inputs), stored, merge).await?;
-        Ok(Outputs::Directory(Some(Arc::new(Listing::new(directory, segments, Some(&self.worker.cx.me))))))
+        let directory = self.merge(Directory::merge_memory(&inputs), stored, merge).await?;
+        Ok(self.listed(directory, segments))
     }
 
     /// Runs a merge of `stored` bytes within the part of upkeep's memory that merges may take.

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewrack_engine::Upload;
 use tidewrack_index::directory::Directory;
 
 use super::Caps;
@@ -84,18 +83,12 @@ fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize
         let len = listing.directory.stored();
         inputs.push(live_columns(view, listing));
         let worthwhile = inputs.len() <= wanted || len <= bytes.max(256 << 10);
-        if !worthwhile || bytes + len > MAX_DIRECTORY_BYTES || directory_memory(&inputs) > caps.memory {
+        if !worthwhile || bytes + len > MAX_DIRECTORY_BYTES || Directory::merge_memory(&inputs) > caps.memory {
             return inputs.len() - 1;
         }
         bytes += len;
     }
     inputs.len()
-}
-
-/// What merging these directories takes, beyond a usual upload.
-pub fn directory_memory(inputs: &[(Directory, Vec<bool>)]) -> usize {
-    let len = inputs.iter().map(|(directory, _)| directory.stored()).sum();
-    Directory::merge_memory(inputs) + Upload::memory(len) - Upload::MEMORY
 }
 
 /// A directory, and which of its columns still have a segment.

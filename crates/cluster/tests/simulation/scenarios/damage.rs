@@ -111,6 +111,7 @@ fn a_directory_is_dropped_only_if_it_stays_missing_from_a_bucket_that_is_there()
             }
             wait(20_000).await;
             assert_eq!((world.total("damage_found"), world.total("merges") > 0), (dropped.into(), dropped));
+            assert_eq!(world.total("merged_bytes"), 0, "no segment is written again for its filter");
             assert_eq!(world.spans().await, [1, 2, 3].map(span));
         });
     }
