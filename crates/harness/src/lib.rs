@@ -12,6 +12,7 @@ pub mod feed;
 pub mod figures;
 pub mod generate;
 pub mod history;
+mod investigations;
 pub mod live;
 pub mod oracle;
 pub mod otlp;

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewrack_spans::query::Fields;
 use tidewrack_spans::{Status, TraceId};
 
-use crate::Sum;
 use crate::row::Row;
+use crate::{Sighting, Sightings, Sum};
 
 /// So many keys are gathered in a map before they are sorted in with the rest.
 const RECENT: usize = 1 << 13;
@@ -186,6 +186,8 @@ pub struct Breakdown {
     pub values: BTreeMap<Fields, String>,
     /// The fields whose numbers are to be added up.
     pub sums: BTreeSet<Fields>,
+    /// What the matches of each trace have.
+    pub sightings: Option<Sightings>,
     /// The most bytes that each of the counts keeps.
     pub room: usize,
 }
@@ -207,6 +209,8 @@ pub struct Facets {
     pub values: BTreeMap<Fields, Counts<String>>,
     /// The same goes for the sums of fields.
     pub sums: BTreeMap<Fields, Sum>,
+    /// What was seen of each trace. Only the keys matter.
+    pub sightings: Counts<Sighting>,
 }
 
 impl Facets {
@@ -217,6 +221,7 @@ impl Facets {
         self.name.add(other.name);
         self.status.add(other.status);
         self.trace.add(other.trace);
+        self.sightings.add(other.sightings);
         other.values.into_iter().for_each(|(fields, counts)| self.values.entry(fields).or_default().add(counts));
         other.sums.into_iter().for_each(|(fields, sum)| self.sums.entry(fields).or_default().add(&sum));
     }
@@ -228,6 +233,7 @@ impl Facets {
             + self.name.memory()
             + self.status.memory()
             + self.trace.memory()
+            + self.sightings.memory()
             + self.values.values().map(Counts::memory).sum::<usize>()
     }
 }

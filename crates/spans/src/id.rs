@@ -66,3 +66,14 @@ pub enum Status {
     /// Marked as failed.
     Error,
 }
+
+impl Status {
+    /// As the API spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Status::Unset => "unset",
+            Status::Ok => "ok",
+            Status::Error => "error",
+        }
+    }
+}

@@ -134,6 +134,8 @@ fn random_queries_are_refused_or_mean_what_their_echo_says() {
         "@f:=",
         "@f:<",
         "TRACE(",
+        " THEN ",
+        "REGEX(\"a\\\"+\")",
         "word*",
         "@\"a:b\":",
     ];
@@ -207,4 +209,16 @@ fn a_pattern_is_guarded_only_by_the_words_that_it_sets_apart() {
     assert_eq!(error(r#"@output:REGEX("a(")"#), "invalid pattern in REGEX: unclosed group");
     assert!([error("REGEX(abc)"), error(r#"REGEX("a" b)"#)].iter().all(|error| error.contains("straight quotes")));
     assert!(error(&r#"REGEX("a") "#.repeat(9)).contains("more than 8"));
+}
+
+#[test]
+fn then_binds_loosest_in_a_trace_and_is_a_word_elsewhere() {
+    let echo = |text: &str| Query::parse(text).map(|query| query.to_string());
+    assert_eq!(echo("TRACE(a OR b THEN (c) d) THEN (THEN)").unwrap(), "TRACE(a OR b THEN c AND d) AND then AND then");
+    assert_eq!(echo(r#"TRACE(a "THEN" @f:THEN then)"#).unwrap(), "TRACE(a AND then AND @f:then AND then)");
+    assert_eq!(
+        ["TRACE(a THEN b THEN c)", "TRACE(a (b THEN c))"].map(echo),
+        [const { Err(QueryError::MisplacedThen) }; 2]
+    );
+    assert!(["TRACE(THEN a)", "TRACE(a THEN)", "TRACE(a THEN TRACE(b))"].map(echo).iter().all(Result::is_err));
 }

@@ -14,7 +14,7 @@ macro_rules! script {
 }
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 16] = [
+const FILES: [(&str, &str, &str); 17] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../web/page/style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("../web/page/icon.svg")),
@@ -26,6 +26,7 @@ const FILES: [(&str, &str, &str); 16] = [
     script!("key.js"),
     script!("main.js"),
     script!("messages.js"),
+    script!("query.js"),
     script!("route.js"),
     script!("search.js"),
     script!("span.js"),

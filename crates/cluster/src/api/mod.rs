@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Late, Overloaded, Past, Permit, Stats};
 use tidewrack_index::{Filter, Hit, Order, Snippet, Sum, Values};
 use tidewrack_spans::{
-    Status,
     otlp::Span,
     query::{Fields, Query},
 };
@@ -154,8 +153,8 @@ pub struct Totals {
     pub service: Commonest,
     /// Spans by name.
     pub name: Commonest,
-    /// Spans by status, in order.
-    pub status: Vec<(Status, u64)>,
+    /// Spans by the name of their status.
+    pub status: Commonest,
     /// Spans by the values of fields.
     pub values: BTreeMap<Fields, Commonest>,
     /// The sums of fields. One that no match has may be missing.
@@ -167,6 +166,8 @@ pub struct Totals {
 pub struct Commonest {
     /// The commonest values, by falling count and then in order.
     pub values: Vec<(String, u64)>,
+    /// For each of them, the traces that its spans are in. Empty unless the search is by trace.
+    pub traces: Vec<u64>,
     /// The spans with any other.
     pub other: u64,
 }

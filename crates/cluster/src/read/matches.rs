@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use tidewrack_index::{Breakdown, Facets, Filter, Hit, Order, Search};
 use tidewrack_spans::{
     TraceId,
-    query::{Query, Traces},
+    query::{Condition, Query, Traces},
 };
 
 use super::{
@@ -60,7 +60,7 @@ struct Part<'a> {
 /// What the first traces of each side showed.
 enum Race {
     /// A condition has only these.
-    Condition(Query, Traces),
+    Condition(Condition, Traces),
     /// The first matches of the rest, one for each trace.
     Rest(Hits),
 }
@@ -166,20 +166,29 @@ impl<'a> Parts<'a> {
 impl Snapshot {
     /// Asks the sides of a search for their first `few` traces, until one has fewer.
     async fn race(&self, search: &Search, filter: &Filter, few: usize) -> Outcome<Race> {
-        let firsts = |condition: Option<Query>| {
-            let (query, filter) = match &condition {
-                Some(condition) => (condition.clone(), Filter::default()),
-                None => (search.query.within_spans(), filter.clone()),
+        let firsts = |side: Option<(Condition, Query)>| {
+            let (condition, query, filter) = match side {
+                Some((condition, query)) => (Some(condition), query, Filter::default()),
+                None => (None, search.query.within_spans(), filter.clone()),
             };
             let search = Search { filter, order: search.order, by_trace: true, ..Search::new(query, few) };
             async move { Outcome::Ok((condition, Plan::new(self, search).page().await?)) }
         };
         let conditions = Some(search.query.trace_conditions()).filter(|conditions| conditions.len() <= AT_ONCE);
-        let sides = conditions.into_iter().flatten().cloned().map(Some).chain([None]);
+        let conditions = conditions.into_iter().flatten();
+        let sides = conditions.flat_map(|it| it.queries().map(|query| Some((it.clone(), query.clone()))));
+        let sides = Vec::from_iter(sides.chain([None])).into_iter();
         let (mut sides, mut rest) = (sides.map(firsts).collect::<FuturesUnordered<_>>(), Vec::new());
         while let Some(side) = sides.try_next().await? {
             match side {
-                (Some(condition), hits) if hits.len() < few => return Ok(Race::Condition(condition, traces_of(&hits))),
+                (Some(condition), hits) if hits.len() < few => {
+                    drop(sides);
+                    let mut traces = traces_of(&hits);
+                    if condition.then.is_some() {
+                        traces = Box::pin(self.satisfying_among(&condition, traces)).await?;
+                    }
+                    return Ok(Race::Condition(condition, traces));
+                }
                 (Some(_), _) => {}
                 (None, hits) if hits.len() < few => return Ok(Race::Rest(hits)),
                 (None, hits) => rest = hits,
@@ -195,20 +204,15 @@ impl Snapshot {
         // Each other node is sent a copy of the traces for its tails, and one for its segments.
         let copies = 1 + 2 * self.placement.roster.members.len().saturating_sub(1);
         let keys = keys.min(COPIED * keys / copies);
-        let asked = Breakdown { trace: Some(first), room: keys / conditions.len().max(1), ..Breakdown::default() };
-        let mut searches = Vec::new();
-        for &condition in &conditions {
-            let (plan, asked) = (Plan::new(self, Search::new(condition.clone(), 0)), asked.clone());
-            searches.push(async move { plan.tally(Some(asked)).await });
-        }
+        let each = keys / conditions.len().max(1);
+        let searches = Vec::from_iter(conditions.iter().map(|condition| self.satisfying(condition, first, each)));
         let (mut searches, mut found, mut next) = (stream::iter(searches).buffered(AT_ONCE).boxed(), Vec::new(), None);
-        while let Some((_, facets)) = searches.try_next().await? {
-            let (traces, cut) = facets.trace.into_page();
-            found.push(Arc::<[TraceId]>::from_iter(traces.into_iter().map(|(trace, _)| trace)));
+        while let Some((traces, cut)) = searches.try_next().await? {
+            found.push(Arc::<[TraceId]>::from(traces));
             room.cover(found.iter().map(|traces| copies * size_of_val(&traces[..])).sum())?;
             next = next.into_iter().chain(cut).min();
         }
-        let known = |condition: &Query| {
+        let known = |condition: &Condition| {
             Some(Traces::Among(found[conditions.iter().position(|&other| other == condition)?].clone()))
         };
         let mut query = search.query.with_traces(&known);

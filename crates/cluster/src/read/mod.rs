@@ -14,6 +14,7 @@ mod plan;
 mod route;
 mod scatter;
 mod searcher;
+mod sequence;
 mod snapshot;
 mod totals;
 mod trace;

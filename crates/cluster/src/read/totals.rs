@@ -1,13 +1,16 @@
 //! Counts all matches, and breaks them down. Counts by name, value or trace that don't fit in memory take several passes, each
 //! over the next range of keys, and only their sums and the commonest values are kept between those.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
-use tidewrack_index::{Breakdown, Counts, Scalar, Search};
+use tidewrack_index::{Breakdown, Counts, Dimension, Scalar, Search, Sighting, Sightings, Sought};
 use tidewrack_spans::{Status, TraceId};
 
 use super::{gathered::Room, matches::Matches, snapshot::Snapshot};
-use crate::{Commonest, CountBy, Error, Totals, base::fault::Outcome};
+use crate::{
+    Commonest, CountBy, Error, Totals,
+    base::fault::{Fault, Outcome},
+};
 
 const MAX_BUCKETS: usize = 10_000;
 const MAX_COUNTED_VALUES: usize = 1_000;
@@ -27,7 +30,7 @@ impl Snapshot {
             trace: (search.by_trace && search.count).then(TraceId::default),
             values: by.values.iter().map(|fields| (fields.clone(), String::new())).collect(),
             sums: by.sums.clone(),
-            room: 0,
+            ..Breakdown::default()
         };
         let (mut totals, mut room) = (Totals::default(), Room::new(&self.reading.cx.engine, &self.work, 0));
         let mut traces = 0;
@@ -43,7 +46,7 @@ impl Snapshot {
                 return Err(Error::Invalid(cause.into()).into());
             }
             totals.time.extend(time);
-            totals.status.extend(status);
+            totals.status.values.extend(status.into_iter().map(|(status, count)| (status.name().to_owned(), count)));
             let (page, trace) = facets.trace.into_page();
             traces += page.len() as u64;
             let (service, name) = (totals.service.add(facets.service), totals.name.add(facets.name));
@@ -56,12 +59,48 @@ impl Snapshot {
                 [&totals.service, &totals.name].into_iter().chain(totals.values.values()).map(Commonest::memory).sum(),
             )?;
             if next == Breakdown::default() {
+                totals.status.values.sort_by(|a, b| (b.1, &a.0).cmp(&(a.1, &b.0)));
+                if search.by_trace {
+                    Box::pin(self.count_traces(matches, &mut totals, &mut room)).await?;
+                }
                 for (key, _) in totals.values.values_mut().flat_map(|commonest| &mut commonest.values) {
                     *key = Scalar::of_key(std::mem::take(key));
                 }
                 return Ok(Totals { total: if search.by_trace { traces } else { spans }, ..totals });
             }
         }
+    }
+
+    /// Finds out how many traces each of the commonest values is in. That takes a pass of its own, since a list of the traces of
+    /// every value could be far longer.
+    async fn count_traces(&self, matches: &Matches<'_>, totals: &mut Totals, room: &mut Room<'_>) -> Outcome<()> {
+        let Totals { service, name, status, values, .. } = totals;
+        let of_fields = values.iter_mut().map(|(fields, commonest)| (Dimension::Fields(fields.clone()), commonest));
+        let of_rows = [(Dimension::Service, service), (Dimension::Name, name), (Dimension::Status, status)];
+        let lists = Vec::from_iter(of_rows.into_iter().chain(of_fields));
+        room.cover(2 * lists.iter().map(|(_, commonest)| commonest.memory()).sum::<usize>())?;
+        let mut sought = Vec::new();
+        for (dimension, commonest) in &lists {
+            sought.extend(commonest.values.iter().map(|(value, _)| (dimension.clone(), value.clone())));
+        }
+        sought.sort_unstable();
+        let (sought, mut traces) = (Arc::<[_]>::from(sought), Vec::new());
+        traces.resize(sought.len(), 0);
+        let mut next = (!sought.is_empty()).then(Sighting::default);
+        while let Some(first) = next {
+            let sightings = Some(Sightings { first, of: Sought::Values(sought.clone()) });
+            let asked = Breakdown { sightings, room: self.room_for_keys(), ..Breakdown::default() };
+            let page;
+            (page, next) = matches.tally(Some(asked)).await?.1.sightings.into_page();
+            for (sighting, _) in page {
+                *traces.get_mut(sighting.number as usize).ok_or_else(Fault::garbled)? += 1;
+            }
+        }
+        for (dimension, commonest) in lists {
+            let of = |value: &String| traces[sought.partition_point(|(of, text)| (of, text) < (&dimension, value))];
+            commonest.traces = commonest.values.iter().map(|(value, _)| of(value)).collect();
+        }
+        Ok(())
     }
 }
 

@@ -166,6 +166,8 @@ pub struct Count {
     pub value: String,
     /// How many.
     pub count: u64,
+    /// How many traces they are in, if the search is by trace.
+    pub traces: Option<u64>,
 }
 
 /// One matching span.

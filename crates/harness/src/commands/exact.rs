@@ -12,6 +12,7 @@ use crate::cluster::Setup;
 use crate::corpus::{Recipe, Spans};
 use crate::feed::{self, Shape};
 use crate::figures;
+use crate::investigations::investigated;
 use crate::oracle::{hit_of, key_of, reference};
 use crate::otlp::Record;
 use crate::queries::{Ask, Drawer};
@@ -45,7 +46,10 @@ fn draw(teams: &[Spans], searches: usize, seed: u64) -> anyhow::Result<Vec<Ask>>
     let ask = |number: usize| {
         let mut rng = Rng::new(&[seed, number as u64]);
         let team = rng.weighted(&shares);
-        Ok(Ask { team, label: "varied", search: drawers[team].varied(&mut rng)? })
+        let search = drawers[team].varied(&mut rng)?;
+        let search =
+            if number % 4 == 3 { investigated(search, &teams[team].any_trace(&mut rng)?, &mut rng) } else { search };
+        Ok(Ask { team, label: "varied", search })
     };
     (0..searches).into_par_iter().map(ask).collect()
 }

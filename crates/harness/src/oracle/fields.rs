@@ -65,19 +65,21 @@ pub(super) fn check(matches: &[&Row], names: &[&str], search: &Search, reply: &R
         }
     }
     for field in search.count_by.iter().filter(|field| field.starts_with('@')) {
-        let mut counts = HashMap::<_, u64>::new();
+        let mut counts = HashMap::<_, Vec<u128>>::new();
         for row in all.clone() {
             let distinct = BTreeSet::from_iter(values(row, &field[1..]).into_iter().map(|value| &value.text));
-            distinct.into_iter().for_each(|text| *counts.entry(text).or_default() += 1);
+            distinct.into_iter().for_each(|text| counts.entry(text).or_default().push(matches[row].key.1));
         }
-        let mut sizes = Vec::from_iter(counts.values().copied());
+        let mut sizes = Vec::from_iter(counts.values().map(|traces| traces.len() as u64));
         sizes.sort_unstable_by(|a, b| b.cmp(a));
         let other: u64 = sizes.drain(sizes.len().min(1000)..).sum();
-        let pairs = BTreeSet::from_iter(counts.iter().map(|((text, _), &count)| (text, count)));
+        let distinct = |traces: &[u128]| search.group_by.map(|_| BTreeSet::from_iter(traces).len() as u64);
+        let pairs =
+            BTreeSet::from_iter(counts.iter().map(|((text, _), traces)| (text, traces.len() as u64, distinct(traces))));
         let is_right = reply.counts.get(field).is_some_and(|got| {
             got.values.iter().map(|entry| entry.count).eq(sizes)
                 && got.other == other
-                && got.values.iter().all(|entry| pairs.contains(&(&entry.value, entry.count)))
+                && got.values.iter().all(|entry| pairs.contains(&(&entry.value, entry.count, entry.traces)))
         });
         if !is_right {
             return Err(format!("the counts by {field} are wrong: {:?}", reply.counts.get(field)));

@@ -97,15 +97,19 @@ fn check_facets(matches: &[&Hit], search: &Search, reply: &Reply) -> Result<(), 
         }
     }
     for dimension in search.count_by.iter().map(String::as_str).filter(|dimension| !dimension.starts_with('@')) {
-        let expected = tally(matches.iter().map(|hit| match dimension {
+        let values = Vec::from_iter(matches.iter().map(|hit| match dimension {
             "service" => &hit.service,
             "name" => &hit.name,
             _ => &hit.status,
         }));
+        let expected = tally(values.iter().copied());
+        let pairs: HashSet<_> = values.iter().copied().zip(matches.iter().map(|hit| &hit.trace_id)).collect();
+        let traces = search.group_by.map(|_| tally(pairs.into_iter().map(|(value, _)| value))).unwrap_or_default();
         let right = reply.counts.get(dimension).is_some_and(|counts| {
             let listed: u64 = counts.values.iter().map(|entry| entry.count).sum();
             counts.values.len() == expected.len().min(1000)
                 && counts.values.iter().all(|entry| expected.get(&entry.value) == Some(&entry.count))
+                && counts.values.iter().all(|entry| entry.traces == traces.get(&entry.value).copied())
                 && listed + counts.other == matches.len() as u64
         });
         if !right {

@@ -22,7 +22,7 @@ pub struct Matcher {
     phrases: Vec<(usize, Phrase)>,
     patterns: Vec<(usize, Pattern)>,
     comparisons: Vec<(usize, Comparison)>,
-    traces: Vec<(usize, Query)>,
+    traces: Vec<(usize, Query, Option<Query>)>,
     automaton: AhoCorasick,
     /// Whether some leaf looks into mixed fields.
     is_mixed: bool,
@@ -49,8 +49,8 @@ impl Matcher {
                     comparisons.push((next, comparison));
                     next
                 }
-                Leaf::Trace(query) => {
-                    traces.push((next, query));
+                Leaf::Trace(first, then) => {
+                    traces.push((next, first, then));
                     next
                 }
             }
@@ -93,13 +93,17 @@ impl Matcher {
         found
     }
 
-    /// Which queries match each span of one whole trace, given their leaves.
-    pub fn in_trace(&self, mut spans: Vec<Vec<bool>>) -> Vec<Vec<u32>> {
-        for (index, query) in &self.traces {
-            let is_met = spans.iter().any(|found| query.matches(found));
-            spans.iter_mut().for_each(|found| found[*index] = is_met);
+    /// Which queries match each span of one whole trace, given their start times and leaves.
+    pub fn in_trace(&self, mut spans: Vec<(u64, Vec<bool>)>) -> Vec<Vec<u32>> {
+        for (index, first, then) in &self.traces {
+            let starts =
+                |query: &Query| Vec::from_iter(spans.iter().filter(|span| query.matches(&span.1)).map(|span| span.0));
+            let later = then.as_ref().map(starts);
+            let is_met =
+                starts(first).iter().any(|start| later.as_ref().is_none_or(|all| all.iter().any(|it| start < it)));
+            spans.iter_mut().for_each(|(_, found)| found[*index] = is_met);
         }
-        spans.iter().map(|found| self.queries_matching(found)).collect()
+        spans.iter().map(|(_, found)| self.queries_matching(found)).collect()
     }
 
     fn queries_matching(&self, found: &[bool]) -> Vec<u32> {
@@ -108,7 +112,7 @@ impl Matcher {
 
     /// Which queries match a span that is alone in its trace, in ascending order.
     pub fn matches(&self, record: &Record) -> Vec<u32> {
-        self.in_trace(vec![self.leaves_in(record)]).remove(0)
+        self.in_trace(vec![(0, self.leaves_in(record))]).remove(0)
     }
 
     /// Checks a hit's snippets.

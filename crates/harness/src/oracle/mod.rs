@@ -137,7 +137,8 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
         let mut spans = history.spans.map_trace(index, row);
         spans.sort_by_key(|(row, _)| row.key.1);
         for trace in spans.chunk_by_mut(|a, b| a.0.key.1 == b.0.key.1) {
-            let matches = matcher.in_trace(trace.iter_mut().map(|(_, found)| std::mem::take(found)).collect());
+            let matches =
+                matcher.in_trace(trace.iter_mut().map(|(row, found)| (row.key.0, std::mem::take(found))).collect());
             trace.iter_mut().zip(matches).for_each(|((row, _), matches)| row.matches = matches);
         }
         spans.into_iter().map(|(row, _)| row)

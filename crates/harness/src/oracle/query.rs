@@ -94,8 +94,8 @@ pub enum Leaf {
     Pattern(Pattern),
     /// It is some text or number.
     Comparison(Comparison),
-    /// Some span of the trace matches a query.
-    Trace(Query),
+    /// Some span of the trace matches a query, and starts before one that matches the second, if there is that.
+    Trace(Query, Option<Query>),
 }
 
 /// A parsed query. Its leaves are indexes into a list of them.
@@ -160,6 +160,18 @@ fn parse_number(word: &str) -> Option<Number> {
     number.filter(|_| mantissa.split('.').all(is_digits))
 }
 
+fn is_in_trace(lexemes: &[Lexeme]) -> bool {
+    let mut open = Vec::new();
+    for lexeme in lexemes {
+        match lexeme {
+            Lexeme::Operator(bracket @ ("(" | "TRACE(")) => open.push(*bracket),
+            Lexeme::Operator(")") => _ = open.pop(),
+            _ => {}
+        }
+    }
+    open.contains(&"TRACE(")
+}
+
 fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::Result<Vec<Lexeme<'a>>> {
     let mut lexemes = Vec::new();
     loop {
@@ -173,7 +185,7 @@ fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::
             continue;
         }
         let (bare, after) = text.split_at(text.find(ends_word).unwrap_or(text.len()).max(1));
-        if ["(", ")", "AND", "OR", "NOT"].contains(&bare) {
+        if ["(", ")", "AND", "OR", "NOT"].contains(&bare) || bare == "THEN" && is_in_trace(&lexemes) {
             lexemes.push(Lexeme::Operator(bare));
             text = after;
             continue;
@@ -219,8 +231,9 @@ impl Parser<'_> {
             Some(Lexeme::Operator("NOT")) => Ok(Query::Not(Box::new(self.one()?))),
             Some(Lexeme::Operator(bracket @ ("(" | "TRACE("))) => {
                 let inner = self.either()?;
+                let then = if bracket != "(" && self.take("THEN") { Some(self.either()?) } else { None };
                 ensure!(self.take(")"), "unclosed bracket");
-                Ok(if bracket == "(" { inner } else { Query::Leaf(self.1(Leaf::Trace(inner))) })
+                Ok(if bracket == "(" { inner } else { Query::Leaf(self.1(Leaf::Trace(inner, then))) })
             }
             other => bail!("expected a word or phrase, not {other:?}"),
         }
@@ -228,7 +241,7 @@ impl Parser<'_> {
 
     fn both(&mut self) -> anyhow::Result<Query> {
         let mut parts = vec![self.one()?];
-        while self.take("AND") || !matches!(self.0.last(), None | Some(Lexeme::Operator("OR" | ")"))) {
+        while self.take("AND") || !matches!(self.0.last(), None | Some(Lexeme::Operator("OR" | "THEN" | ")"))) {
             parts.push(self.one()?);
         }
         Ok(Query::And(parts))

@@ -16,6 +16,9 @@ pub const VARIABLE: &str = "TIDEWRACK_REFERENCE";
 
 /// Fails unless the oracle and the reference agree on every query and span. Returns the number of matches.
 pub fn compare(reference: &Path, queries: &[&str], spans: &[Record]) -> anyhow::Result<usize> {
+    // The reference has neither of these.
+    let queries =
+        &Vec::from_iter(queries.iter().copied().filter(|it| !it.contains("REGEX(") && !it.contains(" THEN ")));
     let matcher = Matcher::new(queries.iter().copied())?;
     let mut spans = spans.to_vec();
     spans.sort_by(|a, b| a.span.trace_id.cmp(&b.span.trace_id));
@@ -35,9 +38,9 @@ pub fn compare(reference: &Path, queries: &[&str], spans: &[Record]) -> anyhow::
         let answers = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Vec<u32>>();
         let answers = answers.collect::<Result<Vec<_>, _>>()?;
         ensure!(answers.len() == spans.len(), "the reference answered for {} of {} spans", answers.len(), spans.len());
-        let ours = traces
-            .iter()
-            .flat_map(|trace| matcher.in_trace(trace.iter().map(|span| matcher.leaves_in(span)).collect()));
+        let ours = traces.iter().flat_map(|trace| {
+            matcher.in_trace(trace.iter().map(|it| (it.span.start_time_unix_nano, matcher.leaves_in(it))).collect())
+        });
         for ((record, theirs), ours) in spans.iter().zip(&answers).zip(ours) {
             if let Some(&query) = ours.iter().chain(theirs).find(|query| ours.contains(query) != theirs.contains(query))
             {

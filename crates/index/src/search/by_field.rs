@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
+use tidewrack_spans::TraceId;
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Value};
 use tidewrack_spans::query::Fields;
 use tidewrack_spans::text::{Mode, Number};
@@ -21,7 +22,8 @@ use crate::form::{Joiner, Role};
 use crate::names::NameList;
 use crate::recipe::{Owner, Run, values_of};
 use crate::row::Row;
-use crate::{Breakdown, Facets, Io, Result, Sum, scalar};
+use crate::sightings::Sighter;
+use crate::{Breakdown, Dimension, Facets, Io, Result, Sum, scalar};
 
 /// So many matches have their values read together.
 const BATCH: usize = 16 << 10;
@@ -31,9 +33,20 @@ const VALUE_TOKENS: usize = 64;
 /// What is asked about one `@name`.
 struct Column<'a> {
     fields: &'a Fields,
-    /// It is summed if this is `None`.
-    counter: Option<Counter<String>>,
-    sum: Sum,
+    goal: Goal,
+}
+
+enum Goal {
+    Count(Counter<String>),
+    Sum(Sum),
+    /// Its values go to the [`Sighter`].
+    Sight(Dimension),
+}
+
+impl Column<'_> {
+    fn is_counted(&self) -> bool {
+        !matches!(self.goal, Goal::Sum(_))
+    }
 }
 
 pub(super) struct FieldTally<'a> {
@@ -43,8 +56,9 @@ pub(super) struct FieldTally<'a> {
     /// The mixed fields of the columns. Only the whole span tells what they hold.
     mixed: Vec<Selection>,
     numbers: Option<NumberTerms>,
-    /// The matches that wait: a span and its origin each.
-    waiting: Vec<[Owner; 2]>,
+    /// The matches that wait: a span, its origin and its trace each.
+    waiting: Vec<([Owner; 2], TraceId)>,
+    sighter: Option<Sighter<'a>>,
 }
 
 /// What some values give to a column.
@@ -58,13 +72,18 @@ struct Share {
 type Use = (u32, u32, u32);
 
 impl<'a> FieldTally<'a> {
-    /// `None` if no field is asked about.
+    /// `None` if no field is asked about, and no sighting.
     pub fn new(asked: &'a Breakdown) -> Option<FieldTally<'a>> {
+        let sighter = asked.sightings.as_ref().map(|sightings| Sighter::new(sightings, asked.room));
         let counted =
-            asked.values.iter().map(|(fields, first)| (fields, Some(Counter::new(first.clone(), asked.room))));
-        let columns = counted.chain(asked.sums.iter().map(|fields| (fields, None)));
-        let columns = Vec::from_iter(columns.map(|(fields, counter)| Column { fields, counter, sum: Sum::default() }));
-        (!columns.is_empty()).then_some(FieldTally {
+            asked.values.iter().map(|(fields, first)| (fields, Goal::Count(Counter::new(first.clone(), asked.room))));
+        let summed = asked.sums.iter().map(|fields| (fields, Goal::Sum(Sum::default())));
+        let sighted =
+            sighter.iter().flat_map(Sighter::fields).map(|it| (it, Goal::Sight(Dimension::Fields(it.clone()))));
+        let columns =
+            Vec::from_iter(counted.chain(summed).chain(sighted).map(|(fields, goal)| Column { fields, goal }));
+        (!columns.is_empty() || sighter.is_some()).then_some(FieldTally {
+            sighter,
             columns,
             selections: Vec::new(),
             mixed: Vec::new(),
@@ -74,7 +93,10 @@ impl<'a> FieldTally<'a> {
     }
 
     pub fn add(&mut self, row: &Row) {
-        self.waiting.push([Owner::Span(row.recipe), Owner::Origin(row.origin)]);
+        self.sighter.iter_mut().for_each(|sighter| sighter.add_row(row));
+        if !self.columns.is_empty() {
+            self.waiting.push(([Owner::Span(row.recipe), Owner::Origin(row.origin)], row.key.trace));
+        }
     }
 
     fn fields(&self) -> Vec<&'a Fields> {
@@ -86,15 +108,19 @@ impl<'a> FieldTally<'a> {
     }
 
     pub fn memory(&self) -> usize {
-        let counters = self.columns.iter().filter_map(|column| column.counter.as_ref());
-        2 * size_of_val(&self.waiting[..]) + counters.map(Counter::memory).sum::<usize>()
+        let counted = |column: &Column| if let Goal::Count(counter) = &column.goal { counter.memory() } else { 0 };
+        2 * size_of_val(&self.waiting[..])
+            + self.columns.iter().map(counted).sum::<usize>()
+            + self.sighter.as_ref().map_or(0, Sighter::memory)
     }
 
     pub fn finish(self, facets: &mut Facets) {
-        for Column { fields, counter, sum } in self.columns {
-            match counter {
-                Some(counter) => _ = facets.values.insert(fields.clone(), counter.finish()),
-                None => _ = facets.sums.insert(fields.clone(), sum),
+        facets.sightings = self.sighter.map(Sighter::finish).unwrap_or_default();
+        for Column { fields, goal } in self.columns {
+            match goal {
+                Goal::Count(counter) => _ = facets.values.insert(fields.clone(), counter.finish()),
+                Goal::Sum(sum) => _ = facets.sums.insert(fields.clone(), sum),
+                Goal::Sight(_) => {}
             }
         }
     }
@@ -112,7 +138,7 @@ impl<'a> FieldTally<'a> {
         }
         let (matches, mut claim) = (std::mem::take(&mut self.waiting), Claim::empty(reader.io()));
         claim.grow(64 * matches.len())?;
-        let mut owners = matches.concat();
+        let mut owners = Vec::from_iter(matches.iter().flat_map(|(pair, _)| *pair));
         owners.sort_unstable();
         owners.dedup();
         let (mut uses, mut shares, untold) = self.read_pieces(reader, &owners, (&mut claim, kept)).await?;
@@ -121,7 +147,7 @@ impl<'a> FieldTally<'a> {
 
         let (mut keys, mut pace, mut counted) = (Vec::<&str>::new(), Pace::default(), Claim::empty(reader.io()));
         let mut growth = 0;
-        for pair in matches {
+        for (pair, trace) in matches {
             let pair = pair.map(|owner| owners.partition_point(|other| *other < owner) as u32);
             for (index, column) in (0..).zip(&mut self.columns) {
                 let [own, of_origin] = pair.map(|owner| {
@@ -130,10 +156,10 @@ impl<'a> FieldTally<'a> {
                 });
                 let given = own.iter().chain(of_origin).map(|&(_, _, share)| &shares[share as usize]);
                 pace.spent(200 + 30 * given.clone().count()).await;
-                let Some(counter) = &mut column.counter else {
-                    given.for_each(|share| column.sum.add(&share.sum));
+                if let Goal::Sum(sum) = &mut column.goal {
+                    given.for_each(|share| sum.add(&share.sum));
                     continue;
-                };
+                }
                 keys.clear();
                 claim.reserve(&mut keys, 1 + given.clone().map(|share| share.keys.len() as usize).sum::<usize>())?;
                 keys.extend(given.flat_map(|share| share.keys.iter()));
@@ -141,9 +167,15 @@ impl<'a> FieldTally<'a> {
                 sort(&mut keys).await;
                 keys.dedup();
                 for key in &keys {
-                    let before = counter.memory();
-                    pace.spent(counter.count(*key)).await;
-                    growth = (growth + counter.memory()).saturating_sub(before);
+                    let (before, nanos, after) = match (&mut column.goal, &mut self.sighter) {
+                        (Goal::Count(counter), _) => (counter.memory(), counter.count(*key), counter.memory()),
+                        (Goal::Sight(of), Some(sighter)) => {
+                            (sighter.memory(), sighter.add_value(trace, of, key), sighter.memory())
+                        }
+                        _ => break,
+                    };
+                    pace.spent(nanos).await;
+                    growth = (growth + after).saturating_sub(before);
                     counted.cover(growth)?;
                 }
             }
@@ -169,7 +201,7 @@ impl<'a> FieldTally<'a> {
             }
             for value in values_of(runs) {
                 for (index, _) in (0..).zip(&self.selections).filter(|(_, fields)| fields.has(value[0].field)) {
-                    let (is_counted, next) = (self.columns[index as usize].counter.is_some(), distinct.len() as u32);
+                    let (is_counted, next) = (self.columns[index as usize].is_counted(), distinct.len() as u32);
                     let number = *distinct.entry((value.iter().map(Run::extent).collect(), is_counted)).or_insert(next);
                     claim.grow(if number == next { 200 + size_of::<Share>() + size_of_val(value) } else { 0 })?;
                     claim.reserve(&mut uses, 1)?;
@@ -238,7 +270,7 @@ impl<'a> FieldTally<'a> {
                 shares.push(Share::default());
             }
             let share = &mut shares[open[index].map_or(0, |(_, share)| share)];
-            share.add(value, self.columns[index].counter.is_some(), claim)
+            share.add(value, self.columns[index].is_counted(), claim)
         };
         whole.visit(reader, &self.fields(), add).await
     }

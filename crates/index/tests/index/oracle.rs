@@ -286,7 +286,17 @@ pub fn breakdown(interval: u64) -> Breakdown {
     let (status, trace) = (Some(Default::default()), Some(Default::default()));
     let fields = ["input", "note", "tags", "name", STATUS_MESSAGE, "v", "list", "tokens"].map(Fields::new);
     let (values, sums) = (fields.iter().map(|fields| (fields.clone(), String::new())).collect(), fields.into());
-    Breakdown { interval: Some(interval), service, name, status, trace, values, sums, room: usize::MAX }
+    Breakdown {
+        interval: Some(interval),
+        service,
+        name,
+        status,
+        trace,
+        values,
+        sums,
+        sightings: None,
+        room: usize::MAX,
+    }
 }
 
 fn cut(text: &str) -> String {

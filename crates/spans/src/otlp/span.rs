@@ -135,10 +135,13 @@ impl Span {
         text(child(&self.body, 5))
     }
 
-    /// The text of its first attribute with this key.
-    pub fn attribute(&self, key: &str) -> Option<&str> {
-        let (_, value) = children(&self.body, 9).map(key_value).find(|(own, _)| *own == key)?;
-        children(value, 1).next().map(text)
+    /// The texts of its attributes with any of these keys.
+    pub fn attributes_among<'a>(&'a self, keys: &'a [&str]) -> impl Iterator<Item = &'a str> {
+        let is_wanted = |entry: &&[u8]| {
+            let own = child(entry, 1);
+            keys.iter().any(|key| key.as_bytes() == own)
+        };
+        children(&self.body, 9).filter(is_wanted).filter_map(|entry| children(child(entry, 2), 1).next()).map(text)
     }
 
     /// A stable hash of the body and the origin. It is part of the stored format.

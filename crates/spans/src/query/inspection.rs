@@ -1,6 +1,6 @@
 //! Conditions that an index of words can't decide. It only narrows the spans down, and their values are then read.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -44,8 +44,12 @@ impl Test {
     pub fn accepts(&self, value: Value, tokenizer: &mut Tokenizer, decoded: &mut String) -> bool {
         let is_within = |keys| value.number().is_some_and(|number| number.is_within(&keys));
         match self {
-            Test::Phrase(_) | Test::Pattern(_) => {
-                in_either_reading(value, tokenizer, decoded, |text| self.is_in(text).then_some(())).is_some()
+            Test::Phrase(phrase) => {
+                in_either_reading(value, tokenizer, decoded, |text| first_match(text, phrase)).is_some()
+            }
+            Test::Pattern(pattern) => {
+                in_either_reading(value, tokenizer, decoded, |text| pattern.regex().is_match(text).then_some(()))
+                    .is_some()
             }
             Test::Equals(Equality { text, is_quoted, .. }) => {
                 !matches!(value, Value::Double(_)) && value.to_text() == *text
@@ -56,12 +60,12 @@ impl Test {
         }
     }
 
-    /// Whether decoded text has a match of its phrase or pattern.
-    pub fn is_in(&self, decoded: &str) -> bool {
+    /// Where its phrase or pattern first occurs in decoded text.
+    pub fn first_match(&self, decoded: &str) -> Option<Range<usize>> {
         match self {
-            Test::Phrase(phrase) => first_match(decoded, phrase).is_some(),
-            Test::Pattern(pattern) => pattern.regex().is_match(decoded),
-            _ => false,
+            Test::Phrase(phrase) => first_match(decoded, phrase),
+            Test::Pattern(pattern) => Some(pattern.regex().find(decoded)?.range()),
+            _ => None,
         }
     }
 
@@ -69,8 +73,7 @@ impl Test {
     pub fn snippet(&self, value: Value, tokenizer: &mut Tokenizer, decoded: &mut String) -> Option<String> {
         in_either_reading(value, tokenizer, decoded, |text| match self {
             Test::Phrase(phrase) => snippet(text, phrase),
-            Test::Pattern(pattern) => Some(around(text, pattern.regex().find(text)?.range())),
-            _ => None,
+            _ => Some(around(text, self.first_match(text)?)),
         })
     }
 

@@ -21,6 +21,7 @@ pub(super) enum Lexeme {
     And,
     Or,
     Not,
+    Then,
     /// An equality, a comparison, or a word or phrase: one reading, or either of two.
     Text(Query),
 }
@@ -47,6 +48,8 @@ struct Lexer<'a> {
     rest: &'a str,
     tokens: usize,
     patterns: usize,
+    /// How many brackets are open, from that of a `TRACE` on.
+    in_trace: usize,
     /// The last quoted phrase: the query from its opening quote on, and its text.
     quoted: Option<(&'a str, &'a str)>,
     tokenizer: Tokenizer,
@@ -62,7 +65,7 @@ struct Operand<'a> {
 
 impl<'a> Lexer<'a> {
     fn new(text: &'a str) -> Self {
-        Lexer { rest: text, tokens: 0, patterns: 0, quoted: None, tokenizer: Tokenizer::new() }
+        Lexer { rest: text, tokens: 0, patterns: 0, in_trace: 0, quoted: None, tokenizer: Tokenizer::new() }
     }
 
     fn next(&mut self) -> Option<Result<Lexeme, QueryError>> {
@@ -78,10 +81,17 @@ impl<'a> Lexer<'a> {
             "AND" => Lexeme::And,
             "OR" => Lexeme::Or,
             "NOT" => Lexeme::Not,
+            "THEN" if self.in_trace > 0 => Lexeme::Then,
             OPEN_TRACE => Lexeme::OpenTrace,
             _ => return Some(self.condition().map(Lexeme::Text)),
         };
         self.rest = &self.rest[bare.len()..];
+        self.in_trace = match lexeme {
+            Lexeme::OpenTrace => self.in_trace + 1,
+            Lexeme::Open if self.in_trace > 0 => self.in_trace + 1,
+            Lexeme::Close => self.in_trace.saturating_sub(1),
+            _ => self.in_trace,
+        };
         Some(Ok(lexeme))
     }
 

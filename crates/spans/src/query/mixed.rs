@@ -3,6 +3,8 @@
 //! `content` is input in one event and output in the next. `input.value` is a tool's arguments only in a tool's span. A model's
 //! answer has prose beside its calls. So these rules need the span itself, and they apply when it is searched, not when it is stored.
 
+use std::sync::OnceLock;
+
 use super::calls::{self, Member};
 use super::fields::{Fields, Keys, is_listed};
 use super::{Phrase, Query};
@@ -23,7 +25,8 @@ pub(super) const ENTITY_NAME: &str = "traceloop.entity.name";
 
 const CHOICE: &str = "gen_ai.choice";
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// If a span says several, the first counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Tool,
     /// Or the span doesn't say.
@@ -33,16 +36,18 @@ enum Kind {
 
 impl Kind {
     fn of(span: &Span) -> Kind {
-        let said = |key: &str| span.attribute(key).map(str::to_ascii_lowercase);
-        let kinds = Vec::from_iter(KIND_KEYS.iter().filter_map(|key| said(key)));
-        let is_any = |names: &[&str]| kinds.iter().any(|kind| names.contains(&kind.as_str()));
-        if is_any(&["tool", "execute_tool"]) {
-            Kind::Tool
-        } else if kinds.is_empty() || is_any(&["llm", "generation", "chat", "generate_content", "text_completion"]) {
-            Kind::Model
-        } else {
-            Kind::Other
-        }
+        const MODELS: [&str; 5] = ["llm", "generation", "chat", "generate_content", "text_completion"];
+        let said = |kind: &str| {
+            let is_among = |names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(kind));
+            if is_among(&["tool", "execute_tool"]) {
+                Kind::Tool
+            } else if is_among(&MODELS) {
+                Kind::Model
+            } else {
+                Kind::Other
+            }
+        };
+        span.attributes_among(KIND_KEYS).map(said).min().unwrap_or(Kind::Model)
     }
 }
 
@@ -133,8 +138,9 @@ impl Fields {
 pub struct Picker<'a> {
     fields: &'a [&'a Fields],
     values: Values<'a>,
-    /// The span's name and kind, if some of the fields are mixed.
-    span: Option<(&'a str, Kind)>,
+    /// The span, unless it is a resource, and its name and kind once a mixed field has needed them.
+    span: Option<&'a Span>,
+    about: OnceLock<(&'a str, Kind)>,
     /// The field in hand, and which of `fields` take how much of its values.
     field: String,
     shares: Vec<(usize, Share)>,
@@ -144,8 +150,7 @@ pub struct Picker<'a> {
 impl<'a> Picker<'a> {
     /// For the span's own values.
     pub fn of_span(span: &'a Span, fields: &'a [&'a Fields]) -> Self {
-        let is_mixed = fields.iter().any(|fields| fields.mixed().is_some());
-        Self::new(span.value_reader(), is_mixed.then(|| (span.name(), Kind::of(span))), fields)
+        Self::new(span.value_reader(), Some(span), fields)
     }
 
     /// For those of a resource.
@@ -153,8 +158,16 @@ impl<'a> Picker<'a> {
         Self { lacks_status_message: false, ..Self::new(origin.value_reader(), None, fields) }
     }
 
-    fn new(values: Values<'a>, span: Option<(&'a str, Kind)>, fields: &'a [&'a Fields]) -> Self {
-        Self { fields, values, span, field: String::new(), shares: Vec::new(), lacks_status_message: true }
+    fn new(values: Values<'a>, span: Option<&'a Span>, fields: &'a [&'a Fields]) -> Self {
+        Self {
+            fields,
+            values,
+            span,
+            about: OnceLock::new(),
+            field: String::new(),
+            shares: Vec::new(),
+            lacks_status_message: true,
+        }
     }
 
     /// Whether it has read a span that counts as having an empty [`STATUS_MESSAGE`].
@@ -168,7 +181,8 @@ impl<'a> Picker<'a> {
         let (value, mut nanos) = (self.values.next_value()?, 50);
         if let Some(field) = self.values.new_field() {
             let mixed = |fields: &Fields| {
-                let (name, kind) = self.span.filter(|_| fields.may_take_from(field))?;
+                let span = self.span.filter(|_| fields.may_take_from(field))?;
+                let (name, kind) = *self.about.get_or_init(|| (span.name(), Kind::of(span)));
                 Setting { field, event: self.values.event_name().unwrap_or(name), kind }.share(fields)
             };
             let share = |fields: &Fields| if fields.contains(field) { Some(Share::All) } else { mixed(fields) };

@@ -22,7 +22,7 @@ pub use inspection::{Inspection, Test};
 pub use mixed::Picker;
 pub use pattern::Pattern;
 use serde::{Deserialize, Serialize};
-pub use traces::Traces;
+pub use traces::{Condition, Traces};
 
 /// The longest query, in bytes.
 pub const MAX_BYTES: usize = 16 * 1024;
@@ -46,8 +46,8 @@ pub enum Query {
     Compares(Comparison),
     /// Some value passes a test that needs its text.
     Inspects(Box<Inspection>),
-    /// Some span of its trace matches the query, which has no such condition itself.
-    Trace(Box<Query>),
+    /// Its trace satisfies the condition.
+    Trace(Box<Condition>),
     /// Its trace is one of these. There is no syntax for it.
     InTraces(Traces),
     /// The span has a value of this field. There is no syntax for it.
@@ -133,6 +133,11 @@ pub enum QueryError {
     /// `TRACE(` stands inside another.
     #[error("TRACE inside TRACE: put them side by side, as in TRACE(a) TRACE(b)")]
     NestedTrace,
+    /// `THEN` stands in a `TRACE(...)` a second time, or in further brackets.
+    #[error(
+        "THEN stands once in a TRACE, and outside other brackets, as in TRACE((a OR b) THEN c); write then for the word"
+    )]
+    MisplacedThen,
     /// A word means something in another query language, and would silently mean something else here.
     #[error("{word}: {advice}; quote it to search for it as text")]
     ForeignSyntax {
@@ -169,7 +174,7 @@ impl Query {
             Query::Phrase(phrase) => phrase.fields.iter().collect(),
             Query::Equals(Equality { fields, .. }) | Query::Compares(Comparison { fields, .. }) => vec![fields],
             Query::Inspects(inspection) => vec![&inspection.fields],
-            Query::Trace(inner) => inner.fields(),
+            Query::Trace(inner) => inner.queries().flat_map(Query::fields).collect(),
             _ => Vec::new(),
         });
         named.collect()

@@ -1,10 +1,10 @@
-//! Builds a query from its lexemes. `NOT` binds tightest, then `AND`, written or implied, then `OR`.
+//! Builds a query from its lexemes. `NOT` binds tightest, then `AND`, written or implied, then `OR`, and in a `TRACE` last `THEN`.
 
 use std::iter::Peekable;
 use std::vec::IntoIter;
 
 use super::lex::Lexeme;
-use super::{MAX_DEPTH, Query, QueryError};
+use super::{Condition, MAX_DEPTH, Query, QueryError};
 
 type Lexemes = Peekable<IntoIter<Lexeme>>;
 
@@ -47,11 +47,9 @@ fn one(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
     match rest.next() {
         Some(Lexeme::Text(query)) => Ok(query),
         Some(Lexeme::Not) => Ok(Query::Not(Box::new(one(rest, depth + 1)?))),
-        Some(Lexeme::Open) => bracketed(rest, depth + 1),
-        Some(Lexeme::OpenTrace) => match bracketed(rest, depth + 1)? {
-            inner if inner.trace_conditions().is_empty() => Ok(Query::Trace(Box::new(inner))),
-            _ => Err(QueryError::NestedTrace),
-        },
+        Some(Lexeme::Open) => either(rest, depth + 1).and_then(|inner| close(rest).map(|()| inner)),
+        Some(Lexeme::OpenTrace) => condition(rest, depth + 1).map(|inner| Query::Trace(Box::new(inner))),
+        Some(Lexeme::Then) => Err(QueryError::MissingOperand("THEN")),
         Some(Lexeme::Close) => Err(QueryError::MissingOperand(")")),
         Some(Lexeme::And) => Err(QueryError::MissingOperand("AND")),
         Some(Lexeme::Or) => Err(QueryError::MissingOperand("OR")),
@@ -59,7 +57,19 @@ fn one(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
     }
 }
 
-fn bracketed(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
-    let inner = either(rest, depth)?;
-    rest.next_if_eq(&Lexeme::Close).map(|_| inner).ok_or(QueryError::UnclosedBracket)
+fn condition(rest: &mut Lexemes, depth: usize) -> Result<Condition, QueryError> {
+    let first = either(rest, depth)?;
+    let then = rest.next_if_eq(&Lexeme::Then).map(|_| either(rest, depth)).transpose()?;
+    close(rest)?;
+    let condition = Condition { first, then };
+    let is_nested = condition.queries().any(|query| !query.trace_conditions().is_empty());
+    if is_nested { Err(QueryError::NestedTrace) } else { Ok(condition) }
+}
+
+fn close(rest: &mut Lexemes) -> Result<(), QueryError> {
+    match rest.next() {
+        Some(Lexeme::Close) => Ok(()),
+        Some(Lexeme::Then) => Err(QueryError::MisplacedThen),
+        _ => Err(QueryError::UnclosedBracket),
+    }
 }

@@ -1,12 +1,40 @@
 //! Conditions on a span's trace. No source can answer `TRACE(...)`, because a trace may lie in many. So a search first
 //! finds out which traces match, and puts them in its place.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use super::Query;
 use crate::TraceId;
+
+/// What stands in a `TRACE(...)`. Its queries have no such condition themselves.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Condition {
+    /// Some span of the trace matches this,
+    pub first: Query,
+    /// and starts strictly before one that matches this.
+    pub then: Option<Query>,
+}
+
+impl Condition {
+    /// Its one or two queries.
+    pub fn queries(&self) -> impl Iterator<Item = &Query> {
+        std::iter::once(&self.first).chain(&self.then)
+    }
+
+    /// The same with its queries changed.
+    pub fn map(&self, change: &impl Fn(&Query) -> Query) -> Condition {
+        Condition { first: change(&self.first), then: self.then.as_ref().map(change) }
+    }
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.first)?;
+        self.then.iter().try_for_each(|then| write!(f, " THEN {then}"))
+    }
+}
 
 /// A set of traces.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,8 +56,8 @@ impl Traces {
 }
 
 impl Query {
-    /// The distinct queries inside its `TRACE(...)`s, from left to right.
-    pub fn trace_conditions(&self) -> Vec<&Query> {
+    /// The distinct conditions inside its `TRACE(...)`s, from left to right.
+    pub fn trace_conditions(&self) -> Vec<&Condition> {
         let mut found = Vec::new();
         for leaf in self.leaves() {
             if let Query::Trace(inner) = leaf
@@ -42,13 +70,13 @@ impl Query {
     }
 
     /// The query with each `TRACE(...)` replaced by its traces, as far as `known` has them.
-    pub fn with_traces(&self, known: &impl Fn(&Query) -> Option<Traces>) -> Query {
+    pub fn with_traces(&self, known: &impl Fn(&Condition) -> Option<Traces>) -> Query {
         self.replace_traces(false, &|inner, _| known(inner).map(Query::InTraces))
     }
 
-    /// The query with the one inside each `TRACE(...)` changed.
+    /// The query with those inside each `TRACE(...)` changed.
     pub fn map_conditions(&self, change: &impl Fn(&Query) -> Query) -> Query {
-        self.replace_traces(false, &|inner, _| Some(Query::Trace(Box::new(change(inner)))))
+        self.replace_traces(false, &|inner, _| Some(Query::Trace(Box::new(inner.map(change)))))
     }
 
     /// A query without `TRACE(...)` that every match satisfies.
@@ -66,12 +94,16 @@ impl Query {
             let stays = matches!(part, Query::Not(_))
                 || !part.trace_conditions().is_empty()
                 || !std::mem::replace(&mut has_first, true);
-            across.push(if stays { part.clone() } else { Query::Trace(Box::new(part.clone())) });
+            across.push(if stays {
+                part.clone()
+            } else {
+                Query::Trace(Box::new(Condition { first: part.clone(), then: None }))
+            });
         }
         (across != *parts).then_some(Query::And(across))
     }
 
-    fn replace_traces(&self, is_negated: bool, by: &impl Fn(&Query, bool) -> Option<Query>) -> Query {
+    fn replace_traces(&self, is_negated: bool, by: &impl Fn(&Condition, bool) -> Option<Query>) -> Query {
         let each = |parts: &[Query]| parts.iter().map(|part| part.replace_traces(is_negated, by)).collect();
         match self {
             Query::Trace(inner) => by(inner, is_negated).unwrap_or_else(|| self.clone()),

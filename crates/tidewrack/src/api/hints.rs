@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewrack_cluster::{CountBy, SearchRequest};
 use tidewrack_engine::Work;
 use tidewrack_index::Filter;
-use tidewrack_spans::query::{Fields, Query, rewording};
+use tidewrack_spans::query::{Condition, Fields, Query, rewording};
 
 use super::{
     extract::Team,
@@ -93,7 +93,9 @@ impl Answered<'_> {
 
     async fn no_numbers(&self) -> Option<Hint> {
         let query = &self.request.query;
-        let leaves = query.leaves().chain(query.trace_conditions().into_iter().flat_map(Query::leaves));
+        let leaves = query
+            .leaves()
+            .chain(query.trace_conditions().into_iter().flat_map(Condition::queries).flat_map(Query::leaves));
         let compared = leaves.filter_map(|leaf| if let Query::Compares(it) = leaf { Some(&it.fields) } else { None });
         let mut fields = Vec::from_iter(compared.chain(self.sums(true)));
         fields.sort();

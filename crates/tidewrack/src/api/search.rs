@@ -8,7 +8,7 @@ use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequ
 use tidewrack_engine::Work;
 use tidewrack_index::{self as index, Filter, Scalar};
 use tidewrack_spans::{
-    Status, otlp,
+    otlp,
     query::{self, Equality, Fields, Query},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -40,7 +40,7 @@ pub fn routes() -> OpenApiRouter<Api> {
 #[utoipa::path(post, path = PATH, request_body = Search, responses((status = OK, body = SearchResults)))]
 async fn search(team: Team, JsonBody(search): JsonBody<Search>) -> Result<Response> {
     let (work, results) = run(&team, search).await?;
-    let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 48);
+    let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 64);
     let buckets = results.histogram.as_ref().map_or(0, Vec::len);
     let size = hits_size(&results.hits) + counted.sum::<usize>() + 64 * buckets + 4 * results.query.len();
     reply::encode(&work, size, results).await.map(reply::json)
@@ -259,23 +259,15 @@ fn json(scalar: Scalar) -> Value {
 }
 
 fn counts(dimension: &Dimension, totals: &mut Totals) -> Counts {
-    let name = |status: &Status| match status {
-        Status::Unset => "unset",
-        Status::Ok => "ok",
-        Status::Error => "error",
-    };
-    let Commonest { values, other } = match dimension {
+    let Commonest { values, traces, other } = match dimension {
         Dimension::Service => std::mem::take(&mut totals.service),
         Dimension::Name => std::mem::take(&mut totals.name),
+        Dimension::Status => std::mem::take(&mut totals.status),
         Dimension::Field(name) => totals.values.remove(&Fields::whole(name)).unwrap_or_default(),
-        Dimension::Status => {
-            let mut values =
-                Vec::from_iter(totals.status.iter().map(|(status, count)| (name(status).to_owned(), *count)));
-            values.sort_by(|a, b| (b.1, &a.0).cmp(&(a.1, &b.0)));
-            Commonest { values, other: 0 }
-        }
     };
-    Counts { values: values.into_iter().map(|(value, count)| Count { value, count }).collect(), other }
+    let mut traces = traces.into_iter();
+    let values = values.into_iter().map(|(value, count)| Count { value, count, traces: traces.next() });
+    Counts { values: values.collect(), other }
 }
 
 /// Folds all values after the first `keep` into `other`.

@@ -52,7 +52,7 @@ pub struct ErrorBody {
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Search {
-    /// Words, "quoted phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, REGEX("pattern") and TRACE(query). Empty matches every span.
+    /// Words, "quoted phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, REGEX("pattern"), TRACE(query) and TRACE(query THEN query). Empty matches every span.
     pub q: Option<String>,
     /// The most hits to return, up to 10,000. The default is 20.
     pub limit: Option<usize>,
@@ -82,7 +82,7 @@ pub struct Search {
     pub min_duration_ms: Option<f64>,
     /// The previous page's `next_cursor`. The other members must be as they were.
     pub cursor: Option<String>,
-    /// `trace` gives one hit for each trace, and makes `total` count traces.
+    /// `trace` gives one hit for each trace, makes `total` count traces, and adds `traces` to each value under `counts`.
     #[schema(inline)]
     pub group_by: Option<GroupBy>,
     /// Counts matching spans by start time, in buckets of this many milliseconds.
@@ -147,7 +147,7 @@ impl From<Dimension> for String {
 pub struct SearchResults {
     /// The first matches, in order.
     pub hits: Vec<Hit>,
-    /// The exact number of matches, if `count` was true.
+    /// The exact number of matching spans, or with `group_by` of traces, if `count` was true.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub total: Option<u64>,
     /// Leads to the next page, which may be empty. Null after the last one.
@@ -250,6 +250,9 @@ pub struct Count {
     pub value: String,
     /// The number of spans.
     pub count: u64,
+    /// The number of traces that those spans are in, if `group_by` was `trace`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub traces: Option<u64>,
 }
 
 /// What a search cost, on all nodes.

@@ -44,7 +44,7 @@ pub struct Args {
     /// Count matching spans by start time, in intervals this long, such as 1h
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     histogram: Option<Duration>,
-    /// Show one hit for each trace
+    /// Show one hit for each trace, and count traces too
     #[arg(long)]
     by_trace: bool,
     /// Leave out the text around matches
@@ -60,7 +60,7 @@ pub struct Args {
 /// Which spans match.
 #[derive(Debug, clap::Args)]
 pub struct Filters {
-    /// Words, "phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number and TRACE(query). Empty matches every span
+    /// Words, "phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, REGEX("pattern"), TRACE(query) and TRACE(query THEN query). Empty matches every span
     query: Vec<String>,
     /// Only spans that started within this time, such as 90m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "start")]
@@ -173,6 +173,7 @@ fn instant(unix_nanos: &str) -> String {
 fn highlight(text: &str, query: &Query) -> String {
     let text = Vec::from_iter(text.split_whitespace()).join(" ");
     let places = query.positive_phrases().into_iter().filter_map(|phrase| first_match(&text, phrase));
+    let places = places.chain(query.shown_inspections().into_iter().filter_map(|it| it.test.first_match(&text)));
     let Some(found) = places.min_by_key(|place| place.start) else { return line(&text) };
     let (before, after) = (&text[..found.start], &text[found.end..]);
     let before =
@@ -194,11 +195,17 @@ fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
         print("")?;
     }
     for (dimension, counts) in &page.counts {
-        let rows = counts.values.iter().map(|row| [row.count.to_string(), row.value.clone()]);
-        let other = (counts.other > 0).then(|| [counts.other.to_string(), "(others)".to_owned()]);
+        let rows = counts.values.iter().map(|row| (row.count, row.traces, row.value.clone()));
+        let rows = rows.chain((counts.other > 0).then(|| (counts.other, None, "(others)".to_owned())));
         let name = String::from(dimension.clone());
         let heading = if name.starts_with('@') { line(&name) } else { name.to_uppercase() };
-        terminal::table(["SPANS", &heading], rows.chain(other))?;
+        if counts.values.iter().any(|row| row.traces.is_some()) {
+            let text = |traces: Option<u64>| traces.map(|traces| traces.to_string()).unwrap_or_default();
+            let rows = rows.map(|(spans, traces, value)| [spans.to_string(), text(traces), value]);
+            terminal::table(["SPANS", "TRACES", &heading], rows)?;
+        } else {
+            terminal::table(["SPANS", &heading], rows.map(|(spans, _, value)| [spans.to_string(), value]))?;
+        }
         print("")?;
     }
     if !page.sums.is_empty() {

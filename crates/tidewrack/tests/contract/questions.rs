@@ -52,7 +52,10 @@ fn common_conditions_are_exact_for_pages_and_counts_and_in_parts() {
     team.save((1..=TRACES).map(|trace| span(trace, TRACES + trace, late(trace))));
     // So many conditions leave each too little memory for all its traces.
     let absent = String::from_iter((0..150).map(|word| format!(" NOT TRACE(absent{word})")));
-    let cases: [(String, &dyn Fn(u64) -> bool); 4] = [
+    let cases: [(String, &dyn Fn(u64) -> bool); 7] = [
+        ("left TRACE(odd THEN left)".into(), &|trace| late(trace) == "left" && trace % 2 == 1),
+        ("left TRACE(far THEN left) NOT TRACE(left THEN far)".into(), &|trace| trace < 10),
+        (format!("right TRACE(even THEN right){absent}"), &|trace| late(trace) == "right" && trace % 2 == 0),
         ("left TRACE(odd)".into(), &|trace| late(trace) == "left" && trace % 2 == 1),
         ("left TRACE(far)".into(), &|trace| trace < 10),
         ("right TRACE(far) NOT TRACE(odd)".into(), &|trace| (10..5000).contains(&trace) && trace % 2 == 0),
@@ -72,6 +75,71 @@ fn common_conditions_are_exact_for_pages_and_counts_and_in_parts() {
             assert_eq!([&all["total"], &all["counts"]["name"]["values"][0]["count"]], [expected.len(); 2], "{q}");
         }
     });
+}
+
+#[test]
+fn then_wants_a_strictly_earlier_start_in_any_source() {
+    let team = SHARED.team();
+    let tie = with(span(3, 6, "fetch"), json!({"startTimeUnixNano": span(3, 5, "")["startTimeUnixNano"]}));
+    team.save([
+        span(1, 2, "fetch"),
+        span(2, 3, "fetch"),
+        span(3, 5, "inject"),
+        span(4, 9, "inject"),
+        span(4, 8, "fetch"),
+    ]);
+    SHARED.admin().post("/v1/admin/flush", json!({})).ok();
+    team.save([span(1, 1, "inject"), span(2, 4, "inject"), tie, span(4, 7, "inject"), span(5, 10, "inject fetch")]);
+    SHARED.fresh_and_sealed(|| {
+        let find = |q: &str| team.find(json!({"q": q, "order": "oldest", "group_by": "trace"}));
+        assert_eq!([find("TRACE(inject THEN fetch)"), find("TRACE(fetch THEN inject)")], [[1, 7], [3, 7]]);
+        assert_eq!([find("TRACE(inject THEN inject)"), find("TRACE(absent THEN fetch)")], [&[7][..], &[]]);
+        assert_eq!(find(r#"fetch NOT TRACE(REGEX("^inj") THEN @output:fetch)"#), [3, 6, 10]);
+        assert_eq!(team.count("TRACE(inject THEN fetch)"), 5);
+    });
+    team.post("/v1/search", json!({"q": "TRACE(a THEN b THEN c)"})).refused(400, "THEN stands once");
+}
+
+#[test]
+fn a_pattern_sees_punctuation_case_and_the_inside_of_words() {
+    let team = SHARED.team();
+    let texts =
+        ["ctfflag{0a1}", "flag 0a1", "FLAG{ff}", r#"{"log": "got\u0020fl\u0061g{b}"}"#, "\x1b[1mfl\x1b[0mag{c}"];
+    team.save(texts.into_iter().zip(1..).map(|(text, number)| span(1, number, text)));
+    SHARED.fresh_and_sealed(|| {
+        let find = |q: &str| team.find(json!({"q": q, "order": "oldest"}));
+        assert_eq!(find(r#"REGEX("flag\{[0-9a-f]+")"#), [1, 4, 5]);
+        assert_eq!([find(r#"@output:REGEX("(?i)^flag\{")"#), find(r#"NOT REGEX("flag\{")"#)], [[3, 5], [2, 3]]);
+        assert_eq!([find(r#"REGEX(": \"got flag")"#), find(r#"@name:REGEX("flag")"#)], [&[4][..], &[]]);
+        let hits = &team.search(json!({"q": r#"REGEX("g\{0")"#}))["hits"];
+        assert_eq!(hits[0]["snippets"], json!([{"field": "output.value", "text": texts[0]}]));
+    });
+    team.post("/v1/search", json!({"q": r#"REGEX("[a")"#})).refused(400, "unclosed character class");
+}
+
+#[test]
+fn a_search_by_trace_counts_the_traces_of_each_value() {
+    let team = SHARED.team();
+    let call =
+        |trace, number, model: &str| with(span(trace, number, ""), json!({"attributes": [text("model", model)]}));
+    team.save([call(1, 1, "large"), call(1, 2, "large"), call(2, 3, "small")]);
+    SHARED.admin().post("/v1/admin/flush", json!({})).ok();
+    team.save([call(1, 4, "large"), call(1, 5, "small"), span(3, 6, "")]);
+    let asked = json!({"group_by": "trace", "count_by": ["@model", "status", "name", "service"]});
+    SHARED.fresh_and_sealed(|| {
+        let counts = &team.search(asked.clone())["counts"];
+        let models = json!([{"value": "large", "count": 3, "traces": 1}, {"value": "small", "count": 2, "traces": 2}]);
+        assert_eq!(counts["@model"]["values"], models);
+        for (by, value) in [("status", "unset"), ("name", "step"), ("service", "agent")] {
+            assert_eq!(counts[by]["values"], json!([{"value": value, "count": 6, "traces": 3}]));
+        }
+    });
+    let told = crate::mcp::call(&team, "count", asked);
+    assert_eq!(
+        [&told["total"], &told["total_unit"], &told["count_unit"]],
+        [&json!(3), &json!("traces"), &json!("spans")]
+    );
+    assert_eq!(told["untrusted_trace_data"]["counts"]["@model"]["values"][1]["traces"], 2);
 }
 
 #[test]

@@ -16,7 +16,7 @@ import { savedKey } from "./key.js";
  * @property {Record<string, unknown[]>} [fields]
  *
  * @typedef {{start_time_unix_nano: string, count: number}} Bucket
- * @typedef {{values: {value: string, count: number}[], other: number}} Counts
+ * @typedef {{values: {value: string, count: number, traces?: number}[], other: number}} Counts
  *
  * @typedef {object} Results
  * @property {Hit[]} hits
@@ -44,11 +44,19 @@ function parse(text) {
 
 /** In milliseconds: when a node that has not answered is asked how it is, and the waits between tries. */
 const SLOW = 1000;
+/** A node that does not say how it is within this time is taken to be frozen. */
+const SILENT = 2000;
 const FIRST_WAIT = 250;
 const LONGEST_WAIT = 5000;
 const UNREACHABLE = "The node that served this page can't be reached.";
+const FROZEN = "The node that served this page does not answer.";
 const UNAVAILABLE = "The cluster is unavailable just now.";
 const OVERLOADED = "The cluster is busy just now.";
+/** The refusal of a search that would fail again. */
+const TOO_LONG = /takes longer than the limit/;
+
+/** The snapshot that a cursor leads to is gone. */
+export class Expired extends Error {}
 
 /**
  * Fires `refused` when the node does not accept the key, and `trouble` with the reason why calls are waiting, which is
@@ -77,11 +85,8 @@ export async function call(path, signal, body) {
   const headers = { authorization: `Bearer ${savedKey()}`, "content-type": "application/json" };
   const request = { signal, headers, ...(body && { method: "POST", body: JSON.stringify(body) }) };
   const ended = new AbortController();
-  // A node without a majority takes seconds to refuse, but knows sooner that it is not ready.
-  const probe = setTimeout(async () => {
-    const ready = await fetch("readyz", { signal: ended.signal }).catch(() => null);
-    if (ready?.status === 503 && !ended.signal.aborted) report(request, UNAVAILABLE);
-  }, SLOW);
+  const watched = {};
+  watch(watched, ended.signal);
   try {
     for (let wait = FIRST_WAIT; ; wait = Math.min(2 * wait, LONGEST_WAIT)) {
       const response = await fetch(path, request).catch(() => null);
@@ -94,14 +99,30 @@ export async function call(path, signal, body) {
       const reason = passingTrouble(response);
       const { message = `The request failed (HTTP ${response?.status}).`, retry_after_ms = 0 } = reply?.error ?? {};
       if (response?.status === 401) apiEvents.dispatchEvent(new CustomEvent("refused", { detail: message }));
-      if (!reason) throw new Error(message);
+      if (response?.status === 410) throw new Expired(message);
+      if (!reason || TOO_LONG.test(message)) throw new Error(message);
       report(request, reason);
       await pause(Math.max(wait, retry_after_ms), signal);
     }
   } finally {
-    clearTimeout(probe);
     ended.abort();
     report(request, "");
+    report(watched, "");
+  }
+}
+
+/**
+ * Asks the node how it is while a call waits. One without a majority takes seconds to refuse, but knows sooner that it is
+ * not ready, and a frozen one never answers.
+ * @param {object} call
+ * @param {AbortSignal} ended
+ */
+async function watch(call, ended) {
+  for (await pause(SLOW, ended); !ended.aborted; await pause(SLOW, ended)) {
+    const silence = AbortSignal.timeout(SILENT);
+    const ready = await fetch("readyz", { signal: AbortSignal.any([ended, silence]) }).catch(() => null);
+    if (ended.aborted) return;
+    report(call, ready?.status === 503 ? UNAVAILABLE : !ready && silence.aborted ? FROZEN : "");
   }
 }
 

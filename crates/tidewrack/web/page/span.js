@@ -22,8 +22,9 @@ import { linkTo } from "./route.js";
  * @typedef {Owner & SpanParts} Span
  * @typedef {{resourceSpans: {resource?: Owner, scopeSpans: {spans: Span[]}[]}[]}} Reply
  *
- * @typedef {{q: string, phrases: RegExp}} Sought
- * @typedef {{phrases: RegExp | null, field: string | undefined, raw: boolean}} Look `field` is where the node found a match.
+ * @typedef {{q: string, phrases: RegExp | null, rawPhrases: RegExp | null, compared: string[]}} Sought
+ * @typedef {{phrases: RegExp | null, field: string | undefined, compared: string[], raw: boolean}} Look
+ * `field` is where the node found a match.
  */
 
 /** A text starts out this long, in characters, and grows on request. */
@@ -54,7 +55,9 @@ export function showSpan(place, trace, id, sought, signal) {
     const field = (await found)?.hits[0]?.snippets?.[0]?.field;
     signal.throwIfAborted();
     const draw = () => {
-      const look = { phrases: sought?.phrases ?? null, field, raw: sessionStorage.getItem(RAW) !== null };
+      const raw = sessionStorage.getItem(RAW) !== null;
+      const phrases = (raw ? sought?.rawPhrases : sought?.phrases) ?? null;
+      const look = { phrases, field, compared: sought?.compared ?? [], raw };
       const toggle = button(look.raw ? "Readable view" : "Raw view", () => {
         if (look.raw) sessionStorage.removeItem(RAW);
         else sessionStorage.setItem(RAW, "");
@@ -64,9 +67,9 @@ export function showSpan(place, trace, id, sought, signal) {
         div("tools", make("code", {}, id), toggle),
         paged(spans, 5, ({ one, resource }) => spanView(one, resource, look)),
       );
+      (place.querySelector(".sought mark") ?? place.querySelector("mark"))?.scrollIntoView({ block: "center" });
     };
     draw();
-    (place.querySelector(".sought mark") ?? place.querySelector("mark"))?.scrollIntoView({ block: "center" });
   });
 }
 
@@ -81,7 +84,12 @@ const hasMatch = (key, text, look) =>
   isSought(key, look) && look.phrases !== null && readingWith(text(), look.phrases) !== undefined;
 
 /** @type {(entry: KeyValue, look: Look) => boolean} */
-const entryHasMatch = ({ key = "", value }, look) => hasMatch(key, () => asSent(value), look);
+const isCompared = ({ key = "", value }, look) =>
+  look.compared.includes(key) && (value?.intValue ?? value?.doubleValue) !== undefined;
+
+/** @type {(entry: KeyValue, look: Look) => boolean} */
+const entryHasMatch = (entry, look) =>
+  isCompared(entry, look) || hasMatch(entry.key ?? "", () => asSent(entry.value), look);
 
 /**
  * @param {Span} one
@@ -182,7 +190,7 @@ function attributeView({ key = "", value }, look) {
   return div(
     text.length > SHORT_VALUE ? "attribute wide" : "attribute",
     span("field", clip(key)),
-    excerpt(key, text, look),
+    isCompared({ key, ...(value && { value }) }, look) ? div("text", make("mark", {}, text)) : excerpt(key, text, look),
   );
 }
 

@@ -3,6 +3,7 @@
 import { call, search, tracePath } from "./api.js";
 import { attempt, button, clip, count, div, duration, instant, make, span, throttled } from "./dom.js";
 import { highlighter } from "./highlight.js";
+import { partsOf } from "./query.js";
 import { filtersOf, linkTo } from "./route.js";
 import { showSpan } from "./span.js";
 import { treeOrder } from "./tree.js";
@@ -48,15 +49,25 @@ export function showTrace(view, route, signal) {
 
   attempt(matches, signal, async () => {
     try {
-      const filters = filtersOf(route);
-      if (!filters.q.trim() && !filters.status && !filters.start && !filters.end) return;
-      const request = { ...filters, trace_id: route.trace, limit: PAGE, order: "oldest", snippets: false };
-      const found = await search(request, signal);
-      const phrases = highlighter(found.query);
-      sought = phrases && { q: route.q, phrases };
-      waterfall.mark(new Set(found.hits.map((hit) => hit.span_id)));
-      const next = button("Next match", () => waterfall.next((row) => waterfall.marked.has(row.hit.span_id)));
-      matches.append(next, ` ${count(found.hits.length, "matching span")}${found.next_cursor ? " or more" : ""}`);
+      const { q, ...filters } = filtersOf(route);
+      const isFiltered = Object.values(filters).some(Boolean);
+      if (!q.trim() && !isFiltered) return;
+      const request = { trace_id: route.trace, limit: PAGE, order: "oldest", snippets: false };
+      const own = await search({ ...request, ...filters, q }, signal);
+      // TRACE(a) is true of every span here, so what is marked for it is the spans that have a.
+      const { conditions, isOwn } = partsOf(own.query);
+      const inner = own.hits.length ? conditions.map((condition) => `(${condition})`).join(" OR ") : "";
+      const found = inner ? [await search({ ...request, q: inner }, signal)] : [];
+      const isOwnMarked = isOwn || isFiltered || !found[0]?.hits.length;
+      if (isOwnMarked) found.push(own);
+      const shown = [own.query && `(${own.query})`, inner].filter(Boolean).join(" OR ");
+      const [phrases, rawPhrases] = [highlighter(shown), highlighter(shown, true)];
+      sought = shown ? { q: shown, phrases, rawPhrases, compared: partsOf(shown).compared } : null;
+      const ids = new Set(found.flatMap(({ hits }) => hits.map((hit) => hit.span_id)));
+      waterfall.mark(ids);
+      const next = button("Next match", () => waterfall.next((row) => ids.has(row.hit.span_id)));
+      const isCut = found.some((page) => page.next_cursor);
+      matches.append(next, ` ${count(ids.size, "matching span")}${isCut ? " or more" : ""}`);
     } finally {
       if (waterfall.chosen) open();
     }

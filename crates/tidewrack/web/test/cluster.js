@@ -56,12 +56,17 @@ export async function startDemo() {
       }
     },
     /**
-     * @param {number[]} nodes
+     * @param {(number | "store")[]} processes nodes by their number
      * @param {NodeJS.Signals} signal
      */
-    signal(nodes, signal) {
+    signal(processes, signal) {
       const described = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
-      for (const node of nodes) process.kill(described.nodes[node].pid, signal);
+      for (const one of processes) process.kill((one === "store" ? described.store : described.nodes[one]).pid, signal);
+    },
+    /** Moves all spans to the object store. */
+    async flush() {
+      const { admin_token } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
+      await fetch(`${url}v1/admin/flush`, { method: "POST", headers: { authorization: `Bearer ${admin_token}` } });
     },
     async stop() {
       demo.kill();

@@ -37,7 +37,7 @@ pageTest("a search has highlights, a histogram and counts", async (page, open) =
 
 pageTest("hits come in pages, and a bad query says why", async (page, open) => {
   await open("#q=销售额&group=trace");
-  await page.getByText("30 traces").waitFor();
+  await page.getByText("30 traces", { exact: true }).waitFor();
   assert.equal((await texts(page, "mark"))[0], "销售额");
   await page.getByLabel("One hit for each").selectOption("");
   await page.getByRole("button", { name: "Show more" }).click();

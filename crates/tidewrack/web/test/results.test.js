@@ -150,7 +150,7 @@ pageTest("words that meet only in a trace lead to TRACE, and a prefix marks its 
   await open("#q=avoc* (sanderling whimbrel)");
   await page.getByText("search for avoc* AND TRACE(sanderling AND whimbrel)").click();
   await counted(page, "1 span");
-  assert.deepEqual(await texts(page, ".hit mark"), ["avocets"]);
+  assert.deepEqual(await texts(page, ".hit > .snippet mark"), ["avocets"]);
 });
 
 pageTest("a field is shown in each hit, counted and added up", async (page, open) => {
@@ -166,3 +166,77 @@ pageTest("a field is shown in each hit, counted and added up", async (page, open
   await rows.first().click();
   await counted(page, "2 spans");
 });
+
+pageTest("a count names its unit, and a chosen field comes first with its sum, even of 0", async (page, open) => {
+  const attributes = [{ key: "retries", value: { intValue: "0" } }];
+  await demo.send(
+    [...spans(3, 22, () => "ruff"), ...spans(1, 23, () => "ruff")].map((one) => ({ ...one, attributes })),
+  );
+  await open("#q=ruff&group=trace&field=retries");
+  await counted(page, "2 traces");
+  assert.deepEqual((await texts(page, ".facet h2")).slice(0, 2), ["Spans by @retries", "Sum of @retries"]);
+  assert.equal((await texts(page, ".facet a"))[0], "04 spans in 2 traces");
+  assert.deepEqual(await texts(page, ".sum"), ["Sum of @retries0"]);
+});
+
+pageTest("a hit shows its compared number, its pattern, and what its trace has", async (page, open) => {
+  const [first, second] = spans(2, 24, (i) => ["redshank key-77", "lapwing"][i] ?? "");
+  await demo.send([{ ...first }, { ...second, attributes: [{ key: "weight", value: { intValue: "640" } }] }]);
+  await open("#q=@weight:>500 NOT TRACE(nothing) TRACE(redshank THEN lapwing)");
+  assert.equal((await texts(page, ".hit .snippet"))[0], "weight640");
+  await page.locator(".elsewhere").nth(1).waitFor();
+  assert.deepEqual(await texts(page, ".elsewhere mark"), ["redshank", "lapwing"]);
+  await page.goto(`${demo.url}#${new URLSearchParams({ q: 'redshank OR @tool:x OR REGEX("ey\\-\\d+")' })}`);
+  await page.getByText('redshank OR @tool:x OR REGEX("ey\\-\\d+")', { exact: true }).waitFor();
+  assert.deepEqual(await texts(page, ".hit mark"), ["redshank", "ey-77"]);
+});
+
+/** @type {(page: import("playwright-core").Page, status: number, error: object, times?: number) => Promise<unknown>} */
+const refuse = (page, status, error, times) =>
+  page.route("**/v1/search", (route) => route.fulfill({ status, json: { error } }), times ? { times } : {});
+
+pageTest("a cursor that has expired leads to a new search", async (page, open) => {
+  await open("");
+  await page.locator(".facet h2").first().waitFor();
+  await refuse(page, 410, { code: "cursor_expired", message: "gone" }, 1);
+  await page.locator(".more button").click();
+  await page.getByRole("button", { name: "Search again" }).click();
+  await page.locator(".more").getByRole("button", { name: "Show more" }).click();
+  await page.locator(".hit").nth(59).waitFor();
+});
+
+pageTest("a busy cluster is asked again, and a search that is too long is not", async (page, open) => {
+  await refuse(page, 429, { code: "overloaded", message: "overloaded", retry_after_ms: 500 });
+  await open("");
+  await page.getByRole("status").getByText("The cluster is busy").waitFor();
+  await page.unroute("**/v1/search");
+  await page.locator(".facet h2").first().waitFor();
+  const message = "this takes longer than the limit of 60 s; narrow it";
+  await refuse(page, 503, { code: "unavailable", message, retry_after_ms: 500 });
+  await page.getByRole("button", { name: "Search" }).click();
+  assert.deepEqual(await texts(page, ".summary .error"), [message]);
+  assert.equal(await page.locator("#trouble").textContent(), "");
+});
+
+for (const [what, frozen, words] of /** @type {const} */ ([
+  ["its node is frozen", 0, "does not answer"],
+  ["the store is out", "store", "The cluster is unavailable"],
+])) {
+  pageTest(`the page says when ${what}, and goes on by itself`, async (page, open) => {
+    const noise = Array.from({ length: 20000 }, (_, i) => (i * 7919).toString(36)).join(" ");
+    await demo.send([span(30, 1, 0, "knot", { noise: `${noise} ${what}` })]);
+    await demo.flush();
+    await open("#q=nothing");
+    await counted(page, "No spans");
+    demo.signal([frozen], "SIGSTOP");
+    try {
+      await page.getByLabel("Query", { exact: true }).fill(`"${what}"`);
+      await page.keyboard.press("Enter");
+      await page.getByRole("status").getByText(words).waitFor();
+    } finally {
+      demo.signal([frozen], "SIGCONT");
+    }
+    await counted(page, "1 span");
+    await page.locator("#trouble:empty").waitFor({ state: "attached" });
+  });
+}

@@ -136,3 +136,35 @@ pageTest("the raw view stays on, and shows numbers as they were sent", async (pa
   await page.getByRole("button", { name: "Readable view" }).waitFor();
   assert.equal((await texts(page, ".attribute .text"))[0], '[9007199254740993,"7",2.0,false,{"n":1}]');
 });
+
+pageTest("the raw view marks a match after an escape, and either view opens at the match", async (page, open) => {
+  const content = `${"filler\n".repeat(150)}done\nTraceback\tcafé`;
+  const values = Object.fromEntries(Array.from({ length: 60 }, (_, i) => [`key${i}`, "value"]));
+  const input = JSON.stringify([{ role: "user", content }]).replace("é", "\\u00e9");
+  await demo.send([span(90, 1, 0, "chat", { ...values, "input.value": input })]);
+  await open(`#trace=${hex(90, 32)}&q="Traceback café"`);
+  for (const [view, mark] of [
+    ["Raw view", "Traceback\\tcaf\\u00e9"],
+    ["Readable view", "Traceback\tcafé"],
+  ]) {
+    await page.getByRole("button", { name: view ?? "" }).click();
+    assert.deepEqual([await texts(page, ".detail mark"), (await marksInSight(page)).length], [[mark], 1]);
+  }
+});
+
+pageTest("conditions on the trace, a comparison and a name each mark their own spans", async (page, open) => {
+  const [a, b, c] = ["stint", "snipe", "other"].map((name, i) => span(91, i + 1, 0, name));
+  await demo.send([{ ...a }, { ...b }, { ...c, attributes: [{ key: "cost", value: { doubleValue: 2.5 } }] }]);
+  await open("");
+  for (const [search, marked, mark] of /** @type {const} */ ([
+    ["q=TRACE(stint) TRACE(snipe) NOT TRACE(absent)", ["stint", "snipe"], "stint"],
+    [`q=@cost:>2&span=${hex(3, 16)}`, ["other"], "2.5"],
+    ["q=other TRACE(stint)", ["stint", "other"], "stint"],
+    ["name=snipe", ["snipe"], ""],
+  ])) {
+    await page.goto(`${demo.url}#trace=${hex(91, 32)}&${search}`);
+    await page.getByText(`${marked.length} matching span`).waitFor();
+    assert.deepEqual(await texts(page, ".matched .name"), marked);
+    if (mark) assert.deepEqual(await texts(page, ".detail mark"), [mark]);
+  }
+});

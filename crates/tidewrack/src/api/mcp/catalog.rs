@@ -23,7 +23,9 @@ punctuation only separates words. Combine with AND (the default), OR, NOT and br
 @field:\"a phrase\" look in one field; @input, @output, @tool, @model and @session cover the usual keys of common \
 instrumentations. @field:=\"text\" and @field:=500 want the whole value to be just that; @field:>500, >=, < and <= compare \
 numbers. time* matches words that start so. All parts must hold in one span, except that TRACE(query) may hold in any span \
-of the same trace: send_money TRACE(\"ignore previous\"). Put pasted text in quotes, with \\\" for a quote inside.";
+of the same trace: send_money TRACE(\"ignore previous\"). TRACE(a THEN b) wants a span with a to start before one with b. \
+@tool:=name is a call of that tool. REGEX(\"sk-\\w{20}\") sees punctuation and case, and matches inside words; it is quick only beside a \
+word, or with whole words in it. Put pasted text in quotes, with \\\" for a quote inside.";
 
 const FILTERS: [&str; 10] =
     ["q", "start", "end", "trace_id", "span_id", "status", "name", "service", "min_duration_ms", "group_by"];
@@ -50,7 +52,7 @@ pub fn tools() -> Vec<Tool> {
             "count",
             format!(
                 "Counts matching spans or traces exactly, and by time, service, name, status or the values of any field. \
-                 It also adds up numeric fields, such as tokens. {SYNTAX}"
+                 Each `count` is of spans; to count runs, pass group_by=trace and read `traces`. It also adds up numeric fields, such as tokens. {SYNTAX}"
             ),
             search(&["histogram_interval_ms", "count_by", "sum"]),
             &[],

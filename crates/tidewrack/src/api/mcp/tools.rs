@@ -100,7 +100,7 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
             return Err(Error::invalid("one hit doesn't fit max_bytes; ask for fewer fields"));
         }
         let next = results.next_cursor.as_ref().map(|_| "For more, repeat this call with cursor = next_cursor.".into());
-        let mut about = about(&mut results);
+        let mut about = about(&mut results, &search);
         about["next_cursor"] = json!(results.next_cursor);
         return Ok(Answer { about, next, data: json!({"hits": results.hits}) });
     }
@@ -108,7 +108,7 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
 
 async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
     let (_, mut results) =
-        search::run(team, Search { limit: Some(0), count: Some(true), hint: Some(true), ..search }).await?;
+        search::run(team, Search { limit: Some(0), count: Some(true), hint: Some(true), ..search.clone() }).await?;
     // A number that most clients would round is given as a string.
     let sum = |sum: &RawValue| {
         sum.get()
@@ -132,7 +132,10 @@ async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
     let cut = results.counts.values().any(|counts| counts.other > 0);
     let next =
         cut.then(|| "Rarer values are summed as `other`. To see them, narrow the query or raise max_bytes.".into());
-    let mut about = about(&mut results);
+    let mut about = about(&mut results, &search);
+    if !results.counts.is_empty() || results.histogram.is_some() {
+        about["count_unit"] = json!("spans");
+    }
     if let Some(histogram) = results.histogram {
         about["histogram"] = json!(histogram);
     }
@@ -143,11 +146,12 @@ async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
 }
 
 /// What a search says of itself.
-fn about(results: &mut SearchResults) -> Value {
+fn about(results: &mut SearchResults, search: &Search) -> Value {
     clip(&mut results.query, 500);
     let mut about = json!({"query": results.query});
     if let Some(total) = results.total {
         about["total"] = json!(total);
+        about["total_unit"] = json!(search.group_by.map_or("spans", |_| "traces"));
     }
     if let Some(hint) = &mut results.hint {
         clip(&mut hint.message, 300);
