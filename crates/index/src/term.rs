@@ -96,42 +96,46 @@ impl Term {
     }
 }
 
-/// The tokens whose bytes lie in a range. Either its ends are short, or it is all that start with some bytes.
+/// The tokens whose bytes lie in some ranges, which are in order. Either all of those are short, or it is all tokens that start
+/// with some bytes.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct TermRange {
-    tokens: Range<Vec<u8>>,
-    /// Where their terms end.
-    end: Vec<u8>,
+    tokens: Vec<Range<Vec<u8>>>,
+    /// Those bytes, if they are more than a shortened term keeps.
+    long_prefix: Option<Vec<u8>>,
 }
 
 impl TermRange {
-    pub fn new(tokens: Range<Vec<u8>>) -> TermRange {
-        let end =
-            if tokens.start.len() > KEPT_PREFIX { past(&tokens.start[..KEPT_PREFIX]) } else { tokens.end.clone() };
-        TermRange { tokens, end }
+    pub fn new(tokens: Vec<Range<Vec<u8>>>) -> TermRange {
+        TermRange { tokens, long_prefix: None }
     }
 
     /// What a phrase's last token may be, if it is a prefix.
     pub fn of_prefix(phrase: &Phrase) -> Option<TermRange> {
         let prefix = phrase.tokens.last().filter(|_| phrase.is_prefix)?.as_bytes();
-        Some(TermRange::new(prefix.to_vec()..past(prefix)))
+        let long_prefix = (prefix.len() > KEPT_PREFIX).then(|| prefix.to_vec());
+        Some(TermRange { tokens: vec![prefix.to_vec()..past(prefix)], long_prefix })
     }
 
-    /// A range that holds all their terms.
-    pub fn terms(&self) -> Range<&[u8]> {
-        &self.tokens.start[..]..&self.end[..]
+    /// Ranges that hold all their terms, in order.
+    pub fn terms(&self) -> Vec<Range<Vec<u8>>> {
+        match &self.long_prefix {
+            Some(prefix) => vec![prefix.clone()..past(&prefix[..KEPT_PREFIX])],
+            None => self.tokens.clone(),
+        }
     }
 
     #[inline]
     pub fn has_token(&self, token: &[u8]) -> bool {
-        (&self.tokens.start[..]..&self.tokens.end[..]).contains(&token)
+        let next = self.tokens.get(self.tokens.partition_point(|range| &range.end[..] <= token));
+        next.is_some_and(|range| &range.start[..] <= token)
     }
 
     /// `None` if the term was shortened, and keeps too little to tell.
     #[inline]
     pub fn has_term(&self, term: &[u8]) -> Option<bool> {
-        let is_cut = self.tokens.start.len() > KEPT_PREFIX && term.get(KEPT_PREFIX) == Some(&SHORTENED);
-        (!is_cut || !self.tokens.start.starts_with(&term[..KEPT_PREFIX])).then(|| self.has_token(term))
+        let prefix = self.long_prefix.as_ref().filter(|_| term.get(KEPT_PREFIX) == Some(&SHORTENED));
+        prefix.is_none_or(|prefix| !prefix.starts_with(&term[..KEPT_PREFIX])).then(|| self.has_token(term))
     }
 }
 

@@ -316,15 +316,17 @@ impl<R: Reader> Planner<'_, '_, R> {
                 self.leaf(Leaf::Text(TextPlan::new(equality, self.fields.of(&equality.fields))?)),
             ]))
         });
-        let number = equality.phrase_of_number().and_then(|phrase| self.phrase(&phrase));
+        let tags = self.fields.of(&equality.fields).tags;
+        let numbers = tags.iter().copied().map(Some).chain([None]).map_while(|tag| equality.phrase_of_number(tag));
+        let numbers = Vec::from_iter(numbers.filter_map(|phrase| self.phrase(&phrase)));
         let unlisted =
             equality.unlisted_double().and_then(|(keys, phrase)| self.unlisted(&equality.fields, keys, &phrase));
-        Node::Or([text, number, unlisted].into_iter().flatten().collect())
+        Node::Or(text.into_iter().chain(numbers).chain(unlisted).collect())
     }
 
     fn comparison(&mut self, comparison: &Comparison) -> Node {
         let (fields, keys) = (&comparison.fields, comparison.keys());
-        let listed = self.lookups.union(&TermRange::new(keys.clone())).and_then(|list| {
+        let listed = self.lookups.union(&self.fields.terms_of(comparison)).and_then(|list| {
             let plan = PhrasePlan::new(&Lists::of(&[list], |_| None), self.reader.context())?;
             let fields = Some(self.fields.of(fields)).filter(|fields| !fields.is_empty())?;
             Some(self.leaf(Leaf::Phrase(PhrasePlan { fields: Some(fields), ..plan })))

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidewrack_spans::query::{Fields, Query};
+use tidewrack_spans::query::{Comparison, Fields, Query};
+use tidewrack_spans::text::Tag;
 
 use super::Reader;
 use crate::budget::Claim;
 use crate::codec::corrupt;
+use crate::term::TermRange;
 use crate::{Io, Result};
 
 /// Some fields: a bit for each from the first on.
@@ -15,6 +17,8 @@ use crate::{Io, Result};
 pub(super) struct Selection {
     first: u32,
     bits: Arc<Vec<u64>>,
+    /// Those of their numbers, sorted.
+    pub tags: Arc<Vec<Tag>>,
 }
 
 impl Selection {
@@ -29,7 +33,12 @@ impl Selection {
     }
 
     /// Adds a field after all that it has.
-    fn push(&mut self, field: u32, claim: &mut Claim<impl Io>) -> Result<()> {
+    fn push(&mut self, field: u32, tag: Tag, claim: &mut Claim<impl Io>) -> Result<()> {
+        if let Err(at) = self.tags.binary_search(&tag) {
+            let tags = Arc::make_mut(&mut self.tags);
+            claim.reserve(tags, 1)?;
+            tags.insert(at, tag);
+        }
         let bits = Arc::make_mut(&mut self.bits);
         self.first = if bits.is_empty() { field } else { self.first };
         let at = field.checked_sub(self.first).ok_or_else(|| corrupt("fields are out of order"))? as usize;
@@ -74,7 +83,7 @@ impl<'q> Selections<'q> {
         let select = |number, name: &str| {
             exact.get_mut(name).into_iter().for_each(|field| *field = Some(number));
             for (_, selection) in aliases.iter_mut().filter(|(alias, _)| alias.contains(name)) {
-                selection.push(number, claim)?;
+                selection.push(number, Tag::of(name), claim)?;
             }
             Ok(20 + 100 * aliases.len())
         };
@@ -115,7 +124,15 @@ impl<'q> Selections<'q> {
     /// What a `@name:` of the query selects.
     pub fn of(&self, fields: &Fields) -> Selection {
         let alias = self.aliases.iter().find(|(alias, _)| alias == fields);
-        let only = || self.named(fields.name()).map(|first| Selection { first, bits: Arc::new(vec![1]) });
-        alias.map(|(_, selection)| selection.clone()).or_else(only).unwrap_or_default()
+        let only = |first| Selection { first, bits: Arc::new(vec![1]), tags: Arc::new(vec![Tag::of(fields.name())]) };
+        alias
+            .map(|(_, selection)| selection.clone())
+            .or_else(|| self.named(fields.name()).map(only))
+            .unwrap_or_default()
+    }
+
+    /// The terms of the numbers that may satisfy a comparison of the query.
+    pub fn terms_of(&self, comparison: &Comparison) -> TermRange {
+        TermRange::new(comparison.tokens(&self.of(&comparison.fields).tags))
     }
 }

@@ -66,7 +66,11 @@ impl<I: Io> SegmentReader<'_, I> {
         let goes_on = |block: u32| block < index.blocks() && index.key(block) > 0;
 
         let (mut union, mut blocks) = (Union::default(), Vec::new());
-        for block in self.term_blocks(range.terms()) {
+        let covering = range.terms().into_iter().flat_map(|terms| self.term_blocks(&terms.start[..]..&terms.end[..]));
+        let mut covering = Vec::from_iter(covering);
+        covering.sort_unstable();
+        covering.dedup();
+        for block in covering {
             // Each block of a long list but the last holds nothing else.
             let key = footer.term_key(block);
             match range.has_term(key).filter(|_| goes_on(block + 1)) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use hashbrown::HashTable;
 use tidewrack_spans::otlp::{self, Origin, Span, Value};
-use tidewrack_spans::text::{Abridged, Mode, Number, Reading, Tokenizer, cut, push_string};
+use tidewrack_spans::text::{Abridged, Mode, Number, Reading, Tag, Tokenizer, cut, push_string};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::packs::{Kind, PACK, Pack, Packs, Shared, Slice};
@@ -187,10 +187,10 @@ impl<'a> Preparer<'a> {
     }
 
     async fn add_values(&mut self, mut values: otlp::Values<'a>, out: &mut Values) {
-        let (mut count, mut field, mut doubles) = (0, 0, 0);
+        let (mut count, mut field, mut tag, mut doubles) = (0, 0, Tag::of(""), 0);
         while let Some(value) = values.next_value() {
             if let Some(name) = values.new_field() {
-                (field, doubles) = (self.known.fields.id(name), 0);
+                (field, tag, doubles) = (self.known.fields.id(name), Tag::of(name), 0);
                 self.pace.spent(name.len() / 4).await;
             }
             count += 1;
@@ -201,13 +201,13 @@ impl<'a> Preparer<'a> {
                 _ => "",
             };
             let full = match value {
-                Value::Int(int) => self.packs.add(field, Kind::Numbers, |pack| Number::Int(int).push_to(pack)),
+                Value::Int(int) => self.packs.add(field, Kind::Numbers, |pack| Number::Int(int).push_to(pack, tag)),
                 Value::Double(_) if doubles > LISTED_DOUBLES + 1 => None,
                 Value::Double(_) if doubles > LISTED_DOUBLES => {
                     self.packs.add(field, Kind::Numbers, Number::push_unlisted)
                 }
                 Value::Double(double) => {
-                    self.packs.add(field, Kind::Numbers, |pack| Number::Double(double).push_to(pack))
+                    self.packs.add(field, Kind::Numbers, |pack| Number::Double(double).push_to(pack, tag))
                 }
                 _ if count > CROWD && text.len() <= LONG => self.packs.add(field, Kind::Strings, |pack| {
                     let mode = Mode::of_whole(text);

@@ -1,12 +1,13 @@
 //! Counts and histograms are exact, and read no rows, whatever has been replaced or deleted.
 
 use fastrand::Rng;
+use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, any_value::Value};
 use opentelemetry_proto::tonic::trace::v1 as proto;
 use tidewrack_index::{Breakdown, Filter, Keep, Mark, Search, Segment, Source, Visible, merge};
 use tidewrack_spans::query::Query;
 use tidewrack_spans::{Status, TraceId};
 
-use crate::corpus::{draft, json_array, sealed, text, with_resource};
+use crate::corpus::{attribute, draft, json_array, sealed, spans, text, with_resource};
 use crate::exact::seeds;
 use crate::oracle::{Copy, check, check_fields, everything};
 use crate::shelf::Shelf;
@@ -195,4 +196,27 @@ fn a_term_without_a_set_is_counted_without_the_holders() {
     let count =
         |query| case.check(&Search { count: true, ..Search::new(Query::parse(query).unwrap(), 0) }, &everything());
     assert!(count("w300 OR w301") > 50 && count(r#""w1 w1 w1" NOT w310"#) > 20 && count("w17*") > 100);
+}
+
+#[test]
+fn a_comparison_reads_none_of_another_fields_numbers() {
+    let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(1));
+    let span = |start: u64| {
+        let mut number =
+            |at| if at % 100 == 0 { Value::DoubleValue(rng.f64() * 1e6) } else { Value::IntValue(rng.i64(..)) };
+        let values = (0..1_000).map(|at| AnyValue { value: Some(number(at)) }).collect();
+        let (cost, tokens) = (Value::DoubleValue(start as f64 / 4.0), Value::IntValue(start as i64));
+        let own = [("ids", Value::ArrayValue(ArrayValue { values })), ("tokens", tokens), ("cost", cost)];
+        draft(start, start, own.map(|(key, value)| attribute(key, value)).into())
+    };
+    let segment = sealed(&shelf, spans((1..=200).map(span).collect()), 1);
+    let count = |query| {
+        shelf.cache_only(Some((segment.object, segment.hot())));
+        let search = Search { count: true, ..Search::new(Query::parse(query).unwrap(), 0) };
+        let (found, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
+        (found.unwrap().total, cost.bytes)
+    };
+    let [tokens, cost, ids] = ["@tokens:>50", "@cost:<=10", "@ids:>50"].map(count);
+    assert_eq!([tokens.0, cost.0, ids.0], [150, 40, 200]);
+    assert!(ids.1 > 1_000_000 && tokens.1.max(cost.1) < 20_000, "{tokens:?} {cost:?} {ids:?}");
 }

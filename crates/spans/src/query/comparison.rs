@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Fields, Phrase};
-use crate::text::{Key, Number};
+use crate::text::{Key, Number, Tag};
 
 /// Some integer or double of these fields compares so with a number.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    /// The tokens of the numbers that satisfy it, as a range of their bytes.
+    /// The keys of the numbers that satisfy it, as a range of their bytes.
     pub fn keys(&self) -> Range<Vec<u8>> {
         let Some((nearest, side)) = Key::nearest(&self.number) else { return Range::default() };
         let (own, all) = (nearest.alone(), Key::all());
@@ -33,6 +33,13 @@ impl Comparison {
         };
         let border = if is_nearest_below { own.end } else { own.start };
         if self.is_above { border..all.end } else { all.start..border }
+    }
+
+    /// Their tokens in fields that have some sorted tags, as ranges in order.
+    pub fn tokens(&self, tags: &[Tag]) -> Vec<Range<Vec<u8>>> {
+        let keys = self.keys();
+        let tagged = tags.iter().map(|tag| tag.apply(&keys.start)..tag.apply(&keys.end));
+        [keys.clone()].into_iter().chain(tagged).collect()
     }
 
     /// The phrase that a span holds if it has [`Number::UNLISTED`] doubles in these fields.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Fields, Phrase, Query, write_quoted};
-use crate::text::{Key, Mode, Number, Tokenizer};
+use crate::text::{Key, Mode, Number, Tag, Tokenizer};
 
 /// How many of a text's tokens are looked up to find the values that may equal it.
 const TELLING_TOKENS: usize = 64;
@@ -30,13 +30,15 @@ impl Equality {
         self.phrase(tokens)
     }
 
-    /// The phrase that only equal numbers hold, if there are any.
-    pub fn phrase_of_number(&self) -> Option<Phrase> {
+    /// The phrase that only equal numbers with this tag hold, if there are any.
+    pub fn phrase_of_number(&self, tag: Option<Tag>) -> Option<Phrase> {
+        let key = Key::parse(&self.text)?;
+        let key = tag.map_or(Ok(key.as_str().to_owned()), |tag| String::from_utf8(tag.apply(key.as_str().as_bytes())));
         if !self.is_quoted {
-            return self.phrase(vec![Key::parse(&self.text)?.as_str().to_owned()]);
+            return self.phrase(vec![key.ok()?]);
         }
-        self.text.parse::<i64>().ok().filter(|int| int.to_string() == self.text)?;
-        self.phrase(Tokenizer::new().words(&self.text, Mode::NUMBERS))
+        let int = self.text.parse::<i64>().ok().filter(|int| int.to_string() == self.text)?;
+        self.phrase(vec![int.unsigned_abs().to_string(), key.ok()?])
     }
 
     /// The [keys](super::Comparison::keys) of the double that it equals, and the phrase that a span holds if that may be among its [`Number::UNLISTED`] ones.
@@ -48,7 +50,15 @@ impl Equality {
     /// A query of phrases alone that every match satisfies.
     pub fn implied(&self) -> Query {
         let Some(text) = self.phrase_of_text() else { return Query::And(Vec::new()) };
-        let phrases = [Some(text), self.phrase_of_number(), self.unlisted_double().map(|(_, phrase)| phrase)];
+        // An alias has the tags of fields that only a source knows. But an integer also has its digits, and a whole double no tag.
+        let tagged = match Key::parse(&self.text).map(|key| key.whole()) {
+            _ if self.is_quoted => None,
+            Some(Some(int)) => self.phrase(vec![int.unsigned_abs().to_string()]).filter(|digits| *digits != text),
+            Some(None) if self.fields.is_alias() => return Query::And(Vec::new()),
+            _ => self.phrase_of_number(Some(Tag::of(self.fields.name()))),
+        };
+        let phrases =
+            [Some(text), self.phrase_of_number(None), tagged, self.unlisted_double().map(|(_, phrase)| phrase)];
         Query::Or(phrases.into_iter().flatten().map(Query::Phrase).collect())
     }
 

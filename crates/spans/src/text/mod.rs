@@ -32,7 +32,7 @@ pub use cut::cut;
 pub(crate) use escape::unescape;
 pub use mode::{Mode, Reading};
 pub(crate) use number::Key;
-pub use number::Number;
+pub use number::{Number, Tag};
 pub(crate) use snippet::around;
 pub use snippet::{first_match, snippet};
 pub use strings::{push_string, strings};

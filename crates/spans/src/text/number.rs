@@ -1,14 +1,18 @@
 //! Integers and doubles as tokens that sort as the numbers do.
 //!
 //! ```text
-//! piece = (entry " ")*       neighbouring numbers of one field, so that a long array is few pieces
+//! piece = [tag " "] (entry " ")*       neighbouring numbers of one field, so that a long array is few pieces
 //! entry = an integer in decimal | the key of a double | "#"
 //! key   = "#" and 78 bits, six to a character from "0" on, without the "0"s at the end
+//! tag   = "$" and 12 bits of a hash of the field's name, in two such characters
 //! ```
 //!
 //! The first 64 bits order the greatest double that is not above the number. The rest say how far above that it is, since
 //! not every large integer is a double. An integer gives two tokens, its digits and its key, so no phrase runs from one
-//! integer into the next. A double gives only its key. No word starts with `#`.
+//! integer into the next. A double gives only its key. No word starts with `#` or `$`.
+//!
+//! In a token the piece's tag takes the place of the `#`, so that each field's numbers lie together. Pieces of format 2 have no tag.
+//! Nor does it apply to a double that is whole, which a directory must find for `@field:=5` without knowing the field.
 //!
 //! A long array of doubles, such as an embedding, would be all distinct tokens that no one looks up. So the entry `#` alone
 //! stands for its later elements, and a search that meets it reads the span.
@@ -20,6 +24,7 @@ use std::ops::Range;
 use super::Token;
 
 const MARK: char = '#';
+const TAG_MARK: u8 = b'$';
 /// The mark and 13 characters.
 const KEY_BYTES: usize = 14;
 const EXCESS_BITS: u32 = 14;
@@ -33,7 +38,44 @@ pub enum Number {
     Double(f64),
 }
 
-/// The token of a number.
+/// Sets the numbers of one field apart from those of nearly all others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tag([u8; 3]);
+
+impl Tag {
+    /// The tag of a field. The hash is part of the stored format.
+    pub fn of(field: &str) -> Tag {
+        let hash = xxhash_rust::xxh3::xxh3_64(field.as_bytes());
+        Tag([TAG_MARK, b'0' + (hash & 63) as u8, b'0' + (hash >> 6 & 63) as u8])
+    }
+
+    /// A key, or the bound of a range of keys, as it is with this tag.
+    pub fn apply(self, key: &[u8]) -> Vec<u8> {
+        match key {
+            [mark, digits @ ..] if *mark == MARK as u8 => [&self.0, digits].concat(),
+            // The end of all keys.
+            [_] => [&self.0[..], &[b'0' + 64]].concat(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn starting(bytes: &[u8]) -> Option<(Tag, &[u8])> {
+        let (tag, rest) = bytes.split_first_chunk().filter(|(tag, _)| tag[0] == TAG_MARK && tag.is_ascii())?;
+        Some((Tag(*tag), rest))
+    }
+
+    pub(crate) fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).unwrap_or_default()
+    }
+}
+
+/// A piece's tag, and its entries.
+fn entries(piece: &str) -> (Option<Tag>, impl Iterator<Item = &str>) {
+    let tag = Tag::starting(piece.as_bytes()).map(|(tag, _)| tag);
+    (tag, piece.split_ascii_whitespace().filter(|entry| !entry.starts_with(char::from(TAG_MARK))))
+}
+
+/// The token of a number, but for its tag.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Key {
     bytes: [u8; KEY_BYTES],
@@ -51,7 +93,10 @@ impl Number {
 
     /// Appends it to a piece whose mode is [`Mode::NUMBERS`](super::Mode::NUMBERS). NaN compares with nothing, and adds
     /// nothing.
-    pub fn push_to(self, piece: &mut String) {
+    pub fn push_to(self, piece: &mut String, tag: Tag) {
+        if piece.is_empty() && !matches!(self, Number::Double(double) if double.is_nan()) {
+            piece.extend([tag.as_str(), " "]);
+        }
         match self {
             Number::Int(int) => _ = write!(piece, "{int} "),
             Number::Double(double) if double.is_nan() => {}
@@ -74,7 +119,8 @@ impl Number {
 
     /// The number whose key a token is. It is an integer only if no double equals it.
     pub fn of_key(token: &[u8]) -> Option<Number> {
-        let (floor, excess) = Key::stored(str::from_utf8(token).ok()?)?.parts();
+        let digits = Tag::starting(token).map_or(token.strip_prefix(&[MARK as u8]), |(_, digits)| Some(digits));
+        let (floor, excess) = Key::of_digits(digits?)?.parts();
         Some(if excess == 0 {
             Number::Double(floor)
         } else {
@@ -85,12 +131,12 @@ impl Number {
     /// The numbers of such a piece, with `None` for those that are unlisted. A zero has lost its sign.
     pub fn of_piece(piece: &str) -> impl Iterator<Item = Option<Number>> {
         let double = |entry: &str| Key::stored(entry)?.double().map(Number::Double);
-        piece.split_ascii_whitespace().map(move |entry| entry.parse().ok().map(Number::Int).or_else(|| double(entry)))
+        entries(piece).1.map(move |entry| entry.parse().ok().map(Number::Int).or_else(|| double(entry)))
     }
 
     /// The integers of such a piece, in decimal.
     pub fn integers(piece: &str) -> impl Iterator<Item = &str> {
-        piece.split_ascii_whitespace().filter(|entry| !entry.starts_with(MARK))
+        entries(piece).1.filter(|entry| !entry.starts_with(MARK))
     }
 }
 
@@ -137,9 +183,13 @@ impl Key {
     }
 
     fn stored(token: &str) -> Option<Key> {
-        let digits = token.strip_prefix(MARK)?.as_bytes();
-        let mut key = Key { bytes: [b'0'; KEY_BYTES], len: token.len() };
-        key.bytes.get_mut(..token.len())?.copy_from_slice(token.as_bytes());
+        Key::of_digits(token.strip_prefix(MARK)?.as_bytes())
+    }
+
+    fn of_digits(digits: &[u8]) -> Option<Key> {
+        let mut key = Key { bytes: [b'0'; KEY_BYTES], len: 1 + digits.len() };
+        key.bytes[0] = MARK as u8;
+        key.bytes.get_mut(1..key.len)?.copy_from_slice(digits);
         (!digits.is_empty() && digits.iter().all(|byte| (b'0'..b'0' + 64).contains(byte))).then_some(key)
     }
 
@@ -158,6 +208,21 @@ impl Key {
         Some(self.parts()).filter(|&(_, excess)| excess == 0).map(|(floor, _)| floor)
     }
 
+    /// The integer that has this key, or else the nearest one, if the number is whole.
+    pub fn whole(&self) -> Option<i64> {
+        let (floor, excess) = self.parts();
+        (floor.fract() == 0.0).then(|| (floor as i64).saturating_add(excess.into()))
+    }
+
+    /// Calls `each` with its token in a piece that has this tag.
+    fn give(&self, tag: Option<Tag>, each: &mut dyn FnMut(Token)) {
+        let Some(Tag(tag)) = tag else { return each(Token::new(&self.bytes[..self.len])) };
+        let mut token = [0; KEY_BYTES + 2];
+        token[2..].copy_from_slice(&self.bytes);
+        token[..3].copy_from_slice(&tag);
+        each(Token::new(&token[..self.len + 2]));
+    }
+
     /// What [`Key::new`] made it of.
     fn parts(&self) -> (f64, u16) {
         let bits = self.bytes[1..].iter().fold(0, |bits, byte| bits << 6 | u128::from(byte - b'0'));
@@ -172,10 +237,13 @@ impl Key {
 }
 
 pub(super) fn tokens(piece: &str, each: &mut dyn FnMut(Token)) {
-    for entry in piece.split_ascii_whitespace() {
+    let (tag, entries) = entries(piece);
+    for entry in entries {
         if let Ok(int) = entry.parse() {
             each(Token::new(entry.trim_start_matches('-').as_bytes()));
-            each(Token::new(Key::of_int(int).as_str().as_bytes()));
+            Key::of_int(int).give(tag, each);
+        } else if let Some(key) = Key::stored(entry).filter(|key| key.whole().is_none()) {
+            key.give(tag, each);
         } else if entry.bytes().all(|byte| byte.is_ascii_graphic()) {
             each(Token::new(entry.as_bytes()));
         }
