@@ -69,7 +69,7 @@ fn facets(segment: &Segment) -> Breakdown {
 fn search(file: &str, each: bool) {
     let (shelf, segment) = open(file);
     let run = |search: &Search, snapshot| {
-        shelf.cache_only(Some((segment.object, segment.hottest())));
+        shelf.cache_only(Some((segment.object, segment.hot())));
         let start = cpu_time();
         let visible = at(snapshot);
         let (found, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, search, &visible));

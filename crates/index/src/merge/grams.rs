@@ -16,8 +16,7 @@ use crate::{Output, Result};
 
 /// A shorter stream has no grams: a phrase of its commonest words reads little more than the snippets of a page do.
 const LEAST_POSITIONS: u64 = 8 << 20;
-/// Grams are made of the `WORDS` commonest words. A pair has a list only if one of its words is among the `HEAVY`.
-const HEAVY: usize = 32;
+/// Grams are made of the `WORDS` commonest words.
 const WORDS: usize = u8::MAX as usize;
 /// The rank of any other word, and of an empty position.
 const UNRANKED: u8 = u8::MAX;
@@ -180,7 +179,7 @@ impl Collector {
         for (pair, list) in (0..=u16::MAX).zip(self.lists).filter(|(_, list)| !list.deltas.is_empty()) {
             let [first, second] = pair.to_be_bytes();
             [first, second].into_iter().for_each(&mut name);
-            let (term, has_list) = (grams::pair(first, second), usize::from(first.min(second)) < HEAVY);
+            let term = grams::pair(first, second);
             let (mut deltas, mut position) = (Cursor(&list.deltas), 0);
             while !deltas.is_empty() {
                 positions.clear();
@@ -191,11 +190,7 @@ impl Collector {
                         put_varint(deltas, position - std::mem::replace(last, position));
                     }
                 }
-                if has_list {
-                    lists.push(writer, &term, &positions).await?;
-                } else {
-                    lists.push_to_set(writer, &term, &positions).await?;
-                }
+                lists.push(writer, &term, &positions).await?;
                 writer.spent(10 * positions.len()).await?;
             }
             lists.allow(list.deltas.capacity());
@@ -205,7 +200,7 @@ impl Collector {
                 write_list(&grams::triple(before, first, second), triple, &mut positions, lists, writer).await?;
             }
         }
-        writer.tables.grams = Some(Grams { heavy: HEAVY, words: named.concat().into() });
+        writer.tables.grams = Some(Grams { heavy: WORDS, words: named.concat().into() });
         Ok(())
     }
 }

@@ -95,7 +95,7 @@ impl Shares {
         let mut grams = grams::budget(positions);
         if grams > 0 {
             grams += grams::memory(largest_block);
-            tables_pass += held_len(inputs) + sets::memory(positions, rows, holders_len(inputs));
+            tables_pass += held_len(inputs) + sets::Room::new(positions, holders_len(inputs)).memory(rows);
         }
         let fixed = Tables::memory(sum(|input| input.object.len) as u64)
             + 4 * largest_block
@@ -143,7 +143,7 @@ fn holders_len(inputs: &[Segment]) -> usize {
 fn held_len(inputs: &[Segment]) -> usize {
     let len =
         |input: &Segment| input.layout.hot_len.saturating_sub(input.layout.hottest_len) + 42 * u64::from(input.spans);
-    inputs.iter().map(len).sum::<u64>() as usize
+    inputs.iter().map(len).sum::<u64>() as usize + holders_len(inputs)
 }
 
 fn read_at_once(input: &Segment) -> u64 {
@@ -190,16 +190,13 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     if grams.is_some() {
         writer.hold(held_len(inputs)).await?;
     }
-    let rest = tables::write(&readers, census.inputs, &remaps, rows, &keeper, &mut writer).await?;
+    let room = grams.is_some().then(|| sets::Room::new(positions.into(), holders_len(inputs)));
+    let rest = tables::write(&readers, census.inputs, &remaps, (rows, room), &keeper, &mut writer).await?;
     if let Some(grams) = grams {
         let held = writer.take_held();
-        let map = sets::row_map(&rest, positions, holders_len(inputs)).await?;
-        let sets = map.as_ref().map(|map| SetBuilder::new(&rest, map, positions, holders_len(inputs), grams.room()));
+        let sets = room.and_then(|room| SetBuilder::new(&rest, room, grams.room()));
         terms::merge(&readers, (&remaps, positions), Some(grams), sets, &mut writer).await?;
         writer.release(held).await?;
-        if let Some(map) = map {
-            map.write(&mut writer).await?;
-        }
     }
     rest.holders.finish(&mut writer, &rest.origin_rows).await?;
     let fields = rest.fields.write(&readers, &mut writer).await?;

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use crate::budget::Pace;
 use crate::codec::corrupt;
-use crate::segment::row_map::{BLOCK, GROUP_CELLS, Group, write_group};
+use crate::segment::row_map::{BLOCK, GROUP_CELLS, Group, LONGEST_CELL, LONGEST_GAP, write_group};
 use crate::segment::{Entry, HolderWriter, SegmentWriter};
 use crate::term::CONTEXT;
 use crate::{Output, Result};
@@ -36,6 +36,10 @@ struct Owner {
 }
 
 impl Owner {
+    fn has_changed(&self) -> bool {
+        (self.runs > 0) != self.holds_last_cell()
+    }
+
     fn holds_last_cell(&self) -> bool {
         self.cells >> (GROUP_CELLS - 1) == 1
     }
@@ -90,6 +94,11 @@ impl RowMap {
         Ok(Some(sweep.map))
     }
 
+    fn push(&mut self, cell: Range<u32>) {
+        self.starts.push(cell.start);
+        self.ends.push(cell.end);
+    }
+
     pub fn memory(&self) -> usize {
         self.bytes.len() + size_of::<u32>() * (self.starts.len() + self.ends.len() + self.group_ends.len())
     }
@@ -98,21 +107,17 @@ impl RowMap {
     fn stored_groups(&self) -> impl Iterator<Item = (u32, &[u8])> {
         self.group_ends.iter().enumerate().map(|(group, &end)| {
             let start = group.checked_sub(1).map_or(0, |before| self.group_ends[before]);
-            (self.first_position(group), &self.bytes[start as usize..end as usize])
+            (self.starts[GROUP_CELLS * group], &self.bytes[start as usize..end as usize])
         })
-    }
-
-    fn first_position(&self, group: usize) -> u32 {
-        (GROUP_CELLS * group).checked_sub(1).map_or(0, |cell| self.ends[cell])
     }
 
     /// Each group, with its stored length.
     pub fn groups(&self) -> impl Iterator<Item = Result<(Group<'_>, usize)>> {
-        self.stored_groups().map(|(position, bytes)| Ok((Group::read(bytes, position, drop)?, bytes.len())))
+        self.stored_groups().map(|(_, bytes)| Ok((Group::read(bytes)?, bytes.len())))
     }
 
     /// Writes the table.
-    pub async fn write(self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+    pub async fn write(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
         let (mut groups, mut block, mut len) = (self.stored_groups().peekable(), Vec::new(), 0);
         while let Some(group) = groups.next() {
             block.push(group);
@@ -142,43 +147,50 @@ impl Sweep<'_> {
 
     /// Adds positions that the open runs cover.
     fn cover(&mut self, mut positions: Range<u32>) {
-        let last_end = self.map.ends.last().copied();
-        if last_end.is_some_and(|end| end + LEAD == positions.start) {
+        let Sweep { map, owners, changed, .. } = self;
+        if map.ends.last().is_some_and(|end| end + LEAD == positions.start) {
             positions.start -= LEAD;
         }
-        let differs = |owner: &Owner| (owner.runs > 0) != owner.holds_last_cell();
-        let is_same = !self.changed.iter().any(|&number| differs(&self.owners[number as usize]));
-        if is_same && let Some(end) = self.map.ends.last_mut().filter(|end| **end == positions.start) {
-            *end = positions.end;
-            return self.changed.clear();
+        if !changed.iter().any(|&number| owners[number as usize].has_changed())
+            && let Some((start, end)) = map.starts.last().zip(map.ends.last_mut())
+            && *end == positions.start
+        {
+            *end = positions.end.min(start + LONGEST_CELL);
+            positions.start = *end;
         }
-        if self.map.ends.len() == GROUP_CELLS * (self.map.group_ends.len() + 1) {
-            self.end_group();
+        while let Some(&end) = self.map.ends.last().filter(|&end| end + LONGEST_GAP < positions.start)
+            && !self.map.ends.len().is_multiple_of(GROUP_CELLS)
+        {
+            self.map.push(end + LONGEST_GAP..end + LONGEST_GAP);
         }
-        let from_here_on = u32::MAX << (self.map.ends.len() % GROUP_CELLS);
-        for number in self.changed.drain(..) {
-            let owner = &mut self.owners[number as usize];
-            if differs(owner) {
-                self.members.extend((!std::mem::replace(&mut owner.is_member, true)).then_some(number));
-                owner.cells ^= from_here_on;
+        for start in positions.clone().step_by(LONGEST_CELL as usize) {
+            if self.map.ends.len().is_multiple_of(GROUP_CELLS) {
+                self.end_group();
             }
+            let from_here_on = u32::MAX << (self.map.ends.len() % GROUP_CELLS);
+            for number in self.changed.drain(..) {
+                let owner = &mut self.owners[number as usize];
+                if owner.has_changed() {
+                    self.members.extend((!std::mem::replace(&mut owner.is_member, true)).then_some(number));
+                    owner.cells ^= from_here_on;
+                }
+            }
+            self.map.push(start..positions.end.min(start + LONGEST_CELL));
         }
-        self.map.starts.push(positions.start);
-        self.map.ends.push(positions.end);
+        self.changed.clear();
     }
 
+    /// Writes the open group, if there is one.
     fn end_group(&mut self) {
         let Sweep { map, owners, members, .. } = self;
+        let Some(&end) = map.ends.last() else { return };
         let first = GROUP_CELLS * map.group_ends.len();
-        let cells = Vec::from_iter((first..map.ends.len()).map(|cell| map.starts[cell]..map.ends[cell]));
-        let all = u32::MAX.unbounded_shr((GROUP_CELLS - cells.len()) as u32);
-        let mut held = Vec::from_iter(members.iter().map(|&number| (owners[number as usize].cells & all, number)));
+        (map.ends.len()..first + GROUP_CELLS).for_each(|_| map.push(end..end));
+        let mut held = Vec::from_iter(members.iter().map(|&number| (owners[number as usize].cells, number)));
         held.retain(|&(cells, _)| cells != 0);
         held.sort_unstable();
-        if !cells.is_empty() {
-            write_group(map.first_position(map.group_ends.len()), &cells, &held, &mut map.bytes);
-            map.group_ends.push(map.bytes.len() as u32);
-        }
+        write_group(std::array::from_fn(|at| map.starts[first + at]..map.ends[first + at]), &held, &mut map.bytes);
+        map.group_ends.push(map.bytes.len() as u32);
         self.nanos += 50 * members.len();
         members.retain(|&number| {
             let owner = &mut owners[number as usize];

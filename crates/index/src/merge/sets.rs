@@ -20,26 +20,29 @@ type Mask = [u64; LANES];
 const ROWS_PER_POSITION: usize = 64;
 /// And it must have one in so many of all positions, which bounds the number of sets when spans are few and large.
 const MOST_SETS: usize = 1 << 18;
-/// The map may take so many times the length of the holders. An entry of five bytes or more adds at most two cells of eight.
-const MAP_ROOM: usize = 5;
-/// With the marks it may take so many times. Those of 64 terms take less than the map does, so they always fit.
-const ROOM: usize = 2 * MAP_ROOM;
-/// What the map of a small segment may take besides.
-const SLACK: usize = 64 << 10;
 /// The search for a position's cell starts from that of every so many positions.
 const STRIDE: u32 = 256;
 const LEVEL: i32 = 1;
 
-/// The memory that it and the map need apart from the sets, for a stream of this length, and holders of this one.
-pub(super) fn memory(positions: u64, rows: usize, holders: usize) -> usize {
-    let for_rows = 2 * RowMap::OWNER_MEMORY.max(size_of::<Mask>()) + 16;
-    (positions / u64::from(STRIDE) + 1) as usize * size_of::<u32>() + for_rows * rows + ROOM * holders + 2 * SLACK
+/// The memory for the map of a stream, and for the marks of a batch.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub positions: u64,
+    /// The marks have as much, less the stored copy of the map. Those of 64 terms take less than the map's cells do.
+    pub map: usize,
 }
 
-/// The map of a stream of this length, unless it takes more than [`memory`] allows for holders of `holders_len`.
-pub(super) async fn row_map(rest: &Rest, positions: u32, holders_len: usize) -> Result<Option<RowMap>> {
-    let owners = rest.origins.len() + rest.origin_rows.len();
-    RowMap::new(&rest.holders, owners, positions, MAP_ROOM * holders_len + SLACK).await
+impl Room {
+    /// An entry of the holders takes five bytes or more, and adds at most two cells of ten. Long runs and gaps add a few more.
+    pub fn new(positions: u64, holders_len: usize) -> Room {
+        Room { positions, map: 5 * holders_len + positions as usize / 128 + (64 << 10) }
+    }
+
+    /// All that the map and the sets need, apart from the finished sets.
+    pub fn memory(&self, rows: usize) -> usize {
+        let for_rows = (2 * RowMap::OWNER_MEMORY.max(size_of::<Mask>()) + 16) * rows;
+        (self.positions / u64::from(STRIDE) + 1) as usize * size_of::<u32>() + for_rows + 2 * self.map
+    }
 }
 
 struct Set {
@@ -68,15 +71,16 @@ pub(super) struct SetBuilder<'a> {
 }
 
 impl<'a> SetBuilder<'a> {
-    /// A builder that may start with `room` bytes of sets. The other arguments are those of [`row_map`].
-    pub fn new(rest: &'a Rest, map: &'a RowMap, positions: u32, holders_len: usize, room: usize) -> SetBuilder<'a> {
+    /// A builder that may start with `room` bytes of sets. Without a map there are none.
+    pub fn new(rest: &'a Rest, for_marks: Room, room: usize) -> Option<SetBuilder<'a>> {
+        let (map, positions) = (rest.map.as_ref()?, for_marks.positions as u32);
         let mut first_cells = Vec::with_capacity((positions / STRIDE) as usize + 1);
         for (end, cell) in map.ends.iter().zip(0..) {
             first_cells.resize(end.div_ceil(STRIDE) as usize, cell);
         }
         let words = map.ends.len() / 64 + 1;
-        let terms = (ROOM * holders_len).saturating_sub(map.memory()) / (words * size_of::<u64>());
-        SetBuilder {
+        let terms = for_marks.map.saturating_sub(map.memory()) / (words * size_of::<u64>());
+        Some(SetBuilder {
             rest,
             map,
             first_cells,
@@ -88,7 +92,7 @@ impl<'a> SetBuilder<'a> {
             least: (rest.origins.len() / ROWS_PER_POSITION).max(positions as usize / MOST_SETS).max(2),
             sets: Vec::new(),
             room,
-        }
+        })
     }
 
     /// Lets the sets take memory that has come free.

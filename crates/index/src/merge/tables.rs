@@ -11,6 +11,8 @@ use super::census::Kept;
 use super::feed::{Feed, Inputs, RecipeFeed};
 use super::fields::FieldMap;
 use super::remap::Remap;
+use super::row_map::RowMap;
+use super::sets::Room;
 use crate::codec::corrupt;
 use crate::keep::Keeper;
 use crate::recipe::{Run, SKELETON, write_recipe};
@@ -50,15 +52,16 @@ pub(super) struct Rest {
     pub origins: Vec<u32>,
     pub origin_rows: Vec<(u32, u32)>,
     pub replaced: Bits,
+    pub map: Option<RowMap>,
     pub fields: FieldMap,
 }
 
-/// Writes the origins, rows and recipes of so many kept `rows`.
+/// Writes the origins, rows and recipes of so many kept `rows`, and their map if it is given `room`.
 pub(super) async fn write<I: Io>(
     opened: &Inputs<'_, I>,
     kept: Vec<Kept>,
     remaps: &[Remap],
-    rows: u32,
+    (rows, room): (u32, Option<Room>),
     keeper: &Keeper,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<Rest> {
@@ -127,9 +130,16 @@ pub(super) async fn write<I: Io>(
     }
     recipes.flush(&mut writer.tables);
     let (of_rows, replaced) = (row_writer.origins().to_vec(), row_writer.replaced().clone());
-    let origin_rows = row_writer.finish(writer, origins).await?;
     holders.sort().await;
-    Ok(Rest { holders, origins: of_rows, origin_rows, replaced, fields })
+    let mut map = None;
+    if let Some(room) = room {
+        map = RowMap::new(&holders, (rows + origins) as usize, room.positions as u32, room.map).await?;
+    }
+    if let Some(map) = &map {
+        map.write(writer).await?;
+    }
+    let origin_rows = row_writer.finish(writer, origins).await?;
+    Ok(Rest { holders, origins: of_rows, origin_rows, replaced, map, fields })
 }
 
 /// One input's rows.

@@ -75,17 +75,6 @@ impl Lists<'_> {
         positions: &[u32],
     ) -> Result<()> {
         self.terms.push(writer, term, positions);
-        self.push_to_set(writer, term, positions).await
-    }
-
-    /// The same for a term that may have a set, but no list.
-    #[inline]
-    pub async fn push_to_set(
-        &mut self,
-        writer: &mut SegmentWriter<'_, impl Output>,
-        term: &Term,
-        positions: &[u32],
-    ) -> Result<()> {
         if let Some(sets) = &mut self.sets {
             sets.push(term, positions).await?;
         }

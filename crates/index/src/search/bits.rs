@@ -1,8 +1,50 @@
 //! A set of small numbers.
 
-use std::ops::Range;
+use std::ops::{BitAnd, BitOr, Not, Range};
 
 use crate::Order;
+
+/// How many words of 64 bits a query is evaluated for at once, when it is for all.
+pub(super) const WIDE: usize = 16;
+
+/// Bits that are worked on together.
+pub(super) trait Word:
+    Copy + Default + BitAnd<Output = Self> + BitOr<Output = Self> + Not<Output = Self>
+{
+}
+
+impl Word for u64 {}
+impl Word for Wide {}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Wide(pub [u64; WIDE]);
+
+impl BitAnd for Wide {
+    type Output = Wide;
+
+    #[inline]
+    fn bitand(self, other: Wide) -> Wide {
+        Wide(std::array::from_fn(|at| self.0[at] & other.0[at]))
+    }
+}
+
+impl BitOr for Wide {
+    type Output = Wide;
+
+    #[inline]
+    fn bitor(self, other: Wide) -> Wide {
+        Wide(std::array::from_fn(|at| self.0[at] | other.0[at]))
+    }
+}
+
+impl Not for Wide {
+    type Output = Wide;
+
+    #[inline]
+    fn not(self) -> Wide {
+        Wide(std::array::from_fn(|at| !self.0[at]))
+    }
+}
 
 /// Numbers past its size are never in it, so an empty set costs nothing.
 #[derive(Debug, Clone, Default)]
@@ -103,7 +145,8 @@ impl Bits {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|&word| word == 0)
+        // Looking at many words between branches is several times faster.
+        self.0.chunks(4 * WIDE).all(|words| words.iter().fold(0, |any, word| any | word) == 0)
     }
 
     /// Adds the numbers of another set that lie in `within`, counted from its start.
@@ -121,6 +164,16 @@ impl Bits {
     #[inline]
     pub fn word(&self, index: usize) -> u64 {
         self.0.get(index).map_or(0, |&word| word)
+    }
+
+    /// The [`WIDE`] words with this index.
+    #[inline]
+    pub(super) fn wide(&self, index: usize) -> Wide {
+        match self.0.as_chunks().0.get(index) {
+            Some(words) => Wide(*words),
+            None if self.0.len() <= WIDE * index => Wide::default(),
+            None => Wide(std::array::from_fn(|at| self.word(WIDE * index + at))),
+        }
     }
 
     #[inline]
@@ -159,7 +212,7 @@ impl Bits {
     /// Removes and returns up to `count` members: the greatest for [`Order::Newest`], else the least.
     pub fn take(&mut self, count: usize, order: Order) -> Vec<u32> {
         let mut taken = Vec::new();
-        let words = self.0.len();
+        let words = if self.is_empty() { 0 } else { self.0.len() };
         for step in 0..words {
             let index = if order == Order::Newest { words - 1 - step } else { step };
             let word = &mut self.0[index];

@@ -86,11 +86,14 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// The anchors, if each is a match for whoever holds it, in any field, and no snippet will show it.
+    /// The anchors, if each is a match for whoever holds it, in any field.
     pub fn plain_matches(&self) -> Option<&'a [u32]> {
-        let phrase = self.phrase;
-        (self.exact && phrase.is_one_window() && phrase.fields.is_none() && phrase.shown.is_none())
-            .then_some(self.whole)
+        (self.exact && self.phrase.is_one_window() && self.phrase.fields.is_none()).then_some(self.whole)
+    }
+
+    /// Whether a snippet may need to know where it matched.
+    pub fn is_shown(&self) -> bool {
+        self.phrase.shown.is_some()
     }
 
     /// Every anchor, in no order.

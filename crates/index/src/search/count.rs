@@ -49,9 +49,8 @@ pub(super) async fn unread<R: Reader>(
 
     let mut unsure = matches.clone();
     unsure.subtract(sure);
-    while let slots = unsure.take(BATCH, Order::Oldest)
-        && !slots.is_empty()
-    {
+    while !unsure.is_empty() {
+        let slots = unsure.take(BATCH, Order::Oldest);
         let _claim = Claim::new(reader.io(), 64 * slots.len())?;
         let recipes = reader.recipes_of(&Vec::from_iter(slots.iter().map(|slot| *first + slot))).await?;
         let owners: Vec<_> = slots.iter().copied().zip(recipes.into_iter().map(Owner::Span)).collect();

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::bits::Bits;
+use super::bits::{Bits, WIDE};
 use super::candidates::{self, Candidates, Partial, Proof};
 use super::plan::{Leaf, PhrasePlan, Plan, Truth};
 use super::reach::reach;
@@ -82,6 +82,11 @@ impl<'a, I: Io> Findings<'a, I> {
         }
     }
 
+    /// Notes that some slots' owners match a leaf that is not shown.
+    pub fn note_all(&mut self, leaf: usize, slots: &Bits) {
+        self.leaves[leaf].sure.unite(slots);
+    }
+
     /// Notes that a slot's owner matches a leaf, and where.
     #[inline]
     pub(super) fn prove(&mut self, leaf: usize, slot: u32, last: u32, run: Option<u32>) {
@@ -152,11 +157,14 @@ impl<'a, I: Io> Findings<'a, I> {
         let mut all = Bits::of_ranges(&self.scope, &self.rows);
         let mut sure = all.clone();
         let mut pace = Pace::default();
-        for word in 0..all.0.len() {
-            let truth = self.truth(plan, word);
-            all.0[word] &= truth.possible;
-            sure.0[word] &= truth.sure;
-            pace.spent(3 * self.leaves.len()).await;
+        for (at, (all, sure)) in all.0.chunks_mut(WIDE).zip(sure.0.chunks_mut(WIDE)).enumerate() {
+            let truth = plan.evaluate(&|leaf| {
+                let [sure, maybe] = [&self.leaves[leaf].sure, &self.leaves[leaf].maybe].map(|bits| bits.wide(at));
+                Truth { sure, possible: sure | maybe }
+            });
+            all.iter_mut().zip(truth.possible.0).for_each(|(word, possible)| *word &= possible);
+            sure.iter_mut().zip(truth.sure.0).for_each(|(word, is_sure)| *word &= is_sure);
+            pace.spent(WIDE * self.leaves.len()).await;
         }
         Possible { first: self.rows.start, all, sure }
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Query};
 
+use super::bits::Word;
 use super::equality::TextPlan;
 use super::findings::Possible;
 use super::inspect::InspectPlan;
@@ -110,12 +111,12 @@ impl PhrasePlan {
     }
 }
 
-/// What is known of 64 rows.
+/// What is known of the rows of a word.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Truth {
-    pub sure: u64,
+pub(super) struct Truth<W = u64> {
+    pub sure: W,
     /// Includes the sure.
-    pub possible: u64,
+    pub possible: W,
 }
 
 struct Planner<'a, 'l, R: Reader> {
@@ -258,14 +259,15 @@ impl Plan {
     }
 
     /// The truth of the query, from that of its leaves.
-    pub fn evaluate(&self, leaf: &impl Fn(usize) -> Truth) -> Truth {
+    pub fn evaluate<W: Word>(&self, leaf: &impl Fn(usize) -> Truth<W>) -> Truth<W> {
         self.root.evaluate(leaf)
     }
 }
 
 impl Node {
-    pub fn evaluate(&self, leaf: &impl Fn(usize) -> Truth) -> Truth {
-        let fold = |parts: &[Node], start, combine: fn(u64, u64) -> u64| {
+    pub fn evaluate<W: Word>(&self, leaf: &impl Fn(usize) -> Truth<W>) -> Truth<W> {
+        let fold = |parts: &[Node], start, is_and: bool| {
+            let combine = |a: W, b: W| if is_and { a & b } else { a | b };
             parts.iter().map(|part| part.evaluate(leaf)).fold(Truth { sure: start, possible: start }, |a, b| Truth {
                 sure: combine(a.sure, b.sure),
                 possible: combine(a.possible, b.possible),
@@ -273,13 +275,13 @@ impl Node {
         };
         match self {
             Node::Leaf(index) => leaf(*index),
-            Node::Never => Truth { sure: 0, possible: 0 },
+            Node::Never => Truth { sure: W::default(), possible: W::default() },
             Node::Not(inner) => {
                 let inner = inner.evaluate(leaf);
                 Truth { sure: !inner.possible, possible: !inner.sure }
             }
-            Node::And(parts) => fold(parts, u64::MAX, |a, b| a & b),
-            Node::Or(parts) => fold(parts, 0, |a, b| a | b),
+            Node::And(parts) => fold(parts, !W::default(), true),
+            Node::Or(parts) => fold(parts, W::default(), false),
         }
     }
 }
@@ -339,7 +341,7 @@ impl<R: Reader> Planner<'_, '_, R> {
         let plan =
             InspectPlan::new(self.reader, inspection, self.fields, shown.map(|at| (self.shown.len() + at) as u32))?;
         let guard = self.node(&inspection.guard);
-        let is_possible = guard.evaluate(&|_| Truth { sure: 0, possible: 1 }).possible & 1 == 1;
+        let is_possible = guard.evaluate(&|_| Truth { sure: 0u64, possible: 1 }).possible & 1 == 1;
         is_possible.then(|| Node::And(vec![guard.clone(), self.leaf(Leaf::Inspect(plan, guard))]))
     }
 

@@ -72,7 +72,7 @@ impl Table {
         Table::RowMap,
     ];
 
-    /// Whether a search that lacks it takes a round more.
+    /// Whether a search that lacks it takes a round more, or a count reads megabytes.
     pub fn is_hottest(self) -> bool {
         matches!(
             self,

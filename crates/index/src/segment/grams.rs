@@ -11,8 +11,8 @@
 //! triple = 1:u8  second rank:u8  third rank:u8  2:u8  first rank:u8  1:u8
 //! ```
 //!
-//! Any three of the words have a list, perhaps an empty one. So do two, if either's rank is below `heavy`. Format 1 has
-//! no triples.
+//! Any three of the words have a list, perhaps an empty one. So do two, if either's rank is below `heavy`, as all are
+//! from format 3 on. Format 1 has no triples.
 
 use bytes::Bytes;
 
@@ -71,8 +71,8 @@ impl Grams {
     }
 
     fn rank(&self, list: &List) -> Option<u8> {
-        let wanted = word(list.term.as_bytes())?;
-        self.words.as_chunks().0.iter().position(|word| *word == wanted)?.try_into().ok()
+        let wanted = u128::from_le_bytes(word(list.term.as_bytes())?);
+        self.words.as_chunks().0.iter().position(|&word| u128::from_le_bytes(word) == wanted)?.try_into().ok()
     }
 }
 

@@ -38,11 +38,11 @@ pub(crate) struct Entry<'a> {
     more: &'a [u8],
 }
 
-/// An owner, and those that follow it by some deltas.
+/// The owners that follow one by some deltas.
 #[inline]
-pub(super) fn owners(first: u32, more: &[u8]) -> impl Iterator<Item = u32> {
-    let (mut bytes, mut owner) = (more.iter(), first);
-    std::iter::once(first).chain(std::iter::from_fn(move || {
+pub(super) fn owners_after(mut owner: u32, deltas: &[u8]) -> impl Iterator<Item = u32> {
+    let mut bytes = deltas.iter();
+    std::iter::from_fn(move || {
         let mut byte = *bytes.next()?;
         let (mut delta, mut shift) = (u32::from(byte & 0x7f), 7);
         while byte >= 0x80 {
@@ -52,7 +52,7 @@ pub(super) fn owners(first: u32, more: &[u8]) -> impl Iterator<Item = u32> {
         }
         owner = owner.wrapping_add(delta);
         Some(owner)
-    }))
+    })
 }
 
 impl<'a> Entry<'a> {
@@ -98,7 +98,7 @@ impl<'a> Entry<'a> {
 
     #[inline]
     pub fn owners(&self) -> impl Iterator<Item = u32> {
-        owners(self.first_owner, self.more)
+        std::iter::once(self.first_owner).chain(owners_after(self.first_owner, self.more))
     }
 
     fn size(&self) -> usize {

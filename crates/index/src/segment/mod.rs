@@ -8,11 +8,11 @@
 //! hot    origins       their recipes                                     (recipes.rs)
 //!        rows          one for each copy of a span, in order of key      (rows.rs)
 //!        recipes       the spans' recipes, a trace's together            (recipes.rs)
+//!        row map       who holds each position, in a large segment       (row_map.rs)
 //!        starts        each row's start time again                       (columns.rs)
 //!        row origins   each row's origin and recipe again, in columns; the hottest tables start here
 //!        labels        each row's name, service and status again         (columns.rs)
 //!        traces        which row blocks hold a trace
-//!        row map       who holds each position, in a large segment       (row_map.rs)
 //!        holders       runs in order of position, with who holds each    (holders.rs)
 //!        fields        their names                                       (fields.rs)
 //!        footer        the version, and an index of every table's blocks (footer.rs)

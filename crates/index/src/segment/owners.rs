@@ -7,13 +7,13 @@ use super::holders::Entry;
 use super::{SegmentReader, Table};
 use crate::budget::Claim;
 use crate::codec::{Cursor, decompress, first_frame};
-use crate::search::{Bits, Evidence, Findings, Judge, Reader};
+use crate::search::{Bits, Findings, Judge, Reader};
 use crate::{Io, Result};
 
 /// The most bytes of holders that are gone through in one step, counted once for each phrase.
 const JUDGED_BYTES: usize = 1 << 20;
 
-/// So few candidates are looked up in the holders, which a search for a page is likelier to have cached.
+/// So few candidates are looked up in the holders, which takes no longer.
 const FEW: usize = 8;
 
 /// What gives the slot of an owner, in a segment of so many rows.
@@ -53,8 +53,10 @@ fn note_holders<I: Io>(
 impl<I: Io> SegmentReader<'_, I> {
     pub(super) async fn note_owners(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
         let (mut mapped, mut others) = (Vec::new(), Vec::new());
+        // A search for a page keeps to the holders, which it needs anyway, and which are likelier to be cached.
+        let may_map = self.has_row_map() && !judges.iter().any(Judge::is_shown);
         for judge in judges {
-            match judge.plain_matches().filter(|matches| matches.len() > FEW && self.has_row_map()) {
+            match judge.plain_matches().filter(|matches| may_map && matches.len() > FEW) {
                 Some(matches) => mapped.push((judge.leaf, matches)),
                 None => others.push(*judge),
             }
@@ -68,8 +70,7 @@ impl<I: Io> SegmentReader<'_, I> {
         };
         let mapping = try_join_all(Vec::from_iter(mapped.into_iter().map(map)));
         for (leaf, found) in futures::try_join!(mapping, self.judge_holders(&others, findings))?.0 {
-            // Nothing shows where these are.
-            findings.note(leaf, found.from(0), Evidence::Sure { last: 0 });
+            findings.note_all(leaf, &found);
         }
         Ok(())
     }

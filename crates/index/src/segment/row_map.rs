@@ -5,93 +5,100 @@
 //!
 //! ```text
 //! block = grid of (a group's first position, where its bytes end)  group*
-//! group = count:u8  cell*count  share*
-//! cell  = (4 * length + the gap before it, up to 3):varint  [the rest of a longer gap:varint]
-//! share = cells:4, a bit for each  (2 * step from the first owner before + 1 if it has more):varint  [more:bytes]
-//! more  = delta:varint*
+//! group = cell*32  least owner:varint  share*
+//! cell  = (8 * length + the gap before it):2
+//! share = cells:4, a bit for each  owners:bytes, as varint deltas from the least on
 //! ```
 //!
-//! A *share* lists the owners that hold just the same cells of a group. Owners are numbered as in the holders.
+//! A *share* lists the owners that hold just the same cells of a group. Owners are numbered as in the holders. Empty cells bridge long gaps.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::grid::{Grid, partition_point, write_grid};
-use super::holders::owners;
+use super::holders::owners_after;
 use super::{SegmentReader, Table, Tables};
-use crate::codec::{Cursor, after_step, corrupt, put_bytes, put_varint, step};
+use crate::codec::{Cursor, corrupt, put_bytes, put_varint};
 use crate::{Io, Result};
 
 pub(crate) const GROUP_CELLS: usize = u32::BITS as usize;
 /// A block closes once its groups take this much.
 pub(crate) const BLOCK: usize = 4 << 10;
-const LONG_GAP: u32 = 3;
+pub(crate) const LONGEST_GAP: u32 = 7;
+pub(crate) const LONGEST_CELL: u32 = u16::MAX as u32 / (LONGEST_GAP + 1);
 
-/// Appends a group that starts at `position`. Each owner comes after the cells that it holds, and those pairs are sorted.
-pub(crate) fn write_group(mut position: u32, cells: &[Range<u32>], held: &[(u32, u32)], out: &mut Vec<u8>) {
-    out.push(cells.len() as u8);
+/// Appends a group. Each owner comes after the cells that it holds, and those pairs are sorted.
+pub(crate) fn write_group(cells: [Range<u32>; GROUP_CELLS], held: &[(u32, u32)], out: &mut Vec<u8>) {
+    let mut position = cells[0].start;
     for cell in cells {
         let gap = cell.start - std::mem::replace(&mut position, cell.end);
-        put_varint(out, 4 * cell.len() as u64 + u64::from(gap.min(LONG_GAP)));
-        gap.checked_sub(LONG_GAP).into_iter().for_each(|rest| put_varint(out, rest));
+        out.extend_from_slice(&(((LONGEST_GAP + 1) * cell.len() as u32 + gap) as u16).to_le_bytes());
     }
-    let mut shares = Vec::from_iter(held.chunk_by(|a, b| a.0 == b.0));
-    shares.sort_unstable_by_key(|share| share[0].1);
-    let (mut before, mut more) = (0, Vec::new());
-    for share in shares {
-        let (cells, first) = share[0];
-        out.extend_from_slice(&cells.to_le_bytes());
-        put_varint(out, 2 * u64::from(step(std::mem::replace(&mut before, first), first)) + u64::from(share.len() > 1));
-        if share.len() > 1 {
-            more.clear();
-            share.windows(2).for_each(|pair| put_varint(&mut more, pair[1].1 - pair[0].1));
-            put_bytes(out, &more);
-        }
+    let (least, mut owners) = (held.iter().map(|&(_, owner)| owner).min().unwrap_or(0), Vec::new());
+    put_varint(out, least);
+    for share in held.chunk_by(|a, b| a.0 == b.0) {
+        let mut before = least;
+        owners.clear();
+        share.iter().for_each(|&(_, owner)| put_varint(&mut owners, owner - std::mem::replace(&mut before, owner)));
+        out.extend_from_slice(&share[0].0.to_le_bytes());
+        put_bytes(out, &owners);
     }
 }
 
-/// A group whose cells have been read.
-pub(crate) struct Group<'a>(Cursor<'a>);
+/// A group, opened.
+pub(crate) struct Group<'a> {
+    cells: [u8; 2 * GROUP_CELLS],
+    least: u32,
+    shares: Cursor<'a>,
+}
 
 impl<'a> Group<'a> {
-    /// Reads a group that starts at `position`, and calls `each` with its cells.
     #[inline]
-    pub fn read(bytes: &'a [u8], mut position: u32, mut each: impl FnMut(Range<u32>)) -> Result<Group<'a>> {
+    pub fn read(bytes: &'a [u8]) -> Result<Group<'a>> {
         let mut rest = Cursor(bytes);
-        for _ in 0..rest.byte()? {
-            let head = rest.u64()?;
-            let gap =
-                if head % 4 == u64::from(LONG_GAP) { rest.u32()?.wrapping_add(LONG_GAP) } else { head as u32 % 4 };
-            let start = position.wrapping_add(gap);
-            position = start.wrapping_add((head / 4) as u32);
-            each(start..position);
+        Ok(Group { cells: rest.array()?, least: rest.u32()?, shares: rest })
+    }
+
+    /// A bit for each cell that has one of some sorted positions, if the group starts at `first`.
+    #[inline]
+    fn cells_of(&self, first: u32, positions: &[u32]) -> u32 {
+        // A group is far shorter than two to the 31, and signed numbers compare in SIMD lanes.
+        let (mut starts, mut ends, mut end) = ([0; GROUP_CELLS], [0; GROUP_CELLS], 0);
+        for (at, cell) in self.cells.as_chunks().0.iter().map(|&cell| u32::from(u16::from_le_bytes(cell))).enumerate() {
+            starts[at] = end + (cell % (LONGEST_GAP + 1)) as i32;
+            end = starts[at] + (cell / (LONGEST_GAP + 1)) as i32;
+            ends[at] = end;
         }
-        Ok(Group(rest))
+        positions.iter().map(|position| position.wrapping_sub(first).min(i32::MAX as u32) as i32).fold(
+            0,
+            |cells, offset| {
+                let cell = ends.iter().map(|&end| u32::from(end <= offset)).sum::<u32>();
+                cells | u32::from(starts[cell as usize % GROUP_CELLS] <= offset).unbounded_shl(cell)
+            },
+        )
     }
 
     /// Calls `each` with the cells and the owners of each share.
     #[inline]
     pub fn shares(mut self, mut each: impl FnMut(u32, Share<'a>)) -> Result<()> {
-        let mut first = 0;
-        while !self.0.is_empty() {
-            let (cells, head) = (u32::from_le_bytes(self.0.array()?), self.0.u64()?);
-            first = after_step(first, (head / 2) as u32);
-            each(cells, Share { first, more: if head % 2 == 1 { self.0.bytes()? } else { &[] } });
+        while !self.shares.is_empty() {
+            let cells = u32::from_le_bytes(self.shares.array()?);
+            each(cells, Share { least: self.least, deltas: self.shares.bytes()? });
         }
         Ok(())
     }
 }
 
 pub(crate) struct Share<'a> {
-    first: u32,
-    more: &'a [u8],
+    least: u32,
+    deltas: &'a [u8],
 }
 
 impl Share<'_> {
     #[inline]
     pub fn owners(&self) -> impl Iterator<Item = u32> {
-        owners(self.first, self.more)
+        owners_after(self.least, self.deltas)
     }
 }
 
@@ -136,20 +143,14 @@ impl<I: Io> SegmentReader<'_, I> {
                 let stored = groups.0.get(at.checked_sub(1).map_or(0, end_of)..end_of(at));
                 let stored = stored.ok_or_else(|| corrupt("a group is outside its block"))?;
                 let count = if at + 1 < grid.rows() { before(here, first_of(at + 1)).max(1) } else { here.len() };
-                let (mut within, mut hit, mut bit) = (here.split_off(..count).unwrap_or_default(), 0, 1u32);
-                let group = Group::read(stored, first_of(at), |cell| {
-                    if within.first().is_some_and(|&position| position < cell.end) {
-                        let passed = within.split_off(..before(within, cell.end)).unwrap_or_default();
-                        hit |= if passed.last().is_some_and(|&last| last >= cell.start) { bit } else { 0 };
-                    }
-                    bit <<= 1;
-                })?;
+                let group = Group::read(stored)?;
+                let hit = group.cells_of(first_of(at), here.split_off(..count).unwrap_or_default());
                 group.shares(|cells, share| {
                     if cells & hit != 0 {
                         share.owners().for_each(&mut each);
                     }
                 })?;
-                nanos += 2 * stored.len();
+                nanos += stored.len() + 10 * count;
             }
             Ok(nanos)
         };
