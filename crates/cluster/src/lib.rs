@@ -31,7 +31,7 @@ pub use bucket::{
 };
 pub use node::Node;
 pub use read::TraceReader;
-pub use write::Packed;
+pub use write::{Codec, Packed};
 
 /// The engine of the smallest node, with no threads and an empty store.
 #[cfg(test)]

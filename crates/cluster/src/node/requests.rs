@@ -45,16 +45,17 @@ impl Node {
 
     /// Saves all of the spans or none. On success, a majority of replicas has them on disk and searches find them.
     ///
-    /// Returns how many were left out for being past the team's retention. `packed` is the request that they were parsed from, if it is at hand in that form.
-    pub async fn ingest(
-        &self,
-        caller: &Caller,
-        work: &Work,
-        spans: Vec<Span>,
-        packed: Option<Packed>,
-    ) -> Result<u64, Error> {
+    /// Returns how many were left out for being past the team's retention.
+    pub async fn ingest(&self, caller: &Caller, work: &Work, spans: Vec<Span>) -> Result<u64, Error> {
         self.0.bucket.is_kept()?;
-        self.0.writing.ingest(caller, work, spans, packed).await
+        self.0.writing.ingest(caller, work, spans).await
+    }
+
+    /// The same for a request that is still compressed, which only its writer then decodes. `None` means that nothing
+    /// was saved, and that the caller has to decode it and use [`Node::ingest`].
+    pub async fn pass_on(&self, caller: &Caller, work: &Work, packed: Packed) -> Result<Option<u64>, Error> {
+        self.0.bucket.is_kept()?;
+        self.0.writing.pass_on(caller, work, packed).await
     }
 
     /// Searches one snapshot, which holds every span acknowledged before this call.

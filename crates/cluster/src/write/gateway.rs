@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU8, Ordering},
     },
     time::Duration,
 };
@@ -21,8 +21,9 @@ use tokio::{
 use super::{
     Packed, Writing,
     pressure::Pressure,
-    split::{self, PART_BYTES, PartPlan},
+    split::{self, PART_BYTES, PartPlan, Slot},
     uploads,
+    wire::Content,
     writer::Write,
 };
 use crate::{
@@ -48,6 +49,10 @@ const CROWDED: Duration = Duration::from_millis(100);
 /// Steps that take longer are logged.
 const SLOW: Duration = Duration::from_millis(40);
 
+/// Requests are passed on whole while fewer than this many marks stand against that, and no more than the second are
+/// kept. A request that belongs with several writers adds two, since it shares less text, and any other takes one away.
+const DOUBTS: (u8, u8) = (3, 8);
+
 /// What a gateway keeps for one team.
 pub struct Gate {
     advice: Mutex<Advice>,
@@ -57,6 +62,26 @@ pub struct Gate {
     in_flight: Semaphore,
     /// How long its latest requests took, once they had been read.
     saving: Pressure,
+    /// See [`DOUBTS`].
+    doubts: AtomicU8,
+}
+
+impl Gate {
+    /// Notes how many of a request's spans belong with one writer.
+    fn note_spread(&self, together: usize, spans: usize) {
+        let doubts = self.doubts.load(Ordering::Relaxed);
+        let doubts = if 4 * together >= 3 * spans { doubts.saturating_sub(1) } else { DOUBTS.1.min(doubts + 2) };
+        self.doubts.store(doubts, Ordering::Relaxed);
+    }
+}
+
+/// A request that was committed.
+#[derive(PartialEq)]
+struct Saved {
+    /// The cutoff of retention that its spans were judged by.
+    retain_from: u64,
+    spans: usize,
+    expired: usize,
 }
 
 /// One try at saving a request.
@@ -65,8 +90,6 @@ struct Attempt {
     caller: Caller,
     work: Work,
     gate: Arc<Gate>,
-    /// The request as it came, until that turns out not to be one part.
-    packed: Option<Packed>,
     request: u64,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
@@ -85,25 +108,45 @@ impl Writing {
     }
 
     /// See [`Node::ingest`](crate::Node::ingest).
-    pub async fn ingest(
-        self: &Arc<Self>,
-        caller: &Caller,
-        work: &Work,
-        mut spans: Vec<Span>,
-        packed: Option<Packed>,
-    ) -> Result<u64> {
+    pub async fn ingest(self: &Arc<Self>, caller: &Caller, work: &Work, mut spans: Vec<Span>) -> Result<u64> {
         if spans.is_empty() {
             return Ok(work.within(self.views.view_for(caller)).await?.map(|_| 0)?);
         }
+        let settled = cpu_if(spans.len() > 256, work, async move {
+            let repeats = split::settle(&mut spans);
+            (Content::Spans(Arc::new(spans)), repeats)
+        });
+        self.save_in_time(caller, work, settled).await
+    }
+
+    /// See [`Node::pass_on`](crate::Node::pass_on).
+    pub async fn pass_on(self: &Arc<Self>, caller: &Caller, work: &Work, packed: Packed) -> Result<Option<u64>> {
+        let gate = self.gate(caller.team);
+        if gate.doubts.load(Ordering::Relaxed) >= DOUBTS.0 {
+            return Ok(None);
+        }
+        match self.save_in_time(caller, work, async { (Content::Packed(packed), Vec::new()) }).await {
+            // Nothing was committed.
+            Err(Error::Invalid(_)) => {
+                gate.doubts.store(DOUBTS.1, Ordering::Relaxed);
+                Ok(None)
+            }
+            expired => expired.map(Some),
+        }
+    }
+
+    /// `settled` gives the request, and the start times of the copies that were dropped from it, in order. Returns how
+    /// many of both were past the team's retention.
+    async fn save_in_time(
+        self: &Arc<Self>,
+        caller: &Caller,
+        work: &Work,
+        settled: impl Future<Output = (Content, Vec<u64>)>,
+    ) -> Result<u64> {
         // Its waits so far count toward the five seconds. The time that a slow client took to send it does not.
         work.limit_age(uploads::PATIENCE + work.stats().queued);
-        let began = Instant::now();
-        let spans = cpu_if(spans.len() > 256, work, async move {
-            let repeats = split::settle(&mut spans);
-            (Arc::new(spans), repeats)
-        });
-        let (spans, repeats) = spans.await;
-        let (saved, gate) = (work.within(self.save(caller, work, &spans, packed)).await, self.gate(caller.team));
+        let (began, (content, repeats)) = (Instant::now(), settled.await);
+        let (saved, gate) = (work.within(self.save(caller, work, &content)).await, self.gate(caller.team));
         if !matches!(saved, Ok(Ok(_))) {
             gate.advised.store(false, Ordering::Relaxed);
         }
@@ -111,9 +154,8 @@ impl Writing {
         if saved != Ok(Err(Refusal::Backlog.into())) {
             gate.saving.note(began.elapsed());
         }
-        let retain_from = saved??;
-        let expired = spans.partition_point(|span| span.key.start < retain_from);
-        self.cx.metrics.saved_spans.inc_by((spans.len() - expired) as u64);
+        let Saved { retain_from, spans, expired } = saved??;
+        self.cx.metrics.saved_spans.inc_by((spans - expired) as u64);
         Ok((expired + repeats.partition_point(|&start| start < retain_from)) as u64)
     }
 
@@ -124,6 +166,7 @@ impl Writing {
             closed_until: Mutex::default(),
             in_flight: Semaphore::new(IN_FLIGHT),
             saving: Pressure::default(),
+            doubts: AtomicU8::new(0),
         };
         self.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
     }
@@ -133,14 +176,7 @@ impl Writing {
         self.gate(team).saving.usual()
     }
 
-    /// Returns the cutoff of retention that the spans were judged by.
-    async fn save(
-        self: &Arc<Self>,
-        caller: &Caller,
-        work: &Work,
-        spans: &Arc<Vec<Span>>,
-        packed: Option<Packed>,
-    ) -> Outcome<u64> {
+    async fn save(self: &Arc<Self>, caller: &Caller, work: &Work, content: &Content) -> Outcome<Saved> {
         let gate = self.gate(caller.team);
         if gate.closed_until.lock().is_some_and(|until| Instant::now() < until) {
             return Err(Refusal::Backlog.into());
@@ -159,13 +195,12 @@ impl Writing {
                 caller: *caller,
                 work: work.clone(),
                 gate: gate.clone(),
-                packed: packed.clone(),
                 request,
                 staged: false,
                 again,
                 company: RwLock::default(),
             };
-            match attempt.run(spans).await {
+            match Box::pin(attempt.run(content)).await {
                 // The ledger has said that it did not commit, so writing again can't save anything twice.
                 Err(Fault::Ledger(cause @ (Refusal::Gone | Refusal::Stale))) => {
                     tracing::debug!(team = caller.team, ?cause, "a request is written again");
@@ -184,7 +219,7 @@ impl Writing {
 }
 
 impl Attempt {
-    async fn run(&mut self, spans: &Arc<Vec<Span>>) -> Outcome<u64> {
+    async fn run(&mut self, content: &Content) -> Outcome<Saved> {
         let placement = self.writing.members.placement();
         let (mut writers, advice) = (placement.writers(self.caller.team), self.gate.advice.lock().clone());
         // A team that needs most of the nodes has nowhere better to go.
@@ -200,26 +235,57 @@ impl Attempt {
         writers.sort_by_cached_key(unfit);
         let fit = writers.partition_point(|node| !unfit(node).0);
         let usable = writers.get(..fit.max(1)).ok_or_else(|| Fault::unavailable("no node takes writes"))?;
-        let (slots, shared) = (split::slots(&placement, usable, &advice), spans.clone());
-        let part_spans = self.writing.cx.config.part_spans;
+        let slots = split::slots(&placement, usable, &advice);
+        match content {
+            Content::Spans(spans) => self.save_split(spans, slots, &writers).await,
+            Content::Packed(packed) => self.save_whole(packed, &slots, &writers).await,
+        }
+    }
+
+    /// Sends all of a request where its first trace belongs.
+    async fn save_whole(&mut self, packed: &Packed, slots: &[Slot], writers: &[Addr]) -> Outcome<Saved> {
+        let (slot_of, shared) = (split::router(slots), packed.clone());
+        let first = if slots.len() > 1 { self.work.step(async move { shared.first_trace() }).await } else { None };
+        let slot = first.map_or(self.request as usize % slots.len(), &slot_of);
+        let plan = PartPlan { slot: slots[slot].clone(), spans: Vec::new(), bytes: packed.inflated };
+        let part = self.write(&plan, &Content::Packed(packed.clone()), writers).await?;
+        let spans = part.spans.len();
+        self.gate.note_spread(part.spans.iter().filter(|(key, _)| slot_of(key.trace) == slot).count(), spans);
+        let retain_from = self.commit(vec![part.clone()], 0).await?;
+        Ok(Saved { retain_from, spans, expired: part.spans.partition_point(|(key, _)| key.start < retain_from) })
+    }
+
+    async fn save_split(&mut self, spans: &Arc<Vec<Span>>, slots: Vec<Slot>, writers: &[Addr]) -> Outcome<Saved> {
+        let (part_spans, shared) = (self.writing.cx.config.part_spans, spans.clone());
         let plans =
             cpu_if(spans.len() > 256, &self.work, async move { split::split(&shared, &slots, part_spans) }).await;
+        self.gate.note_spread(plans.iter().map(|plan| plan.spans.len()).max().unwrap_or(0), spans.len());
 
         // One record of a million identities would stall the group's other teams, and a slow request could never
         // pass a floor that keeps rising. Staging answers both.
         let bytes: usize = plans.iter().map(|plan| plan.bytes).sum();
-        self.packed.take_if(|packed| plans.len() > 1 || !packed.is_mostly(bytes));
         let request = self.request;
         if spans.len() > part_spans || bytes > 2 * PART_BYTES {
             self.staged = true;
             self.propose(TeamCommand::Stage { request, spans: spans.len() as u64, parts: Vec::new() }).await?;
         }
         let (count, at_once) = (plans.len(), if self.staged { PARTS_AT_ONCE } else { plans.len() });
-        let written = stream::iter(plans).map(|plan| self.save_part(plan, count > 1, spans, &writers));
+        let written = stream::iter(plans).map(|plan| self.save_part(plan, count > 1, spans, writers));
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        let staged = count - parts.len();
+        let retain_from = self.commit(parts, staged).await?;
+        Ok(Saved {
+            retain_from,
+            spans: spans.len(),
+            expired: spans.partition_point(|span| span.key.start < retain_from),
+        })
+    }
+
+    /// Returns the cutoff of retention that the spans were judged by.
+    async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<u64> {
         let began = Instant::now();
-        let commit = TeamCommand::Commit { request, key: self.caller.key, staged: count - parts.len(), parts };
+        let commit = TeamCommand::Commit { request: self.request, key: self.caller.key, staged, parts };
         let Done::Saved { advice, retain_from } = self.writing.ledger.propose(self.caller.team, commit).await? else {
             return Err(Fault::garbled());
         };
@@ -247,6 +313,7 @@ impl Attempt {
         spans: &[Span],
         writers: &[Addr],
     ) -> Outcome<Option<Arc<Part>>> {
+        let spans = &Content::Spans(Arc::new(plan.spans.iter().map(|&at| spans[at as usize].clone()).collect()));
         if !self.staged {
             return Ok(Some(self.write(&plan, spans, writers).await?));
         }
@@ -269,7 +336,7 @@ impl Attempt {
     }
 
     /// Offers a part to its own writer, or else the next.
-    async fn write(&self, plan: &PartPlan, spans: &[Span], writers: &[Addr]) -> Outcome<Arc<Part>> {
+    async fn write(&self, plan: &PartPlan, content: &Content, writers: &[Addr]) -> Outcome<Arc<Part>> {
         let turn = self.gate.in_flight.acquire_many(plan.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
         let turn = self.work.leaving_time(turn).await?;
         let write = || Write {
@@ -280,11 +347,10 @@ impl Attempt {
             staged: self.staged.then_some(self.request),
             again: self.again,
         };
-        let spans = Arc::new(plan.spans.iter().map(|&at| spans[at as usize].clone()).collect());
         let first = writers.iter().position(|node| *node == plan.slot.node).unwrap_or(0);
         let mut outcome = Err(Fault::unavailable("no node takes writes"));
         for (tries, node) in writers.iter().cycle().skip(first).take(writers.len().min(4)).enumerate() {
-            outcome = self.write_at(node, write(), &spans).await;
+            outcome = self.write_at(node, write(), content).await;
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
             // next writer has none of the traces' earlier text.
             let spill = is_refused(&outcome) && tries == 0 && self.writing.at_all_writers.usual() < CROWDED;
@@ -298,9 +364,9 @@ impl Attempt {
 
     /// Tells the door how long the part waited at its writer, as far as that is usual. A door that narrowed for one
     /// slow writer would turn away the requests of all the others.
-    async fn write_at(&self, node: &Addr, write: Write, spans: &Arc<Vec<Span>>) -> Outcome<Part> {
+    async fn write_at(&self, node: &Addr, write: Write, content: &Content) -> Outcome<Part> {
         let (began, bytes, before) = (Instant::now(), write.bytes, self.work.stats().queued);
-        let outcome = self.writing.write_at(node, write, spans, self.packed.as_ref(), &self.work).await;
+        let outcome = self.writing.write_at(node, write, content, &self.work).await;
         let waited = match &outcome {
             Ok((_, stages)) => stages.stats.queued,
             Err(Fault::Final(Error::Overloaded(wait))) => began.elapsed().max(*wait),

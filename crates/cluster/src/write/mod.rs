@@ -6,6 +6,7 @@ mod batcher;
 mod extent;
 mod gateway;
 mod inflow;
+mod packed;
 mod pressure;
 mod replica;
 mod split;
@@ -15,10 +16,10 @@ mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+pub use packed::{Codec, Packed};
 use parking_lot::Mutex;
 pub use replica::Holds;
 use tidewrack_mesh::Addr;
-pub use wire::Packed;
 
 use crate::{
     base::Context,

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
 use tidewrack_mesh::Addr;
-use tidewrack_spans::otlp::Span;
+use tidewrack_spans::{TraceId, otlp::Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -54,15 +54,23 @@ pub fn settle(spans: &mut Vec<Span>) -> Vec<u64> {
     repeats
 }
 
+/// Gives each trace its place among the slots, of which there must be one at least.
+pub fn router(slots: &[Slot]) -> impl Fn(TraceId) -> usize + use<> {
+    let hashes: Vec<_> = slots.iter().map(|slot| mix(Placement::hash(&slot.node), slot.lane.into())).collect();
+    move |trace| {
+        let trace = xxh3_64(&trace.0);
+        (0..hashes.len()).max_by_key(|&slot| mix(hashes[slot], trace)).unwrap_or(0)
+    }
+}
+
 /// Splits settled spans among the slots, of which there must be one at least.
 pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan> {
-    let slot_hashes: Vec<_> = slots.iter().map(|slot| mix(Placement::hash(&slot.node), slot.lane.into())).collect();
+    let slot_of = router(slots);
     let mut origins = HashMap::new();
     let mut order: Vec<((u32, bool), u32, u32)> = (0..)
         .zip(spans)
         .map(|(at, span)| {
-            let trace = xxh3_64(&span.key.trace.0);
-            let slot = (0..slots.len()).max_by_key(|&slot| mix(slot_hashes[slot], trace)).unwrap_or(0);
+            let slot = slot_of(span.key.trace);
             let next = origins.len() as u32;
             (
                 (slot as u32, span.body.len() > LARGE_SPAN.0),
@@ -98,10 +106,10 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan>
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
 
-    fn span(id: u8, bytes: usize) -> Span {
+    pub fn span(id: u8, bytes: usize) -> Span {
         let mut body = [&[0x0a, 16][..], &[1; 16], &[0x12, 8], &[id; 8], &[0x2a]].concat();
         body.extend([bytes as u8 | 0x80, (bytes >> 7) as u8 | 0x80, (bytes >> 14) as u8]);
         body.resize(body.len() + bytes, b'x');

@@ -1,13 +1,13 @@
 //! The form in which a part's spans go from the gateway to a writer: an OTLP request, compressed for a real link.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::{self, Span};
 
-use super::split::{self, PART_BYTES};
+use super::{Codec, Packed};
 use crate::base::fault::{Fault, Outcome};
 
 /// Long enough to reach the same history in a part's previous span.
@@ -19,48 +19,24 @@ const WORTH_COMPRESSING: usize = 4 << 10;
 pub enum Form {
     Plain,
     Zstd(usize),
-    /// The client's own bytes, which may hold invalid spans and several copies of one.
-    Original(usize),
+    /// A [`Packed`] request, which nobody has looked into yet.
+    Original(Codec, usize),
 }
 
-/// An OTLP protobuf request as its client compressed it, with zstd.
-///
-/// If all of it goes to one writer it is passed on as it is. Compressing it again would cost as much as indexing it.
+/// What is to be written: a request's, or one part's.
 #[derive(Clone)]
-pub struct Packed {
-    zstd: Bytes,
-    inflated: usize,
+pub enum Content {
+    /// Each identity once.
+    Spans(Arc<Vec<Span>>),
+    Packed(Packed),
 }
 
 impl Form {
     pub fn inflated(self) -> Option<usize> {
         match self {
             Self::Plain => None,
-            Self::Zstd(bytes) | Self::Original(bytes) => Some(bytes),
+            Self::Zstd(bytes) | Self::Original(_, bytes) => Some(bytes),
         }
-    }
-}
-
-impl Packed {
-    /// `None` if it is too large for one part, or hardly compressed. What [`crate::Node::ingest_memory`] allows for
-    /// copies of parts covers any other.
-    pub fn new(zstd: Vec<u8>, inflated: usize) -> Option<Self> {
-        (inflated <= PART_BYTES && 3 * zstd.len() <= 2 * inflated).then(|| Self { zstd: zstd.into(), inflated })
-    }
-
-    pub(super) fn len(&self) -> usize {
-        self.zstd.len()
-    }
-
-    /// Whether spans of so many bytes are most of it, so that a writer would parse little else.
-    pub(super) fn is_mostly(&self, bytes: usize) -> bool {
-        2 * bytes >= self.inflated
-    }
-}
-
-impl From<Packed> for (Form, Vec<u8>) {
-    fn from(packed: Packed) -> Self {
-        (Form::Original(packed.inflated), packed.zstd.into())
     }
 }
 
@@ -81,15 +57,12 @@ pub fn pack(spans: &[Span], compress: bool) -> Outcome<(Form, Vec<u8>)> {
     Ok((Form::Zstd(protobuf.len()), compressed.map_err(Fault::elsewhere)?))
 }
 
-/// The part's spans, each identity once.
-pub fn unpack(form: Form, payload: Bytes) -> Outcome<Vec<Span>> {
-    let protobuf = match form.inflated() {
-        Some(bytes) => zstd::bulk::decompress(&payload, bytes).map_err(Fault::elsewhere)?.into(),
-        None => payload,
+/// The part's spans, each identity once. A part has at most `most`.
+pub fn unpack(form: Form, payload: Bytes, most: usize) -> Outcome<Vec<Span>> {
+    let protobuf = match form {
+        Form::Plain => payload,
+        Form::Zstd(bytes) => zstd::bulk::decompress(&payload, bytes).map_err(Fault::elsewhere)?.into(),
+        Form::Original(codec, inflated) => return Packed { codec, bytes: payload, inflated }.unpack(most),
     };
-    let mut spans = otlp::parse(protobuf).map_err(Fault::elsewhere)?.spans;
-    if let Form::Original(_) = form {
-        split::settle(&mut spans);
-    }
-    Ok(spans)
+    Ok(otlp::parse(protobuf).map_err(Fault::elsewhere)?.spans)
 }

@@ -18,7 +18,7 @@ use tokio::{
 use super::{
     Writing,
     extent::{Claim, OwnExtent},
-    wire::{self, Form, Packed},
+    wire::{self, Content, Form},
 };
 use crate::{
     base::{
@@ -31,8 +31,6 @@ use crate::{
     tails::Turn,
 };
 
-/// A step on fewer bytes takes less than the hop to the CPU pool.
-const SMALL_PART: usize = 256 << 10;
 /// A larger part is kept off the event loop, and its record is compressed on another core while its text is indexed.
 const LARGE_PART: usize = 1 << 20;
 
@@ -92,8 +90,10 @@ impl Call for Forward {
         let (team, work) = (write.team, writing.cx.engine.work(write.team, Class::Ingest).inherit(delegation.past));
         let part = async {
             let _memory = work.reserve_from(Share::Parts, form.inflated().unwrap_or(0)).await?;
-            let unpack = async move { wire::unpack(form, payload) };
-            let spans = Arc::new(step_unless(write.bytes > LARGE_PART, &work, unpack).await?);
+            let (most, large) =
+                (writing.cx.config.part_spans, form.inflated().is_some() && payload.len() > LARGE_PART / 4);
+            let unpack = async move { wire::unpack(form, payload, most) };
+            let spans = Arc::new(step_unless(large || write.bytes > LARGE_PART, &work, unpack).await?);
             writing.members.unless_cut_off(team, writing.write(write, &spans, &work)).await
         };
         Ok((writing.cx.serve_delegated(delegation, &work, part).await?, Vec::new()))
@@ -105,30 +105,39 @@ impl Writing {
         self: &Arc<Self>,
         node: &Addr,
         write: Write,
-        spans: &Arc<Vec<Span>>,
-        packed: Option<&Packed>,
+        content: &Content,
         work: &Work,
     ) -> Outcome<(Part, Stages)> {
         work.moving(write.bytes);
         // A part's waits at its writer have a limit of their own, so that one that is refused can try another.
-        let (past, shared) = (Past { waited: Duration::ZERO, ..work.past() }, spans.clone());
+        let past = Past { waited: Duration::ZERO, ..work.past() };
         let call = async |delegation| {
-            if *node == self.cx.me {
-                let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-                let work = self.cx.engine.work(write.team, Class::Ingest).inherit(past);
-                return self.cx.serve_delegated(delegation, &work, self.write(write, spans, &work)).await;
-            }
-            let compress = wire::is_remote(node);
-            let packed = packed.filter(|_| compress).cloned();
-            let message = cpu_if(packed.as_ref().is_none_or(|packed| packed.len() > SMALL_PART), work, async move {
-                let (form, payload) =
-                    packed.map_or_else(|| wire::pack(&shared, compress), |packed| Ok(packed.into()))?;
-                Outcome::Ok(frame(&Forward(write, form, delegation), payload))
-            });
-            Ok(self.cx.send::<Forward>(node, message.await?).await?.0)
+            let message = match content.clone() {
+                Content::Spans(spans) if *node == self.cx.me => {
+                    let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
+                    let work = self.cx.engine.work(write.team, Class::Ingest).inherit(past);
+                    return self.cx.serve_delegated(delegation, &work, self.write(write, &spans, &work)).await;
+                }
+                Content::Spans(spans) => {
+                    let (compress, large) = (wire::is_remote(node), write.bytes > LARGE_PART);
+                    let pack = async move {
+                        wire::pack(&spans, compress)
+                            .map(|(form, payload)| frame(&Forward(write, form, delegation), payload))
+                    };
+                    step_unless(large, work, pack).await?
+                }
+                Content::Packed(packed) => frame(
+                    &Forward(write, Form::Original(packed.codec, packed.inflated), delegation),
+                    packed.bytes.into(),
+                ),
+            };
+            Ok(self.cx.send::<Forward>(node, message).await?.0)
         };
         let (part, stages) = self.cx.delegate(node, (work, past), call).await?;
-        if part.spans.len() == spans.len() { Ok((part, stages)) } else { Err(Fault::garbled()) }
+        match content {
+            Content::Spans(spans) if part.spans.len() != spans.len() => Err(Fault::garbled()),
+            _ => Ok((part, stages)),
+        }
     }
 
     async fn write(self: &Arc<Self>, write: Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<(Part, Stages)> {

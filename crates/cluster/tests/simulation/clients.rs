@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tidewrack_cluster::{Caller, Error, Node, Packed, Result, Scope, SearchReply, SearchRequest};
+use tidewrack_cluster::{Caller, Codec, Error, Node, Packed, Result, Scope, SearchReply, SearchRequest};
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::Filter;
 use tidewrack_spans::{TraceId, otlp::Span, query::Query};
@@ -155,9 +155,17 @@ impl World {
         let request: Vec<_> = spans.iter().map(|span| span.span(&origin)).collect();
         // Every other client compresses.
         let plain = tidewrack_spans::otlp::encode(&request);
-        let packed = Packed::new(zstd::bulk::compress(&plain, 1).unwrap(), plain.len()).filter(|_| number % 2 == 0);
+        let packed =
+            Packed::new(Codec::Zstd, zstd::bulk::compress(&plain, 1).unwrap().into()).filter(|_| number % 2 == 0);
         self.clients.history(team).writes.push(Write { spans, sent, acknowledged: NEVER });
-        let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request, packed).await;
+        let ingest = async |node: Node, caller, work| {
+            if let Some(packed) = packed
+                && let Some(expired) = node.pass_on(&caller, &work, packed).await?
+            {
+                return Ok(expired);
+            }
+            node.ingest(&caller, &work, request).await
+        };
         let saved = self.request((team, via), Class::Ingest, ingest).await.map(Result::unwrap).is_some();
         tracing::debug!(team, number, saved, "a write to {} ended", via.addr);
         if saved {

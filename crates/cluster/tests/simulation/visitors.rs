@@ -33,7 +33,7 @@ impl Visitor {
         let key = self.key.clone();
         via.ask(async move |node| {
             let (caller, spans) = (node.authenticate(&key, Scope::Full).await?, vec![span.span(&Default::default())]);
-            node.ingest(&caller, &node.admit_write(&caller).await?, spans, None).await.map(drop)
+            node.ingest(&caller, &node.admit_write(&caller).await?, spans).await.map(drop)
         })
         .await
     }

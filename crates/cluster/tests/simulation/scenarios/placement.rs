@@ -172,7 +172,7 @@ fn segments_grow_as_large_as_most_compactors_can_make_them() {
         let machines = world.machines();
         for number in 1..=5 {
             let large = vec![span(number).span_with_long_name(&Arc::default(), 12 << 20)];
-            let save = async |node: Node, caller: Caller, work| node.ingest(&caller, &work, large, None).await;
+            let save = async |node: Node, caller: Caller, work| node.ingest(&caller, &work, large).await;
             assert_eq!(world.request((TEAM, &machines[0]), Class::Ingest, save).await, Some(Ok(0)));
             world.flush().await;
             world.admin("compaction", async |node| node.compact().await).await;

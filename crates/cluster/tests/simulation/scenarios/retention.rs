@@ -25,7 +25,7 @@ impl World {
         let origin = Arc::default();
         let attempt = async || {
             let request = spans.iter().map(|span| span.span(&origin)).collect();
-            let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request, None).await;
+            let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request).await;
             self.request((TEAM, &self.any()), Class::Ingest, ingest).await
         };
         self.until("a write is acknowledged", attempt).await.unwrap()

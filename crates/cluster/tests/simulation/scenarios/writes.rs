@@ -155,7 +155,7 @@ impl World {
         let spans = spans.map(|span| span.span(&origin)).collect();
         let upload = async |node: Node, caller, work| {
             wait(2_500).await;
-            node.ingest(&caller, &work, spans, None).await
+            node.ingest(&caller, &work, spans).await
         };
         self.request((TEAM, via), Class::Ingest, upload).await.is_none().then(|| began.elapsed())
     }

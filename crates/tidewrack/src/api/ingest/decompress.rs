@@ -43,13 +43,8 @@ impl Compression {
     }
 }
 
-/// `hold` covers the input, and afterwards the output. After one pass it covers both, and the input is returned too.
-pub async fn decompress(
-    compression: Compression,
-    input: Vec<u8>,
-    work: &Work,
-    hold: &mut Permit,
-) -> Result<(Vec<u8>, Option<Vec<u8>>)> {
+/// `hold` covers the input, and afterwards the output.
+pub async fn decompress(compression: Compression, input: Vec<u8>, work: &Work, hold: &mut Permit) -> Result<Vec<u8>> {
     let input_len = input.len();
     let mut decoder = Decoder::new(compression, input);
     let (mut output, mut len, mut keeping) = (Vec::with_capacity((8 * input_len).min(ONE_PASS_BYTES)), 0, true);
@@ -72,7 +67,7 @@ pub async fn decompress(
             true if keeping => {
                 // Room that was never written to may still be resident, from the allocator's earlier use of it.
                 output.shrink_to(len + (1 << 20));
-                return Ok((output, Some(decoder.input().take())));
+                return Ok(output);
             }
             true => break,
             false => pause().await,
@@ -88,7 +83,7 @@ pub async fn decompress(
         decoder.input().free_spent();
         pause().await;
     }
-    Ok((output, None))
+    Ok(output)
 }
 
 enum Decoder {

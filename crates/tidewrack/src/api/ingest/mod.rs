@@ -11,7 +11,7 @@ mod receive;
 
 use axum::{Router, http::HeaderMap, routing::post};
 use bytes::Bytes;
-use tidewrack_cluster::{Node, Packed};
+use tidewrack_cluster::{Codec, Node, Packed};
 use tidewrack_engine::{Permit, Work};
 use tidewrack_index::pause;
 use tidewrack_spans::otlp::{self, JsonReader, Losses, Parser, Signal};
@@ -59,6 +59,16 @@ struct Format {
 }
 
 impl Format {
+    /// The body, if a writer could decode it.
+    fn packed(self, body: &Bytes) -> Option<Packed> {
+        let codec = match self.compression.filter(|_| !self.json && self.signal == Signal::Traces)? {
+            Compression::Gzip => Codec::Gzip,
+            Compression::Zstd => Codec::Zstd,
+            Compression::Deflate => return None,
+        };
+        Packed::new(codec, body.clone())
+    }
+
     /// The memory that a body of this length is likely to need in all.
     fn estimate(self, len: usize) -> usize {
         match self.compression {
@@ -75,18 +85,26 @@ fn memory_for(len: usize) -> usize {
 
 /// Decodes a body that `hold` covers, and saves its spans.
 async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold: Permit) -> Result<ExportResponse> {
-    let (node, inner) = (team.node().clone(), work.clone());
-    let large = body.len() > LARGE_BODY;
+    let body = Bytes::from(body);
+    if let Some(packed) = format.packed(&body)
+        && let Some(expired) = team.node().pass_on(&team.caller, work, packed).await?
+    {
+        return Ok(response(Losses::default(), expired));
+    }
+    let (node, inner, large) = (team.node().clone(), work.clone(), body.len() > LARGE_BODY);
+    let body = Vec::from(body);
     let decoding = async move { decode(body, format, (&node, &inner), &mut hold).await.map(|request| (request, hold)) };
-    let ((request, packed), _hold) = if large { work.run(decoding).await } else { work.step(decoding).await }?;
-    let expired = team.node().ingest(&team.caller, work, request.spans, packed).await?;
-    let mut losses = request.losses;
+    let (request, _hold) = if large { work.run(decoding).await } else { work.step(decoding).await }?;
+    Ok(response(request.losses, team.node().ingest(&team.caller, work, request.spans).await?))
+}
+
+fn response(mut losses: Losses, expired: u64) -> ExportResponse {
     if expired > 0 {
         losses.reject(expired, "its start time is past the team's retention");
     }
     let partial_success = (!losses.is_empty())
         .then(|| PartialSuccess { rejected: losses.rejected as i64, error_message: losses.to_string() });
-    Ok(ExportResponse { partial_success })
+    ExportResponse { partial_success }
 }
 
 async fn decode(
@@ -94,13 +112,9 @@ async fn decode(
     format: Format,
     (node, work): (&Node, &Work),
     hold: &mut Permit,
-) -> Result<(otlp::Request, Option<Packed>)> {
-    let mut packed = None;
+) -> Result<otlp::Request> {
     if let Some(compression) = format.compression {
-        let (output, input) = decompress::decompress(compression, body, work, hold).await?;
-        let input =
-            input.filter(|_| compression == Compression::Zstd && !format.json && format.signal == Signal::Traces);
-        (packed, body) = (input.and_then(|input| Packed::new(input, output.len())), output);
+        body = decompress::decompress(compression, body, work, hold).await?;
     }
     let buffer = body.len();
     let mut losses = Losses::default();
@@ -138,7 +152,7 @@ async fn decode(
         match request {
             Some(request) => {
                 losses.add(request.losses);
-                return Ok((otlp::Request { losses, ..request }, packed));
+                return Ok(otlp::Request { losses, ..request });
             }
             None => pause().await,
         }
