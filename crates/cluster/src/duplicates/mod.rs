@@ -1,7 +1,9 @@
 //! Finds the sealed copies of a part's spans. The ledger knows the unsealed ones itself.
 //!
 //! Only segments whose start times cover a span can hold it, and one block of fingerprints rules each of those out. So
-//! the store is read before an acknowledgment only for a true resend, or for a block that is not in memory.
+//! the store is read before an acknowledgment only for a true resend, or for a block that is in no cache. Start times that are
+//! scattered, as in a backfill, would meet one such block after another. So the first has its whole segment's loaded, into
+//! the disk cache too, which keeps what memory can't.
 
 mod fingerprints;
 
@@ -24,7 +26,7 @@ use self::fingerprints::{Cached, Fingerprints, cost};
 use crate::{
     base::{
         Context,
-        cpu::cpu_if,
+        cpu::step_unless,
         fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, metered},
     },
@@ -38,7 +40,7 @@ use crate::{
 
 /// Fingerprints get this part of the memory for tails, on top of it.
 const SHARE_OF_TAILS: usize = 6;
-/// One team's fingerprints are loaded ahead of need, newest first, up to this part of their memory.
+/// A new segment's fingerprints are all loaded ahead of need. A team's older ones are up to this part of their memory.
 const SHARE_AHEAD: usize = 4;
 /// One refresh loads at most this many of segments that were known already. After a start that is all of them, and
 /// loading thousands at once would take the store's requests from the searches that also find the caches empty.
@@ -48,7 +50,7 @@ const READS_AT_ONCE: usize = 64;
 const BLOCKS_AHEAD: usize = 128;
 /// What it takes to ask a segment's rows for one key.
 const SUSPECT_MEMORY: usize = 192;
-/// So many looks at fingerprints take less than the hop to the CPU pool.
+/// So many looks at fingerprints take less than counting their cost would.
 const FEW_PROBES: usize = 256;
 /// The reads of a part that comes late in a long request have this long to make some progress.
 const LEAST_PATIENCE: Duration = Duration::from_millis(1_500);
@@ -110,25 +112,29 @@ impl Checkers {
         Some(checker.clone())
     }
 
-    /// The blocks that the next writes are likely to need, which are those saved last, unless they are in memory.
+    /// The blocks that the next writes are likely to need, unless they are in memory: those of segments that are new or
+    /// were missed, and those saved last.
     fn missing(&self, segments: &BTreeMap<u128, Arc<Sealed>>, known: &Checker) -> Vec<(Object, Vec<Range<u64>>)> {
         let mut newest: Vec<_> = segments.values().map(|sealed| &sealed.segment).collect();
         newest.sort_by_key(|segment| Reverse(segment.last_saved));
         let (mut room, mut old, mut missing) = ((self.fingerprints.budget / SHARE_AHEAD) as i64, 0, Vec::new());
         for segment in newest {
+            let id = segment.object.id;
+            let whole = !known.segments.contains_key(&id) || self.fingerprints.is_wanted(id);
+            if whole {
+                self.fingerprints.loading_whole(id);
+            } else if room <= 0 {
+                continue;
+            }
             let mut ranges: Vec<_> = segment.fingerprint_ranges().collect();
             ranges.reverse();
             ranges.retain(|range| {
                 room -= cost(range) as i64;
-                room > 0 && self.fingerprints.get(segment.object.id, range).is_none()
+                (whole || room > 0) && self.fingerprints.get(id, range).is_none()
             });
-            let is_old = !ranges.is_empty() && known.segments.contains_key(&segment.object.id);
-            old += usize::from(is_old);
-            if !is_old || old <= CATCH_UP {
+            old += usize::from(!whole && !ranges.is_empty());
+            if whole || old <= CATCH_UP {
                 missing.extend(ranges.chunks(BLOCKS_AHEAD).map(|ranges| (segment.object, ranges.to_vec())));
-            }
-            if room <= 0 {
-                break;
             }
         }
         missing
@@ -186,8 +192,10 @@ impl Checkers {
             return Ok((checker.through, epoch::of(checker.layout), Vec::new()));
         }
         let (checkers, shared) = (self.clone(), keys.clone());
-        let probing = cpu_if(near.len() * keys.len() > FEW_PROBES, part, async move {
-            let (probes, in_memory) = (Probes::new(shared), Cached(&checkers.fingerprints, None));
+        let (looks, large) = (near.len() * keys.len(), keys.len() > FEW_PROBES);
+        let probing = async move {
+            let (probes, in_memory) =
+                (Probes::new(shared), Cached { kept: &checkers.fingerprints, reader: None, is_urgent: true });
             let (mut doubtful, mut looks) = (Vec::new(), 0);
             for sealed in near {
                 if !sealed.segment.suspects(&in_memory, &probes.fingerprints).await.is_ok_and(|it| it.is_empty()) {
@@ -200,8 +208,9 @@ impl Checkers {
                 }
             }
             (Arc::new(probes), doubtful)
-        });
-        let (probes, doubtful) = probing.await;
+        };
+        let (probes, doubtful) =
+            if looks > FEW_PROBES { step_unless(large, part, probing).await } else { probing.await };
         let lookups = stream::iter(&doubtful).map(|sealed| self.look_up(sealed, &probes, work));
         let (mut lookups, mut found) = (lookups.buffer_unordered(READS_AT_ONCE).boxed(), BTreeMap::<u32, Copy>::new());
         // The time that the request's other parts have earned is no reason to wait longer for a silent store.
@@ -211,6 +220,9 @@ impl Checkers {
                 let standing = found.entry(at).or_insert(copy);
                 *standing = std::cmp::max_by_key(*standing, copy, |copy| copy.saved);
             }
+        }
+        if doubtful.iter().any(|sealed| self.fingerprints.is_wanted(sealed.segment.object.id)) {
+            self.refresh(part.team());
         }
         Ok((checker.through, epoch::of(checker.layout), found.into_iter().collect()))
     }
@@ -225,7 +237,7 @@ impl Checkers {
         let look_up = |io: Arc<Reader>| {
             let (checkers, sealed, probes) = (self.clone(), sealed.clone(), probes.clone());
             async move {
-                let cached = Cached(&checkers.fingerprints, Some(io.clone()));
+                let cached = Cached { kept: &checkers.fingerprints, reader: Some(io.clone()), is_urgent: true };
                 let suspects = sealed.segment.suspects(&cached, &probes.fingerprints).await?;
                 io.claim(suspects.len() * SUSPECT_MEMORY)?;
                 let indexes: Vec<_> = suspects.into_iter().map(|at| probes.indexes[at]).collect();
@@ -245,8 +257,8 @@ impl Checkers {
             let read = |io| {
                 let (checkers, ranges) = (self.clone(), ranges.clone());
                 async move {
-                    let cached = Cached(&checkers.fingerprints, Some(io));
-                    cached.read(object, &ranges, Reuse::Never).await.map(drop)
+                    let cached = Cached { kept: &checkers.fingerprints, reader: Some(io), is_urgent: false };
+                    cached.read(object, &ranges, Reuse::Maybe).await.map(drop)
                 }
             };
             metered(&work, 2 * ranges.iter().map(cost).sum::<usize>(), read).await

@@ -39,6 +39,23 @@ impl<K: Ord + Copy, V: Copy> Paged<K, V> {
         self.find(key).1.is_ok()
     }
 
+    pub fn get(&self, key: &K) -> Option<V> {
+        let (page, at) = self.find(key);
+        at.ok().map(|at| self.pages[page][at].1)
+    }
+
+    /// Drops the entries whose values fail. The pages that lose none stay shared.
+    pub fn retain(&mut self, keep: impl Fn(&V) -> bool) {
+        Arc::make_mut(&mut self.pages).retain_mut(|page| {
+            if !page.iter().all(|(_, value)| keep(value)) {
+                let kept: Box<[_]> = page.iter().filter(|(_, value)| keep(value)).copied().collect();
+                self.len -= page.len() - kept.len();
+                *page = Arc::new(kept.into());
+            }
+            !page.is_empty()
+        });
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         self.pages.iter().flat_map(|page| page.iter()).map(|(key, value)| (key, value))
     }
@@ -148,7 +165,12 @@ mod tests {
                 paged.insert(key, step);
                 tree.insert(key, step);
             }
+            if step.is_multiple_of(7_000) {
+                paged.retain(|value| value + 900 > step);
+                tree.retain(|_, value| *value + 900 > step);
+            }
             let other = mix(step, 3) % 3_100;
+            assert_eq!(paged.get(&other), tree.get(&other).copied());
             assert_eq!((paged.len(), paged.contains(&other)), (tree.len(), tree.contains_key(&other)));
             assert!(paged.starting_at(&other).take(3).map(|(key, value)| (key, value)).eq(tree.range(other..).take(3)));
             if step.is_multiple_of(1_000) {

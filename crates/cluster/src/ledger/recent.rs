@@ -1,18 +1,13 @@
 //! The standing copy of every span saved above a team's floor, against which resends are settled.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::sync::{Arc, OnceLock};
 
+use fastbloom::AtomicBloomFilter;
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::SpanKey;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Copy, Part};
+use super::{Copy, Part, paged::Paged};
 
 /// A part of this many spans is kept as the sorted list that it is, so committing it costs no insertions.
 const RUN_SPANS: usize = 512;
@@ -21,7 +16,7 @@ const BUNDLE_KEYS: usize = 16 << 10;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Recent {
-    few: Arc<BTreeMap<SpanKey, Copy>>,
+    few: Paged<SpanKey, Copy>,
     runs: Vec<Run>,
     /// How many more keys the newest bundle has room for.
     #[serde(skip)]
@@ -43,35 +38,28 @@ struct Run {
 
 /// A Bloom filter of keys. Copies of the ledger share one while it fills, since a key too many changes no answer.
 #[derive(Debug)]
-struct Filter(Vec<AtomicU64>);
+struct Filter(AtomicBloomFilter);
 
-/// A key's word in any filter, and its bits there.
-type Probe = (usize, u64);
+/// A key's hash for any filter.
+type Probe = u64;
 
 impl Filter {
+    /// Few hashes and many bits, since each hash misses the processor's cache.
     fn new(keys: usize) -> Self {
-        Self((0..(keys / 2).next_power_of_two()).map(|_| AtomicU64::new(0)).collect())
+        Self(AtomicBloomFilter::with_num_bits(32 * keys.max(2)).seed(&0).hashes(3))
     }
 
     fn add(&self, part: &Part) {
-        part.spans
-            .iter()
-            .map(|(key, _)| probe(key))
-            .for_each(|(word, bits)| _ = self.word(word).fetch_or(bits, Relaxed));
+        part.spans.iter().for_each(|(key, _)| _ = self.0.insert_hash(probe(key)));
     }
 
-    fn passes(&self, (word, bits): Probe) -> bool {
-        self.word(word).load(Relaxed) & bits == bits
-    }
-
-    fn word(&self, word: usize) -> &AtomicU64 {
-        &self.0[word & (self.0.len() - 1)]
+    fn passes(&self, probe: Probe) -> bool {
+        self.0.contains_hash(probe)
     }
 }
 
 fn probe(key: &SpanKey) -> Probe {
-    let hash = xxh3_64_with_seed(&key.span.0, xxh3_64_with_seed(&key.trace.0, key.start));
-    ((hash >> 36) as usize, (0..6).fold(0, |bits, index| bits | 1 << (hash >> (6 * index) & 63)))
+    xxh3_64_with_seed(&key.span.0, xxh3_64_with_seed(&key.trace.0, key.start))
 }
 
 impl Run {
@@ -102,7 +90,7 @@ impl Recent {
             let probe = probe(key);
             let suspects = bundles.iter().filter(|runs| runs[0].bundle.as_ref().is_none_or(|it| it.passes(probe)));
             let in_runs = suspects.flat_map(|runs| *runs).find_map(|run| run.find(key, probe));
-            self.few.get(key).copied().into_iter().chain(in_runs).max_by_key(|copy| copy.saved)
+            self.few.get(key).into_iter().chain(in_runs).max_by_key(|copy| copy.saved)
         };
         part.spans.iter().map(newest).collect()
     }
@@ -121,8 +109,7 @@ impl Recent {
                 self.bundle(at);
             }
         } else {
-            Arc::make_mut(&mut self.few)
-                .extend(part.spans.iter().map(|&(key, version)| (key, Copy { saved, version })));
+            part.spans.iter().for_each(|&(key, version)| self.few.insert(key, Copy { saved, version }));
         }
     }
 
@@ -141,14 +128,14 @@ impl Recent {
     }
 
     pub fn forget_through(&mut self, floor: u64) {
-        Arc::make_mut(&mut self.few).retain(|_, copy| copy.saved > floor);
+        self.few.retain(|copy| copy.saved > floor);
         self.runs.retain(|run| run.saved > floor);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use tidewrack_spans::{SpanId, TraceId};
 

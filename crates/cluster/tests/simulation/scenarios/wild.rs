@@ -87,3 +87,27 @@ fn a_search_still_stops_early_and_skips_by_time() {
         assert!(newest < SEGMENTS * 2 / 3 && last_year == 0, "{newest} and {last_year} segments");
     });
 }
+
+#[test]
+fn a_backfill_waits_for_the_store_once_for_each_segment() {
+    play(1, calm(), async |world| {
+        // The fingerprints of these spans are more than such a node loads ahead when it starts.
+        world.machines().iter().for_each(|machine| machine.memory.set(48 << 20));
+        let scattered = |ids: std::ops::Range<u64>| {
+            Vec::from_iter(ids.map(|id| Version::new(1, id, EPOCH - id.wrapping_mul(0x9e37_79b9_7f4a_7c15) % YEAR)))
+        };
+        for round in 0..10 {
+            world.save(TEAM, &scattered(1 + round * 10_000..1 + (round + 1) * 10_000)).await;
+        }
+        world.flush().await;
+        wait(10_000).await;
+        world.restart_all().await;
+        for id in 200_000..200_008 {
+            world.save(TEAM, &scattered(id..id + 1)).await;
+            wait(1_000).await;
+        }
+        world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("data"));
+        assert!(world.write(TEAM, &world.any(), &scattered(300_000..300_200)).await);
+        world.bucket.release();
+    });
+}
