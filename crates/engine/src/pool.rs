@@ -55,6 +55,8 @@ const OLD: Duration = Duration::from_millis(400);
 thread_local! {
     /// Where a task that woke during its own poll is handed back to the thread that polled it.
     static AWAKE: Cell<Option<Runnable>> = const { Cell::new(None) };
+    /// Work done elsewhere that the running task is to be charged for.
+    static OWED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// Whether this thread is one of the pool's.
     static ON_POOL: Cell<bool> = const { Cell::new(false) };
     /// The CPU time of all steps that this thread has run in place, so that a step is not charged for those inside it.
@@ -234,12 +236,7 @@ impl Pool {
             let cpu = whole.saturating_sub(IN_PLACE.replace(inner + whole) - inner);
             account.spend_cpu(cpu, start.elapsed());
             drop(served);
-            {
-                // The fair queue is not charged: its clock stands still meanwhile, so the debt would never be forgotten.
-                let mut state = self.shared.state.lock();
-                state.loop_share.charge(class, team, cpu, Instant::now());
-                self.shared.record(state, account, (cpu, cpu));
-            }
+            self.charge_loop(account, cpu);
             if let Poll::Ready(output) = polled {
                 return Some(output);
             }
@@ -250,6 +247,21 @@ impl Pool {
             }
         }
         None
+    }
+
+    /// Charges for work that the event loop has done already: to the team's share of that, or else in a turn here.
+    pub async fn pay(&self, account: &Arc<Account>, cpu: Duration) {
+        if self.shared.state.lock().may_stay(account.class, account.team, Instant::now()) {
+            return self.charge_loop(account, cpu);
+        }
+        self.spawn(account.clone(), async move { OWED.set(cpu) }).await;
+    }
+
+    /// The fair queue is not charged: its clock stands still meanwhile, so the debt would never be forgotten.
+    fn charge_loop(&self, account: &Account, cpu: Duration) {
+        let mut state = self.shared.state.lock();
+        state.loop_share.charge(account.class, account.team, cpu, Instant::now());
+        self.shared.record(state, account, (cpu, cpu));
     }
 
     pub fn after_each_slice(&self, chore: fn()) {
@@ -333,7 +345,8 @@ impl Shared {
             drop(job.waiting);
             let (start, before) = (Instant::now(), thread_cpu());
             let awake = run_slice(job.task).map(|task| Job::new(task, job.number, &account));
-            let cpu = thread_cpu().saturating_sub(before);
+            let owed = OWED.take();
+            let cpu = thread_cpu().saturating_sub(before) + owed;
             account.spend_cpu(cpu, start.elapsed());
             drop(served);
             if let Some(chore) = self.after_slice.get() {
@@ -350,7 +363,7 @@ impl Shared {
             if let Some(job) = awake {
                 state.push(job);
             }
-            self.record(state, &account, (start.elapsed(), cpu));
+            self.record(state, &account, (start.elapsed() + owed, cpu));
         }
     }
 

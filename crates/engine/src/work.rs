@@ -19,6 +19,8 @@ use crate::{
 
 /// What a poll is taken to cost in a simulation, which has no CPU time.
 const SIMULATED_POLL: Duration = Duration::from_micros(100);
+/// About what the event loop spends on a byte of a body: half of this on loopback, and twice through a tunnel.
+const SOCKET_BYTE: Duration = Duration::from_nanos(1);
 
 /// One request's account. What it asks for is granted fairly among teams, and among a team's requests.
 #[derive(Clone)]
@@ -64,11 +66,6 @@ impl Work {
         self.account.class
     }
 
-    /// Whether its team's work of this class is being restrained as a flood.
-    pub fn is_flood(&self) -> bool {
-        self.engine.0.pool.iter().any(|pool| pool.restraint().is_flood(self.class(), self.team()))
-    }
-
     /// Runs a future on the CPU pool, inside the runtime's context. It should yield about once a millisecond, by waking
     /// itself and returning `Pending`. It is dropped if the caller is, and its panic reaches the caller.
     pub async fn run<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> T {
@@ -94,6 +91,14 @@ impl Work {
             return output;
         }
         self.run(future).await
+    }
+
+    /// Charges for bytes that the event loop has moved through a socket. If the team is over its share of the loop, this
+    /// waits for its turn on the pool, and the caller should move no more meanwhile.
+    pub async fn pay_for_sockets(&self, bytes: usize) {
+        if let Some(pool) = &self.engine.0.pool {
+            pool.pay(&self.account, SOCKET_BYTE * bytes as u32).await;
+        }
     }
 
     /// Reserves memory from the class's share, or the whole share if more is asked. It fails if it is still waiting

@@ -15,8 +15,8 @@ use tidewrack_spans::otlp::MAX_REQUEST_BYTES;
 
 use super::{
     QUANTUM, SMALL_BODY,
-    hauling::Haul,
     lobby::{Busy, Debt},
+    toll::Toll,
 };
 
 /// Throwing refused bodies away as fast as they come would take the threads that serve everyone else. So after each so
@@ -31,7 +31,7 @@ pub struct Upload {
     open: Option<(Incoming, Busy)>,
     debts: Vec<Debt>,
     received: usize,
-    haul: Option<Haul>,
+    toll: Option<Toll>,
     unread: Unread,
 }
 
@@ -48,8 +48,8 @@ pub enum Unread {
 }
 
 impl Upload {
-    pub fn new(body: Incoming, busy: Busy, haul: Option<Haul>, unread: Unread) -> Upload {
-        Upload { open: (!body.is_end_stream()).then_some((body, busy)), debts: Vec::new(), received: 0, haul, unread }
+    pub fn new(body: Incoming, busy: Busy, toll: Option<Toll>, unread: Unread) -> Upload {
+        Upload { open: (!body.is_end_stream()).then_some((body, busy)), debts: Vec::new(), received: 0, toll, unread }
     }
 
     async fn drain(mut self) {
@@ -80,6 +80,9 @@ impl Body for Upload {
         if this.unread == Unread::DrainIfStarted {
             this.unread = Unread::Drain;
         }
+        if let Some(toll) = &mut this.toll {
+            ready!(toll.poll_paid(cx));
+        }
         let Poll::Ready(frame) = Pin::new(&mut *body).poll_frame(cx) else {
             // One for hyper's buffer, and more for what a handler may have gathered without a permit.
             let gathered = if this.received <= SMALL_BODY { (this.received + QUANTUM / 2) / QUANTUM } else { 0 };
@@ -90,7 +93,7 @@ impl Body for Upload {
             Some(Ok(frame)) if !body.is_end_stream() => {
                 let before = this.received;
                 this.received += frame.data_ref().map_or(0, Bytes::len);
-                this.haul.iter_mut().for_each(|haul| haul.add(this.received - before));
+                this.toll.iter_mut().for_each(|toll| toll.add(this.received - before));
                 if this.received / QUANTUM > before / QUANTUM {
                     this.debts.clear();
                 }
@@ -99,7 +102,7 @@ impl Body for Upload {
                 if matches!(frame, Some(Err(_))) {
                     busy.0.left_mid_body();
                 }
-                (this.debts, this.open, this.haul) = (Vec::new(), None, None);
+                (this.debts, this.open, this.toll) = (Vec::new(), None, None);
             }
         }
         Poll::Ready(frame)
@@ -119,9 +122,7 @@ impl Drop for Upload {
         let Some((body, busy)) = self.open.take() else { return };
         match tokio::runtime::Handle::try_current() {
             Ok(runtime) if self.unread == Unread::Drain => {
-                let hauling = self.haul.as_ref().map(Haul::hauling).unwrap_or_default();
-                let drain = Upload::new(body, busy, self.haul.take(), Unread::Abandon).drain();
-                drop(runtime.spawn(hauling.run(Box::pin(drain))));
+                drop(runtime.spawn(Upload::new(body, busy, self.toll.take(), Unread::Abandon).drain()));
             }
             _ => busy.0.left_mid_body(),
         }
@@ -135,7 +136,7 @@ pub struct Download {
     rest: Bytes,
     /// Open while hyper is not asking for more, which it doesn't when the client isn't reading.
     debt: Option<Debt>,
-    haul: Option<Haul>,
+    toll: Option<Toll>,
     busy: Busy,
 }
 
@@ -152,8 +153,8 @@ impl AsRef<[u8]> for Unsent {
 }
 
 impl Download {
-    pub fn new(body: axum::body::Body, busy: Busy, haul: Option<Haul>) -> Download {
-        Download { body, rest: Bytes::new(), debt: Some(busy.0.debt()), haul, busy }
+    pub fn new(body: axum::body::Body, busy: Busy, toll: Option<Toll>) -> Download {
+        Download { body, rest: Bytes::new(), debt: Some(busy.0.debt()), toll, busy }
     }
 }
 
@@ -164,6 +165,9 @@ impl Body for Download {
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let this = self.get_mut();
         this.debt = None;
+        if let Some(toll) = &mut this.toll {
+            ready!(toll.poll_paid(cx));
+        }
         while this.rest.is_empty() {
             match ready!(Pin::new(&mut this.body).poll_frame(cx)?).map(Frame::into_data) {
                 Some(Ok(data)) => this.rest = data,
@@ -175,7 +179,7 @@ impl Body for Download {
         let bytes =
             if this.rest.len() > QUANTUM { this.rest.split_to(QUANTUM) } else { std::mem::take(&mut this.rest) };
         this.debt = Some(this.busy.0.debt());
-        this.haul.iter_mut().for_each(|haul| haul.add(bytes.len()));
+        this.toll.iter_mut().for_each(|toll| toll.add(bytes.len()));
         Poll::Ready(Some(Ok(Frame::data(Bytes::from_owner(Unsent { bytes, _debt: this.busy.0.debt() })))))
     }
 

@@ -33,9 +33,9 @@ use tokio::{
 use super::{
     PATIENCE, QUANTUM, Server,
     bodies::{Download, Unread, Upload},
-    hauling::{Haul, Hauling},
     lobby::Client,
     socket::{Socket, Stream},
+    toll::Toll,
 };
 
 /// Longer than clients keep idle connections, so that they are the ones to close.
@@ -71,10 +71,7 @@ pub async fn serve(stream: TcpStream, server: Arc<Server>) {
             let Some(()) = parked(&server, reply).await else { return };
             continue;
         }
-        let hauling = Hauling::default();
-        let Some(idle) = hauling.clone().run(Box::pin(serve_http1(socket, server.clone(), hauling))).await else {
-            return;
-        };
+        let Some(idle) = Box::pin(serve_http1(socket, server.clone())).await else { return };
         socket = idle;
     }
 }
@@ -114,12 +111,12 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
 }
 
 /// Returns the socket once it is between requests.
-async fn serve_http1(socket: Socket, server: Arc<Server>, hauling: Hauling) -> Option<Socket> {
+async fn serve_http1(socket: Socket, server: Arc<Server>) -> Option<Socket> {
     let (client, blocked) = (Arc::new(Client::default()), socket.blocked.clone());
-    let mut connection = http1::Builder::new().header_read_timeout(None).max_buf_size(QUANTUM).serve_connection(
-        TokioIo::new(socket),
-        Routes { server: server.clone(), client: client.clone(), hauling: Some(hauling) },
-    );
+    let mut connection = http1::Builder::new()
+        .header_read_timeout(None)
+        .max_buf_size(QUANTUM)
+        .serve_connection(TokioIo::new(socket), Routes { server: server.clone(), client: client.clone() });
     if !drive(&mut connection, http1::Connection::graceful_shutdown, Some(&blocked), &client, &server).await {
         return None;
     }
@@ -140,10 +137,7 @@ async fn serve_http2(socket: Socket, server: &Arc<Server>) {
         .max_send_buf_size(2 * QUANTUM)
         // Data still in flight for a refused request counts as an error, and overload makes many of those.
         .max_local_error_reset_streams(None)
-        .serve_connection(
-            TokioIo::new(socket),
-            Routes { server: server.clone(), client: client.clone(), hauling: None },
-        );
+        .serve_connection(TokioIo::new(socket), Routes { server: server.clone(), client: client.clone() });
     drive(&mut connection, http2::Connection::graceful_shutdown, None, &client, server).await;
 }
 
@@ -209,8 +203,6 @@ async fn drive<C: Future + Unpin>(
 struct Routes {
     server: Arc<Server>,
     client: Arc<Client>,
-    /// An HTTP/2 connection may carry many teams' requests, so it stays on the runtime.
-    hauling: Option<Hauling>,
 }
 
 impl Service<Request<Incoming>> for Routes {
@@ -227,7 +219,7 @@ impl Service<Request<Incoming>> for Routes {
         };
         let [up, down] = [Class::Ingest, Class::Search].map(|class| {
             let authorization = request.headers().get(header::AUTHORIZATION)?;
-            Some(Haul::new(&self.server, self.hauling.as_ref()?, authorization, class))
+            Some(Toll::new(&self.server, authorization, class))
         });
         let request = request.map(|body| Upload::new(body, self.client.busy(), up, unread));
         let response = TowerToHyperService::new(self.server.router.clone()).call(request);

@@ -9,10 +9,10 @@
 
 mod bodies;
 mod connection;
-mod hauling;
 mod lobby;
 mod socket;
 mod tls;
+mod toll;
 
 use std::{io, sync::Arc, time::Duration};
 
