@@ -24,7 +24,7 @@ use super::{
     split::{self, PART_BYTES, PartPlan, Slot},
     uploads,
     wire::Content,
-    writer::Write,
+    writer::{Write, Written},
 };
 use crate::{
     Caller, Error, Result,
@@ -82,6 +82,8 @@ struct Saved {
     retain_from: u64,
     spans: usize,
     expired: usize,
+    /// The start times of the copies that its writer dropped.
+    repeats: Vec<u64>,
 }
 
 /// One try at saving a request.
@@ -135,7 +137,7 @@ impl Writing {
         }
     }
 
-    /// `settled` gives the request, and the start times of the copies that were dropped from it, in order. Returns how
+    /// `settled` gives the request, and the start times of the copies that were dropped from it. Returns how
     /// many of both were past the team's retention.
     async fn save_in_time(
         self: &Arc<Self>,
@@ -154,9 +156,9 @@ impl Writing {
         if saved != Ok(Err(Refusal::Backlog.into())) {
             gate.saving.note(began.elapsed());
         }
-        let Saved { retain_from, spans, expired } = saved??;
+        let Saved { retain_from, spans, expired, repeats: dropped } = saved??;
         self.cx.metrics.saved_spans.inc_by((spans - expired) as u64);
-        Ok((expired + repeats.partition_point(|&start| start < retain_from)) as u64)
+        Ok((expired + repeats.iter().chain(&dropped).filter(|&&start| start < retain_from).count()) as u64)
     }
 
     fn gate(&self, team: TeamId) -> Arc<Gate> {
@@ -248,11 +250,12 @@ impl Attempt {
         let first = if slots.len() > 1 { self.work.step(async move { shared.first_trace() }).await } else { None };
         let slot = first.map_or(self.request as usize % slots.len(), &slot_of);
         let plan = PartPlan { slot: slots[slot].clone(), spans: Vec::new(), bytes: packed.inflated };
-        let part = self.write(&plan, &Content::Packed(packed.clone()), writers).await?;
+        let Written { part, repeats, .. } = self.write(&plan, &Content::Packed(packed.clone()), writers).await?;
         let spans = part.spans.len();
         self.gate.note_spread(part.spans.iter().filter(|(key, _)| slot_of(key.trace) == slot).count(), spans);
         let retain_from = self.commit(vec![part.clone()], 0).await?;
-        Ok(Saved { retain_from, spans, expired: part.spans.partition_point(|(key, _)| key.start < retain_from) })
+        let expired = part.spans.partition_point(|(key, _)| key.start < retain_from);
+        Ok(Saved { retain_from, spans, expired, repeats })
     }
 
     async fn save_split(&mut self, spans: &Arc<Vec<Span>>, slots: Vec<Slot>, writers: &[Addr]) -> Outcome<Saved> {
@@ -279,6 +282,7 @@ impl Attempt {
             retain_from,
             spans: spans.len(),
             expired: spans.partition_point(|span| span.key.start < retain_from),
+            repeats: Vec::new(),
         })
     }
 
@@ -315,7 +319,7 @@ impl Attempt {
     ) -> Outcome<Option<Arc<Part>>> {
         let spans = &Content::Spans(Arc::new(plan.spans.iter().map(|&at| spans[at as usize].clone()).collect()));
         if !self.staged {
-            return Ok(Some(self.write(&plan, spans, writers).await?));
+            return Ok(Some(self.write(&plan, spans, writers).await?.part));
         }
         let beside_others = self.company.read().await;
         let mut outcome = self.write(&plan, spans, writers).await;
@@ -331,12 +335,12 @@ impl Attempt {
                 outcome = self.write(&plan, spans, writers).await;
             }
         }
-        self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![outcome?] }).await?;
+        self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![outcome?.part] }).await?;
         Ok(None)
     }
 
     /// Offers a part to its own writer, or else the next.
-    async fn write(&self, plan: &PartPlan, content: &Content, writers: &[Addr]) -> Outcome<Arc<Part>> {
+    async fn write(&self, plan: &PartPlan, content: &Content, writers: &[Addr]) -> Outcome<Written> {
         let turn = self.gate.in_flight.acquire_many(plan.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
         let turn = self.work.leaving_time(turn).await?;
         let write = || Write {
@@ -359,28 +363,28 @@ impl Attempt {
             }
         }
         drop(turn);
-        outcome.map(Arc::new)
+        outcome
     }
 
     /// Tells the door how long the part waited at its writer, as far as that is usual. A door that narrowed for one
     /// slow writer would turn away the requests of all the others.
-    async fn write_at(&self, node: &Addr, write: Write, content: &Content) -> Outcome<Part> {
+    async fn write_at(&self, node: &Addr, write: Write, content: &Content) -> Outcome<Written> {
         let (began, bytes, before) = (Instant::now(), write.bytes, self.work.stats().queued);
         let outcome = self.writing.write_at(node, write, content, &self.work).await;
         let waited = match &outcome {
-            Ok((_, stages)) => stages.stats.queued,
+            Ok(written) => written.stages.stats.queued,
             Err(Fault::Final(Error::Overloaded(wait))) => began.elapsed().max(*wait),
-            Err(_) => return outcome.map(|(part, _)| part),
+            Err(_) => return outcome,
         };
         let pressure = &self.writing.at_all_writers;
         pressure.note(waited);
-        let cost = outcome.as_ref().map_or_else(|_| Stats::default(), |(_, stages)| stages.stats);
+        let cost = outcome.as_ref().map_or_else(|_| Stats::default(), |written| written.stages.stats);
         self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..cost });
-        let (part, stages) = outcome?;
+        let written = outcome?;
         if began.elapsed() > SLOW {
-            tracing::debug!(%node, team = self.caller.team, bytes, took = ?began.elapsed(), ?stages, "a part was slow");
+            tracing::debug!(%node, team = self.caller.team, bytes, took = ?began.elapsed(), stages = ?written.stages, "a part was slow");
         }
-        Ok(part)
+        Ok(written)
     }
 }
 

@@ -61,13 +61,14 @@ impl Packed {
         [1, 2, 2, 1].into_iter().try_fold(&head[..], enter)?.first_chunk().copied().map(TraceId)
     }
 
-    /// Its spans in key order, or [`Error::Invalid`] unless all are valid and distinct, and there are at most `most`.
-    pub(super) fn unpack(&self, most: usize) -> Outcome<Vec<Span>> {
+    /// What [`split::settle`] makes of its spans, or [`Error::Invalid`] unless all are valid and there are at most `most`.
+    pub(super) fn unpack(&self, most: usize) -> Outcome<(Vec<Span>, Vec<u64>)> {
         let ordinary = || {
             let protobuf = self.inflate().filter(|protobuf| protobuf.len() == self.inflated)?;
             otlp::count_spans(&protobuf).ok().filter(|&spans| spans <= most)?;
             let otlp::Request { mut spans, losses } = otlp::parse(protobuf.into()).ok()?;
-            (losses.is_empty() && !spans.is_empty() && split::settle(&mut spans).is_empty()).then_some(spans)
+            let repeats = split::settle(&mut spans);
+            (losses.is_empty() && !spans.is_empty()).then_some((spans, repeats))
         };
         Ok(ordinary().ok_or_else(|| Error::Invalid("the request must be decoded by its gateway".into()))?)
     }
@@ -116,14 +117,16 @@ mod tests {
     fn only_a_whole_and_ordinary_request_is_unpacked() {
         let [first, second] = [1, 2].map(|id| otlp::encode(&[span(id, 20_000)]));
         for codec in [Codec::Gzip, Codec::Zstd] {
-            let unpack = |bytes: Vec<u8>, most| Some(Packed::new(codec, bytes.into())?.unpack(most).ok()?.len());
+            let unpack = |bytes: Vec<u8>, most| Some(Packed::new(codec, bytes.into())?.unpack(most).ok()?.0.len());
             let both = compress(codec, &[&first[..], &second].concat());
             assert_eq!(Packed::new(codec, both.clone().into()).unwrap().first_trace(), Some(TraceId([1; 16])));
             assert_eq!([2, 1].map(|most| unpack(both.clone(), most)), [Some(2), None]);
 
+            assert_eq!(unpack(compress(codec, &first.repeat(2)), 9), Some(1));
+
             let no_id = [&first[..], &[0x0a, 4, 0x12, 2, 0x12, 0]].concat();
             let too_long = otlp::encode(&[span(1, 1_500_000), span(2, 1_500_000)]);
-            for plain in [&first.repeat(2), &no_id, &too_long, &first[..9_000].to_vec(), &Vec::new()] {
+            for plain in [&no_id, &too_long, &first[..9_000].to_vec(), &Vec::new()] {
                 assert_eq!(unpack(compress(codec, plain), 9), None, "{codec:?}, {} bytes", plain.len());
             }
             // Each of two frames claims the length of one.

@@ -57,12 +57,12 @@ pub fn pack(spans: &[Span], compress: bool) -> Outcome<(Form, Vec<u8>)> {
     Ok((Form::Zstd(protobuf.len()), compressed.map_err(Fault::elsewhere)?))
 }
 
-/// The part's spans, each identity once. A part has at most `most`.
-pub fn unpack(form: Form, payload: Bytes, most: usize) -> Outcome<Vec<Span>> {
+/// The part's spans, each identity once, and the start times of the copies that were dropped. It has at most `most`.
+pub fn unpack(form: Form, payload: Bytes, most: usize) -> Outcome<(Vec<Span>, Vec<u64>)> {
     let protobuf = match form {
         Form::Plain => payload,
         Form::Zstd(bytes) => zstd::bulk::decompress(&payload, bytes).map_err(Fault::elsewhere)?.into(),
         Form::Original(codec, inflated) => return Packed { codec, bytes: payload, inflated }.unpack(most),
     };
-    Ok(otlp::parse(protobuf).map_err(Fault::elsewhere)?.spans)
+    Ok((otlp::parse(protobuf).map_err(Fault::elsewhere)?.spans, Vec::new()))
 }

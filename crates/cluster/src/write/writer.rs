@@ -66,6 +66,15 @@ pub struct Stages {
     pub stats: Stats,
 }
 
+/// A writer's answer.
+#[derive(Serialize, Deserialize)]
+pub struct Written {
+    pub part: Arc<Part>,
+    pub stages: Stages,
+    /// The start times of the copies that the writer dropped from a packed request, in order.
+    pub repeats: Vec<u64>,
+}
+
 /// A batch that a majority of its extent's holders has on disk.
 struct Appended {
     extent: u64,
@@ -82,7 +91,7 @@ pub struct Forward(Write, Form, Delegation);
 impl Call for Forward {
     const SERVICE: Service = Service::Write;
     type Server = Writing;
-    type Reply = (Part, Stages);
+    type Reply = Written;
 
     async fn serve(self, writing: Arc<Writing>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(write, form, delegation) = self;
@@ -93,8 +102,9 @@ impl Call for Forward {
             let (most, large) =
                 (writing.cx.config.part_spans, form.inflated().is_some() && payload.len() > LARGE_PART / 4);
             let unpack = async move { wire::unpack(form, payload, most) };
-            let spans = Arc::new(step_unless(large || write.bytes > LARGE_PART, &work, unpack).await?);
-            writing.members.unless_cut_off(team, writing.write(write, &spans, &work)).await
+            let (spans, repeats) = step_unless(large || write.bytes > LARGE_PART, &work, unpack).await?;
+            let written = writing.members.unless_cut_off(team, writing.write(write, &Arc::new(spans), &work)).await?;
+            Ok(Written { repeats, ..written })
         };
         Ok((writing.cx.serve_delegated(delegation, &work, part).await?, Vec::new()))
     }
@@ -107,7 +117,7 @@ impl Writing {
         write: Write,
         content: &Content,
         work: &Work,
-    ) -> Outcome<(Part, Stages)> {
+    ) -> Outcome<Written> {
         work.moving(write.bytes);
         // A part's waits at its writer have a limit of their own, so that one that is refused can try another.
         let past = Past { waited: Duration::ZERO, ..work.past() };
@@ -133,14 +143,14 @@ impl Writing {
             };
             Ok(self.cx.send::<Forward>(node, message).await?.0)
         };
-        let (part, stages) = self.cx.delegate(node, (work, past), call).await?;
+        let written = self.cx.delegate(node, (work, past), call).await?;
         match content {
-            Content::Spans(spans) if part.spans.len() != spans.len() => Err(Fault::garbled()),
-            _ => Ok((part, stages)),
+            Content::Spans(spans) if written.part.spans.len() != spans.len() => Err(Fault::garbled()),
+            _ => Ok(written),
         }
     }
 
-    async fn write(self: &Arc<Self>, write: Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<(Part, Stages)> {
+    async fn write(self: &Arc<Self>, write: Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Written> {
         if self.cx.stopping.load(Ordering::Relaxed) || self.members.placement().roster.version == 0 {
             return Err(Fault::elsewhere(format!("{} is starting or stopping", self.cx.me)));
         }
@@ -173,7 +183,8 @@ impl Writing {
                 other => other,
             })?;
         let stages = Stages { checking, stats: work.stats(), ..stages };
-        Ok((Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, checked_in, sealed }, stages))
+        let part = Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, checked_in, sealed };
+        Ok(Written { part: Arc::new(part), stages, repeats: Vec::new() })
     }
 
     async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Appended> {
