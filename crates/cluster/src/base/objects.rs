@@ -8,7 +8,7 @@ use tidewrack_engine::{self as engine, Permit, StoreError, Upload, Work};
 use tidewrack_index::{self as index, Io, Object, Output, Reuse};
 use tokio::task::JoinSet;
 
-use super::fault::Outcome;
+use super::{cpu::step_unless, fault::Outcome};
 use crate::{
     Error,
     ledger::{TeamId, object_id},
@@ -70,7 +70,21 @@ impl Io for Reader {
 
 /// Runs an operation in short steps inside a reservation. One that outgrows it lets go of everything before it waits
 /// for a larger one, so that no two operations can wait for each other's memory.
-pub async fn metered<T, F>(work: &Work, mut memory: usize, operation: impl Fn(Arc<Reader>) -> F) -> Outcome<T>
+pub async fn metered<T, F>(work: &Work, memory: usize, operation: impl Fn(Arc<Reader>) -> F) -> Outcome<T>
+where
+    T: Send + 'static,
+    F: Future<Output = index::Result<T>> + Send + 'static,
+{
+    metered_where(false, work, memory, operation).await
+}
+
+/// The same, and all on the pool if it is so `heavy` that one step may take long.
+pub async fn metered_where<T, F>(
+    heavy: bool,
+    work: &Work,
+    mut memory: usize,
+    operation: impl Fn(Arc<Reader>) -> F,
+) -> Outcome<T>
 where
     T: Send + 'static,
     F: Future<Output = index::Result<T>> + Send + 'static,
@@ -79,7 +93,7 @@ where
         let permit = work.reserve_step(memory).await?;
         let got_all = permit.bytes() >= memory;
         let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)) };
-        match work.step(operation(Arc::new(reader))).await {
+        match step_unless(heavy, work, operation(Arc::new(reader))).await {
             Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),
             Err(index::Error::Outgrown(needed)) => {
                 let cause = format!("one step of this takes {} MiB, more than --memory-limit allows", needed >> 20);

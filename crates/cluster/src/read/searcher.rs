@@ -21,7 +21,7 @@ use crate::{
     base::{
         delegate::Delegation,
         fault::{Fault, Outcome},
-        objects::{Reader, USUAL_MEMORY, metered},
+        objects::{Reader, USUAL_MEMORY, metered_where},
         peer::{Call, Reserved, Service},
     },
     ledger::TeamId,
@@ -283,8 +283,18 @@ impl Reading {
                 operate(&question, &target, source, &io).await
             }
         };
-        metered(work, USUAL_MEMORY, operation).await
+        metered_where(!is_light(&question.operation), work, USUAL_MEMORY, operation).await
     }
+}
+
+/// Whether it is a page of a few plain conditions, whose steps are short enough for the event loop.
+fn is_light(operation: &Operation) -> bool {
+    let query = match operation {
+        Operation::Search(search) if !search.count && search.facets.is_none() => &search.query,
+        Operation::Snippets(query) => query,
+        _ => return false,
+    };
+    query.leaves().enumerate().all(|(at, leaf)| at < 8 && !matches!(leaf, Query::Inspects(_)))
 }
 
 async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &Reader) -> index::Result<Response> {
