@@ -117,7 +117,7 @@ const HEADLINE: [(&str, &str, &str); 10] = [
     ("  with copies", "", ""),
     ("  of an absent word", "1", "8"),
     ("mean KB", "37", ""),
-    ("mean CPU ms", "1", "6"),
+    ("mean CPU ms", "1.5", "6"),
     ("  reported", "", ""),
 ];
 
