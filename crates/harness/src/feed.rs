@@ -92,9 +92,9 @@ impl Clock {
 type Log = Arc<Mutex<Vec<Sent>>>;
 
 /// A generator that falls further behind than this has not kept its rate.
-const MOST_LAG: Duration = Duration::from_secs(3);
+const MOST_LAG: Duration = Duration::from_secs(5);
 /// Requests are made so many seconds ahead, since one span of 20 MB takes the generator a tenth of a second.
-const AHEAD: f64 = 0.5;
+const AHEAD: f64 = 1.0;
 
 /// What the streams of a feed share.
 struct Shared {
@@ -242,21 +242,23 @@ struct Prepared {
     export: JoinHandle<Export>,
 }
 
-/// Cuts a stream into requests, until it ends or nobody takes them. Each is encoded and compressed on a thread of its
-/// own, since that takes several times as long as writing its spans.
+/// Cuts a stream into requests, until it ends or nobody takes them. Their spans are written, encoded and compressed
+/// on many threads, since one would fall behind at about 160 MB/s.
 async fn prepare(
     (mut stream, until, word): (Stream, u64, Option<String>),
     mut pace: Pace,
     shared: Arc<Shared>,
     requests: mpsc::Sender<Prepared>,
 ) -> anyhow::Result<()> {
+    let mut batches = Vec::new().into_iter();
     for number in 0.. {
         let Ok(place) = requests.reserve().await else { break };
-        let mut batch;
-        (batch, stream) = spawn_blocking(move || (stream.batch(pace.request_bytes, until), stream)).await?;
-        if batch.spans.is_empty() {
-            break;
+        if batches.len() == 0 {
+            let count = pace.ahead.div_ceil(4);
+            let write = move || (stream.batches(pace.request_bytes, until, count).into_iter(), stream);
+            (batches, stream) = spawn_blocking(write).await?;
         }
+        let Some(mut batch) = batches.next() else { break };
         let needles = word.as_ref().map(|word| text(NEEDLE_FIELD, format!("{word} {}", needle(word, number))));
         batch.spans.iter_mut().for_each(|record| record.span.attributes.extend(needles.clone()));
         if let Some(start) = shared.clock.map(|clock| clock.at(pace.due)) {
