@@ -81,8 +81,13 @@ pub struct Shares {
     pub search: usize,
     /// For ingest requests. The largest request fits with 30% to spare.
     pub ingest: usize,
-    /// For sealing and compaction. Only they free tails, so nothing else may take their memory.
+    /// What sealing and compaction can always have. Only they free tails, so nothing else may take their memory.
     pub upkeep: usize,
+    /// The part of that which is sealing's own.
+    pub sealing: usize,
+    /// The most that merges may take. It is above the rest of `upkeep` while the root has room, since it sets the size
+    /// of the largest segments, and a node makes those for about a twentieth of its time.
+    pub merging: usize,
     /// Unsealed spans.
     pub tails: usize,
     /// The ledger and what is cached of it.
@@ -102,6 +107,8 @@ impl Shares {
             search: part(59, 8),
             ingest: part(333, 8),
             upkeep: part(144, 20),
+            sealing: part(58, 8),
+            merging: part(86, 24),
             tails: part(124, 20),
             ledger: part(72, 5),
             cache: part(8, 14),
@@ -116,7 +123,7 @@ impl Shares {
             Share::Search | Share::Replies => (self.search, self.search / 5),
             Share::Marks => (self.search / 5, 0),
             Share::Steps => (self.steps, self.steps / 8),
-            Share::Upkeep => (self.upkeep, 0),
+            Share::Upkeep => (self.sealing + self.merging, 0),
             Share::Tails => (self.tails, 0),
             Share::Ledger => (self.ledger, 0),
             Share::Calls => (0, 0),
@@ -133,6 +140,7 @@ impl Shares {
         match share {
             Share::Ingest => main / 16,
             Share::Search | Share::Replies | Share::Steps => main / 4,
+            Share::Upkeep => self.upkeep,
             _ => main,
         }
     }

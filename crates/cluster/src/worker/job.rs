@@ -266,7 +266,7 @@ impl RunningJob {
 
     /// Seals an extent of an earlier release, in sealing's own memory.
     async fn rewrite_tail(&self, job: u64, tail: InUse, saved: Vec<u64>, keep: Keep) -> Outcome<Written> {
-        let own = self.worker.cx.engine.shares().upkeep - self.worker.merging_bytes;
+        let own = self.worker.cx.engine.shares().sealing;
         let memory = index::rewrite_memory(tail.spans(), tail.text_bytes(), own.saturating_sub(UPLOAD_MEMORY));
         let inputs = Arc::new((tail, saved, keep));
         let rewrite = |io: Arc<_>| {

@@ -53,7 +53,7 @@ impl Worker {
         checkers: &Arc<Checkers>,
     ) -> Self {
         let (config, engine) = (&cx.config, &cx.engine);
-        let merging = Self::merging_bytes(engine);
+        let merging = engine.shares().merging;
         Self {
             cx: cx.clone(),
             bucket: bucket.clone(),
@@ -77,13 +77,9 @@ impl Worker {
         (cores - 1).max(1)
     }
 
-    fn merging_bytes(engine: &Engine) -> usize {
-        engine.shares().upkeep * 3 / 5
-    }
-
     /// The most that one merge may take on a node with this engine, beside its upload.
     pub fn merge_memory(engine: &Engine) -> usize {
-        let merging = Self::merging_bytes(engine);
+        let merging = engine.shares().merging;
         merging.saturating_sub(UPLOAD_MEMORY).max(merging / 2)
     }
 

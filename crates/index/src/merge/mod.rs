@@ -90,7 +90,7 @@ impl Shares {
         let pieces = sum(|input| input.layout.pieces.into());
         let (positions, rows) = (positions_at_most(inputs), sum(|input| input.spans.into()));
         // The table of written pieces is gone before the holders are built.
-        let text_pass = text::memory(pieces) + 8 * sum(|input| input.layout.footer_len.into());
+        let text_pass = text::memory(pieces, sum(|input| input.text_bytes) as u64) + 8 * sum(|input| input.layout.footer_len.into());
         let mut tables_pass = HolderWriter::MEMORY + 3 * holders_len(inputs) / 2;
         let mut grams = grams::budget(positions);
         if grams > 0 {

@@ -17,27 +17,39 @@ use crate::segment::{NewPiece, SegmentWriter, StoredPiece, Table, TextBlock, Tex
 use crate::term::{CONTEXT, Context, Lead, MAX_POSITIONS, Term};
 use crate::{Io, Output, Result};
 
-/// How many pieces one generation of [`Seen`] holds: just short of what makes its table double.
-const GENERATION: usize = 450_000;
+/// One generation of [`Seen`] holds at least so many pieces, and one for every so many bytes of the inputs' text. Pieces
+/// of conversations are a little over half as long, so none of them is forgotten in two generations.
+const GENERATION: (usize, u64) = (450_000, 1 << 10);
 
 /// A block stays whole if no more than one part in so many of it is repeats. Dropping them would compress it again.
 const TOLERATED: usize = 24;
 
-/// The memory that the pass takes for so many pieces.
-pub(super) fn memory(pieces: usize) -> usize {
+/// The slots of a hash table that holds so many entries.
+fn slots(entries: usize) -> usize {
+    (entries * 8 / 7 + 1).next_power_of_two()
+}
+
+/// How many pieces one generation holds: all that its table has room for.
+fn generation(text_bytes: u64) -> usize {
+    slots(GENERATION.0.max((text_bytes / GENERATION.1) as usize)) / 8 * 7
+}
+
+/// The memory that the pass takes for so many pieces, of this length together.
+pub(super) fn memory(pieces: usize, text_bytes: u64) -> usize {
     const SLOT: usize = size_of::<(Identity, u32)>() + 1;
-    let table = |pieces: usize| (pieces * 8 / 7 + 1).next_power_of_two() * SLOT;
-    if pieces > GENERATION { 2 * table(GENERATION) } else { table(pieces) }
+    let generation = generation(text_bytes);
+    SLOT * if pieces > generation { 2 * slots(generation - 1) } else { slots(pieces) }
 }
 
 /// A seeded 128-bit hash of a piece's context, form and text.
 type Identity = [u32; 4];
 
-/// Where the pieces that were written lately start. Repeats are either near each other, as when a trace is in two
-/// inputs, or frequent, so forgetting the rest bounds memory and loses little. It costs only size.
+/// Where the pieces that were written lately start. A conversation comes again in its writer's next seal, which is
+/// after those of all the team's other writers, so "lately" must span most of a merge. Forgetting costs only size.
 struct Seen {
     young: HashMap<Identity, u32>,
     old: HashMap<Identity, u32>,
+    generation: usize,
     seed: u64,
     key: Vec<u8>,
 }
@@ -67,10 +79,10 @@ impl Seen {
             return Some(known);
         }
         let known = self.old.get(&identity).copied();
-        if self.young.len() == GENERATION {
+        if self.young.len() == self.generation {
             std::mem::swap(&mut self.young, &mut self.old);
             self.young.clear();
-            self.young.reserve(GENERATION);
+            self.young.reserve(self.generation);
         }
         self.young.insert(identity, known.unwrap_or(start));
         known
@@ -120,6 +132,8 @@ struct Read {
     context: Context,
     /// `None` if nothing uses it.
     identity: Option<Identity>,
+    /// Whether the output had it before this block.
+    is_repeat: bool,
     /// Where its tokens are among the block's ranks.
     ranks: Range<usize>,
 }
@@ -142,9 +156,10 @@ pub(super) async fn copy<I: Io>(
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<(Vec<Remap>, u32)> {
     let pieces: usize = opened.readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
-    let young = HashMap::with_capacity_and_hasher(pieces.min(GENERATION), Default::default());
+    let generation = generation(opened.readers.iter().map(|reader| reader.segment.text_bytes).sum());
+    let young = HashMap::with_capacity_and_hasher(pieces.min(generation), Default::default());
     let seed = foldhash::quality::RandomState::default().hash_one(0);
-    let seen = Seen { young, old: HashMap::default(), seed, key: Vec::new() };
+    let seen = Seen { young, old: HashMap::default(), generation, seed, key: Vec::new() };
     let mut copier = Copier {
         text: TextWriter::default(),
         seen,
@@ -184,13 +199,12 @@ impl Copier<'_> {
         let pieces = block.pieces()?;
         self.ranks.clear();
         let read = pieces.iter().map(|piece| self.read(input, piece, &mut writer.keys)).collect::<Result<Vec<_>>>()?;
-        let is_repeat = |read: &Read| read.identity.is_some_and(|identity| self.seen.has(&identity));
         let repeats: usize =
-            pieces.iter().zip(&read).filter(|(_, read)| is_repeat(read)).map(|(piece, _)| piece.text.len()).sum();
+            pieces.iter().zip(&read).filter(|(_, read)| read.is_repeat).map(|(piece, _)| piece.text.len()).sum();
         let keeps_repeats = repeats <= block.len() / TOLERATED && read.iter().all(|read| read.identity.is_some());
 
         let (mut kept, mut position, mut is_intact) = (Vec::with_capacity(pieces.len()), self.text.position(), true);
-        for (piece, Read { stored, context, identity, ranks }) in pieces.iter().zip(&read) {
+        for (piece, Read { stored, context, identity, ranks, .. }) in pieces.iter().zip(&read) {
             let lead = input.lead_for(piece, stored, context);
             let start = position + lead.positions();
             if start.saturating_add(piece.tokens) >= MAX_POSITIONS {
@@ -232,21 +246,18 @@ impl Copier<'_> {
         Ok(())
     }
 
-    /// Reads the next piece. If it is used, `keys` get its tokens.
+    /// Reads the next piece. If it is used and new, `keys` get its tokens.
     fn read(&mut self, input: &mut Input, piece: &StoredPiece, keys: &mut Keys) -> Result<Read> {
         let stored = piece.lead()?;
         if stored.gap || piece.tokens == 0 {
             input.context = Context::default();
         }
         stored.words.as_slice().iter().for_each(|word| input.context.push(*word));
-        let (context, is_used, first) = (input.context, input.uses(piece), self.ranks.len());
-        self.read_tokens(piece, &mut input.context, is_used.then_some(keys))?;
-        Ok(Read {
-            stored,
-            context,
-            identity: is_used.then(|| self.seen.identity(&context, piece)),
-            ranks: first..self.ranks.len(),
-        })
+        let (context, first) = (input.context, self.ranks.len());
+        let identity = input.uses(piece).then(|| self.seen.identity(&context, piece));
+        let is_repeat = identity.is_some_and(|identity| self.seen.has(&identity));
+        self.read_tokens(piece, &mut input.context, (identity.is_some() && !is_repeat).then_some(keys))?;
+        Ok(Read { stored, context, identity, is_repeat, ranks: first..self.ranks.len() })
     }
 
     /// Moves the context past a piece, and gives its tokens to `keys`.
