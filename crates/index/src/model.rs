@@ -216,6 +216,10 @@ pub struct Keep {
     /// The most bytes that a merge spends on lists of grams, and then on sets of rows. `None` follows the size of the segment, and is
     /// what [`merge_memory`](crate::merge_memory) allows for.
     pub gram_bytes: Option<usize>,
+    /// The filters of a merge's inputs, by the id of each one's object. With them it need not find their runs again.
+    pub filters: Vec<(u128, crate::directory::Directory)>,
+    /// Whether the output will soon be merged again, so that its filter should be fit for that.
+    pub is_interim: bool,
 }
 
 impl Default for Keep {
@@ -231,6 +235,8 @@ impl Default for Keep {
             max_spans: u32::MAX,
             memory: usize::MAX,
             gram_bytes: None,
+            filters: Vec::new(),
+            is_interim: false,
         }
     }
 }

@@ -57,7 +57,7 @@ pub(crate) async fn rewrite<R: Reader>(
     let mut builder = Builder {
         tail: Tail::new(),
         saved: Vec::new(),
-        keep: Keep { marks: Vec::new(), deleted: Vec::new(), former_cutoffs: Vec::new(), ..*keep },
+        keep: Keep { marks: Vec::new(), deleted: Vec::new(), former_cutoffs: Vec::new(), filters: Vec::new(), ..*keep },
         room,
         unweighed: 0,
         claim: Claim::empty(reader.io()),

@@ -5,10 +5,16 @@ mod rewrites;
 #[cfg(test)]
 mod tests;
 
-use std::{cmp::Reverse, collections::BTreeMap, iter::repeat_n, slice};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    iter::repeat_n,
+    slice,
+};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Segment, directory::Directory, merge_memory};
+use tidewrack_mesh::Addr;
 
 pub use self::directories::{is_keepable, live_columns};
 pub use self::rewrites::MOST_DEAD;
@@ -21,6 +27,9 @@ const MAX_INPUTS: usize = 32;
 /// Tiers of distinct text: each one's upper end, and how many of its segments are merged at once. Small merges cost
 /// little and are done early. Sealing makes segments of up to about 40 MB, whose bytes are then merged twice.
 const TIERS: [(u64, usize); 4] = [(512 << 10, 4), (4 << 20, 6), (64 << 20, 12), (u64::MAX, 8)];
+/// Segments of sealing's size are merged into no more text than this, so that the filter is small enough for a
+/// [keeper](super::Listing::keeper).
+const KEPT_TEXT: u64 = 300 << 20;
 /// A segment of which fewer than so many fit the caps is in the top tier. That waits until it can fill a segment.
 const TOP_INPUTS: usize = 16;
 /// The other tiers make segments of which so many fit the caps, so that the top tier's are three quarters full at least.
@@ -62,14 +71,17 @@ enum Tier {
 /// The merges that are due, most urgent first. No two share an input, with each other or with a running job.
 pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     let mut busy = view.busy();
-    let mut due = directory_merges(view, caps, &busy);
     let mut free: Vec<&Sealed> = view.segments.values().map(|sealed| &**sealed).collect();
     free.retain(|sealed| !sealed.damaged && !busy.contains(&sealed.id()));
     let mut outdated: Vec<_> = free.extract_if(.., |sealed| sealed.segment.is_outdated()).collect();
-    for run in runs(&free, view.settings.compact_through, caps) {
-        busy.extend(&run);
-        due.push(Inputs::Segments(run));
-    }
+    let runs = runs(&free, view.settings.compact_through, caps);
+    busy.extend(runs.iter().flatten());
+    // A merge of segments reads their filters, and leaves them of no use.
+    let read =
+        view.directories.iter().filter(|(_, listing)| matches!(listing.segments[..], [only] if busy.contains(&only)));
+    busy.extend(Vec::from_iter(read.map(|(id, _)| id)));
+    let mut due = directory_merges(view, caps, &busy);
+    due.extend(runs.into_iter().map(Inputs::Segments));
     free.retain(|sealed| !busy.contains(&sealed.id()));
     due.extend(rewrites(view, &free).into_iter().map(|id| Inputs::Segments(vec![id])));
     // They come last, so that the small segments which they become don't pile up.
@@ -99,11 +111,12 @@ fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
             Tier::Lower(at) => (TOP_LEAST_INPUTS, TIERS[at].1),
             Tier::Top => (1, MAX_INPUTS),
         };
+        let most_text = if matches!(tier, Tier::Lower(at) if at + 1 < TIERS.len()) { KEPT_TEXT } else { MAX_TEXT };
         segments.sort_by_key(|segment| segment.last_start);
         let mut run = Vec::new();
         for segment in segments {
             run.push(segment.clone());
-            if !caps.fit(&run, times) {
+            if !caps.fit(&run, times) || run.iter().map(|segment| segment.text_bytes).sum::<u64>() > most_text {
                 let full: Vec<_> = run.drain(..run.len() - 1).collect();
                 runs.extend((full.len() > 1).then(|| ids(&full)));
             }
@@ -111,6 +124,33 @@ fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
         runs.extend((run.len() >= enough).then(|| ids(&run)));
     }
     runs
+}
+
+fn writers(view: &View) -> BTreeSet<&Addr> {
+    view.extents.values().filter(|extent| !extent.closed).filter_map(|extent| extent.replicas.first()).collect()
+}
+
+/// Whether a merge of these segments will itself be merged, and not lie idle for long. A team with one writer and no
+/// full segment may never send that much.
+pub fn is_interim(view: &View, segments: &[Segment], caps: &Caps) -> bool {
+    let is_growing = writers(view).len() > 1 || view.segments.values().any(|sealed| caps.is_final(&sealed.segment));
+    let is_compacted = segments.iter().all(|segment| segment.last_saved <= view.settings.compact_through);
+    is_growing && !is_compacted && caps.fit(segments, TOP_LEAST_INPUTS)
+}
+
+/// The nodes that had best do a merge, best first. Its output's filter will be small enough to stay with its maker, and
+/// a search asks the team's writers anyway. Those go first that keep the least.
+pub fn keepers<'a>(view: &'a View, inputs: &Inputs) -> Vec<&'a Addr> {
+    let Inputs::Segments(ids) = inputs else { return Vec::new() };
+    let text: u64 = ids.iter().filter_map(|id| view.segments.get(id)).map(|sealed| sealed.segment.text_bytes).sum();
+    let mut writers = Vec::from_iter(writers(view).into_iter().filter(|_| ids.len() > 1 && text <= KEPT_TEXT));
+    writers.sort_by_cached_key(|&writer| {
+        let kept = view.directories.values().filter(|listing| listing.keeper.as_ref() == Some(writer));
+        let running =
+            view.jobs.values().filter(|job| job.worker == *writer && matches!(job.inputs, Inputs::Segments(_)));
+        (running.count(), kept.map(|listing| listing.directory.object.len).sum::<u64>())
+    });
+    writers
 }
 
 /// The least [`Caps::memory`] of a node that can do a merge.

@@ -27,6 +27,8 @@ const MERGE_RATE: u64 = 50 << 20;
 /// The writer retires an extent by itself. The leader steps in when it is this much overdue.
 const OVERDUE: Duration = Duration::from_secs(3);
 const MERGES_PER_TEAM: usize = 8;
+/// How many nodes of one kind are offered a merge in a round.
+const OFFERS: usize = 3;
 
 pub async fn plan(upkeep: Arc<Upkeep>, group: u32) {
     let seals = async {
@@ -121,11 +123,15 @@ impl Upkeep {
         Caps { memory: self.members.placement().merge_memory().unwrap_or(own.memory), ..own }
     }
 
-    pub(super) async fn assign_merge(&self, call: Assign) -> Outcome<()> {
-        let placement = self.members.placement();
-        let mut nodes = placement.compactors(self.cx.random.number(), call.memory);
-        nodes.retain(|node| self.members.fit(&placement, node));
-        nodes.truncate(3);
+    /// Offers a merge to a few of the nodes that should keep its filter, and then to a few at random.
+    pub(super) async fn assign_merge(&self, view: &View, inputs: Inputs) -> Outcome<()> {
+        let (placement, keepers) = (self.members.placement(), policy::keepers(view, &inputs));
+        let call = Assign::merge(view, inputs);
+        let mut able = placement.compactors(self.cx.random.number(), call.memory);
+        able.retain(|node| self.members.fit(&placement, node));
+        let mut nodes = Vec::from_iter(keepers.into_iter().filter(|node| able.contains(node)).take(OFFERS).cloned());
+        able.retain(|node| !nodes.contains(node));
+        nodes.extend(able.into_iter().take(OFFERS));
         self.assign(call, nodes).await
     }
 
@@ -150,15 +156,14 @@ impl Upkeep {
                 if merges.is_empty() {
                     settled.insert(view.team, state(&view));
                 }
-                let calls = merges.into_iter().take(MERGES_PER_TEAM).map(|inputs| Assign::merge(&view, inputs));
-                due.push((self.cx.random.number(), calls.collect()));
+                due.push((self.cx.random.number(), view, merges));
             }
         }
         // In a new order each round, so that no team's merges always come last.
-        due.sort_unstable_by_key(|&(turn, _)| turn);
-        let start = async |(_, calls): (u64, Vec<Assign>)| {
-            for call in calls {
-                self.assign_merge(call).await.ok();
+        due.sort_unstable_by_key(|&(turn, ..)| turn);
+        let start = async |(_, view, merges): (u64, View, Vec<Inputs>)| {
+            for inputs in merges.into_iter().take(MERGES_PER_TEAM) {
+                self.assign_merge(&view, inputs).await.ok();
             }
         };
         stream::iter(due).for_each_concurrent(8, start).boxed().await;

@@ -228,7 +228,7 @@ impl RunningJob {
             ahead_after: (self.worker.cx.wall_clock)().saturating_add(AHEAD.as_nanos() as u64),
             max_spans: self.worker.caps.spans,
             memory: self.worker.caps.memory,
-            gram_bytes: None,
+            ..Keep::default()
         };
         (keep, unsealed.first().map_or(view.sequence, |first| first - 1))
     }
@@ -302,7 +302,9 @@ impl RunningJob {
             _ => (false, index::merge_memory_within(&segments, allowance)),
         };
         let merge = |io: Arc<_>| {
-            let (segments, (keep, marked_through)) = (segments.clone(), self.keep(view, &bounds, None));
+            let (segments, (mut keep, marked_through)) = (segments.clone(), self.keep(view, &bounds, None));
+            keep.filters = own_filters(view, ids);
+            keep.is_interim = policy::is_interim(view, &segments, &self.worker.caps);
             let mut out = self.uploader(job);
             async move {
                 let written = match is_rewrite {
@@ -373,6 +375,16 @@ impl RunningJob {
         let _share = worker.merging.acquire_many((memory.min(worker.merging_bytes) >> 10) as u32).await;
         metered(&self.work, memory, merge).await
     }
+}
+
+/// The filters of those segments that have one to themselves, unless a merge of directories is about to remove it.
+fn own_filters(view: &View, segments: &[u128]) -> Vec<(u128, Directory)> {
+    let busy = view.busy();
+    let own = |(id, listing): (&u128, &Arc<Listing>)| match listing.segments[..] {
+        [only] if segments.contains(&only) && !busy.contains(id) => Some((only, listing.directory.clone())),
+        _ => None,
+    };
+    view.directories.iter().filter_map(own).collect()
 }
 
 fn outputs(written: Written, marked_through: u64, view: &View) -> Outputs {

@@ -1,9 +1,12 @@
 //! A segment's common words, and the long runs that they make.
 
+use bytes::Bytes;
+use tidewrack_spans::text::Token;
+
 use super::{
-    Keys, LONG,
+    Keys, LONG, ROW_BITS,
     key::{self, Key, chain},
-    section::{Section, Writer},
+    section::{Reader, Section, Writer},
 };
 use crate::{Output, Result};
 
@@ -29,6 +32,19 @@ impl Common {
             classes[usize::from(class / 64)] |= 1 << (class % 64);
         }
         Common(classes)
+    }
+
+    /// Reads what [`Common::write`] wrote.
+    pub fn read(frames: Bytes) -> Result<Common> {
+        let mut classes = Vec::new();
+        let class = |row: &u64| (row >> (ROW_BITS - u16::BITS)) as u32;
+        Reader::new(frames, 0)?.take_below(1 << ROW_BITS, |rows| classes.extend(rows.iter().map(class)))?;
+        // A class is its own digest.
+        Ok(Common::new(classes.into_iter()))
+    }
+
+    pub fn has_word(&self, word: &[u8]) -> bool {
+        self.has(key::class(key::digest(Token::new(word))))
     }
 
     #[inline(always)]

@@ -8,6 +8,7 @@
 use super::{
     ROW_BITS,
     frame::{self, Encoder, FRAME},
+    inherit::Hashes,
     section::{Section, Writer},
 };
 use crate::{
@@ -23,6 +24,8 @@ const MAX_BUCKET_BITS: u32 = 8;
 /// The least and the most entries of the table of recent hashes. Larger ones cost more in cache misses
 /// than they save in sorting.
 const RECENT: (u64, u64) = (1 << (MAX_BUCKET_BITS + 1), 1 << 14);
+/// Inherited hashes are joined about this many at a time, within the CPU's cache.
+const JOINED: u64 = 32 << 10;
 
 pub struct KeySet {
     /// Tags of the latest hashes, indexed by their top bits.
@@ -65,6 +68,12 @@ impl KeySet {
     /// The same set, with a lower rarity.
     pub fn coarsened(self, rarity: u32) -> KeySet {
         KeySet { rarity, ..self }
+    }
+
+    /// Keeps so many more bits of each hash. It must come before any insertion.
+    pub fn sharpen(&mut self, bits: u32) {
+        self.rarity += bits;
+        self.spilled.iter_mut().for_each(|spilled| spilled.dropped = spilled.dropped.saturating_sub(bits));
     }
 
     /// The most memory that a set with this budget takes for this many insertions.
@@ -158,8 +167,16 @@ impl KeySet {
         Ok(hashes)
     }
 
-    /// Writes the set as a section of one column.
-    pub async fn write(mut self, offset: u64, out: &mut impl Output) -> Result<Section> {
+    /// Writes the set, with the hashes that it inherits, as a section of one column.
+    pub async fn write(
+        mut self,
+        mut inherited: Vec<Hashes<'_>>,
+        offset: u64,
+        out: &mut impl Output,
+    ) -> Result<Section> {
+        for hashes in &mut inherited {
+            hashes.nudge().await;
+        }
         let (buckets, all_bits, mut pace) = (self.pending.len(), self.bucket_bits() + u32::BITS, Pace::default());
         let lost = self.spilled.iter().map(|spilled| spilled.dropped).max().unwrap_or(0);
         // Hashes are uniform, so a few buckets tell the number of distinct ones well enough.
@@ -169,18 +186,37 @@ impl KeySet {
             distinct += (hashes * buckets / sampled) as u64;
             pace.spent(10 * hashes).await;
         }
-        let precision = precision_for(distinct, self.rarity).min(all_bits - lost);
+        distinct += inherited.iter().map(|hashes| hashes.count).sum::<u64>();
+        let known = inherited.iter().map(|hashes| hashes.precision).fold(all_bits - lost, u32::min);
+        let precision = precision_for(distinct, self.rarity).min(known);
 
         let (mut writer, dropped) = (Writer::new(offset, distinct), all_bits - precision);
-        for bucket in 0..buckets {
-            let hashes = self.sorted(bucket, dropped)?;
-            (self.pending[bucket], self.spilled[bucket].runs) = Default::default();
-            let first = (bucket as u64) << (u32::BITS - dropped);
-            for hashes in hashes.chunks(2048) {
-                writer.queue.extend(hashes.iter().map(|&hash| first | u64::from(hash)));
-                writer.drain(out).await?;
+        // A step is a range of hashes within a bucket, so many bits wide.
+        let steps = if inherited.is_empty() { 1 } else { (distinct / JOINED / buckets as u64).next_power_of_two() };
+        let (step_bits, mut joined) = ((u32::BITS - dropped).saturating_sub(steps.ilog2()), Vec::new());
+        for bucket in 0..buckets as u64 {
+            let own = self.sorted(bucket as usize, dropped)?;
+            (self.pending[bucket as usize], self.spilled[bucket as usize].runs) = Default::default();
+            let (mut own, first) = (&own[..], bucket << (u32::BITS - dropped));
+            for start in (first..(bucket + 1) << (u32::BITS - dropped)).step_by(1 << step_bits) {
+                let (end, mut base) = (start + (1 << step_bits), first);
+                let mut hashes;
+                (hashes, own) = own.split_at(own.partition_point(|&hash| first + u64::from(hash) < end));
+                if !inherited.is_empty() {
+                    joined.clear();
+                    joined.extend(hashes.iter().map(|hash| hash - (start - first) as u32));
+                    for hashes in &mut inherited {
+                        hashes.take(start..end, precision, &mut joined).await?;
+                    }
+                    self.sorter.sort_distinct(&mut joined, step_bits);
+                    (hashes, base) = (&joined, start);
+                }
+                for hashes in hashes.chunks(2048) {
+                    writer.queue.extend(hashes.iter().map(|&hash| base | u64::from(hash)));
+                    writer.drain(out).await?;
+                    pace.spent(15 * hashes.len()).await;
+                }
             }
-            pace.spent(15 * hashes.len()).await;
         }
         writer.finish(vec![(precision - ROW_BITS) as u8], out).await
     }
@@ -208,7 +244,7 @@ fn split(hash: u64, bits: u32) -> (usize, u32) {
 }
 
 /// How many bits of each hash a filter of this many keys needs.
-fn precision_for(keys: u64, rarity: u32) -> u32 {
+pub fn precision_for(keys: u64, rarity: u32) -> u32 {
     // The factor is the root of two, which rounds to the nearest power.
     ((keys.saturating_mul(181) / 128).max(1).ilog2() + rarity).max(ROW_BITS)
 }

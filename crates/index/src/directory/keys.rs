@@ -7,15 +7,16 @@ use tidewrack_spans::{TraceId, text::Token};
 use super::{
     Directory, HEADER, LONG, LONG_RUNS, SHORT_RUNS,
     common::Common,
+    inherit::{Hashes, Inheritance, SPARE_BITS},
     key::{self, Key},
     key_set::KeySet,
     section::{self, LEFT_OUT, WRITE_BYTES, Writer},
 };
-use crate::{Output, Result};
+use crate::{Io, Output, Result};
 
 /// For each section of runs: a segment seems to hold about one absent key in two to this power. A run of four only has to
 /// sift the segments that hold its triples, so a few bits are enough.
-const RARITY: [u32; LONG_RUNS + 1] = [12, 8, 8, 4, 10];
+pub(super) const RARITY: [u32; LONG_RUNS + 1] = [12, 8, 8, 4, 10];
 /// The same for the triples of a filter that has no other runs.
 const COARSE_RARITY: u32 = 4;
 /// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
@@ -173,8 +174,27 @@ impl Keys {
         }
     }
 
+    /// Makes the filter sharp enough for a larger segment to inherit its runs. It must come before any run is added.
+    pub fn make_heritable(&mut self) {
+        let long_runs = self.long_runs.iter_mut().map(|(set, _)| set);
+        self.runs.iter_mut().flatten().chain(long_runs).for_each(|set| set.sharpen(SPARE_BITS));
+    }
+
     /// Writes the filter as a new object: a directory of one column.
-    pub async fn write(mut self, out: &mut impl Output) -> Result<Directory> {
+    pub async fn write(self, out: &mut impl Output) -> Result<Directory> {
+        self.write_sections(|_| Vec::new(), out).await
+    }
+
+    /// The same, with the runs of other filters.
+    pub async fn write_with(self, io: &impl Io, from: &Inheritance<'_>, out: &mut impl Output) -> Result<Directory> {
+        self.write_sections(|section| from.hashes(io, section), out).await
+    }
+
+    async fn write_sections<'a>(
+        mut self,
+        inherited: impl Fn(usize) -> Vec<Hashes<'a>>,
+        out: &mut impl Output,
+    ) -> Result<Directory> {
         self.flush();
         out.write(HEADER).await?;
         let long_runs = self.long_runs.map(|(mut set, mut hashes)| {
@@ -185,7 +205,7 @@ impl Keys {
         for set in std::iter::once(Some(self.words)).chain(self.runs).chain([long_runs]) {
             let offset = section::end(&sections);
             sections.push(match set {
-                Some(set) => set.write(offset, out).await?,
+                Some(set) => set.write(inherited(sections.len()), offset, out).await?,
                 None => Writer::new(offset, 0).finish(vec![LEFT_OUT], out).await?,
             });
         }

@@ -29,6 +29,7 @@
 mod common;
 mod frame;
 mod guide;
+mod inherit;
 mod key;
 mod key_set;
 mod keys;
@@ -49,6 +50,7 @@ use serde::{Deserialize, Serialize};
 
 use self::section::Section;
 pub use self::{
+    inherit::Inheritance,
     keys::{Detail, Keys},
     plan::Lookup,
 };

@@ -129,6 +129,11 @@ impl Reader {
         Ok(reader)
     }
 
+    /// Whether all its positions have been handed over.
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty() && self.taken == self.decoded.len()
+    }
+
     /// Hands over the next positions, up to `end`. They rise strictly, whatever the bytes.
     pub fn take_below(&mut self, end: u64, mut each: impl FnMut(&[u64])) -> Result<()> {
         loop {

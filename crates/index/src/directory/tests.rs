@@ -496,7 +496,7 @@ fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     let mut set = KeySet::new(4_000_000, 12, BUDGET);
     (0..4_000_000).for_each(|index| set.insert(&mut [random(1, index)]));
     let mut shelf = Shelf::default();
-    let section = shelf.add(async |_, out| set.write(0, out).await).unwrap();
+    let section = shelf.add(async |_, out| set.write(Vec::new(), 0, out).await).unwrap();
     let len = section.len();
     assert!(len < 5 * BUDGET as u64 / 4, "at full precision it would take 6.7 MB, and it took {len}");
     let holds = |hash| {

@@ -16,6 +16,7 @@ mod feed;
 mod fields;
 mod filter;
 mod grams;
+mod heritage;
 mod remap;
 mod row_map;
 mod sets;
@@ -31,9 +32,10 @@ use self::census::Census;
 use self::feed::Inputs;
 pub use self::filter::{filter, filter_memory};
 use self::grams::Collector;
+use self::heritage::Heritage;
 use self::sets::SetBuilder;
 use crate::budget::Claim;
-use crate::directory::{Detail, Keys};
+use crate::directory::{Detail, Inheritance, Keys};
 use crate::keep::Keeper;
 use crate::segment::{Fingerprint, HolderWriter, RowWriter, SegmentReader, SegmentWriter, Tables};
 use crate::term::{CONTEXT, MAX_POSITIONS};
@@ -90,7 +92,8 @@ impl Shares {
         let pieces = sum(|input| input.layout.pieces.into());
         let (positions, rows) = (positions_at_most(inputs), sum(|input| input.spans.into()));
         // The table of written pieces is gone before the holders are built.
-        let text_pass = text::memory(pieces, sum(|input| input.text_bytes) as u64) + 8 * sum(|input| input.layout.footer_len.into());
+        let text_pass = text::memory(pieces, sum(|input| input.text_bytes) as u64)
+            + 8 * sum(|input| input.layout.footer_len.into());
         let mut tables_pass = HolderWriter::MEMORY + 3 * holders_len(inputs) / 2;
         let mut grams = grams::budget(positions);
         if grams > 0 {
@@ -100,7 +103,7 @@ impl Shares {
         let fixed = Tables::memory(sum(|input| input.object.len) as u64)
             + 4 * largest_block
             + fields::memory(inputs)
-            + text_pass.max(tables_pass)
+            + text_pass.max(tables_pass).max(Inheritance::MEMORY.min(sum(|input| input.text_bytes)))
             + grams
             + remap::PIECE_MEMORY * pieces
             + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * rows;
@@ -176,12 +179,11 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
         return Ok(written);
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
-    writer.keys.limit(filter_detail(inputs, keep));
     let budget = keep.gram_bytes.unwrap_or_else(|| grams::budget(positions_at_most(inputs)));
     let commonest = terms::commonest(&readers, Keys::common_words(u64::MAX)).await;
-    writer.keys.set_common(commonest.iter().copied().take(Keys::common_words(positions_at_most(inputs))));
+    let heritage = Heritage::settle(&readers, &census.inputs, &commonest, keep, &mut writer.keys).await?;
     let mut grams = Collector::new(&commonest, budget);
-    let (remaps, positions) = text::copy(&readers, &census.inputs, grams.as_mut(), &mut writer).await?;
+    let (remaps, positions) = text::copy(&readers, &census.inputs, &heritage, grams.as_mut(), &mut writer).await?;
     if grams.is_none() {
         terms::merge(&readers, (&remaps, positions), None, None, &mut writer).await?;
     }
@@ -202,6 +204,6 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     let fields = rest.fields.write(&readers, &mut writer).await?;
     let mut finished = writer.finish(fields, rest.origin_rows.len() as u32).await?;
     finished.segment.is_ahead = inputs.iter().all(|input| input.is_ahead);
-    written.segments.push(finished.write_filter().await?);
+    written.segments.push(finished.write_filter_with(io, &heritage.filters).await?);
     Ok(written)
 }

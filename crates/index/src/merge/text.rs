@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use super::census::Kept;
 use super::feed::Inputs;
 use super::grams::Collector;
+use super::heritage::Heritage;
 use super::remap::{Fate, Remap};
 use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
@@ -100,6 +101,8 @@ struct Input<'a> {
     context: Context,
     /// Where the last kept piece ended, if there is one.
     kept_end: Option<u32>,
+    /// Whether the filter gets its runs from this input's, and not from the text.
+    is_inherited: bool,
 }
 
 impl Input<'_> {
@@ -152,6 +155,7 @@ struct Copier<'a> {
 pub(super) async fn copy<I: Io>(
     opened: &Inputs<'_, I>,
     kept: &[Kept],
+    heritage: &Heritage<'_>,
     grams: Option<&mut Collector>,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<(Vec<Remap>, u32)> {
@@ -169,11 +173,12 @@ pub(super) async fn copy<I: Io>(
         ranks: Vec::new(),
     };
     let (mut remaps, mut block) = (Vec::new(), TextBlock::default());
-    for (feed, kept) in opened.feeds(Table::Text).await?.into_iter().zip(kept) {
+    for ((feed, kept), &is_inherited) in opened.feeds(Table::Text).await?.into_iter().zip(kept).zip(&heritage.inputs) {
         let mut feed = feed.in_turn();
         let index = feed.reader.footer.index(Table::Text);
         let used = kept.positions.as_deref();
-        let mut input = Input { remap: Remap::new(), used, position: 0, context: Context::default(), kept_end: None };
+        let mut input =
+            Input { remap: Remap::new(), used, position: 0, context: Context::default(), kept_end: None, is_inherited };
         while used.is_none_or(|used| !used.is_empty())
             && let Some((number, frame)) = feed.next().await?
         {
@@ -256,7 +261,8 @@ impl Copier<'_> {
         let (context, first) = (input.context, self.ranks.len());
         let identity = input.uses(piece).then(|| self.seen.identity(&context, piece));
         let is_repeat = identity.is_some_and(|identity| self.seen.has(&identity));
-        self.read_tokens(piece, &mut input.context, (identity.is_some() && !is_repeat).then_some(keys))?;
+        let has_new_runs = identity.is_some() && !is_repeat && !input.is_inherited;
+        self.read_tokens(piece, &mut input.context, has_new_runs.then_some(keys))?;
         Ok(Read { stored, context, identity, is_repeat, ranks: first..self.ranks.len() })
     }
 
@@ -293,5 +299,21 @@ impl Copier<'_> {
         );
         keys.into_iter().for_each(|keys| keys.add_run(digests));
         if left == 0 { Ok(()) } else { Err(corrupt("a piece has other tokens than were indexed")) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_merge_remembers_a_piece_past_the_seals_of_forty_writers() {
+        // A seal has 40 MiB of text, in pieces of about 600 bytes.
+        let (between, generation) = (40 * (40 << 20) / 600, generation(3 << 30));
+        let (young, old) = Default::default();
+        let mut seen = Seen { young, old, generation, seed: 0, key: Vec::new() };
+        (0..=between).for_each(|piece| _ = seen.find_or_add([piece; 4], piece));
+        assert_eq!(seen.find_or_add([0; 4], between + 1), Some(0));
+        assert!(seen.young.capacity() * size_of::<(Identity, u32)>() < memory(between as usize, 3 << 30));
     }
 }

@@ -7,8 +7,8 @@ use super::grams::Grams;
 use super::{FieldWriter, Layout, Segment};
 use crate::budget::Pace;
 use crate::codec::compress;
-use crate::directory::{Directory, Keys};
-use crate::{Object, Output, Result};
+use crate::directory::{Directory, Inheritance, Keys};
+use crate::{Io, Object, Output, Result};
 
 /// Bytes are handed to the output in parts of about this size.
 const PART: usize = 1 << 20;
@@ -186,5 +186,9 @@ pub(crate) struct Finished<'a, O> {
 impl<O: Output> Finished<'_, O> {
     pub async fn write_filter(self) -> Result<(Segment, Directory)> {
         Ok((self.segment, self.keys.write(self.out).await?))
+    }
+
+    pub async fn write_filter_with(self, io: &impl Io, from: &Inheritance<'_>) -> Result<(Segment, Directory)> {
+        Ok((self.segment, self.keys.write_with(io, from, self.out).await?))
     }
 }

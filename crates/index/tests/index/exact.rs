@@ -198,6 +198,8 @@ impl Case {
             max_spans: self.sometimes(|case| case.rng().u32(3..20)).unwrap_or(u32::MAX),
             memory: [0, usize::MAX][self.rng().usize(..2)],
             gram_bytes: [None, Some(300), Some(5_000), Some(1 << 20)][self.rng().usize(..4)],
+            filters: Vec::new(),
+            is_interim: self.rng().bool(),
         }
     }
 
@@ -320,7 +322,8 @@ impl Case {
     fn merge(&mut self, inputs: &[Held]) -> Vec<Held> {
         let segments: Vec<Segment> = inputs.iter().map(|held| held.segment.clone()).collect();
         let copies: Vec<Copy> = inputs.iter().flat_map(|held| held.copies.iter().cloned()).collect();
-        let keep = self.keep();
+        let filters = inputs.iter().map(|held| (held.segment.object.id, held.filter.clone())).collect();
+        let keep = Keep { filters, ..self.keep() };
         let (written, cost) = self.shelf.measure(merge(&self.shelf, &segments, &keep, &mut self.shelf.output()));
         assert!(cost.memory <= merge_memory_within(&segments, keep.memory));
         self.check_written(written.unwrap(), &copies, &keep)

@@ -9,6 +9,7 @@ mod deletions;
 mod exact;
 mod fingerprints;
 mod grams;
+mod heritage;
 mod oracle;
 mod rewrite;
 mod rounds;

@@ -6,7 +6,7 @@ use tidewrack_index::{Object, directory::Directory};
 
 use super::*;
 use crate::{
-    ledger::{Listing, scale::some_directory},
+    ledger::{Content, Extent, Listing, scale::some_directory},
     members::mix,
 };
 
@@ -168,4 +168,38 @@ fn a_backlog_of_filters_is_merged_with_its_neighbours_in_time() {
     merges(&team.view, &CAPS).into_iter().for_each(|inputs| team.finish(inputs));
     let read = team.directories(team.sealed / 2..team.sealed / 2 + team.sealed / 100);
     assert!(team.view.directories.len() <= 20 && read <= 4, "{read}");
+}
+
+/// A team that has sealed so many full extents, and is writing at these nodes.
+fn sending(seals: usize, writers: &[&str]) -> Team {
+    let mut team = Team::new();
+    (0..seals as u64).for_each(|at| team.add(((40 << 20) / TEXT_PER_SPAN) as u32, at..at + 1));
+    for (id, &writer) in (0..).zip(writers) {
+        let (replicas, saved, content) = (vec![writer.into()], Vec::new(), Content::NONE);
+        let extent =
+            Extent { replicas, roster: 0, opened: 0, deletions: 0, closed: false, saved, content, outdated: false };
+        team.view.extents.insert(id, Arc::new(extent));
+    }
+    team
+}
+
+#[test]
+fn a_backlog_of_seals_is_merged_by_sevens_and_their_filters_are_left_alone_meanwhile() {
+    let due = merges(&sending(30, &[]).view, &CAPS);
+    assert_eq!(due.len(), 4);
+    assert!(due.iter().all(|inputs| matches!(inputs, Inputs::Segments(ids) if ids.len() == 7)));
+}
+
+#[test]
+fn a_small_merge_goes_to_the_writer_that_keeps_least_and_is_interim_if_the_team_is_busy() {
+    let mut team = sending(8, &["a", "b"]);
+    for listing in Arc::make_mut(&mut team.view.directories).values_mut() {
+        Arc::make_mut(listing).keeper = Some("a".into());
+    }
+    let segments = Vec::from_iter(team.view.segments.values().map(|sealed| sealed.segment.clone()));
+    let first = |count| Inputs::Segments(segments[..count].iter().map(|segment| segment.object.id).collect());
+    assert_eq!(keepers(&team.view, &first(7)), [&Addr::from("b"), &Addr::from("a")]);
+    assert!(keepers(&team.view, &first(8)).is_empty(), "its filter is too large to be kept");
+    assert!(is_interim(&team.view, &segments, &CAPS));
+    assert!(!is_interim(&sending(8, &["a"]).view, &segments, &CAPS));
 }

@@ -15,7 +15,6 @@ use super::{Upkeep, collector::Cleared, suspects::Step};
 use crate::{
     base::fault::Outcome,
     ledger::{Inputs, MAX_PURGING, Sealed, TeamId, View},
-    worker::Assign,
 };
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -118,6 +117,6 @@ impl Upkeep {
     }
 
     async fn rewrite(&self, view: &View, sealed: &Sealed) -> Outcome<()> {
-        self.assign_merge(Assign::merge(view, Inputs::Segments(vec![sealed.id()]))).await
+        self.assign_merge(view, Inputs::Segments(vec![sealed.id()])).await
     }
 }
