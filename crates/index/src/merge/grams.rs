@@ -5,6 +5,7 @@
 
 use tidewrack_spans::text::Token;
 
+use super::positions_at_most;
 use super::terms::Lists;
 use crate::codec::{Cursor, put_varint, put_varint_evenly};
 use crate::directory::Keys;
@@ -12,10 +13,13 @@ use crate::prefetch::prefetch;
 use crate::segment::SegmentWriter;
 use crate::segment::grams::{self, Grams, Word};
 use crate::term::{Lead, Term};
-use crate::{Output, Result};
+use crate::{Output, Result, Segment};
 
 /// A shorter stream has no grams: a phrase of its commonest words reads little more than the snippets of a page do.
 const LEAST_POSITIONS: u64 = 8 << 20;
+/// The budget is a byte for each position, but no more than one for so many bytes of input. Only text that hardly
+/// repeats comes to that, whose index would otherwise be larger than what was sent. See `journal/merge-cost.md`.
+const INPUT_PER_BYTE: u64 = 16;
 /// Grams are made of the `WORDS` commonest words.
 const WORDS: usize = u8::MAX as usize;
 /// The rank of any other word, and of an empty position.
@@ -29,9 +33,10 @@ const RUN: usize = 256;
 /// A list's memory grows by an eighth, and at least by this much.
 const LEAST_GROWTH: usize = 64;
 
-/// The most memory that the lists of a stream of this length may fill, and after them its sets.
-pub(super) fn budget(positions: u64) -> usize {
-    if positions < LEAST_POSITIONS { 0 } else { positions as usize }
+/// The most memory that the lists of a merge of these may fill, and after them its sets.
+pub(super) fn budget(inputs: &[Segment]) -> usize {
+    let (positions, input) = (positions_at_most(inputs), inputs.iter().map(|input| input.input_bytes).sum::<u64>());
+    if positions < LEAST_POSITIONS { 0 } else { positions.min(input / INPUT_PER_BYTE) as usize }
 }
 
 /// The memory that collecting them takes, beside the budget.

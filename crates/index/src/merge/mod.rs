@@ -95,7 +95,7 @@ impl Shares {
         let text_pass = text::memory(pieces, sum(|input| input.text_bytes) as u64)
             + 8 * sum(|input| input.layout.footer_len.into());
         let mut tables_pass = HolderWriter::MEMORY + 3 * holders_len(inputs) / 2;
-        let mut grams = grams::budget(positions);
+        let mut grams = grams::budget(inputs);
         if grams > 0 {
             grams += grams::memory(largest_block);
             tables_pass += held_len(inputs) + sets::Room::new(positions, holders_len(inputs)).memory(rows);
@@ -179,7 +179,7 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
         return Ok(written);
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
-    let budget = keep.gram_bytes.unwrap_or_else(|| grams::budget(positions_at_most(inputs)));
+    let budget = keep.gram_bytes.unwrap_or_else(|| grams::budget(inputs));
     let commonest = terms::commonest(&readers, Keys::common_words(u64::MAX)).await;
     let heritage = Heritage::settle(&readers, &census.inputs, &commonest, keep, &mut writer.keys).await?;
     let mut grams = Collector::new(&commonest, budget);
