@@ -291,6 +291,8 @@ impl RunningJob {
         let allowance = self.worker.caps.memory;
         if let [only] = &segments[..]
             && !only.is_outdated()
+            // Only a rewrite clears that, once its object is back.
+            && !inputs[0].damaged
             && !view.directories.values().any(|listing| listing.segments.contains(&only.object.id))
         {
             return self.remake_filter(job, only).await;
