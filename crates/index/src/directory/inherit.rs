@@ -73,7 +73,7 @@ impl<'a> Inheritance<'a> {
         let theirs = try_join_all(Vec::from_iter(filters.iter().map(|filter| read(filter)))).await?;
         let mut shared = common.clone();
         shared.retain(|word| theirs.iter().all(|theirs| theirs.has_word(word)));
-        if 3 * shared.len() < 2 * common.len() {
+        if 2 * shared.len() < common.len() {
             return Ok(Inheritance::default());
         }
         *common = shared;

@@ -5,7 +5,7 @@
 //! 1. [`census`]: the rows decide which copies stay, and their recipes which text is still used.
 //! 2. [`text`]: pieces are copied, newest input first, without the unused and without those already written. So the
 //!    newest rows use only the start of the stream, and a search for them can stop there. A large merge
-//!    collects [`grams`] on the way.
+//!    collects [`grams`] on the way. The filter gets the runs of inputs whose own it can't inherit ([`heritage`]).
 //! 3. [`terms`]: lists are merged, their positions moved by the [`remap`] that the text pass made.
 //! 4. [`tables`]: rows are merged, recipes moved, and the holders built from them.
 //!

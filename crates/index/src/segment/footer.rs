@@ -9,7 +9,7 @@
 //! | table | key | first extra | second extra |
 //! |---|---|---|---|
 //! | text | first position | uncompressed length | |
-//! | terms | first position, if its first list goes on from the block before | end of its term key | |
+//! | terms | first position, if its first list goes on from the block before | end of its term key | length of its first list, roughly; 0 in a large segment |
 //! | origins, recipes | first number | uncompressed length | |
 //! | rows | first row | first start time | 1 if it holds a replaced copy |
 //! | row origins | first row | | |

@@ -22,11 +22,18 @@ use crate::search::List;
 use crate::term::{MAX_SHARED, Term};
 use crate::{Output, Result};
 
+/// The length of the largest segments' blocks.
+const LONGEST_BLOCK: usize = 16 << 10;
+/// The footer of any other has the length of each block's first list, in units of this. Its lists are too short for their
+/// blocks to rank its common words, and merges must agree on those to hand long runs down.
+const LIST_UNIT: usize = 64;
+
 pub(crate) struct TermWriter {
     /// A lookup scans one block, and the footer has a row for each, so large segments have larger blocks.
     block_len: usize,
     block: Vec<u8>,
     block_position: u32,
+    first_list_len: usize,
     previous: Term,
     /// The open list: its term, and of its open chunk the frames and the positions after them.
     term: Term,
@@ -46,12 +53,13 @@ impl TermWriter {
             0..1_000_000 => 2 << 10,
             1_000_000..16_000_000 => 4 << 10,
             16_000_000..64_000_000 => 8 << 10,
-            _ => 16 << 10,
+            _ => LONGEST_BLOCK,
         };
         TermWriter {
             block_len,
             block: Vec::new(),
             block_position: 0,
+            first_list_len: 0,
             previous: Term::default(),
             term: Term::default(),
             goes_on: false,
@@ -127,7 +135,7 @@ impl TermWriter {
         if self.block.is_empty() {
             tables.term_keys.extend_from_slice(if is_listed { term } else { &term[..term.len().min(shared + 1)] });
             self.block_position = if self.goes_on { first } else { 0 };
-            shared = 0;
+            (shared, self.first_list_len) = (0, self.list.len());
         }
         shared = shared.min(MAX_SHARED).min(term.len() - 1);
         self.block.push((shared << 5 | (term.len() - shared - 1)) as u8);
@@ -142,7 +150,8 @@ impl TermWriter {
 
     fn end_block(&mut self, tables: &mut Tables) {
         if !self.block.is_empty() {
-            let extras = [tables.term_keys.len() as u64, 0];
+            let units = if self.block_len < LONGEST_BLOCK { self.first_list_len / LIST_UNIT + 1 } else { 0 };
+            let extras = [tables.term_keys.len() as u64, units as u64];
             tables.add(Table::Terms, self.block_position, extras, |out| out.append(&mut self.block));
         }
     }
@@ -270,10 +279,13 @@ impl Footer {
         })
     }
 
-    /// The key and length of each block but the grams'. A long list's blocks all have its term as their key.
+    /// The key of each block but the grams', and about how long its first list is. A long list's blocks all have its term as their key.
     pub fn listed_terms(&self) -> impl Iterator<Item = (&[u8], u64)> {
         let index = self.index(Table::Terms);
-        let len = move |block| index.place(block).map_or(0, |place| place.end - place.start);
+        let len = move |block| match index.second_extra(block) {
+            0 => index.place(block).map_or(0, |place| place.end - place.start),
+            units => units.min(u32::MAX.into()) * LIST_UNIT as u64,
+        };
         let blocks = (0..index.blocks()).map(move |block| (self.term_key(block), len(block)));
         blocks.filter(|(key, _)| !key.is_empty() && !grams::is_gram(key))
     }
