@@ -16,6 +16,7 @@ use super::Reading;
 use crate::{
     Caller, Result, SearchReply, SearchRequest,
     base::{
+        cpu::step_unless,
         delegate::Delegation,
         fault::{Fault, Outcome},
         headcount::{Counted, Headcount},
@@ -90,7 +91,7 @@ impl Call for Coordinate {
 
             let caller = Caller { past: self.delegation.past, ..self.caller };
             let work = reading.cx.admit_read(&caller, self.request.is_scan()).await?;
-            let search = work.run({
+            let search = step_unless(self.request.is_scan(), &work, {
                 let (reading, work) = (reading.clone(), work.clone());
                 async move {
                     let reply = reading.coordinate(&caller, &self.request, &work).await?;

@@ -93,8 +93,8 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     let query = request.query.to_string();
     let to_hint = (search.hint == Some(true) && search.cursor.is_none()).then(|| request.clone());
     request.query = with_filters(request.query, &request.filter);
-    // Planning and merging are most of a cheap search, so they too take turns on the pool, and the door sees them.
-    let (team, inner) = (team.clone(), work.clone());
+    // Planning and merging are most of a cheap search, so they too are charged to the team, and the door sees them.
+    let (team, inner, is_scan) = (team.clone(), work.clone(), request.is_scan());
     let answer = async move {
         let mut results = results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived);
         if let Some(request) = to_hint {
@@ -104,7 +104,8 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
         Result::Ok(results)
     };
     // The search's own check would need a turn on the pool first.
-    let results = work.within(work.run(answer)).await.map_err(tidewrack_cluster::Error::from)??;
+    let answer = async { if is_scan { work.run(answer).await } else { work.step(answer).await } };
+    let results = work.within(answer).await.map_err(tidewrack_cluster::Error::from)??;
     Ok((work, results))
 }
 
