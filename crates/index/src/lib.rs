@@ -5,6 +5,7 @@ mod codec;
 mod counts;
 pub mod directory;
 mod form;
+mod hit;
 mod io;
 mod keep;
 mod lift;

@@ -7,7 +7,9 @@ use crate::outdated;
 use crate::search::{self, Gate, Reader};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
-use crate::{Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Values, Visible, Written};
+use crate::{
+    Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Values, Visible, Written, pause,
+};
 
 /// Something that holds spans.
 #[derive(Debug, Clone, Copy)]
@@ -45,6 +47,13 @@ impl Source<'_> {
         let gate = Gate::new(search, visible);
         if matches!(self, Source::Segment(segment) if gate.shuts_out(segment)) {
             return Ok(Found::default());
+        }
+        if let Source::Tail { tail, saved } = self {
+            tail.check_holds(saved)?;
+            if let Some(hits) = tail.search_directly(saved, search, &gate) {
+                return Ok(Found { hits, ..Found::default() });
+            }
+            pause().await;
         }
         with_reader!(self, io, |reader| search::search(reader, &*self.updated(reader, search)?, &gate).await)
     }

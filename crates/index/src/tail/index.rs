@@ -4,12 +4,14 @@ use foldhash::HashMap;
 use tidewrack_spans::text::{Mode, Token, Tokenizer};
 
 use super::dictionary::{Dictionary, GAP, QUEUE};
+use super::holders::Holders;
+use super::links::Links;
 use super::sketch::Sketch;
 use super::terms::Terms;
 use super::{SpanEntry, Tail, Texts, Values};
 use crate::budget::heap;
 use crate::codec::utf8;
-use crate::recipe::Run;
+use crate::recipe::{Owner, Run};
 use crate::term::CONTEXT;
 
 /// The last terms before some point of a value, after as many [`GAP`]s as are missing.
@@ -72,6 +74,8 @@ pub(crate) struct Stream {
     pub dictionary: Dictionary,
     pub terms: Terms,
     pub(super) sketch: Sketch,
+    pub(super) links: Links,
+    pub(super) holders: Holders,
     /// In order of position.
     pub pieces: Vec<Piece>,
     /// For every [`STRIDE`]th position, the piece that takes it, or else the next.
@@ -92,6 +96,8 @@ impl Stream {
         self.dictionary.memory()
             + self.terms.memory()
             + self.sketch.memory()
+            + self.links.memory()
+            + self.holders.memory()
             + heap(&self.pieces)
             + heap(&self.pieces_by_position)
             + heap(&self.first_pieces)
@@ -114,6 +120,16 @@ impl Stream {
 
     fn recipes(&mut self, kind: usize) -> &mut Recipes {
         if kind == 0 { &mut self.origins } else { &mut self.spans }
+    }
+
+    /// Ends the recipe of the next origin or span, and returns how many runs it has.
+    fn end_recipe(&mut self, kind: usize) -> usize {
+        let (recipes, owner): (_, fn(u32) -> Owner) =
+            if kind == 0 { (&mut self.origins, Owner::Origin) } else { (&mut self.spans, Owner::Span) };
+        let number = recipes.len();
+        recipes.ends.push(recipes.runs.len());
+        self.holders.add(owner(number), recipes.get(number));
+        recipes.get(number).len()
     }
 
     /// Merges a batch's spans into the order from its end, where most of them belong.
@@ -269,8 +285,7 @@ impl Tail {
                 continue;
             };
             if batch.entry == end {
-                let recipes = stream.recipes(batch.kind);
-                recipes.ends.push(recipes.runs.len());
+                nanos += 5 * stream.end_recipe(batch.kind);
                 batch.owner += 1;
                 continue;
             }
@@ -308,7 +323,8 @@ impl Tail {
                 (batch.entry, batch.text) = (batch.entry + 1, 0);
             }
         }
-        while stream.sketch.extend(&stream.terms) {}
+        stream.links.extend(&stream.terms, stream.dictionary.len());
+        stream.sketch.extend(&stream.terms);
         unindexed.is_empty()
     }
 }

@@ -5,6 +5,8 @@ use std::ops::Range;
 use tidewrack_spans::text::Tokenizer;
 
 use super::dictionary::is_spilled;
+use super::grains::Grains;
+use super::links::STEP_POSITIONS;
 use super::{GAP, Tail, scan};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
@@ -14,8 +16,6 @@ use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceT
 use crate::term::{CONTEXT, Term, TermRange};
 use crate::{Error, Io, Result};
 
-/// A run of positions shares one bit in the filter that spares most runs a binary search.
-const GRAIN: u32 = 8;
 const BULKY_TEXT: usize = 256 << 10;
 
 pub(crate) struct TailReader<'a, I> {
@@ -78,33 +78,6 @@ impl<'a, I: Io> TailReader<'a, I> {
     }
 }
 
-/// Which stretches of the stream hold an anchor.
-struct Grains(Vec<u64>);
-
-impl Grains {
-    fn of(judge: &Judge, positions: u32) -> Grains {
-        let mut words = vec![0; (positions / GRAIN / 64) as usize + 1];
-        for grain in judge.anchors().filter(|&anchor| anchor < positions).map(|anchor| anchor / GRAIN) {
-            words[grain as usize / 64] |= 1 << (grain % 64);
-        }
-        Grains(words)
-    }
-
-    /// False only if the run holds no anchor.
-    #[inline]
-    fn may_touch(&self, run: &Run) -> bool {
-        let (first, last) = (run.start / GRAIN, (run.extent().end - 1) / GRAIN);
-        let (low, high) = (u64::MAX << (first % 64), u64::MAX >> (63 - last % 64));
-        match &self.0[first as usize / 64..=last as usize / 64] {
-            [only] => only & low & high != 0,
-            [head, middle @ .., tail] => {
-                head & low != 0 || tail & high != 0 || middle.len() > 8 || middle.iter().any(|&word| word != 0)
-            }
-            [] => false,
-        }
-    }
-}
-
 impl<I: Io> Reader for TailReader<'_, I> {
     type Io = I;
 
@@ -147,8 +120,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
 
     async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {
         let (order, spans) = (&self.tail.stream.order, &self.tail.spans);
-        let mut first = order.partition_point(|&span| spans[span as usize].key.start < *gate.times.start());
-        let mut end = order.partition_point(|&span| spans[span as usize].key.start <= *gate.times.end()).max(first);
+        let Range { start: mut first, mut end } = self.tail.rows_within(&gate.times);
         if let Some(trace) = gate.filter.trace {
             let is_other = |&&span: &&u32| spans[span as usize].key.trace != trace;
             first += order[first..end].iter().take_while(is_other).count();
@@ -195,6 +167,18 @@ impl<I: Io> Reader for TailReader<'_, I> {
         out: &mut Vec<u32>,
         claim: &mut Claim<I>,
     ) -> Result<()> {
+        let scanned: usize = ranges.iter().map(|range| range.len()).sum();
+        if list.is_exact && list.count as usize * STEP_POSITIONS < scanned {
+            claim.reserve(out, list.count as usize)?;
+            let (known, mut ranges) = (out.len(), ranges.iter().rev().peekable());
+            for position in self.tail.stream.links.of(list.at.0) {
+                while ranges.next_if(|range| range.start > position).is_some() {}
+                let Some(range) = ranges.peek() else { break };
+                out.extend(Some(position).filter(|_| position < range.end));
+            }
+            out[known..].reverse();
+            return Ok(());
+        }
         for range in ranges {
             for (first, terms) in self.tail.stream.terms.parts(list.at.1.max(range.start)..range.end) {
                 if out.len() < list.count as usize {
@@ -214,17 +198,20 @@ impl<I: Io> Reader for TailReader<'_, I> {
     }
 
     async fn holders(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
-        let _claim = Claim::new(self.io, (self.positions() / GRAIN / 8) as usize)?;
+        let _claim = Claim::new(self.io, self.positions() as usize / 64 + self.tail.spans() / 8)?;
         let mut pace = Pace::default();
         let (rows, first_row, first_origin) = (findings.scope.clone(), findings.rows.start, findings.origin_slot(0));
         for judge in judges {
-            let grains = Grains::of(judge, self.positions());
+            let grains = Grains::of(judge.anchors(), judge.anchors().count(), self.positions());
+            let holding = self.tail.stream.holders.of(judge.anchors(), self.tail.spans());
+            pace.spent(2 * holding.read).await;
             let first_anchor = { *judge }.skip_to(0).unwrap_or(u32::MAX);
             let spans = rows
                 .iter()
                 .cloned()
                 .flatten()
-                .map(|row| (row - first_row, Owner::Span(self.tail.stream.order[row as usize])));
+                .map(|row| (row - first_row, self.tail.stream.order[row as usize]))
+                .filter_map(|(slot, span)| holding.has(span).then_some((slot, Owner::Span(span))));
             let origins = (0..self.origins()).map(Owner::Origin);
             for (slot, owner) in spans.chain((first_origin..).zip(origins)) {
                 let runs = self.tail.recipe(owner);
@@ -235,7 +222,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
                 // The newest text of a conversation is at its end, and so is what is rare.
                 'owner: for runs in runs.rchunks(4096) {
                     pace.spent(40 + 2 * runs.len()).await;
-                    let touching = runs.iter().rev().filter(|run| run.len > 0 && grains.may_touch(run));
+                    let touching = runs.iter().rev().filter(|run| grains.may_touch(run));
                     for evidence in touching.filter_map(|run| judge.evidence(run)) {
                         findings.note(judge.leaf, [slot], evidence);
                         if matches!(evidence, Evidence::Sure { .. }) {

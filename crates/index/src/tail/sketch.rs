@@ -1,82 +1,89 @@
 //! Says which blocks of a tail's stream may hold a run of terms, so that a search scans few of them.
 //!
-//! A tail has no postings. Without this, every phrase of known words would cost a scan of all that its team has not
+//! Without this, every phrase of common words would cost a scan of all that its team has not
 //! sealed, which for a large team is gigabytes.
 
 use std::ops::Range;
 
+use super::grains::Grains;
 use super::terms::{GROUP, Terms};
 use crate::term::CONTEXT;
 
 /// The positions of a block. A group has one block for each bit of a row.
 const BLOCK: usize = GROUP / 64;
-/// A group has two to this power of rows, which is a byte for each position. About a quarter of its bits are set.
+/// A group has two to this power of rows, which is a byte for each position. About a fifth of its bits are set.
 const ROW_BITS: u32 = 15;
 
-/// For each whole group, and each hash of one, two or three neighbouring terms, the blocks in which a window that holds
-/// them may end.
-#[derive(Debug, Default)]
-pub(super) struct Sketch(Vec<Box<[u64; 1 << ROW_BITS]>>);
+/// A shorter stream is quick to scan, and its rows would take more memory than its terms.
+const SHORTEST: usize = GROUP / 4;
 
-/// Calls `each` with the row of every run of up to three terms.
+#[derive(Debug, Default)]
+pub(super) struct Sketch {
+    /// For each group, and each hash of two or three neighbouring terms, the blocks in which a window that holds them
+    /// may end.
+    groups: Vec<Box<[u64; 1 << ROW_BITS]>>,
+    /// How many blocks it has. Any window may end in a later one.
+    blocks: usize,
+}
+
+/// Calls `each` with the row of every run of two or three terms.
 #[inline]
 fn rows_of(terms: &[u32], mut each: impl FnMut(usize)) {
     let (mut one, mut two) = (0_u32, 0_u32);
     for (at, &term) in terms.iter().enumerate() {
         let runs = [0, one, two].map(|before| (before.rotate_left(13) ^ term).wrapping_mul(0x9e37_79b1));
-        runs.iter().take(at + 1).for_each(|hash| each((hash >> (32 - ROW_BITS)) as usize));
+        runs.iter().take(at + 1).skip(1).for_each(|hash| each((hash >> (32 - ROW_BITS)) as usize));
         [one, two, _] = runs;
     }
 }
 
 impl Sketch {
     pub fn memory(&self) -> usize {
-        (self.0.len() * size_of::<u64>()) << ROW_BITS
+        (self.groups.len() * size_of::<u64>()) << ROW_BITS
     }
 
-    /// Adds the next group if the stream has all of it, which takes about half a millisecond.
-    pub fn extend(&mut self, terms: &Terms) -> bool {
-        let first = self.0.len() * GROUP;
-        if terms.len() < first + GROUP {
-            return false;
-        }
-        let (mut rows, mut in_block) = (Box::new([0; 1 << ROW_BITS]), Vec::new());
-        for (block, start) in (first..first + GROUP).step_by(BLOCK).enumerate() {
+    /// Adds the whole blocks that the stream has gained.
+    pub fn extend(&mut self, terms: &Terms) {
+        let mut in_block = Vec::new();
+        while terms.len() >= SHORTEST.max((self.blocks + 1) * BLOCK) {
+            self.groups.resize_with(self.blocks / 64 + 1, || Box::new([0; 1 << ROW_BITS]));
+            let (start, rows, bit) = (self.blocks * BLOCK, &mut self.groups[self.blocks / 64], 1 << (self.blocks % 64));
             let parts = terms.parts(start.saturating_sub(CONTEXT) as u32..(start + BLOCK) as u32);
             in_block.clear();
             parts.for_each(|(_, part)| in_block.extend_from_slice(part));
-            rows_of(&in_block, |row| rows[row] |= 1 << block);
+            rows_of(&in_block, |row| rows[row] |= bit);
+            self.blocks += 1;
         }
-        self.0.push(rows);
-        true
     }
 
-    /// The parts of `ranges` in which a `window` of at most [`CONTEXT`] + 1 terms may end.
-    pub fn narrow(&self, window: &[u32], ranges: &[Range<u32>]) -> Vec<Range<u32>> {
+    /// The blocks of a group that have all these rows, or are not sketched.
+    fn blocks_in(&self, group: usize, rows: &[usize]) -> u64 {
+        let Some(table) = self.groups.get(group) else { return u64::MAX };
+        let later = u64::MAX.checked_shl((self.blocks - 64 * group) as u32).unwrap_or(0);
+        rows.iter().fold(u64::MAX, |all, &row| all & table[row]) | later
+    }
+
+    /// The blocks of a stream of so many positions in which a `window` of at most [`CONTEXT`] + 1 terms may end.
+    pub fn blocks(&self, window: &[u32], positions: usize) -> Grains {
         let mut rows = Vec::new();
         rows_of(window, |row| rows.push(row));
+        let mut words: Vec<_> = (0..=positions / GROUP).map(|group| self.blocks_in(group, &rows)).collect();
+        words[positions / GROUP] &= u64::MAX >> (63 - positions % GROUP / BLOCK);
+        Grains { shift: BLOCK.ilog2(), words }
+    }
+
+    /// The parts of `ranges` in which such a window may end.
+    pub fn narrow(&self, window: &[u32], ranges: &[Range<u32>]) -> Vec<Range<u32>> {
+        let blocks = self.blocks(window, ranges.last().map_or(0, |last| last.end as usize));
         let mut kept: Vec<Range<u32>> = Vec::new();
-        let mut keep = |part: Range<usize>| match kept.last_mut() {
-            Some(last) if last.end as usize == part.start => last.end = part.end as u32,
-            _ => kept.push(part.start as u32..part.end as u32),
-        };
-        for range in ranges {
-            let (mut start, end) = (range.start as usize, range.end as usize);
-            while start < end {
-                let Some(group) = self.0.get(start / GROUP) else {
-                    keep(start..end);
-                    break;
-                };
-                let first = start / GROUP * GROUP;
-                let mut blocks = rows.iter().fold(u64::MAX << (start % GROUP / BLOCK), |all, &row| all & group[row]);
-                while blocks != 0 {
-                    let block = first + blocks.trailing_zeros() as usize * BLOCK;
-                    if block < end {
-                        keep(block.max(start)..end.min(block + BLOCK));
-                    }
-                    blocks &= blocks - 1;
+        for range in ranges.iter().filter(|range| !range.is_empty()) {
+            let starts = (range.start / BLOCK as u32 * BLOCK as u32..range.end).step_by(BLOCK);
+            for block in starts.filter(|&block| blocks.has(block)) {
+                let part = block.max(range.start)..range.end.min(block + BLOCK as u32);
+                match kept.last_mut() {
+                    Some(last) if last.end == part.start => last.end = part.end,
+                    _ => kept.push(part),
                 }
-                start = first + GROUP;
             }
         }
         kept
@@ -92,13 +99,13 @@ mod tests {
     #[test]
     fn it_keeps_every_place_where_a_window_ends_and_little_else() {
         let term = |at: usize| (xxh3_64(&at.to_le_bytes()) % 200) as u32;
-        let terms: Vec<u32> = (0..3 * GROUP + 100).map(term).collect();
+        let terms: Vec<u32> = (0..3 * GROUP + 2 * BLOCK + 100).map(term).collect();
         let (mut sketch, mut stream) = (Sketch::default(), Terms::default());
         stream.open.clone_from(&terms);
         stream.close_groups();
-        while sketch.extend(&stream) {}
+        sketch.extend(&stream);
         let ranges = [3..GROUP as u32 + 7, GROUP as u32 + 9..terms.len() as u32];
-        let edges = [0, BLOCK, GROUP, GROUP + BLOCK, 2 * GROUP, 3 * GROUP];
+        let edges = [0, BLOCK, GROUP, GROUP + BLOCK, 2 * GROUP, 3 * GROUP, 3 * GROUP + 2 * BLOCK];
         for (last, len) in edges.iter().flat_map(|edge| edge.saturating_sub(4)..edge + 12).zip((1..=4).cycle()) {
             for len in [len, CONTEXT + 1] {
                 let window = &terms[(last + 1).saturating_sub(len)..=last];
