@@ -5,7 +5,6 @@ mod codec;
 mod counts;
 pub mod directory;
 mod form;
-mod hit;
 mod io;
 mod keep;
 mod lift;

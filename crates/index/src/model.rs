@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_spans::query::Query;
 use tidewrack_spans::{SpanId, SpanKey, Status, TraceId};
 
+use crate::row::Row;
 use crate::{Breakdown, Facets};
 
 /// Says that one copy of a span was replaced. A mark that matches no copy is ignored.
@@ -87,6 +88,8 @@ pub struct Search {
     pub after: Option<SpanKey>,
     /// A hint: hits past this key in `order` are not needed.
     pub until: Option<SpanKey>,
+    /// A hint: so many of its first hits will do for now, since other sources share the page.
+    pub share: Option<usize>,
     /// A hint: other sources had about one match in this many spans, or fewer. 0 if nothing is known.
     pub spacing: u32,
     /// A hint: the snippets of the hits will be wanted.
@@ -109,6 +112,7 @@ impl Search {
             limit,
             after: None,
             until: None,
+            share: None,
             spacing: 0,
             snippets: false,
             count: false,
@@ -139,6 +143,11 @@ pub(crate) struct Witness {
     pub run: Option<u32>,
 }
 
+impl Witness {
+    /// A hit shows at most this many phrases.
+    pub const MOST: usize = 3;
+}
+
 /// A matching span.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hit {
@@ -160,6 +169,14 @@ pub struct Hit {
     pub place: Place,
     /// Its snippets, if the search had their text at hand.
     pub snippets: Option<Vec<Snippet>>,
+}
+
+impl Hit {
+    pub(crate) fn of(row: &Row, witnesses: Vec<Witness>) -> Hit {
+        let Row { key, end, parent, status, size, recipe, origin, .. } = *row;
+        let (name, service, place) = (row.name.to_owned(), row.service.to_owned(), Place { recipe, origin, witnesses });
+        Hit { key, end, parent, name, service, status, size, place, snippets: None }
+    }
 }
 
 /// One source's answer to a search.

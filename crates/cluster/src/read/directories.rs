@@ -1,6 +1,11 @@
 //! What a team's directories say to one search. Each is asked once: through its keeper if it has one, or else here.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::{join_all, try_join_all};
 use tidewrack_engine::Work;
@@ -62,9 +67,11 @@ impl<'a> Directories<'a> {
         self.read(directory, Some((self.look(directory).await?.into(), stake))).await
     }
 
-    /// Ends once the keepers of these directories have answered, or have been given up.
-    pub async fn keepers_of(&self, directories: Vec<u32>) {
-        join_all(directories.into_iter().map(|directory| self.kept(directory))).await;
+    /// Ends once the keepers of these segments' directories have answered, or have been given up.
+    pub async fn keepers_of(&self, segments: &[u32]) {
+        let catalog = self.snapshot.current.catalog();
+        let keeper = |&segment: &u32| Some(catalog.kept[catalog.columns[segment as usize]?.0 as usize]?.0);
+        join_all(BTreeSet::from_iter(segments.iter().filter_map(keeper)).into_iter().map(|at| self.sifted(at))).await;
     }
 
     /// Those of the segments that may match.
@@ -93,7 +100,11 @@ impl<'a> Directories<'a> {
     /// What the directory's keeper says, if it has one that knows.
     async fn kept(&self, directory: u32) -> Option<&Vec<bool>> {
         let (keeper, at) = self.snapshot.current.catalog().kept[directory as usize]?;
-        self.sifted[keeper].get_or_init(|| self.sift(keeper)).await.get(at)?.as_ref()
+        self.sifted(keeper).await.get(at)?.as_ref()
+    }
+
+    async fn sifted(&self, keeper: usize) -> &Sifted {
+        self.sifted[keeper].get_or_init(|| self.sift(keeper)).await
     }
 
     async fn sift(&self, keeper: usize) -> Sifted {

@@ -16,6 +16,7 @@ mod scatter;
 mod searcher;
 mod sequence;
 mod snapshot;
+mod tails_page;
 mod totals;
 mod trace;
 mod warm;

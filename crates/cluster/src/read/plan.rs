@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tidewrack_index::{Breakdown, Facets, Hit, Order, Search};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     best::Best,
@@ -17,7 +17,7 @@ use super::{
 use crate::base::fault::Outcome;
 
 /// How long the store is left alone while the tails answer.
-const HEAD_START: Duration = Duration::from_millis(10);
+const HEAD_START: Duration = Duration::from_millis(5);
 
 /// One search of one snapshot.
 pub struct Plan<'a> {
@@ -76,8 +76,20 @@ impl<'a> Plan<'a> {
             let response = self.snapshot.scatter_question(&question, &sources).await?;
             Outcome::Ok(Event::Searched(sources, response.hits))
         };
-        let mut events = FuturesUnordered::new();
+        let (mut events, began) = (FuturesUnordered::new(), Instant::now());
+        if let Some(directories) = self.directories.as_ref().filter(|_| search.limit > 0) {
+            // Most keepers are writers too, and a call that leaves with the one for the tail wakes nobody.
+            events.push(directories.keepers_of(&self.segments).map(|()| Ok(Event::KeepersAnswered)).boxed());
+        }
         while let Some(step) = waves.step() {
+            if !step.tails.is_empty() {
+                let search = Search { spacing: waves.spacing(), ..search.clone() };
+                let ask = async move {
+                    let hits = self.snapshot.page_of_tails(search, &step.tails).await?;
+                    Ok(Event::Searched(step.tails, hits))
+                };
+                events.push(ask.boxed());
+            }
             if !step.wave.is_empty() {
                 let spacing = if best.until().is_some() { 0 } else { waves.spacing() };
                 let search = Search { until: best.until(), spacing, ..search.clone() };
@@ -90,10 +102,6 @@ impl<'a> Plan<'a> {
                 for &at in &step.directories {
                     events.push(directories.look(at).map(move |passes| Ok(Event::Listed(at, passes?))).boxed());
                 }
-                if !step.directories.is_empty() {
-                    let answered = directories.keepers_of(Vec::from_iter(step.directories));
-                    events.push(answered.map(|()| Ok(Event::KeepersAnswered)).boxed());
-                }
                 for (at, stake) in waves.doubted(|stake| directories.lookup.is_worth_again(stake)) {
                     let again = directories.look_again(at, stake);
                     events.push(again.map(move |passes| Ok(Event::Narrowed(at, passes?))).boxed());
@@ -102,7 +110,7 @@ impl<'a> Plan<'a> {
             let mut event = tokio::select! {
                 biased;
                 Some(event) = events.next() => Some(event),
-                () = sleep(HEAD_START), if step.is_head_start => {
+                () = sleep_until(began + HEAD_START), if step.is_head_start => {
                     waves.end_head_start();
                     None
                 }

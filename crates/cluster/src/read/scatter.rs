@@ -56,12 +56,12 @@ impl Snapshot {
         Ok(gathered.finish())
     }
 
-    /// Parts sources into the tails, which all answer at once, and each searcher's segments.
+    /// Parts segments by their searchers.
     pub fn by_searcher(&self, sources: Vec<u32>) -> impl Iterator<Item = Vec<u32>> + use<> {
         let (searchers, mut parts) = (self.searchers(), BTreeMap::<_, Vec<u32>>::new());
         for source in sources {
-            let sealed = self.current.catalog().segments.get(source as usize);
-            parts.entry(sealed.map(|it| searchers.owner(it.segment.object, self.turn))).or_default().push(source);
+            let object = self.current.catalog().segments[source as usize].segment.object;
+            parts.entry(searchers.owner(object, self.turn)).or_default().push(source);
         }
         Vec::from_iter(parts.into_values()).into_iter()
     }

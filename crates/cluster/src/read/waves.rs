@@ -63,9 +63,10 @@ pub fn visit_cost(text: u64) -> f64 {
 /// What to start now, beside all that is under way.
 #[derive(Default)]
 pub struct Step {
+    pub tails: Vec<u32>,
     pub wave: Vec<u32>,
     pub directories: BTreeSet<u32>,
-    /// Whether the tails have a head start. If none answers at once, call [`Waves::end_head_start`].
+    /// Whether the tails have a head start. If they don't answer at once, call [`Waves::end_head_start`].
     pub is_head_start: bool,
 }
 
@@ -126,10 +127,9 @@ impl Waves {
     pub fn landed(&mut self, wave: &[u32], page: Vec<u64>) {
         let wave = BTreeSet::from_iter(wave);
         self.searched.extend(self.asked.extract_if(.., |source| wave.contains(&source.id)));
-        self.is_head_start &= !page.is_empty();
         if let Some(&last) = page.last().filter(|_| page.len() >= self.limit) {
             self.unread.truncate(self.unread.partition_point(|source| source.edge <= last));
-            [&mut self.tails, &mut self.asked].into_iter().for_each(|sources| sources.retain(|it| it.edge <= last));
+            self.asked.retain(|source| source.edge <= last);
         }
         self.page = page;
     }
@@ -192,24 +192,21 @@ impl Waves {
         if self.limit == 0 {
             return None;
         }
-        // Tails often hold the whole page, and answer in a small part of one store read. If they are many, a few go
-        // first, so that the rest need to look only at the spans that could still enter it.
-        let first =
-            if self.is_head_start && self.searched.is_empty() { 3 + self.tails.len().isqrt() } else { usize::MAX };
-        let mut wave: Vec<_> = self.tails.drain(..first.min(self.tails.len())).collect();
-        self.asked.extend(&wave);
+        // Tails often hold the whole page, and answer in a small part of one store read.
+        let tails = std::mem::take(&mut self.tails);
+        self.asked.extend(&tails);
         self.is_head_start &= !self.asked.is_empty();
-        let mut directories = BTreeSet::new();
+        let (mut directories, mut wave) = (BTreeSet::new(), Vec::new());
         if !self.is_head_start {
             if !std::mem::replace(&mut self.has_asked_directories, true) {
                 directories.extend(self.unread.iter().filter_map(|source| Some(source.column?.0)));
             }
-            let segments: Vec<_> = self.unread.drain(..self.width()).collect();
-            self.spent += segments.iter().map(Source::cost).sum::<f64>();
-            self.asked.extend(&segments);
-            wave.extend(segments);
+            wave.extend(self.unread.drain(..self.width()));
+            self.spent += wave.iter().map(Source::cost).sum::<f64>();
+            self.asked.extend(&wave);
         }
-        let step = Step { wave: wave.iter().map(|it| it.id).collect(), directories, is_head_start: self.is_head_start };
+        let [tails, wave] = [tails, wave].map(|sources| sources.iter().map(|it| it.id).collect());
+        let step = Step { tails, wave, directories, is_head_start: self.is_head_start };
         (!self.asked.is_empty() || !self.unread.is_empty()).then_some(step)
     }
 

@@ -16,3 +16,4 @@ mod rounds;
 mod samples;
 mod shelf;
 mod sizes;
+mod tail_pages;

@@ -72,12 +72,12 @@ fn run(team: &[Modelled], seed: u64) -> Run {
     waves.keepers_answered();
     let (mut run, mut events, mut asked) = (Run::default(), Vec::new(), BTreeSet::new());
     while let Some(step) = waves.step() {
-        assert!(step.wave.iter().all(|&id| asked.insert(id)), "a source was asked twice");
-        let segments = step.wave.iter().filter(|&&id| team[id as usize].source.text.is_some()).count();
+        assert!(step.tails.iter().chain(&step.wave).all(|&id| asked.insert(id)), "a source was asked twice");
+        let segments = step.wave.len();
         (run.segments, run.directories) = (run.segments + segments, run.directories + step.directories.len());
         events.extend(step.directories.into_iter().map(|directory| (run.rounds + 1, Event::Directory(directory))));
-        if !step.wave.is_empty() {
-            events.push((run.rounds + usize::from(segments > 0), Event::Wave(step.wave)));
+        for (sources, round) in [(step.tails, run.rounds), (step.wave, run.rounds + 1)] {
+            events.extend((!sources.is_empty()).then_some((round, Event::Wave(sources))));
         }
         let width = |(_, event): &(_, Event)| if let Event::Wave(wave) = event { wave.len() } else { 0 };
         run.widest = run.widest.max(events.iter().map(width).sum());
@@ -178,7 +178,7 @@ fn tails_that_fill_the_page_leave_the_store_alone() {
     let mut team = team(100, LARGE, 1_000.0, 0.0, 1);
     team.iter_mut().take(30).for_each(|tail| (tail.source.text, tail.source.column) = (None, None));
     let run = run(&team, 1);
-    assert_eq!((run.segments, run.directories, run.widest), (0, 0, 8));
+    assert_eq!((run.segments, run.directories, run.rounds), (0, 0, 0));
 }
 
 #[test]
@@ -186,11 +186,13 @@ fn slow_tails_hold_up_nothing_after_their_head_start() {
     let mut sources: Vec<_> = team(100, LARGE, 0.0, 0.0, 1).iter().map(|it| it.source).collect();
     sources.iter_mut().take(30).for_each(|tail| (tail.text, tail.column, tail.spans) = (None, None, 10));
     let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
-    assert!(waves.step().is_some_and(|step| step.is_head_start && step.directories.is_empty()));
+    assert!(
+        waves.step().is_some_and(|step| step.is_head_start && step.tails.len() == 30 && step.directories.is_empty())
+    );
     waves.end_head_start();
     waves.keepers_answered();
     let step = waves.step().unwrap();
-    assert_eq!((step.wave, step.directories, step.is_head_start), ((8..=30).collect(), [0].into(), false));
+    assert_eq!((step.wave, step.directories, step.is_head_start), (vec![30], [0].into(), false));
 }
 
 #[test]
