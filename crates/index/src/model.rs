@@ -88,8 +88,6 @@ pub struct Search {
     pub after: Option<SpanKey>,
     /// A hint: hits past this key in `order` are not needed.
     pub until: Option<SpanKey>,
-    /// A hint: so many of its first hits will do for now, since other sources share the page.
-    pub share: Option<usize>,
     /// A hint: other sources had about one match in this many spans, or fewer. 0 if nothing is known.
     pub spacing: u32,
     /// A hint: the snippets of the hits will be wanted.
@@ -112,7 +110,6 @@ impl Search {
             limit,
             after: None,
             until: None,
-            share: None,
             spacing: 0,
             snippets: false,
             count: false,

@@ -15,12 +15,13 @@ use tokio::{sync::OnceCell, time::timeout};
 
 use super::{
     keeper::{Sift, Sifted},
+    searcher::is_plain,
     snapshot::Snapshot,
     waves::visit_cost,
 };
 use crate::base::{
     fault::{Fault, Outcome},
-    objects::{USUAL_MEMORY, metered},
+    objects::{USUAL_MEMORY, metered_where},
 };
 
 /// A keeper answers from its caches. After this long the store is likely to be quicker.
@@ -140,7 +141,7 @@ impl<'a> Directories<'a> {
                 }
             }
         };
-        match metered(&self.work, USUAL_MEMORY, look).await {
+        match metered_where(!is_plain(&self.query), &self.work, USUAL_MEMORY, look).await {
             Err(Fault::Moved(_) | Fault::Corrupt(_)) => Ok(Vec::new()),
             outcome => outcome,
         }

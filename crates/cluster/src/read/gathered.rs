@@ -95,7 +95,7 @@ impl<'a> Gathered<'a> {
 
     pub fn finish(self) -> Response {
         self.room.permit.iter().for_each(|permit| self.room.work.keep_results(permit.bytes()));
-        Response { hits: self.best.map(Best::into_hits).unwrap_or_default(), ..self.response }
+        Response { hits: self.best.map_or(self.response.hits, Best::into_hits), ..self.response }
     }
 }
 

@@ -14,11 +14,11 @@ use tidewrack_index::{
 };
 use tidewrack_spans::{TraceId, query::Query};
 
-use super::{Reading, warm::Tables};
+use super::{Reading, searcher::is_plain, warm::Tables};
 use crate::{
     base::{
         fault::Outcome,
-        objects::{Reader, USUAL_MEMORY, metered},
+        objects::{Reader, USUAL_MEMORY, metered_where},
         peer::{Call, Service},
     },
     ledger::TeamId,
@@ -59,7 +59,7 @@ impl Reading {
                 Ok(answers)
             }
         };
-        let answers = metered(work, USUAL_MEMORY, look).await?;
+        let answers = metered_where(!is_plain(&sift.query), work, USUAL_MEMORY, look).await?;
         let lacking = sift.directories.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
         lacking.for_each(|(directory, _)| self.warming.hurry(Tables::of_kept(directory)));
         Ok(answers)

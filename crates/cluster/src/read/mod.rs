@@ -17,6 +17,7 @@ mod searcher;
 mod sequence;
 mod snapshot;
 mod tails_page;
+mod target;
 mod totals;
 mod trace;
 mod warm;

@@ -12,7 +12,7 @@ use tidewrack_engine::{Permit, Share, Work};
 use tidewrack_mesh::Lane;
 use tokio::time::Instant;
 
-use super::Reading;
+use super::{Reading, searcher::is_plain};
 use crate::{
     Caller, Result, SearchReply, SearchRequest,
     base::{
@@ -33,6 +33,13 @@ const CROWD: usize = 6;
 const KEPT: Duration = Duration::from_secs(10);
 /// After so many coordinators have failed, a node coordinates the search itself.
 const TRIES: usize = 3;
+
+impl SearchRequest {
+    /// Whether planning it and merging its answers take steps that are short enough for the event loop.
+    pub fn is_light(&self) -> bool {
+        !self.is_scan() && is_plain(&self.query)
+    }
+}
 
 /// What this node knows of how busy teams are.
 #[derive(Default)]
@@ -91,7 +98,7 @@ impl Call for Coordinate {
 
             let caller = Caller { past: self.delegation.past, ..self.caller };
             let work = reading.cx.admit_read(&caller, self.request.is_scan()).await?;
-            let search = step_unless(self.request.is_scan(), &work, {
+            let search = step_unless(!self.request.is_light(), &work, {
                 let (reading, work) = (reading.clone(), work.clone());
                 async move {
                     let reply = reading.coordinate(&caller, &self.request, &work).await?;

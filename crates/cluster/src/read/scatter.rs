@@ -8,14 +8,15 @@ use futures::{
     stream::FuturesUnordered,
 };
 use tidewrack_engine::{Share, Stats};
-use tidewrack_index::{Hit, Mark};
+use tidewrack_index::{Hit, Mark, Search};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, timeout};
 
 use super::{
     gathered::Gathered,
-    searcher::{Ask, Operation, Question, Response, Stored, Target, places},
+    searcher::{Ask, Operation, Question, Response},
     snapshot::Snapshot,
+    target::{Stored, Target, places},
     warm::is_large,
 };
 use crate::{
@@ -44,7 +45,7 @@ impl Snapshot {
                 0 => None,
                 _ => Some(self.work.reserve_from(Share::Marks, marks * size_of::<Mark>()).await?),
             };
-            self.gather(question, sources.iter().map(|&source| self.target(source, &[])).collect()).await
+            self.gather(question, sources.iter().map(|&source| self.target(source)).collect()).await
         };
         if let [only] = &groups[..] {
             return ask(only).await;
@@ -54,6 +55,15 @@ impl Snapshot {
             gathered.add(ask(group).await?)?;
         }
         Ok(gathered.finish())
+    }
+
+    /// The first hits of each source, all in order, as if no span had been replaced.
+    pub async fn first_of_each(&self, search: Search, sources: &[u32]) -> Outcome<Vec<(u32, Hit)>> {
+        let targets = sources.iter().map(|&source| self.unmarked_target(source, &[])).collect();
+        let order = search.order;
+        let mut hits = self.gather(&self.question(Operation::SearchEach(search)), targets).await?.hits;
+        hits.sort_by(|a, b| order.compare(&a.1.key, &b.1.key));
+        Ok(hits)
     }
 
     /// Parts segments by their searchers.
@@ -70,7 +80,7 @@ impl Snapshot {
     pub async fn scatter_hits(&self, operation: Operation, hits: &[&(u32, Hit)]) -> Outcome<Response> {
         let mut by_source = BTreeMap::<u32, Vec<&Hit>>::new();
         hits.iter().for_each(|(source, hit)| by_source.entry(*source).or_default().push(hit));
-        let targets = by_source.into_iter().map(|(source, hits)| self.target(source, &hits)).collect();
+        let targets = by_source.into_iter().map(|(source, hits)| self.unmarked_target(source, &hits)).collect();
         self.gather(&self.question(operation), targets).await
     }
 

@@ -6,9 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Permit, Share, Stats, Work};
-use tidewrack_index::{
-    self as index, Counts, Facets, Hit, Mark, Place, Search, Segment, Snippet, Source, Values, Visible,
-};
+use tidewrack_index::{self as index, Counts, Facets, Hit, Search, Segment, Snippet, Source, Values, Visible};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
     TraceId,
@@ -16,7 +14,13 @@ use tidewrack_spans::{
     query::{Fields, Query},
 };
 
-use super::{Reading, gathered::Gathered, pace::Pace, warm::is_large};
+use super::{
+    Reading,
+    gathered::Gathered,
+    pace::Pace,
+    target::{Stored, Target, places},
+    warm::is_large,
+};
 use crate::{
     base::{
         delegate::Delegation,
@@ -33,9 +37,10 @@ const SOURCES_AT_ONCE: usize = 512;
 const SHORT_PAGE: usize = 64;
 
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "all targets share one")]
 pub enum Operation {
     Search(Search),
+    /// The same, but every target's hits are kept, and not only the first of them all.
+    SearchEach(Search),
     Snippets(Query),
     Values(Vec<Fields>),
     Spans,
@@ -44,38 +49,6 @@ pub enum Operation {
         first: String,
         room: usize,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Stored {
-    Extent { id: u64, saved: Vec<u64> },
-    Segment(Segment),
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Target {
-    /// The coordinator's number for it, which comes back with its results.
-    pub tag: u32,
-    pub stored: Stored,
-    pub marks: Vec<Mark>,
-    /// Its spans that start earlier have expired.
-    pub retain_from: u64,
-    /// The hits whose snippets or spans are wanted.
-    pub places: Vec<Place>,
-    /// The size of their spans.
-    pub span_bytes: u64,
-}
-
-impl Target {
-    /// The size of its stored object. A tail has none.
-    fn stored_bytes(&self) -> u64 {
-        if let Stored::Segment(segment) = &self.stored { segment.object.len } else { 0 }
-    }
-}
-
-/// How many hits the targets name.
-pub fn places(targets: &[Arc<Target>]) -> usize {
-    targets.iter().map(|target| target.places.len()).sum()
 }
 
 /// What is asked of every target.
@@ -99,7 +72,9 @@ impl Ask {
     /// Whether its reply can be large.
     fn is_bulky(&self) -> bool {
         match &self.question.operation {
-            Operation::Search(search) => search.limit > 1_000 || search.facets.is_some(),
+            Operation::Search(search) | Operation::SearchEach(search) => {
+                search.limit > 1_000 || search.facets.is_some()
+            }
             Operation::Snippets(_) => places(&self.targets) > 300,
             Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => true,
         }
@@ -108,7 +83,9 @@ impl Ask {
     /// Whether a short page waits for it, and nothing longer.
     pub fn is_for_a_page(&self) -> bool {
         match &self.question.operation {
-            Operation::Search(search) => !search.count && search.facets.is_none() && search.limit <= SHORT_PAGE,
+            Operation::Search(search) | Operation::SearchEach(search) => {
+                !search.count && search.facets.is_none() && search.limit <= SHORT_PAGE
+            }
             Operation::Snippets(_) => places(&self.targets) <= SHORT_PAGE,
             Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => false,
         }
@@ -125,8 +102,8 @@ impl Ask {
     pub fn kind(&self) -> &'static str {
         let tail = self.targets.iter().any(|target| matches!(target.stored, Stored::Extent { .. }));
         match (&self.question.operation, tail) {
-            (Operation::Search(_), true) => "tail search",
-            (Operation::Search(_), false) => "segment search",
+            (Operation::Search(_) | Operation::SearchEach(_), true) => "tail search",
+            (Operation::Search(_) | Operation::SearchEach(_), false) => "segment search",
             (_, true) => "tail read",
             (_, false) => "segment read",
         }
@@ -182,7 +159,7 @@ impl Call for Asked {
         reading.cx.engine.note_search(ask.question.team);
         let work = reading.cx.engine.work(ask.question.team, Class::Search).inherit(delegation.past);
         // With so little to gather, a turn on the pool would cost more than it shares out.
-        let is_small = ask.targets.len() <= 2 && !ask.is_bulky();
+        let is_small = ask.targets.len() <= 8 && !ask.is_bulky();
         let (node, inner) = (reading.clone(), work.clone());
         let answer = async move {
             // Gathering covers other results as they grow.
@@ -264,7 +241,9 @@ impl Reading {
         work: &Work,
     ) -> Outcome<Response> {
         let tail = match &target.stored {
-            Stored::Extent { id, saved } => Some(Arc::new(self.replica.pin_tail(work, *id, saved.len() as u32).await?)),
+            Stored::Extent { id, batches } => {
+                Some(Arc::new((self.replica.pin_tail(work, *id, batches.count()).await?, batches.saved())))
+            }
             Stored::Segment(_) => None,
         };
         let operation = |io: Arc<Reader>| {
@@ -272,11 +251,11 @@ impl Reading {
             async move {
                 // Only now that it has memory and the CPU, since a locked tail takes no writes.
                 let tail = match &tail {
-                    Some(pinned) => Some(pinned.read().await?),
+                    Some(pinned) => Some((pinned.0.read().await?, &pinned.1)),
                     None => None,
                 };
                 let source = match (&target.stored, &tail) {
-                    (Stored::Extent { saved, .. }, Some(tail)) => Source::Tail { tail, saved },
+                    (Stored::Extent { .. }, Some((tail, saved))) => Source::Tail { tail, saved },
                     (Stored::Segment(segment), _) => Source::Segment(segment),
                     (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
                 };
@@ -290,10 +269,16 @@ impl Reading {
 /// Whether it is a page of a few plain conditions, whose steps are short enough for the event loop.
 fn is_light(operation: &Operation) -> bool {
     let query = match operation {
-        Operation::Search(search) if !search.count && search.facets.is_none() => &search.query,
+        Operation::Search(search) | Operation::SearchEach(search) if !search.count && search.facets.is_none() => {
+            &search.query
+        }
         Operation::Snippets(query) => query,
         _ => return false,
     };
+    is_plain(query)
+}
+
+pub fn is_plain(query: &Query) -> bool {
     query.leaves().enumerate().all(|(at, leaf)| at < 8 && !matches!(leaf, Query::Inspects(_)))
 }
 
@@ -302,7 +287,7 @@ async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &
         || Visible { snapshot: question.snapshot, marks: target.marks.clone(), deleted: question.deleted.clone() };
     let mut response = Response::default();
     match &question.operation {
-        Operation::Search(search) => {
+        Operation::Search(search) | Operation::SearchEach(search) => {
             let mut search = Cow::Borrowed(search);
             if search.filter.start < target.retain_from {
                 search.to_mut().filter.start = target.retain_from;

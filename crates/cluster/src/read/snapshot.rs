@@ -4,12 +4,14 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
-use tidewrack_index::{Filter, Hit};
+use tidewrack_index::{Filter, Hit, Mark};
+use tidewrack_spans::SpanKey;
 use tokio::time::sleep;
 
 use super::{
     MARKS, Reading,
-    searcher::{Operation, Question, Stored, Target},
+    searcher::{Operation, Question},
+    target::{Batches, Stored, Target},
 };
 use crate::{
     Caller, Error,
@@ -169,20 +171,37 @@ impl Snapshot {
         groups
     }
 
-    pub fn target(&self, source: u32, hits: &[&Hit]) -> Arc<Target> {
+    pub fn target(&self, source: u32) -> Arc<Target> {
+        let marks = self.current.view.marks_within(self.bounds(source)).filter(|mark| mark.replaced <= self.sequence);
+        self.target_with(source, marks.collect(), &[])
+    }
+
+    /// A target that may take replaced copies for standing ones. That is no matter if it names its hits.
+    pub fn unmarked_target(&self, source: u32, hits: &[&Hit]) -> Arc<Target> {
+        self.target_with(source, Vec::new(), hits)
+    }
+
+    fn target_with(&self, source: u32, marks: Vec<Mark>, hits: &[&Hit]) -> Arc<Target> {
         let stored = match source.checked_sub(self.segments()) {
             Some(extent) => {
                 let (id, extent, _) = &self.extents[extent as usize];
-                Stored::Extent { id: *id, saved: extent.visible() }
+                let batches = match marks.is_empty() {
+                    true => Batches::counted(extent, self.sequence),
+                    false => Batches::Numbered(extent.visible()),
+                };
+                Stored::Extent { id: *id, batches }
             }
             None => Stored::Segment(self.current.catalog().segments[source as usize].segment.clone()),
         };
-        let marks = self.current.view.marks_within(self.bounds(source)).filter(|mark| mark.replaced <= self.sequence);
-        let marks = if hits.is_empty() { marks.collect() } else { Vec::new() };
         let retain_from = self.current.view.settings.cutoff_for(self.bounds(source).saved.1);
         let (places, span_bytes) =
             (hits.iter().map(|hit| hit.place.clone()).collect(), hits.iter().map(|hit| hit.size).sum());
         Arc::new(Target { tag: source, stored, marks, retain_from, places, span_bytes })
+    }
+
+    /// Whether some copy of a span has a mark that its source must be told of.
+    pub fn is_marked(&self, key: &SpanKey) -> bool {
+        self.current.view.marks.starting_at(&(*key, 0)).next().is_some_and(|((marked, _), _)| marked == key)
     }
 
     /// What the request has cost on all nodes.

@@ -41,7 +41,6 @@ impl Tail {
     /// The hits of a search, or `None` if it is left to the general search.
     pub(crate) fn search_directly(&self, saved: &[u64], search: &Search, gate: &Gate) -> Option<Vec<Hit>> {
         let Search { order, limit, after, count, by_trace, .. } = *search;
-        let limit = limit.min(search.share.unwrap_or(limit));
         let is_page = !count && search.facets.is_none() && !by_trace && limit <= MOST_HITS;
         if !is_page || self.is_outdated || self.stream.dictionary.spilled().terms > 0 {
             return None;

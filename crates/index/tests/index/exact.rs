@@ -167,7 +167,6 @@ impl Case {
             min_duration_ns: self.sometimes(|case| case.rng().u64(..20)).unwrap_or(0),
         };
         Search {
-            share: None,
             query: self.query(2),
             filter,
             order: if self.rng().bool() { Order::Newest } else { Order::Oldest },

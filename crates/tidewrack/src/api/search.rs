@@ -94,7 +94,7 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     let to_hint = (search.hint == Some(true) && search.cursor.is_none()).then(|| request.clone());
     request.query = with_filters(request.query, &request.filter);
     // Planning and merging are most of a cheap search, so they too are charged to the team, and the door sees them.
-    let (team, inner, is_scan) = (team.clone(), work.clone(), request.is_scan());
+    let (team, inner, is_light) = (team.clone(), work.clone(), request.is_light());
     let answer = async move {
         let mut results = results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived);
         if let Some(request) = to_hint {
@@ -104,7 +104,7 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
         Result::Ok(results)
     };
     // The search's own check would need a turn on the pool first.
-    let answer = async { if is_scan { work.run(answer).await } else { work.step(answer).await } };
+    let answer = async { if is_light { work.step(answer).await } else { work.run(answer).await } };
     let results = work.within(answer).await.map_err(tidewrack_cluster::Error::from)??;
     Ok((work, results))
 }
