@@ -19,6 +19,7 @@ use crate::{
     Charge,
     deadline::{Deadline, WAIT_LIMIT, earned_by},
     fair::{Class, Flow},
+    shortage::Holding,
 };
 
 /// Where each level of service ends. A cached top-20 stays in the first and a cold one in the first three.
@@ -135,6 +136,7 @@ pub(crate) struct Account {
     delayed: Notify,
     /// For the largest results that it has put together.
     pub results: Mutex<Option<Charge>>,
+    pub holding: Holding,
 }
 
 impl Account {
@@ -150,6 +152,7 @@ impl Account {
             tally,
             delayed: Notify::new(),
             results: Mutex::default(),
+            holding: Holding::default(),
         })
     }
 

@@ -118,13 +118,17 @@ impl State {
     fn hold(&mut self, account: &Account, grant: Grant) {
         self.used.main += grant.main;
         self.used.headroom += grant.headroom;
-        self.root.iter().for_each(|(root, _)| root.add(grant.total()));
+        if let Some((root, _)) = &self.root {
+            root.add(grant.total());
+            account.holding.reserved.fetch_add(grant.total(), Relaxed);
+        }
         *self.held.entry((account.class, account.team)).or_default() += grant.total();
     }
 
     fn let_go(&mut self, account: &Account, grant: Grant, held_for: Duration) {
         self.used.main -= grant.main;
         self.used.headroom -= grant.headroom;
+        self.root.iter().for_each(|_| _ = account.holding.reserved.fetch_sub(grant.total(), Relaxed));
         let key = (account.class, account.team);
         match self.held.get_mut(&key) {
             Some(held) if *held > grant.total() => *held -= grant.total(),
@@ -361,7 +365,15 @@ impl Permit {
 
     /// Has the root lend what it lacks of `bytes`.
     pub(crate) fn borrow(&mut self, bytes: usize) {
-        self.loan = self.budget.root.as_ref().map(|(root, share)| root.charge(*share, bytes - self.grant.total()));
+        self.loan = self.loan.take().or_else(|| self.budget.root.as_ref().map(|(root, share)| root.charge(*share, 0)));
+        self.set_loan(bytes - self.grant.total());
+    }
+
+    fn set_loan(&self, bytes: usize) {
+        if let Some(loan) = &self.loan {
+            self.account.holding.reserved.fetch_add(bytes.wrapping_sub(loan.bytes()), Relaxed);
+            loan.set(bytes);
+        }
     }
 
     /// Bytes that keep as much of this reserved as they take, until the last of them is dropped.
@@ -395,7 +407,7 @@ impl Permit {
 
     /// Gives back all but `bytes`.
     pub fn shrink_to(&mut self, bytes: usize) {
-        self.loan.iter().for_each(|loan| loan.set(loan.bytes().min(bytes.saturating_sub(self.grant.total()))));
+        self.set_loan(self.bytes().min(bytes).saturating_sub(self.grant.total()));
         let excess = self.grant.total().saturating_sub(bytes);
         let headroom = excess.min(self.grant.headroom);
         let freed = Grant { main: excess - headroom, headroom };

@@ -48,6 +48,9 @@ pub enum Late {
     /// It was still at work when it reached its limit, or it would be.
     #[error("this takes longer than the limit of {} s; narrow it", .0.as_secs())]
     TooLong(Duration),
+    /// It held nearly all of a node's memory, and wanted more.
+    #[error("this takes more memory than --memory-limit allows; narrow it")]
+    TooLarge,
 }
 
 /// The time that this much work earns.

@@ -13,6 +13,7 @@ mod deadline;
 mod door;
 mod engine;
 mod fair;
+mod heap;
 mod loop_share;
 mod memory;
 mod metrics;
@@ -21,6 +22,7 @@ mod pool;
 mod read;
 mod restraint;
 mod shares;
+mod shortage;
 mod store;
 mod work;
 
@@ -30,10 +32,12 @@ pub use deadline::{LAST_TURN, LONGEST_READ, Late};
 pub use door::Overloaded;
 pub use engine::{Engine, Limits};
 pub use fair::Class;
+pub use heap::Counting;
 pub use memory::Charge;
 pub use page::PAGE;
 pub use read::{Reuse, Suspect};
 pub use shares::{Share, Shares};
+pub use shortage::Resident;
 pub use store::{ChecksumMatched, Credentials, Store, StoreConfig, StoreError, Upload};
 pub use work::Work;
 

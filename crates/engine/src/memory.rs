@@ -21,6 +21,7 @@ use crate::{
     account::{Account, Phase},
     budget::{Budget, Covered, Usage},
     cache::MemoryCache,
+    shortage::Shortage,
 };
 
 /// How often a loan that waits for room looks again. It is rare, and larger than a whole share.
@@ -76,6 +77,7 @@ pub(crate) struct Memory {
     root: Arc<Root>,
     shares: Shares,
     branches: [Arc<Budget>; Share::ALL.len()],
+    pub shortage: Arc<Shortage>,
 }
 
 impl Memory {
@@ -84,7 +86,8 @@ impl Memory {
         let root = Arc::new(Root { limit: shares.all - shares.cache, total, cache, short, branches, charged });
         let branches = Share::ALL.map(|share| Budget::under(&root, share, shares.size(share), shares.floor(share)));
         root.branches.get_or_init(|| branches.each_ref().map(Arc::downgrade));
-        Self { root, shares, branches }
+        let shortage = Arc::new(Shortage::new(root.charge(Share::Unreserved, 0)));
+        Self { root, shares, branches, shortage }
     }
 
     pub fn branch(&self, share: Share) -> &Arc<Budget> {

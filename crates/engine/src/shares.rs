@@ -30,12 +30,14 @@ pub enum Share {
     Ledger,
     /// Long requests from other nodes, and log records on their way to them.
     Calls,
+    /// What the process has in use beyond all of these, once it is short of memory.
+    Unreserved,
 }
 
 impl Share {
-    pub(crate) const ALL: [Share; 11] = {
+    pub(crate) const ALL: [Share; 12] = {
         use Share::*;
-        [Ingest, Parts, Indexing, Search, Marks, Replies, Steps, Upkeep, Tails, Ledger, Calls]
+        [Ingest, Parts, Indexing, Search, Marks, Replies, Steps, Upkeep, Tails, Ledger, Calls, Unreserved]
     };
 
     /// Its name in metrics.
@@ -52,6 +54,7 @@ impl Share {
             Share::Tails => "tail_bytes",
             Share::Ledger => "ledger_bytes",
             Share::Calls => "call_bytes",
+            Share::Unreserved => "unreserved_bytes",
         }
     }
 }
@@ -126,7 +129,7 @@ impl Shares {
             Share::Upkeep => (self.sealing + self.merging, 0),
             Share::Tails => (self.tails, 0),
             Share::Ledger => (self.ledger, 0),
-            Share::Calls => (0, 0),
+            Share::Calls | Share::Unreserved => (0, 0),
         };
         // A slow client holds memory for seconds, so others can't count on a busy team's coming free.
         let heavy = if matches!(share, Share::Ingest | Share::Search) { main / 4 * 3 } else { usize::MAX };

@@ -15,6 +15,7 @@ use crate::{
     account::{Account, Phase},
     deadline::{TO_FINISH, WAIT_LIMIT},
     door::Place,
+    shortage::Counted,
 };
 
 /// What a poll is taken to cost in a simulation, which has no CPU time.
@@ -69,6 +70,7 @@ impl Work {
     /// Runs a future on the CPU pool, inside the runtime's context. It should yield about once a millisecond, by waking
     /// itself and returning `Pending`. It is dropped if the caller is, and its panic reaches the caller.
     pub async fn run<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> T {
+        let future = self.counted(future);
         if let Some(pool) = &self.engine.0.pool {
             return pool.spawn(self.account.clone(), future).await;
         }
@@ -84,7 +86,7 @@ impl Work {
     /// which saves waking two threads. Every socket waits meanwhile, so each poll must end within about a millisecond,
     /// whatever the input.
     pub async fn step<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> T {
-        let mut future = Box::pin(future);
+        let mut future = Box::pin(self.counted(future));
         if let Some(pool) = &self.engine.0.pool
             && let Some(output) = pool.run_in_place(&self.account, future.as_mut()).await
         {
@@ -131,17 +133,29 @@ impl Work {
     }
 
     /// Runs a request, or another node's part of one, and drops it with all its waits and steps once it is late: at its
-    /// deadline, or for a search when it is overdue. It belongs outside [`Self::run`], where it needs no turn itself.
+    /// deadline, when it is stopped, or for a search when it is overdue. It belongs outside [`Self::run`], where it needs no turn itself.
     pub async fn within<T>(&self, request: impl Future<Output = T>) -> Result<T, Late> {
         tokio::select! {
             biased;
-            outcome = request => Ok(outcome),
+            outcome = self.counted(request) => Ok(outcome),
+            cause = self.stopped() => Err(cause),
             refusal = self.overdue(), if self.class() == Class::Search => Err(refusal.into()),
             () = self.only_left(Duration::ZERO) => {
                 self.promote();
                 Err(self.account.deadline().cause())
             }
         }
+    }
+
+    /// Ends once the request has been stopped for the memory that it holds. [`Self::within`] heeds that by itself.
+    pub async fn stopped(&self) -> Late {
+        let is_hopeless = self.account.holding.stopped().await;
+        self.promote();
+        if is_hopeless { Late::TooLarge } else { self.refusal().into() }
+    }
+
+    fn counted<F>(&self, future: F) -> Counted<F> {
+        Counted::new(&self.engine, &self.account, future)
     }
 
     /// Waits for a turn that the engine does not give out. It counts as any other wait for a turn.

@@ -60,6 +60,7 @@ impl From<Late> for Error {
     fn from(late: Late) -> Self {
         match late {
             Late::Overloaded(refusal) => refusal.into(),
+            Late::TooLarge => Self::Invalid(late.to_string()),
             Late::Stalled | Late::TooLong(_) => Self::Unavailable(late.to_string()),
         }
     }

@@ -15,6 +15,7 @@ mod route;
 mod scatter;
 mod searcher;
 mod sequence;
+mod shared_traces;
 mod snapshot;
 mod tails_page;
 mod target;

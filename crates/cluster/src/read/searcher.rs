@@ -38,9 +38,9 @@ const SHORT_PAGE: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub enum Operation {
-    Search(Search),
+    Search(#[serde(with = "super::shared_traces")] Search),
     /// The same, but every target's hits are kept, and not only the first of them all.
-    SearchEach(Search),
+    SearchEach(#[serde(with = "super::shared_traces")] Search),
     Snippets(Query),
     Values(Vec<Fields>),
     Spans,

@@ -37,7 +37,7 @@ impl<'a, I: Io> Lookups<'a, I> {
             let range = match leaf {
                 Query::Phrase(phrase) if phrase.fields.as_ref().is_none_or(is_here) => TermRange::of_prefix(phrase),
                 Query::Compares(comparison) if is_here(&comparison.fields) => Some(selections.terms_of(comparison)),
-                Query::InTraces(traces) => {
+                Query::InTraces(traces) if lookups.rows(traces).is_none() => {
                     lookups.claims.push(Claim::new(reader.io(), reader.rows() as usize / 8)?);
                     lookups.rows.push((traces, Arc::new(rows_of(reader, gate, traces).await?)));
                     None

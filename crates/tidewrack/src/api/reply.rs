@@ -11,7 +11,8 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 use tidewrack_engine::Work;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, task::JoinError};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     error::{Error, Result},
@@ -84,7 +85,16 @@ where
 {
     let (sender, mut receiver) = mpsc::channel(1);
     let producer = produce(Parts(sender));
-    let failure = async move { work.run(producer).await }.into_stream().filter_map(async |outcome| {
+    // A task of its own, since a client that doesn't read leaves the body unpolled.
+    let produced = AbortOnDropHandle::new(tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            cause = work.stopped() => Err(tidewrack_cluster::Error::from(cause).into()),
+            outcome = work.run(producer) => outcome,
+        }
+    }));
+    let broken = |cause: JoinError| Err(tidewrack_cluster::Error::Unavailable(cause.to_string()).into());
+    let failure = produced.map(move |ended| ended.unwrap_or_else(broken)).into_stream().filter_map(async |outcome| {
         outcome.inspect_err(|error| tracing::warn!(%error, "breaking off a streamed reply")).err().map(Err)
     });
     let parts = stream::poll_fn(move |cx| receiver.poll_recv(cx)).map(Ok::<_, Error>);

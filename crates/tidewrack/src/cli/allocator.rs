@@ -22,6 +22,7 @@ use libmimalloc_sys::{
     mi_collect, mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_remap_threshold, mi_option_set,
     mi_option_t,
 };
+use tidewrack_engine::{Engine, Resident};
 
 /// mimalloc multiplies this by four. What one seal frees should still be there for the next.
 const USUAL_DELAY_MS: c_long = 2_500;
@@ -44,8 +45,8 @@ static PURGING: AtomicBool = AtomicBool::new(false);
 /// Where to read the resident size, and the size above which work waits for such a purge.
 static BRINK: OnceLock<(File, u64)> = OnceLock::new();
 
-/// Watches the process's resident memory from a thread of its own.
-pub fn keep_under(limit: u64, cores: u64) -> io::Result<()> {
+/// Watches the process's resident memory from a thread of its own. What a purge leaves is the engine's to bring down.
+pub fn keep_under(limit: u64, cores: u64, engine: Engine) -> io::Result<()> {
     let statm = File::open("/proc/self/statm")?;
     resident(&statm)?;
     let (statm, _) = BRINK.get_or_init(|| (statm, limit - limit / 14));
@@ -59,8 +60,14 @@ pub fn keep_under(limit: u64, cores: u64) -> io::Result<()> {
         while let Ok(before) = resident(statm) {
             PURGING.store(before > tight, Relaxed);
             purge(before > tight);
-            PURGING.store(false, Relaxed);
             let now = resident(statm).unwrap_or(before);
+            engine.keep_within(Resident {
+                bytes: now as usize,
+                is_in_use: before > tight,
+                tight: tight.max(limit / 4 * 3) as usize,
+                brink: (limit - limit / 16) as usize,
+            });
+            PURGING.store(false, Relaxed);
             SHORTAGES.fetch_add((now > tight).into(), Relaxed);
             PERIODS.store(started.elapsed().div_duration_f64(TIDY_EVERY) as u32, Relaxed);
             set(mi_option_purge_delay, if now > critical { 0 } else { USUAL_DELAY_MS });

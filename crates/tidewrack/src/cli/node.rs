@@ -157,9 +157,6 @@ impl Args {
             "a node needs 1GiB of memory, and {} is here for it",
             ByteSize(memory)
         );
-        if let Err(error) = super::allocator::keep_under(memory, self.cores() as u64) {
-            tracing::warn!(%error, "can't watch resident memory, so freed memory may take it over the limit");
-        }
         let disk_cache = self.tuning.disk_cache.unwrap_or(DEFAULT_DISK_CACHE);
         let limits = Limits {
             memory: memory.try_into()?,
@@ -171,6 +168,9 @@ impl Args {
         };
         tracing::info!(version = env!("CARGO_PKG_VERSION"), cores = limits.cores, memory = %ByteSize(memory), "starting");
         let engine = Engine::new(limits, store).context("can't start the engine")?;
+        if let Err(error) = super::allocator::keep_under(memory, self.cores() as u64, engine.clone()) {
+            tracing::warn!(%error, "can't watch resident memory, so freed memory may take it over the limit");
+        }
         engine.after_each_slice(super::allocator::between_slices);
         tidewrack_mesh::before_blocking_work(super::allocator::tidy_thread);
         let listen = SocketAddr::new(ip, self.peer_port);

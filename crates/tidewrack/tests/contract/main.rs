@@ -6,6 +6,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod admin;
+mod appetites;
 mod client;
 mod cluster;
 mod commands;
