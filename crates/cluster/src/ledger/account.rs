@@ -10,7 +10,6 @@ use tidewrack_spans::TraceId;
 
 use super::{
     Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View,
-    commit::Context,
     epoch::{self, Epoch},
     paged::Paged,
     recent::Recent,
@@ -31,8 +30,8 @@ const MEMORY_MS: u64 = 10_000;
 const CHANGES_KEPT: (usize, usize) = (8_192, 128);
 /// A change with more marks than this is not kept once the team is idle, or not at all.
 const MARKS_KEPT: (usize, usize) = (1_000, 100_000);
-/// A team may always delete this many traces. Beyond that, its group's deleted ids may be so many times its allowance.
-const DELETED: (usize, u64) = (10_000, 8);
+/// A team may always delete this many traces.
+const ALWAYS_DELETED: usize = 10_000;
 /// Deletions that may wait to leave storage. Every search is sent those that are not buried yet.
 pub const MAX_PURGING: usize = 50_000;
 
@@ -174,7 +173,7 @@ impl Account {
         Ok(Done::Plain)
     }
 
-    pub fn delete(&mut self, key: &[u8; 32], trace: TraceId, context: Context) -> Result<Done, Refusal> {
+    pub fn delete(&mut self, key: &[u8; 32], trace: TraceId, is_full: bool) -> Result<Done, Refusal> {
         self.check_key(key)?;
         if self.deleted.contains(&trace) {
             return Ok(Done::Plain);
@@ -182,8 +181,8 @@ impl Account {
         if self.view.purging.len() >= MAX_PURGING {
             return Err(Refusal::Backlog);
         }
-        if self.deleted.len() >= DELETED.0 && context.deleted >= context.allowance.saturating_mul(DELETED.1) {
-            return Err(Refusal::TooManyDeleted);
+        if self.deleted.len() >= ALWAYS_DELETED && is_full {
+            return Err(Refusal::Full);
         }
         self.deleted.insert(trace, ());
         self.change(Change::Delete(trace));

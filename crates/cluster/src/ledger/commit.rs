@@ -21,9 +21,8 @@ pub struct Context {
     pub clock: u64,
     /// The most identities and marks that this team may hold and still start a request.
     pub allowance: u64,
-    /// What all of the group's teams hold, and their deleted ids. Only commands that need them have them counted.
+    /// What all of the group's teams hold. Only commands that need it have it counted.
     pub held: u64,
-    pub deleted: u64,
 }
 
 /// Whether there is room for a request of so many spans, beside the identities and marks that the group holds.

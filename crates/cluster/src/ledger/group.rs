@@ -15,6 +15,7 @@ use super::{
     epoch::{self, Epoch},
     object_maker,
     policy::{self, Caps},
+    room::Records,
 };
 use crate::TeamStatus;
 
@@ -22,6 +23,8 @@ use crate::TeamStatus;
 pub const RETIRED_MS: u64 = 5 * 60_000;
 /// So many ids of deleted traces take the memory of one identity.
 const DELETED_PER_IDENTITY: u64 = 6;
+/// In logs of format 2, which set no room, a group's deleted ids may be so many times its allowance.
+const DELETED_WITHOUT_ROOM: u64 = 8;
 
 /// The state of one team group. Cloning it is cheap.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -41,6 +44,9 @@ pub struct Ledger {
     pub allowance: u64,
     pub(super) names: Arc<BTreeMap<String, (TeamId, u64)>>,
     pub(super) accounts: BTreeMap<TeamId, Arc<Account>>,
+    /// The bound on its lasting records, once a leader has set one.
+    #[serde(with = "tidewrack_index::stored::since_3")]
+    pub room: Option<Records>,
 }
 
 /// What a cluster can be rebuilt from.
@@ -128,7 +134,8 @@ impl Ledger {
             return Err(Refusal::Taken);
         }
         let last = self.accounts.keys().next_back().copied();
-        let team = epoch::next_team(last, (self.group, self.groups), self.epoch).ok_or(Refusal::TooManyTeams)?;
+        let team = epoch::next_team(last, (self.group, self.groups), self.epoch);
+        let team = team.filter(|_| self.has_room_for_a_team()).ok_or(Refusal::TooManyTeams)?;
         Arc::make_mut(&mut self.names).insert(name.clone(), (team, nonce));
         self.accounts.insert(team, Arc::new(Account::new(team, name)));
         self.durable += 1;
@@ -185,12 +192,16 @@ impl Ledger {
 
     fn team_command(&mut self, team: TeamId, command: TeamCommand) -> Result<Done, Refusal> {
         self.living(team)?;
-        let (held, deleted) = match command {
-            TeamCommand::Stage { spans, .. } if spans > self.allowance => (self.held(), 0),
-            TeamCommand::Delete { .. } => (0, self.deleted()),
-            _ => (0, 0),
+        let (held, is_full) = match command {
+            TeamCommand::Stage { spans, .. } if spans > self.allowance => (self.held(), false),
+            TeamCommand::Delete { .. } if self.room.is_none() => {
+                (0, self.deleted() >= self.allowance.saturating_mul(DELETED_WITHOUT_ROOM))
+            }
+            TeamCommand::Delete { .. } => (0, self.is_full_for(team, |all| all.deleted)),
+            TeamCommand::Open { .. } if self.is_full_for(team, |all| all.catalog) => return Err(Refusal::Full),
+            _ => (0, false),
         };
-        let context = Context { clock: self.clock, allowance: self.allowance, held, deleted };
+        let context = Context { clock: self.clock, allowance: self.allowance, held };
         let ends_job = matches!(command, TeamCommand::Abort { .. } | TeamCommand::Finish { .. });
         let durable = self.durable;
         let outcome = self.edit(team, |account| match command {
@@ -214,7 +225,7 @@ impl Ledger {
             TeamCommand::Commit { request, key, parts, staged } => {
                 account.commit(request, &key, parts, staged, context)
             }
-            TeamCommand::Delete { key, trace } => account.delete(&key, trace, context),
+            TeamCommand::Delete { key, trace } => account.delete(&key, trace, is_full),
             TeamCommand::Begin(job) => account.begin(job),
             TeamCommand::Abort { job } => account.abort(job).map(|_| Done::Plain).ok_or(Refusal::Gone),
             TeamCommand::Finish { job, outputs } => account.finish(job, outputs),
@@ -279,6 +290,7 @@ impl Machine for Ledger {
             Command::Team(team, command) => return self.team_command(team, command),
             Command::DeleteTeam(team) => self.delete_team(team),
             Command::Tick(tick) => self.tick(&tick),
+            Command::Room(room) => self.room = Some(room),
             Command::Leap { epoch, checkpoint } if epoch > self.epoch => self.leap(epoch, checkpoint),
             Command::Leap { .. } => {}
             Command::Compact => self.edit_all(|account| {

@@ -15,6 +15,7 @@ pub mod policy;
 mod recent;
 mod records;
 pub mod retention;
+pub mod room;
 pub mod root;
 mod spread;
 pub mod v1;

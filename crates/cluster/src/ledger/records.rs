@@ -35,6 +35,8 @@ pub enum Command {
     Compact,
     /// Drops a team's keys, data and name. It goes by number, so a late one spares the name's next team.
     DeleteTeam(TeamId),
+    /// Says how much memory the leader's node has for the group's lasting records.
+    Room(super::room::Records),
 }
 
 /// A command about one team.
@@ -243,9 +245,9 @@ pub enum Refusal {
     Backlog,
     /// The team waits for its marks to be repaired.
     Repairing,
-    /// The ids of deleted traces have all the memory that they may.
-    TooManyDeleted,
-    /// The group has no number left for a team.
+    /// The team's segments, or the ids of its deleted traces, have all the memory that they may.
+    Full,
+    /// The group has no number or no memory left for a team.
     TooManyTeams,
 }
 

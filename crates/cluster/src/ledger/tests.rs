@@ -355,7 +355,7 @@ fn deleted_ids_are_bounded_and_never_forgotten() {
     let delete = |number: u128| TeamCommand::Delete { key: KEY, trace: TraceId(number.to_be_bytes()) };
     team.wait(1, 0, 2_000);
     let deleted = (0..).take_while(|&number| team.run(delete(number)).is_ok()).count();
-    assert_eq!((deleted, team.run(delete(16_000))), (16_000, Err(Refusal::TooManyDeleted)));
+    assert_eq!((deleted, team.run(delete(16_000))), (16_000, Err(Refusal::Full)));
     assert!(team.run(delete(0)).is_ok() && team.view().deletions == 16_000);
     team.wait(1, 0, 10_000);
     assert!(team.run(delete(16_000)).is_ok());

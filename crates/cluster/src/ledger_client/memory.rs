@@ -9,7 +9,10 @@ use tidewrack_engine::Share;
 use tokio::time::sleep;
 
 use super::LedgerClient;
-use crate::{Error, Result};
+use crate::{
+    Error, Result,
+    ledger::room::{Kind, Records},
+};
 
 /// What an identity or a mark takes in memory, with its share of the Raft log.
 const HELD_BYTES: u64 = 110;
@@ -19,6 +22,8 @@ const COPIES: u64 = 3;
 const LEAST_SHARE: u64 = 8;
 /// A request is a mass of spans if it has more than this part of the share.
 const MASS: u64 = 3;
+/// Teams and segments may take one part in so many of the node's memory, and deleted ids one in so many.
+const RECORDS: (u64, u64) = (4, 6);
 /// What the ledgers have grown by is charged this much later at most. Their budgets bound it meanwhile.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -46,6 +51,20 @@ impl LedgerClient {
         let others = self.held_in((0..self.group_count).filter(|&other| other != group));
         share.saturating_sub(others).max(share / LEAST_SHARE)
     }
+
+    fn records_in(&self, groups: impl Iterator<Item = u32>, kind: Kind) -> u64 {
+        groups.filter_map(|group| self.groups.local(group)).map(|ledger| ledger.records(kind)).sum()
+    }
+
+    /// The same for its lasting records. It changes in steps, since each change is logged.
+    pub fn room(&self, group: u32) -> Records {
+        let left = |part: u64, kind| {
+            let step = self.cx.engine.shares().all as u64 / part / LEAST_SHARE;
+            let others = self.records_in((0..self.group_count).filter(|&other| other != group), kind);
+            LEAST_SHARE.saturating_sub(others / step).max(1) * step
+        };
+        Records { catalog: left(RECORDS.0, |all| all.catalog), deleted: left(RECORDS.1, |all| all.deleted) }
+    }
 }
 
 pub async fn make_room(client: Arc<LedgerClient>) {
@@ -53,6 +72,7 @@ pub async fn make_room(client: Arc<LedgerClient>) {
     loop {
         sleep(LOOK_EVERY).await;
         let logs: usize = (0..client.group_count).map(|group| client.groups.log_memory(group)).sum();
-        charge.set((client.held_in(0..client.group_count) * HELD_BYTES * COPIES) as usize + logs);
+        let catalog = client.records_in(0..client.group_count, |all| all.catalog);
+        charge.set((client.held_in(0..client.group_count) * HELD_BYTES * COPIES + catalog) as usize + logs);
     }
 }

@@ -48,6 +48,10 @@ async fn tick(upkeep: Arc<Upkeep>, group: u32) {
             sleep(TICK).await;
             continue;
         };
+        let room = upkeep.ledger.room(group);
+        if upkeep.ledger.groups.leading(group).is_some_and(|ledger| ledger.room != Some(room)) {
+            upkeep.ledger.groups.propose(group, Command::Room(room)).await.ok();
+        }
         let began = Instant::now();
         let (now, ()) =
             futures::join!(async { if needs_time { upkeep.members.now().await } else { None } }, sleep(TICK));

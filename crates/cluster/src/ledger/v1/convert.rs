@@ -26,6 +26,7 @@ impl From<&old::Ledger> for Ledger {
             abandoned: old.abandoned,
             retired: Arc::new(old.retired.clone()),
             allowance: old.allowance,
+            room: None,
             names: Arc::new(old.names.clone()),
             accounts: old.accounts.iter().map(|(&team, old)| (team, Arc::new(account(old)))).collect(),
         }

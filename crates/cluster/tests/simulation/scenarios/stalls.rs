@@ -40,6 +40,7 @@ fn a_node_joins_though_a_team_whose_extent_it_holds_is_deleted_meanwhile() {
         play(3, calm(), async |world| {
             let (visitor, machines) = (Visitor::arrive(world).await, world.machines());
             visitor.send(&machines[0], span(1)).await.unwrap().unwrap();
+            world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
             world.sim.power_loss(&machines[2].addr);
             wait(5_000).await;
             let (slowed, mut next) = (machines[2].addr.clone(), Duration::ZERO);

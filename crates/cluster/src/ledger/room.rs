@@ -1,0 +1,106 @@
+//! Bounds the records that only their owner can shed: teams, keys, segments and the ids of deleted traces. The ids
+//! have room of their own, so that deleting never keeps anyone from writing.
+//!
+//! Teams use a group's room as they like until it is full. After that only those with less than an equal share may add
+//! to it. So a team is refused for what it keeps itself, and what others keep can't take its share away.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, TeamId, account::Account};
+
+/// The memory for each, with its copies in snapshots and views.
+const TEAM_BYTES: u64 = 4_096;
+const KEY_BYTES: u64 = 128;
+const SEGMENT_BYTES: u64 = 1_536;
+const DELETED_BYTES: u64 = 48;
+
+/// Bytes of each kind of record.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Records {
+    /// Teams, their keys and their segments.
+    pub catalog: u64,
+    pub deleted: u64,
+}
+
+/// Picks one kind.
+pub type Kind = fn(Records) -> u64;
+
+impl Account {
+    fn records(&self) -> Records {
+        let (keys, segments) = (self.view.settings.keys.len() + self.revoked.len(), self.view.segments.len());
+        Records {
+            catalog: TEAM_BYTES + KEY_BYTES * keys as u64 + SEGMENT_BYTES * segments as u64,
+            deleted: DELETED_BYTES * self.deleted.len() as u64,
+        }
+    }
+}
+
+impl Ledger {
+    /// What all teams have of one kind.
+    pub fn records(&self, kind: Kind) -> u64 {
+        self.accounts.values().map(|account| kind(account.records())).sum()
+    }
+
+    /// Whether the group is full of one kind, and the team has its share of that.
+    pub(super) fn is_full_for(&self, team: TeamId, kind: Kind) -> bool {
+        let Some((room, account)) = self.room.map(kind).zip(self.accounts.get(&team)) else { return false };
+        kind(account.records()) >= room / self.names.len().max(1) as u64 && self.records(kind) >= room
+    }
+
+    /// Whether each team's share would still be twice what it takes when empty.
+    pub(super) fn has_room_for_a_team(&self) -> bool {
+        self.room.is_none_or(|room| 2 * TEAM_BYTES * (self.names.len() as u64) < room.catalog)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewrack_mesh::raft::Machine;
+    use tidewrack_spans::TraceId;
+
+    use super::*;
+    use crate::{
+        Scope,
+        ledger::{Command, Done, Refusal, TeamCommand},
+    };
+
+    const KEY: [u8; 32] = [7; 32];
+
+    fn create(ledger: &mut Ledger, nonce: u64) -> Result<TeamId, Refusal> {
+        let Done::Id(team) = ledger.apply(Command::CreateTeam { name: nonce.to_string(), nonce })? else { panic!() };
+        let key = TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: true };
+        ledger.apply(Command::Team(team as TeamId, key)).map(|_| team as TeamId)
+    }
+
+    #[test]
+    fn a_team_that_fills_the_ledger_leaves_the_others_their_shares() -> Result<(), Refusal> {
+        let mut ledger = Ledger::new(0, 1);
+        ledger.apply(Command::Room(Records { catalog: 1 << 20, deleted: 2 << 20 }))?;
+        let teams = [create(&mut ledger, 1)?, create(&mut ledger, 2)?];
+        let open = || TeamCommand::Open { replicas: vec!["a".into()], roster: 1, nonce: 0 };
+        let deleted = teams.map(|team| {
+            let delete =
+                |id: u128| Command::Team(team, TeamCommand::Delete { key: KEY, trace: TraceId(id.to_be_bytes()) });
+            let deleted = (0..).take_while(|&id| ledger.apply(delete(id)).is_ok()).count();
+            assert_eq!(ledger.apply(delete(u128::MAX)), Err(Refusal::Full));
+            assert!(ledger.apply(delete(0)).is_ok(), "a retry adds nothing");
+            deleted / 1_000
+        });
+        assert_eq!(deleted, [43, 21]);
+        ledger.apply(Command::Team(teams[0], open()))?;
+
+        let key = TeamCommand::Keys { add: Some(([8; 32], Scope::Full)), revoke: None, first: false };
+        ledger.apply(Command::Team(teams[0], key))?;
+        ledger.apply(Command::Room(Records { catalog: ledger.records(|all| all.catalog), deleted: 0 }))?;
+        assert_eq!(ledger.apply(Command::Team(teams[0], open())), Err(Refusal::Full));
+        ledger.apply(Command::Team(teams[1], open())).map(drop)
+    }
+
+    #[test]
+    fn the_number_of_teams_is_bounded() {
+        let mut ledger = Ledger::new(0, 1);
+        assert!(ledger.apply(Command::Room(Records { catalog: 1 << 20, deleted: 0 })).is_ok());
+        assert_eq!((0..1_000).take_while(|&nonce| create(&mut ledger, nonce).is_ok()).count(), 128);
+        assert_eq!(create(&mut ledger, 1_000), Err(Refusal::TooManyTeams));
+    }
+}
