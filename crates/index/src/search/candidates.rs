@@ -59,6 +59,26 @@ impl Candidates {
         self.proof == Proof::Postings || self.whole.len() + self.partial.len() / 16 <= 128
     }
 
+    /// Whether the lists at hand can settle them.
+    pub fn need_no_text(&self) -> bool {
+        self.is_empty() || self.proof == Proof::Postings
+    }
+
+    /// Takes out those that are anchored in some ranges.
+    pub fn take_within(&mut self, ranges: &[Range<u32>]) -> Candidates {
+        let within = || {
+            let mut ranges = ranges.iter().peekable();
+            move |anchor: u32| {
+                while ranges.next_if(|range| range.end <= anchor).is_some() {}
+                ranges.peek().is_some_and(|range| range.start <= anchor)
+            }
+        };
+        let (mut has_whole, mut has_partial) = (within(), within());
+        let whole = self.whole.extract_if(.., |anchor| has_whole(*anchor)).collect();
+        let partial = self.partial.extract_if(.., |partial| has_partial(partial.anchor)).collect();
+        Candidates { whole, partial, proof: self.proof }
+    }
+
     pub fn judge<'a>(&'a self, leaf: usize, phrase: &'a PhrasePlan) -> Judge<'a> {
         Judge { leaf, phrase, whole: &self.whole, partial: &self.partial, exact: self.proof != Proof::Partial }
     }
@@ -124,7 +144,7 @@ impl<'a> Judge<'a> {
                 return None;
             }
         }
-        self.passing(run).next().map(|_| Evidence::Maybe)
+        self.passing(run).next().map(|anchor| Evidence::Maybe { anchor })
     }
 
     /// The anchors in a run that nothing known to be in its value rules out.

@@ -3,12 +3,14 @@
 use std::ops::Range;
 
 use super::bits::{Bits, WIDE};
-use super::candidates::{self, Candidates, Partial, Proof};
+use super::candidates::{self, Candidates, Proof};
+use super::first_rows::Page;
+use super::narrowing::Clues;
 use super::plan::{Leaf, PhrasePlan, Plan, Truth};
 use super::reach::reach;
 use super::schedule::{FEW_CANDIDATES, Schedule};
 use super::snippets::surroundings;
-use super::{Blocks, Check, Effort, Gate, Reader, union, verify};
+use super::{Blocks, Effort, Gate, Reader, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
@@ -23,8 +25,8 @@ const MAX_WITNESSES: usize = 3;
 pub(crate) enum Evidence {
     /// It holds the phrase, which ends at this position.
     Sure { last: u32 },
-    /// Its value may hold the phrase.
-    Maybe,
+    /// Its value may hold the phrase, with this anchor.
+    Maybe { anchor: u32 },
 }
 
 /// One leaf's owners, by slot.
@@ -35,6 +37,9 @@ pub(super) struct Owners {
     /// Kept for checking the maybes.
     pub candidates: Candidates,
     shown: Option<u32>,
+    /// If snippets are wanted, slots with their likely anchors, whose text can be read before their recipes are known.
+    anchors: Vec<(u32, u32)>,
+    pub clues: Clues,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -78,7 +83,20 @@ impl<'a, I: Io> Findings<'a, I> {
                 slots.for_each(|slot| self.prove(leaf, slot, last, None))
             }
             Evidence::Sure { .. } => slots.for_each(|slot| _ = owners.sure.insert(slot)),
-            Evidence::Maybe => slots.for_each(|slot| _ = owners.maybe.insert(slot)),
+            Evidence::Maybe { anchor } => slots.for_each(|slot| {
+                if self.leaves[leaf].maybe.insert(slot) {
+                    self.expect_text(leaf, slot, anchor);
+                }
+            }),
+        }
+    }
+
+    /// Notes where a leaf would be anchored in a slot's owner, if there is memory to spare for that.
+    #[inline]
+    pub(super) fn expect_text(&mut self, leaf: usize, slot: u32, anchor: u32) {
+        let owners = &mut self.leaves[leaf];
+        if owners.shown.is_some() && self.claim.reserve(&mut owners.anchors, 1).is_ok() {
+            owners.anchors.push((slot, anchor));
         }
     }
 
@@ -132,7 +150,8 @@ impl<'a, I: Io> Findings<'a, I> {
     /// The text that settling some slots is likely to need, and the snippets of the first `hits` of them.
     pub(super) fn likely_text(&self, plan: &Plan, slots: &[u32], hits: usize) -> Vec<Range<u32>> {
         let witnesses: Vec<_> = slots.iter().take(hits).flat_map(|&slot| self.witnesses(slot, u32::MAX)).collect();
-        let mut ranges = Vec::new();
+        let (mut ranges, mut batch) = (Vec::new(), Bits::with_size(self.slots));
+        slots.iter().for_each(|&slot| _ = batch.insert(slot));
         for (leaf, phrase) in plan.phrases() {
             let (owners, around) = (&self.leaves[leaf], |last| surroundings(last, phrase.terms.len()));
             let shown = witnesses.iter().filter(|witness| Some(witness.phrase) == phrase.shown);
@@ -141,6 +160,9 @@ impl<'a, I: Io> Findings<'a, I> {
             if whole.len() <= FEW_CANDIDATES as usize && slots.iter().any(|&slot| owners.is_unsure(slot)) {
                 ranges.extend(whole.iter().map(|anchor| around(anchor.saturating_add(phrase.after))));
             }
+            let anchors = if owners.candidates.need_no_text() { &[] } else { &owners.anchors[..] };
+            let own = anchors.iter().filter(|(slot, _)| batch.has(*slot) && owners.is_unsure(*slot));
+            ranges.extend(own.map(|(_, anchor)| around(anchor.saturating_add(phrase.after))));
         }
         coalesce(&mut ranges, 0);
         ranges
@@ -174,12 +196,33 @@ impl<'a, I: Io> Findings<'a, I> {
         self.leaves.iter().any(|owners| owners.is_unsure(slot))
     }
 
+    /// For a `page`, it may cut the scope down to first rows that are enough to fill it.
     pub(super) async fn gather<R: Reader<Io = I>>(
         reader: &'a R,
         plan: &Plan,
         gate: &Gate<'_>,
         scope: &[Range<u32>],
-        effort: Effort,
+        (effort, page): (Effort, Option<Page>),
+    ) -> Result<Self> {
+        let mut findings = Findings::unsettled(reader, plan, gate, scope, (effort, page)).await?;
+        for (leaf, phrase) in plan.phrases().filter(|_| effort == Effort::Exhaustive) {
+            // If the candidates are few, or many owners hang on them, their text spares a count the owners' recipes.
+            let (owners, whole) = (&findings.leaves[leaf], findings.leaves[leaf].candidates.whole.len());
+            if owners.unsure() >= if whole <= 64 { 1 } else { 64 + 2 * whole } {
+                findings.confirm(reader, leaf, phrase).await?;
+            }
+        }
+        findings.hand_down(reader, plan).await?;
+        Ok(findings)
+    }
+
+    /// What the postings and sets alone say. Rows have not got their origins' matches.
+    pub(super) async fn unsettled<R: Reader<Io = I>>(
+        reader: &'a R,
+        plan: &Plan,
+        gate: &Gate<'_>,
+        scope: &[Range<u32>],
+        (effort, page): (Effort, Option<Page>),
     ) -> Result<Self> {
         let rows = scope.first().zip(scope.last()).map_or(0..0, |(first, last)| first.start..last.end);
         let slots = (rows.len() as u32).saturating_add(reader.origins());
@@ -211,40 +254,52 @@ impl<'a, I: Io> Findings<'a, I> {
                 }
             }
         }
-        let ((leaves, sets), mut claim): ((Vec<usize>, Vec<u32>), _) = (plan.sets().unzip(), Claim::empty(reader.io()));
-        let (sets, ()) =
-            futures::try_join!(reader.sets(&sets, &mut claim), findings.look_up(reader, plan, gate, effort))?;
-        leaves.into_iter().zip(sets).for_each(|(leaf, set)| findings.leaves[leaf].sure.add(&set, &findings.rows));
-        for (leaf, phrase) in plan.phrases().filter(|_| effort == Effort::Exhaustive) {
-            findings.confirm(reader, leaf, phrase).await?;
-        }
-        findings.hand_down(reader, plan).await?;
+        findings.look_up(reader, plan, gate, (effort, page)).await?;
         Ok(findings)
     }
 
-    /// Finds the phrases' candidates, and notes their owners.
+    /// Reads the sets, finds the phrases' candidates, and notes their owners.
     async fn look_up<R: Reader<Io = I>>(
         &mut self,
         reader: &'a R,
         plan: &Plan,
         gate: &Gate<'_>,
-        effort: Effort,
+        (effort, page): (Effort, Option<Page>),
     ) -> Result<()> {
         let (leaves, phrases): (Vec<usize>, Vec<&PhrasePlan>) = plan.phrases().unzip();
-        if phrases.is_empty() {
-            return Ok(());
-        }
-        let ranges = reach(reader, gate, &self.scope, plan.positions()).await?;
-        let schedule = Schedule::new(&phrases, &ranges, reader.positions(), effort);
-        for window in schedule.windows(ranges) {
+        let ((of_sets, sets), mut claim): ((Vec<usize>, Vec<u32>), _) =
+            (plan.sets().unzip(), Claim::empty(reader.io()));
+        let first_window = async {
+            let ranges = if phrases.is_empty() {
+                Vec::new()
+            } else {
+                reach(reader, gate, &self.scope, plan.positions()).await?
+            };
+            let schedule = Schedule::new(&phrases, &ranges, reader.positions(), effort);
+            let windows = schedule.windows(ranges);
+            let first = windows.first().map_or(&[][..], Vec::as_slice);
+            Ok((candidates::load_early(reader, &phrases, &schedule, first).await?, schedule, windows))
+        };
+        let (sets, (first, schedule, windows)) = futures::try_join!(reader.sets(&sets, &mut claim), first_window)?;
+        of_sets.into_iter().zip(sets).for_each(|(leaf, set)| self.leaves[leaf].sure.add(&set, &self.rows));
+        drop(claim);
+
+        let (mut first, mut page) = (Some(first), page.filter(|_| windows.len() == 1));
+        for window in windows {
             self.postings = Blocks::new(reader.io());
-            let postings = candidates::load_early(reader, &phrases, &schedule, &window).await?;
+            let postings = match first.take() {
+                Some(postings) => postings,
+                None => candidates::load_early(reader, &phrases, &schedule, &window).await?,
+            };
             let mut parts = schedule.parts(window).into_iter();
             while parts.len() > 0 {
                 let mut claim = Claim::empty(reader.io());
                 let found = candidates::find(reader, &phrases, &schedule, (&mut parts, &postings), &mut claim).await?;
-                let found = leaves.iter().copied().zip(phrases.iter().copied()).zip(found);
-                self.add(reader, found.collect()).await?;
+                let found = leaves.iter().copied().zip(phrases.iter().copied()).zip(found).collect();
+                match page.take().filter(|_| parts.len() == 0) {
+                    Some(page) => self.add_for_page(reader, plan, found, page).await?,
+                    None => self.add(reader, found).await?,
+                }
             }
             if self.leaves.iter().any(|owners| owners.candidates.proof == Proof::Postings) {
                 self.postings = postings;
@@ -268,7 +323,7 @@ impl<'a, I: Io> Findings<'a, I> {
     }
 
     /// Notes the owners of some leaves' candidates.
-    async fn add<R: Reader<Io = I>>(
+    pub(super) async fn add<R: Reader<Io = I>>(
         &mut self,
         reader: &R,
         mut found: Vec<((usize, &PhrasePlan), Candidates)>,
@@ -294,32 +349,6 @@ impl<'a, I: Io> Findings<'a, I> {
             }
         }
         Ok(())
-    }
-
-    /// If the candidates are few, or many owners hang on them, checks their text once and spares a count the owners' recipes.
-    async fn confirm<R: Reader<Io = I>>(&mut self, reader: &R, leaf: usize, phrase: &PhrasePlan) -> Result<()> {
-        let owners = &mut self.leaves[leaf];
-        let whole = owners.candidates.whole.len();
-        let is_worth = owners.unsure() >= if whole <= 64 { 1 } else { 64 + 2 * whole };
-        if owners.candidates.proof != Proof::Partial || whole == 0 || !is_worth {
-            return Ok(());
-        }
-        let Candidates { whole, partial, .. } = std::mem::take(&mut owners.candidates);
-        owners.maybe.0.fill(0);
-        let around = |&anchor: &u32| anchor.saturating_sub(phrase.before)..anchor.saturating_add(phrase.after + 1);
-        let checks: Vec<_> = whole.iter().map(|anchor| Check { positions: around(anchor), offset: 0 }).collect();
-        let spelled = union::spells(reader, &phrase.terms, phrase.last.as_ref(), &checks).await?;
-
-        let mut candidates = Candidates { whole: Vec::new(), partial, proof: Proof::Whole };
-        for (anchor, spelled) in whole.into_iter().zip(spelled) {
-            if spelled && anchor >= phrase.before {
-                candidates.whole.push(anchor);
-            } else {
-                candidates.partial.push(Partial { anchor, before: u16::MAX, after: u16::MAX });
-            }
-        }
-        candidates.partial.sort_by_key(|partial| partial.anchor);
-        self.add(reader, vec![((leaf, phrase), candidates)]).await
     }
 
     /// Settles the origins, and gives their matches to their rows.
@@ -360,6 +389,11 @@ pub(super) struct Possible {
 impl Possible {
     pub fn count(&self) -> usize {
         self.all.count()
+    }
+
+    /// How many of them do match.
+    pub fn sure_count(&self) -> usize {
+        self.all.0.iter().zip(&self.sure.0).map(|(all, sure)| (all & sure).count_ones() as usize).sum()
     }
 
     pub fn ranges(&self) -> Vec<Range<u32>> {

@@ -7,7 +7,7 @@
 //! 2. looks up who holds the runs that they lie in, which makes each row a sure match of the phrase, a possible one,
 //!    or none ([`findings`]);
 //! 3. walks the rows that may match the whole query, and settles the unsure ones as it meets them ([`walk`],
-//!    [`verify`]). A [`count`] reads as few of them as it can.
+//!    [`verify`]). If those keep failing, it rules the rest out together ([`narrowing`]). A [`count`] reads as few of them as it can.
 
 mod bits;
 mod by_field;
@@ -17,10 +17,12 @@ mod equality;
 mod fetch;
 mod fields;
 mod findings;
+mod first_rows;
 mod gate;
 mod groups;
 mod inspect;
 mod lookups;
+mod narrowing;
 mod numbers;
 mod plan;
 mod probes;
@@ -44,10 +46,11 @@ pub(crate) use self::count::Sifted;
 pub(crate) use self::fetch::spans;
 pub(crate) use self::fields::fields;
 pub(crate) use self::findings::{Evidence, Findings};
+use self::first_rows::{Page, count};
 pub(crate) use self::gate::Gate;
 use self::lookups::Lookups;
 pub(crate) use self::numbers::NumberTerms;
-use self::plan::{Guards, Plan};
+use self::plan::Plan;
 pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader, recipes_in_rows};
 use self::schedule::Schedule;
 use self::selection::Selections;
@@ -59,19 +62,13 @@ pub(crate) use self::whole::Whole;
 use crate::budget::Claim;
 use crate::{Found, Order, Result, Search};
 
-/// With more unsure rows than this for each hit that is wanted, a passage's window must lie in boilerplate.
-const MOST_UNSURE: usize = 64;
-
 pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>) -> Result<Found> {
-    let (mut guards, mut claim) = (Guards::Cheap, Claim::empty(reader.io()));
+    let mut claim = Claim::empty(reader.io());
     let selections = Selections::new(reader, &search.query, &mut claim).await?;
     let lookups = Lookups::new(reader, &search.query, gate, &selections).await?;
-    loop {
-        match follow(reader, search, gate, &Plan::new(reader, search, (&selections, &lookups), guards)).await? {
-            Some(found) => return with_snippets(reader, search, found).await,
-            None => guards = Guards::Strong,
-        }
-    }
+    claim.grow(Plan::memory(&search.query))?;
+    let found = follow(reader, search, gate, &Plan::new(reader, search, (&selections, &lookups))).await?;
+    with_snippets(reader, search, found).await
 }
 
 /// Adds the hits' snippets if their text is at hand.
@@ -84,13 +81,12 @@ async fn with_snippets<R: Reader>(reader: &R, search: &Search, mut found: Found)
     Ok(found)
 }
 
-/// `None` if the plan needs stronger guards.
-async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &Plan) -> Result<Option<Found>> {
+async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &Plan) -> Result<Found> {
     if plan.plenty() == 0 {
-        return Ok(Some(Found::default()));
+        return Ok(Found::default());
     }
     if let Some(found) = count::stored(reader, search, gate, plan).await? {
-        return Ok(Some(found));
+        return Ok(found);
     }
     let mut scope = plan.narrow(reader.scope(gate).await?, reader.rows());
     let mut walk = Walk::new(reader, search, gate, plan);
@@ -101,7 +97,7 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     let listed = if size > most { plan.positions() } else { (plan.positions() / rows.max(1)).saturating_mul(size) };
     if let Some(rare) = plan.rare_part().filter(|_| listed > 16 * R::WAVE && !scope.is_empty()) {
         // The long lists are then read only where the rows are that the rare part leaves.
-        let findings = Findings::gather(reader, &rare, gate, &scope, Effort::Lazy).await?;
+        let findings = Findings::gather(reader, &rare, gate, &scope, (Effort::Lazy, None)).await?;
         let possible = findings.possible(&rare).await;
         size = if every_row { u64::MAX } else { (search.limit as u64).saturating_mul(12) };
         (scope, most) = (possible.ranges(), possible.count() as u64 / 2);
@@ -118,7 +114,7 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         )?;
     }
 
-    let mut is_first = true;
+    let (mut is_first, mut is_sparing) = (true, !every_row);
     while !scope.is_empty() && walk.wants_more() {
         let (rows, rest) = split(&scope, if size > most { u64::MAX } else { size }, search.order);
         let effort = match (every_row, rest.is_empty()) {
@@ -126,26 +122,26 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
             (false, true) => Effort::Lazy,
             (false, false) => Effort::Quick,
         };
-        let findings = Findings::gather(reader, plan, gate, &rows, effort).await?;
+        let page = is_sparing.then(|| Page { hits: walk.missing(), order: search.order });
+        let findings = Findings::gather(reader, plan, gate, &rows, (effort, page)).await?;
         let possible = findings.possible(plan).await;
-        let unsure = possible.count() - possible.sure.count();
-        if plan.is_weakly_guarded && unsure > MOST_UNSURE * search.limit.clamp(20, 1 << 16) {
-            // Most such passages are boilerplate throughout, so the first rows fill the page.
-            if !every_row {
-                walk.through(findings, possible, 1).await?;
-            }
-            return Ok((!walk.wants_more()).then(|| walk.finish()));
+        if count(&findings.scope) < count(&rows) {
+            // If the gate shuts too many of these out, the rest of the wave has its lists in the cache.
+            (_, scope) = split(&scope, count(&findings.scope), search.order);
+            (size, is_sparing) = (count(&rows) - count(&findings.scope), false);
+            walk.through(findings, possible).await?;
+            continue;
         }
         let (count, missing) = (possible.count() as u64, walk.missing() as u64);
         // A wave that cannot be the last is not worth the rounds of settling it. The next one covers its rows again.
         if count >= missing || rest.is_empty() {
-            walk.through(findings, possible, usize::MAX).await?;
+            walk.through(findings, possible).await?;
             scope = rest;
         }
         let guess = size.saturating_mul(8).saturating_mul(missing.div_ceil(count.max(1)));
         size = if count > 0 && std::mem::take(&mut is_first) { guess } else { u64::MAX };
     }
-    Ok(Some(walk.finish()))
+    Ok(walk.finish())
 }
 
 /// What a wave is for, which decides what is worth reading.
@@ -177,8 +173,7 @@ fn first_wave<R: Reader>(reader: &R, search: &Search, plan: &Plan, scope: &[Rang
 
 /// Splits rows into the `count` that come first in `order`, and the rest.
 fn split(rows: &[Range<u32>], count: u64, order: Order) -> (Vec<Range<u32>>, Vec<Range<u32>>) {
-    let total: u64 = rows.iter().map(|range| range.len() as u64).sum();
-    let mut below = if order == Order::Oldest { count.max(1) } else { total.saturating_sub(count.max(1)) };
+    let mut below = if order == Order::Oldest { count.max(1) } else { self::count(rows).saturating_sub(count.max(1)) };
     let (mut low, mut high) = (Vec::new(), Vec::new());
     for range in rows {
         let middle = range.start + below.min(range.len() as u64) as u32;

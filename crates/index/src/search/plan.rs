@@ -11,31 +11,22 @@ use super::equality::TextPlan;
 use super::findings::Possible;
 use super::inspect::InspectPlan;
 use super::lookups::Lookups;
-use super::probes::{self, Lists, PASSAGE_WINDOW, Probe, SHORT_PHRASE, rarest_window};
+use super::probes::{self, Lists, Probe, SHORT_PHRASE, rarest_window};
 use super::selection::{Selection, Selections};
 use super::unlisted::NumberPlan;
 use super::{Bits, Effort, List, Reader, schedule};
 use crate::Search;
 use crate::term::{Term, TermRange};
 
-/// The most positions that a word of a cheap guard has.
+/// A phrase gets a snippet if that costs at most so many times what the cheapest snippet does.
+const SHOWN_COST: u64 = 4;
+/// The most positions that a word of a guard has, if it is read with the passage's window.
 const CHEAP_GUARD: u32 = 32 << 10;
-
-/// Which words from each end of a longer phrase are looked up as a phrase of their own.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Guards {
-    /// Two, if their lists are short.
-    Cheap,
-    /// A whole window, and also the very first and last one.
-    Strong,
-}
 
 #[derive(Debug)]
 pub(super) struct Plan {
     root: Node,
     pub leaves: Vec<Leaf>,
-    /// Whether strong guards would add to it.
-    pub is_weakly_guarded: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -80,6 +71,10 @@ pub(super) struct PhrasePlan {
     pub fields: Option<Selection>,
     /// Its index among the positive phrases, if snippets may need it.
     pub shown: Option<u32>,
+    /// The number of the set of its rows, if the source has one.
+    pub set: Option<u32>,
+    /// The lists of all its tokens, if it is too long to be found by one window.
+    pub lists: Arc<[Lists]>,
 }
 
 impl PhrasePlan {
@@ -89,7 +84,8 @@ impl PhrasePlan {
         let (before, after) = (anchor as u32, (lists.len() - 1 - anchor) as u32);
         let terms = lists.iter().map(|lists| lists.word.term).collect();
         let last = lists.last().map(|lists| &lists.word).filter(|list| list.union.is_some()).cloned();
-        Some(PhrasePlan { terms, last, before, after, context, probes, fields: None, shown: None })
+        let lists = if lists.len() > context as usize + 1 { lists.into() } else { Arc::default() };
+        Some(PhrasePlan { terms, last, before, after, context, probes, fields: None, shown: None, set: None, lists })
     }
 
     /// Whether all of it is in the stream wherever it occurs.
@@ -104,7 +100,7 @@ impl PhrasePlan {
     }
 
     /// About how many positions are read to find it in the whole stream.
-    fn positions(&self) -> u64 {
+    pub fn positions(&self) -> u64 {
         let read =
             self.probes.iter().zip(schedule::early(self, Effort::Lazy, u64::from)).filter(|(_, is_early)| *is_early);
         read.map(|(probe, _)| u64::from(probe.list.count)).sum()
@@ -128,17 +124,10 @@ struct Planner<'a, 'l, R: Reader> {
     leaves: Vec<Leaf>,
     /// A phrase that comes twice, and is shown both times or neither, is looked for once.
     known: HashMap<(Phrase, bool), Option<Node>>,
-    guards: Guards,
-    is_weakly_guarded: bool,
 }
 
 impl Plan {
-    pub fn new<R: Reader>(
-        reader: &R,
-        search: &Search,
-        (fields, lookups): (&Selections, &Lookups<R::Io>),
-        guards: Guards,
-    ) -> Plan {
+    pub fn new<R: Reader>(reader: &R, search: &Search, (fields, lookups): (&Selections, &Lookups<R::Io>)) -> Plan {
         let shown = if search.limit > 0 { search.query.positive_phrases() } else { Vec::new() };
         let mut planner = Planner {
             reader,
@@ -148,11 +137,55 @@ impl Plan {
             shown_inspections: if search.limit > 0 { search.query.shown_inspections() } else { Vec::new() },
             leaves: Vec::new(),
             known: HashMap::default(),
-            guards,
-            is_weakly_guarded: false,
         };
         let root = planner.node(&search.query);
-        Plan { root, leaves: planner.leaves, is_weakly_guarded: planner.is_weakly_guarded }
+        let mut plan = Plan { root, leaves: planner.leaves };
+        if let Some(least) = plan.cost_of_snippet(&plan.root) {
+            plan.show_only(least.saturating_mul(SHOWN_COST).max(R::WAVE / 16));
+        }
+        plan
+    }
+
+    /// About how much the plan of a query takes, which is mostly its tokens' lists and probes.
+    pub fn memory(query: &Query) -> usize {
+        let tokens = |leaf: &Query| if let Query::Phrase(phrase) = leaf { phrase.tokens.len() } else { 0 };
+        query.leaves().map(tokens).sum::<usize>() * (size_of::<Lists>() + size_of::<Probe>())
+    }
+
+    /// All of some phrases.
+    pub fn of_phrases(phrases: Vec<PhrasePlan>) -> Plan {
+        let root = Node::And((0..phrases.len()).map(Node::Leaf).collect());
+        Plan { root, leaves: phrases.into_iter().map(Leaf::Phrase).collect() }
+    }
+
+    /// The fewest positions that give every match of a node a snippet, if any phrases do.
+    fn cost_of_snippet(&self, node: &Node) -> Option<u64> {
+        match node {
+            Node::Never => Some(0),
+            Node::Not(_) => None,
+            Node::Leaf(leaf) => match &self.leaves[*leaf] {
+                Leaf::Phrase(phrase) => phrase.shown.map(|_| phrase.positions()),
+                _ => None,
+            },
+            Node::And(parts) => parts.iter().filter_map(|part| self.cost_of_snippet(part)).min(),
+            Node::Or(parts) => parts.iter().map(|part| self.cost_of_snippet(part)).sum(),
+        }
+    }
+
+    /// Gives up the snippets of phrases with over `most` positions. Their rows alone are found far sooner, from a set or
+    /// the row map, and a common word beside a rare one tells a reader little.
+    fn show_only(&mut self, most: u64) {
+        for leaf in &mut self.leaves {
+            if let Leaf::Phrase(phrase) = leaf
+                && phrase.positions() > most
+                && phrase.is_one_window()
+            {
+                phrase.shown = None;
+                if let Some(set) = phrase.set {
+                    *leaf = Leaf::Set(set);
+                }
+            }
+        }
     }
 
     pub fn phrases(&self) -> impl Iterator<Item = (usize, &PhrasePlan)> {
@@ -189,7 +222,7 @@ impl Plan {
     pub fn rare_part(&self) -> Option<Plan> {
         let mut leaves = Vec::new();
         let root = self.cheap_part(&self.root, self.positions() / 256, &mut leaves)?;
-        Some(Plan { root, leaves, is_weakly_guarded: false })
+        Some(Plan { root, leaves })
     }
 
     /// What a node implies about phrases with at most `most` positions. It adds those to `leaves`.
@@ -371,13 +404,13 @@ impl<R: Reader> Planner<'_, '_, R> {
         let list = |token: &String| self.reader.list(Term::of_token(token.as_bytes()));
         let last = TermRange::of_prefix(phrase).map(|range| self.lookups.union(&range));
         let words: Vec<List> = phrase.whole_tokens().iter().map(list).chain(last).collect::<Option<_>>()?;
-        let is_plain = shown.is_none() && fields.is_none() && !phrase.is_prefix;
-        if let Some(set) = is_plain.then(|| self.reader.set(&words)).flatten() {
+        let set = (fields.is_none() && !phrase.is_prefix).then(|| self.reader.set(&words)).flatten();
+        if let Some(set) = set.filter(|_| shown.is_none()) {
             return Some(self.leaf(Leaf::Set(set)));
         }
         let gram = |words: &[List]| words.iter().all(|list| list.union.is_none()).then(|| self.reader.gram(words))?;
         let (lists, context) = (Lists::of(&words, gram), self.reader.context());
-        let plan = PhrasePlan { fields, shown, ..PhrasePlan::new(&lists, context)? };
+        let plan = PhrasePlan { fields, shown, set, ..PhrasePlan::new(&lists, context)? };
         let anchor = plan.before as usize;
         let whole = self.leaf(Leaf::Phrase(plan));
         if lists.len() <= SHORT_PHRASE {
@@ -385,20 +418,12 @@ impl<R: Reader> Planner<'_, '_, R> {
         }
 
         // The window may lie in boilerplate that many spans hold without the rest of the passage. Asking also for a
-        // few words from near each end changes no answer, and spares checking those spans one by one.
+        // pair of words from near each end changes no answer, and spares checking many of those spans.
         let (mut parts, third) = (vec![whole], lists.len() / 3);
         for end in [0..third, lists.len() - third..lists.len()].into_iter().filter(|end| !end.contains(&anchor)) {
-            let width = if self.guards == Guards::Strong { PASSAGE_WINDOW } else { 2 };
-            let guard = PhrasePlan::new(&lists[end.clone()][rarest_window(&lists[end], width)?], context)?;
-            self.is_weakly_guarded = self.guards == Guards::Cheap;
-            if self.guards == Guards::Strong || guard.probes.iter().all(|probe| probe.list.count <= CHEAP_GUARD) {
+            let guard = PhrasePlan::new(&lists[end.clone()][rarest_window(&lists[end], 2)?], context)?;
+            if guard.probes.iter().all(|probe| probe.list.count <= CHEAP_GUARD) {
                 parts.push(self.leaf(Leaf::Phrase(guard)));
-            }
-        }
-        if self.guards == Guards::Strong {
-            // The boilerplate may end just before the passage does.
-            for end in [&lists[..PASSAGE_WINDOW], &lists[lists.len() - PASSAGE_WINDOW..]] {
-                parts.push(self.leaf(Leaf::Phrase(PhrasePlan::new(end, context)?)));
             }
         }
         Some(Node::And(parts))

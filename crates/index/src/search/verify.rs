@@ -200,6 +200,10 @@ pub(super) async fn settle<R: Reader>(
             for attempt in round.attempts.iter().filter(|attempt| attempt.checks.iter().all(|&check| spelled[check])) {
                 findings.prove(leaf, slots[attempt.owner], attempt.last, Some(attempt.run));
             }
+            if matches!(plan.leaves[leaf], Leaf::Phrase(_)) {
+                let failed = round.checks.iter().zip(&spelled).filter(|(_, spelled)| !**spelled);
+                failed.for_each(|(check, _)| findings.leaves[leaf].clues.note_failure(check));
+            }
             round.exhausted.iter().for_each(|&owner| findings.leaves[leaf].maybe.remove(slots[owner]));
         }
         tries = (tries.0 + tries.1, (MAX_TRIES / slots.len()).max(FIRST_TRIES));

@@ -1,5 +1,7 @@
 //! Goes through a wave's possible matches in the order of results, and makes hits, counts and facets of them.
 
+use std::ops::Range;
+
 use foldhash::HashSet;
 use tidewrack_spans::TraceId;
 
@@ -17,7 +19,10 @@ use crate::{Found, Hit, Place, Result, Search};
 /// The most rows that are read together.
 const MAX_BATCH: usize = 4096;
 /// The most rows that are read ahead, and so kept until the search ends.
-const MOST_AHEAD: usize = 256;
+const MOST_AHEAD: usize = 1024;
+/// Narrowing takes a round, which is worth settling so many unsure rows for a page. A count needs only their recipes.
+const LEAST_SETTLED: usize = 64;
+const LEAST_COUNTED: usize = 512;
 /// A batch of hits whose names are shorter takes little memory before it is claimed.
 const LONG_NAMES: usize = 256;
 
@@ -72,18 +77,19 @@ impl<'a, R: Reader> Walk<'a, R> {
         Found { facets, ..self.tally.found }
     }
 
-    /// Takes rows in growing batches, until it has enough or has taken so many batches.
-    pub async fn through(
-        &mut self,
-        mut findings: Findings<'_, R::Io>,
-        mut rows_left: Possible,
-        batches: usize,
-    ) -> Result<()> {
+    /// Takes rows in growing batches, until it has enough.
+    pub async fn through(&mut self, mut findings: Findings<'a, R::Io>, mut rows_left: Possible) -> Result<()> {
         let mut pace = Pace::default();
-        let (mut spare, mut counted_unread) = (4, false);
-        for _ in 0..batches {
-            if !self.wants_more() {
-                break;
+        let (mut spare, mut counted_unread, mut tried) = (4, false, 0);
+        let known = self.tally.found.hits.len();
+        while self.wants_more() {
+            let hits = self.tally.found.hits.len() - known;
+            if self.tally.missing() == 0 && !counted_unread {
+                self.narrow(&mut findings, &mut rows_left, LEAST_COUNTED..usize::MAX).await?;
+            } else if tried > 0 {
+                // So many rows should fill the page, at the rate so far.
+                let needed = self.tally.missing().saturating_mul(2 * tried + 1) / (2 * hits + 1);
+                self.narrow(&mut findings, &mut rows_left, LEAST_SETTLED..needed).await?;
             }
             let missing = self.tally.missing();
             if missing == 0 && self.tally.by_field.is_none() && !std::mem::replace(&mut counted_unread, true) {
@@ -98,13 +104,14 @@ impl<'a, R: Reader> Walk<'a, R> {
             let mut slots = possible.take(wanted, self.tally.search.order);
             // Unsure rows may fail, and settling a second batch would cost a round.
             let unsure = slots.iter().filter(|&&slot| missing > 0 && !sure.has(slot)).count();
-            let is_cheap = findings.leaves.iter().all(|owners| owners.candidates.are_cheap_to_settle());
-            slots.extend(
-                possible.take(unsure.min(MAX_BATCH / 8) * if is_cheap { 8 } else { 2 }, self.tally.search.order),
-            );
+            let is_cheap = findings.leaves.iter().all(|owners| owners.candidates.need_no_text());
+            let more = unsure.min(MAX_BATCH / 8) * if is_cheap { 8 } else { 2 };
+            let is_last = unsure > 0 && possible.count() <= (4 * more).min(MOST_AHEAD / 4);
+            slots.extend(possible.take(if is_last { usize::MAX } else { more }, self.tally.search.order));
             if slots.is_empty() {
                 break;
             }
+            tried += slots.len();
             let mut rows: Vec<u32> = slots.iter().map(|slot| first + slot).collect();
             if self.tally.search.snippets && missing > 0 && rows.len() <= MOST_AHEAD {
                 self.reader.read_ahead(&rows, &findings.likely_text(self.plan, &slots, missing)).await?;
@@ -136,6 +143,18 @@ impl<'a, R: Reader> Walk<'a, R> {
             }
             self.claim.cover(self.tally.memory())?;
             pace.spent(100 * rows.len() + std::mem::take(&mut self.tally.nanos)).await;
+        }
+        Ok(())
+    }
+
+    /// Rules unsure rows out together, if at least `worth.start` are left. No more than `worth.end` would be settled.
+    async fn narrow(&self, findings: &mut Findings<'a, R::Io>, left: &mut Possible, worth: Range<usize>) -> Result<()> {
+        let stake = if worth.is_empty() { 0 } else { (left.count() - left.sure_count()).min(worth.end) };
+        if stake > worth.start {
+            Box::pin(findings.narrow(self.reader, (self.plan, self.gate), &left.all, stake)).await?;
+            let possible = findings.possible(self.plan).await;
+            left.all.keep(&possible.all);
+            left.sure = possible.sure;
         }
         Ok(())
     }

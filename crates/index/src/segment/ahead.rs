@@ -17,8 +17,12 @@ use crate::{Io, Result};
 /// Longer blocks are left until they are known to be needed.
 pub(super) const BULKY_BLOCK: u64 = 256 << 10;
 
+/// A wave has few segments with this much text. So theirs is read ahead even if the rows are cached: some of it will miss
+/// the page, but the rest need not wait for the wave's slowest segment and then take a round of its own.
+const LARGE_TEXT: u64 = 64 << 20;
+
 /// With so many blocks at hand, text that is checked is no longer kept.
-const MOST_BLOCKS: usize = 256;
+const MOST_BLOCKS: usize = 1024;
 
 /// The blocks that were read ahead, and the memory that is claimed for them.
 #[derive(Default)]
@@ -36,7 +40,7 @@ impl<I: Io> Drop for SegmentReader<'_, I> {
 }
 
 impl<I: Io> SegmentReader<'_, I> {
-    /// If any of these rows or of their recipes must come from the store, reads them all, and the text at some positions.
+    /// Reads some rows, their recipes and the text at some positions together, if that spares a round.
     pub(super) async fn read_ahead_for(&self, rows: &[u32], text: &[Range<u32>]) -> Result<()> {
         self.ahead.lock().keeps_text = true;
         let mut rows = rows.to_vec();
@@ -47,14 +51,19 @@ impl<I: Io> SegmentReader<'_, I> {
             blocks.dedup();
             blocks
         };
-        let recipes = async || Ok(holding(Table::Recipes, &self.recipes_of(&rows).await?));
+        let recipes = async || {
+            let mut recipes = self.recipes_of(&rows).await?;
+            recipes.sort_unstable();
+            Ok(self.recipe_blocks(Table::Recipes, recipes.into_iter()))
+        };
         let row_blocks = holding(Table::Rows, &rows);
         let lacks_rows = self.lacks(Table::Rows, &row_blocks)?
             || self.lacks(Table::RowOrigins, &holding(Table::RowOrigins, &rows))?;
-        if lacks_rows || self.lacks(Table::Recipes, &recipes().await?)? {
+        let text = self.footer.index(Table::Text).covering(text);
+        let lacks_text = self.segment.text_bytes >= LARGE_TEXT && self.lacks(Table::Text, &text)?;
+        if lacks_rows || lacks_text || self.lacks(Table::Recipes, &recipes().await?)? {
             let recipes = async { self.keep(Table::Recipes, recipes().await?).await };
-            let text = self.keep(Table::Text, self.footer.index(Table::Text).covering(text));
-            futures::try_join!(self.keep(Table::Rows, row_blocks), recipes, text)?;
+            futures::try_join!(self.keep(Table::Rows, row_blocks), recipes, self.keep(Table::Text, text))?;
         }
         Ok(())
     }

@@ -62,13 +62,7 @@ impl<I: Io> SegmentReader<'_, I> {
         each: &mut (impl FnMut(usize, usize, &[Run]) -> Result<()> + Send),
     ) -> Result<()> {
         let index = self.footer.index(table);
-        let goes_on = |block: u32| block + 1 < index.blocks() && index.key(block + 1) == index.key(block);
-        let mut blocks: Vec<u32> = Vec::new();
-        for last in wanted.iter().map(|&(number, _)| index.find(number)) {
-            if blocks.last() != Some(&last) {
-                blocks.extend((0..last).rev().take_while(|&block| goes_on(block)).last().unwrap_or(last)..=last);
-            }
-        }
+        let blocks = self.recipe_blocks(table, wanted.iter().map(|&(number, _)| number));
         let (mut raw, mut runs, mut claim) = (Vec::new(), Vec::new(), Claim::empty(self.io));
         let (mut wanted, mut first) = (wanted, 0);
         let open = |block, frame: &Bytes| {
@@ -86,7 +80,7 @@ impl<I: Io> SegmentReader<'_, I> {
                         (first, nanos) = (first + runs.len(), nanos + 40 * now.len() * runs.len());
                         Ok(())
                     })?;
-                    if !goes_on(block) {
+                    if !self.recipe_goes_on(table, block) {
                         (wanted, first) = (later, 0);
                     }
                 }

@@ -3,7 +3,8 @@
 //! Consecutive spans of a trace have nearly the same recipe, which is what keeps the table small. A recipe of
 //! several parts has a block to itself for each, all with its number as their key.
 
-use super::{Table, Tables};
+use super::{SegmentReader, Table, Tables};
+use crate::Io;
 use crate::codec::put_bytes;
 use crate::recipe::{Run, write_recipe};
 
@@ -46,5 +47,25 @@ impl RecipeWriter {
             self.block.clear();
             self.first = self.count;
         }
+    }
+}
+
+impl<I: Io> SegmentReader<'_, I> {
+    /// The blocks with all parts of some recipes, whose numbers are in order.
+    pub(super) fn recipe_blocks(&self, table: Table, numbers: impl Iterator<Item = u32>) -> Vec<u32> {
+        let mut blocks: Vec<u32> = Vec::new();
+        for last in numbers.map(|number| self.footer.index(table).find(number)) {
+            if blocks.last() != Some(&last) {
+                let first = (0..last).rev().take_while(|&block| self.recipe_goes_on(table, block)).last();
+                blocks.extend(first.unwrap_or(last)..=last);
+            }
+        }
+        blocks
+    }
+
+    /// Whether the next block has another part of this block's recipe.
+    pub(super) fn recipe_goes_on(&self, table: Table, block: u32) -> bool {
+        let index = self.footer.index(table);
+        block + 1 < index.blocks() && index.key(block + 1) == index.key(block)
     }
 }

@@ -17,3 +17,4 @@ mod samples;
 mod shelf;
 mod sizes;
 mod tail_pages;
+mod templates;

@@ -281,6 +281,30 @@ fn a_passage_that_starts_in_boilerplate_is_not_checked_span_by_span() {
 }
 
 #[test]
+fn a_template_that_differs_in_one_word_is_not_checked_span_by_span() {
+    let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(6));
+    let template: Vec<String> = (0..90).map(|word| format!("rule{word}")).collect();
+    // The word in the middle is a common one, and in another piece than the rarest words.
+    let filled = |word: &str| format!("{} {word} {}", template[..45].join(" "), template[45..].join(" "));
+    let mut span = |start: u64| {
+        let word = if start % 1500 == 7 { "rule0" } else { ["rule1", "rule2"][start as usize % 2] };
+        let noise: String = (0..1500).map(|_| rng.alphabetic()).collect();
+        draft(start, start, vec![text("input.value", format!("n{start} {} {noise}", filled(word)))])
+    };
+    let spans = spans((0..4000).map(&mut span).collect());
+    let copies: Vec<Copy> = spans.iter().map(|span| Copy::new(span, 1)).collect();
+    let segment = sealed(&shelf, spans, 1);
+    for (word, matches) in [("rule0", 3), ("rule3", 0)] {
+        let search = Search { snippets: true, ..Search::new(phrase(filled(word).split(' ')), 20) };
+        assert_eq!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()), matches);
+        shelf.cache_only(Some((segment.object, segment.hottest())));
+        let (_, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
+        // The lists; a batch; its text across seams; the guards; the rows that those leave.
+        assert!(cost.rounds <= 5 && cost.bytes < segment.object.len / 10, "{word}: {cost:?}");
+    }
+}
+
+#[test]
 fn a_trace_is_read_in_one_round_and_few_requests() {
     let large = large();
     let (shelf, source) = (&large.shelf, Source::Segment(&large.segment));
