@@ -3,6 +3,7 @@
 //! Handing a step to the pool and taking it back wakes two threads, which costs as much as a small search. A step that
 //! runs where its request already is costs nothing more, but every socket waits for it. So each team may have a small
 //! share of the loop's time, and all teams together a larger one. What is over either goes to the pool.
+//! Moving bodies through sockets counts too. See `journal/event-loop.md`.
 
 use std::time::Duration;
 

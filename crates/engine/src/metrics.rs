@@ -64,7 +64,7 @@ impl Writer<'_> {
         let about = ("budget_wait_seconds", "The sum of all waits for it.");
         family(MetricType::Counter, about, |usage| usage.waited.as_secs_f64())?;
         let spent = CLASSES.into_iter().zip(spent.map(|spent| spent.as_secs_f64()));
-        self.family(MetricType::Counter, ("pool_cpu_seconds", "CPU time on the pool."), "class", spent)?;
+        self.family(MetricType::Counter, ("pool_cpu_seconds", "CPU time charged to teams."), "class", spent)?;
         let rested = [("cpu_threads", parts.pool.as_ref().map_or(0.0, |pool| pool.restraint().rested.as_secs_f64()))];
         let about = ("flood_rest_seconds", "Time that a flooding team was kept from a budget, to spare others.");
         self.family(MetricType::Counter, about, "budget", rested)?;

@@ -21,6 +21,7 @@ use tokio::{
 use super::{
     Writing,
     extent::{Holder, OwnExtent},
+    limits::{CALL_BYTES, HOLDER_TIMEOUT, LEISURE, MAX_OWED, SLOWEST_HOLDER},
     replica::Append,
 };
 use crate::{
@@ -30,16 +31,6 @@ use crate::{
     },
     tails::stream,
 };
-
-/// The longest that a record waits for company.
-const LEISURE: Duration = Duration::from_millis(100);
-/// A call takes no more records once it has this many bytes.
-const CALL_BYTES: usize = 512 << 10;
-/// A holder is left behind when it takes longer than this, and a second more for each `SLOWEST` bytes that it owes.
-const PATIENCE: Duration = Duration::from_millis(1_500);
-const SLOWEST: usize = 8 << 20;
-/// It is also left behind when it owes this much, so that a slow one can't fill the writer's memory.
-const MAX_OWED: usize = 48 << 20;
 
 /// One record for one holder.
 pub struct Entry {
@@ -192,7 +183,7 @@ impl Batcher {
 
     /// Returns whether the holder answered.
     async fn deliver(&self, writing: &Writing, entries: Vec<Entry>, message: Option<Bytes>) -> bool {
-        let patience = PATIENCE + Duration::from_secs((self.state.lock().owed / SLOWEST) as u64);
+        let patience = HOLDER_TIMEOUT + Duration::from_secs((self.state.lock().owed / SLOWEST_HOLDER) as u64);
         let saving = async {
             match message {
                 Some(message) => Ok(writing.cx.send::<Append>(&self.node, message).await?.0),

@@ -20,8 +20,9 @@ use tokio::{
 
 use super::{
     Packed, Writing,
+    limits::{IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE},
     pressure::Pressure,
-    split::{self, PART_BYTES, PartPlan, Slot},
+    split::{self, PartPlan, Slot},
     uploads,
     wire::Content,
     writer::{Write, Written},
@@ -36,9 +37,6 @@ use crate::{
     members::Placement,
 };
 
-/// Bytes of one team that a gateway has with writers at once, so that a flood can't fill the links between nodes.
-const IN_FLIGHT: usize = 24 << 20;
-const PARTS_AT_ONCE: usize = 4;
 /// For how long a refused part of a staged request is offered again, and how often. Each offer earns it time.
 const PERSISTENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(100));
 /// After the ledger refused a team for its backlog, the gateway refuses it for this long without asking.

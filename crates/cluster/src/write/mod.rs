@@ -6,6 +6,7 @@ mod batcher;
 mod extent;
 mod gateway;
 mod inflow;
+mod limits;
 mod packed;
 mod pressure;
 mod replica;

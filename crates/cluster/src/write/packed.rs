@@ -12,11 +12,9 @@ use tidewrack_spans::{
     otlp::{self, Span},
 };
 
-use super::split::{self, PART_BYTES};
+use super::{limits::LONGEST_PASSED, split};
 use crate::{Error, base::fault::Outcome};
 
-/// A longer request may have a span that needs a lane of its own for long.
-const LONGEST: usize = PART_BYTES / 2;
 /// It is inflated in one step, and a stream of empty blocks takes long for its length.
 const LONGEST_PACKED: usize = 512 << 10;
 /// The first span is looked for in so many bytes, and those in so many of gzip or zstd, whose blocks inflate only whole.
@@ -46,7 +44,7 @@ impl Packed {
             Codec::Gzip => u32::from_le_bytes(*bytes.last_chunk()?) as usize,
             Codec::Zstd => zstd::zstd_safe::get_frame_content_size(&bytes).ok()??.try_into().ok()?,
         };
-        (inflated <= LONGEST && bytes.len() <= LONGEST_PACKED).then_some(Self { codec, bytes, inflated })
+        (inflated <= LONGEST_PASSED && bytes.len() <= LONGEST_PACKED).then_some(Self { codec, bytes, inflated })
     }
 
     /// The trace of its first span. Finding that inflates one block.

@@ -19,6 +19,7 @@ use super::{
     Writing,
     batcher::{self, Entry},
     extent::OwnExtent,
+    limits::{HEDGE, LARGE_RECORD},
 };
 use crate::{
     base::{
@@ -30,13 +31,8 @@ use crate::{
     tails::{Replica, stream, team_of},
 };
 
-/// Only a majority of the holders gets a record at once. The rest are hurried too when those have taken this many times
-/// as long as expected, and at least this long.
-const HEDGE: (u32, Duration) = (3, Duration::from_millis(8));
 /// A holder counts as slow if it takes twice as long as is needed, and this much more.
 const SLOW_MARGIN: Duration = Duration::from_millis(2);
-/// A larger record goes in a call of its own, since it would hold up the others in one.
-const LARGE_RECORD: usize = 256 << 10;
 const DROP_EVERY: Duration = Duration::from_secs(3);
 
 /// Asks a holder to put records on disk.

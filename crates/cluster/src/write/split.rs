@@ -6,13 +6,11 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::{TraceId, otlp::Span};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::limits::PART_BYTES;
 use crate::{
     ledger::Advice,
     members::{Placement, mix},
 };
-
-/// A part is no larger, unless one span is.
-pub const PART_BYTES: usize = 4 << 20;
 
 /// A larger span holds its lane for tens or hundreds of milliseconds. So such spans have lanes of their own, whose
 /// numbers have this bit set.

@@ -18,6 +18,7 @@ use tokio::{
 use super::{
     Writing,
     extent::{Claim, OwnExtent},
+    limits::LARGE_PART,
     wire::{self, Content, Form},
 };
 use crate::{
@@ -30,9 +31,6 @@ use crate::{
     ledger::{Advice, Part, TeamId, Version},
     tails::Turn,
 };
-
-/// A larger part is kept off the event loop, and its record is compressed on another core while its text is indexed.
-const LARGE_PART: usize = 1 << 20;
 
 /// Parts go through a lane one at a time, into its open extent.
 pub type Lane = Arc<tokio::sync::Mutex<Option<Arc<OwnExtent>>>>;

@@ -2,7 +2,7 @@
 //!
 //! Syncing a file that has grown takes a commit of the file system's own journal, and going through the page cache takes
 //! its write-back. So a small append also writes zeros ahead of itself, and those after it overwrite blocks that exist
-//! already, with one direct write each. See `journal/write-cost.md`.
+//! already, with one direct write each. See `journal/event-loop.md`.
 
 use std::fs::File;
 use std::io::{self, Read};

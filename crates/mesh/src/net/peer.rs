@@ -29,7 +29,7 @@ const TICK: Duration = Duration::from_millis(50);
 const TICKS_PER_PING: u32 = 2;
 /// A connection with calls in progress is pinged this often, to tell the peer that their callers are still there.
 const TICKS_PER_REMINDER: u32 = 20;
-/// With the tick in which it was last heard, 450 to 500 ms.
+/// With the tick in which it was last heard or first called, 425 to 500 ms.
 const SILENT_TICKS: u32 = 9;
 /// For one connection that is dead while the peer answers on others, as when a firewall has forgotten it.
 const DEAD_LINK_TICKS: u32 = 200;
@@ -39,6 +39,8 @@ const SLOW_PROBE_TICKS: u32 = 20;
 const FORGET_TICKS: u32 = 12_000;
 /// The kernel repeats a lost SYN only after a second, so attempts overlap.
 const REDIAL: Duration = Duration::from_millis(100);
+pub(super) const REMINDER: Duration = TICK.saturating_mul(TICKS_PER_REMINDER);
+pub(super) const SILENCE: Duration = TICK.saturating_mul(SILENT_TICKS);
 pub(super) const IDLE: Duration = Duration::from_secs(120);
 
 pub(super) struct Peer {

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::frame::{FrameReader, Header, Kind, MAX_BODY, Outbox, Partial, ReadHalf, bad_frame, exchange};
 use super::handshake::Credentials;
 use super::link::MAX_CALLS;
-use super::peer::IDLE;
+use super::peer::{IDLE, REMINDER, SILENCE};
 use super::{Addr, Handler, Lane, Meter, NetError, SHORT_REPLY};
 
 /// Requests up to this size have room of their own, so that they never wait for a huge one.
@@ -40,6 +40,12 @@ const SILENT_CALLER: Duration = Duration::from_secs(5);
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 const HANDSHAKE: Duration = Duration::from_secs(3);
 const MAX_HANDSHAKES: usize = 1_024;
+
+const _: () = {
+    assert!(2 * REMINDER.as_millis() < SILENT_CALLER.as_millis(), "a caller may miss a reminder");
+    assert!(2 * PROGRESS_EVERY.as_millis() < SILENCE.as_millis(), "the sender of a long request hears of it in time");
+    assert!(SHORT_REPLY < SMALL_REQUEST && SMALL_REQUEST + CALL_OVERHEAD < SMALL_ROOM);
+};
 
 /// The services of this node.
 pub(super) struct Services {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! frame             length: u32, CRC-32 of the body: u32, CRC-32 of those 8 bytes: u32, body
-//! <group>.log       frame(version, records), frame(records), ...
+//! <group>.log       frame(version, records), frame(records), ..., zeros
 //! <group>.snapshot  frame(version, last log id and membership, machine)
 //! <group>.removed   frame(version, last log id and membership)
 //! ```
