@@ -26,16 +26,24 @@ pub enum Source<'a> {
 }
 
 /// Evaluates `$body` with `$reader` bound to the reader of either kind of source.
+///
+/// The state of an operation is many KB. Unboxed, each future around it would copy all that as it starts.
 macro_rules! with_reader {
     ($source:expr, $io:expr, |$reader:ident| $body:expr) => {
         match *$source {
             Source::Tail { tail, saved } => {
-                let $reader = &TailReader::open($io, tail, saved)?;
-                $body
+                Box::pin(async {
+                    let $reader = &TailReader::open($io, tail, saved)?;
+                    $body
+                })
+                .await
             }
             Source::Segment(segment) => {
-                let $reader = &SegmentReader::open($io, segment).await?;
-                $body
+                Box::pin(async {
+                    let $reader = &SegmentReader::open($io, segment).await?;
+                    $body
+                })
+                .await
             }
         }
     };

@@ -54,7 +54,7 @@ pub(super) async fn unread<R: Reader>(
         let _claim = Claim::new(reader.io(), 64 * slots.len())?;
         let recipes = reader.recipes_of(&Vec::from_iter(slots.iter().map(|slot| *first + slot))).await?;
         let owners: Vec<_> = slots.iter().copied().zip(recipes.into_iter().map(Owner::Span)).collect();
-        verify::settle(reader, plan, findings, &owners).await?;
+        Box::pin(verify::settle(reader, plan, findings, &owners)).await?;
         for slots in slots.chunk_by(|a, b| a / 64 == b / 64) {
             let index = slots[0] as usize / 64;
             sure.0[index] |= findings.truth(plan, index).sure & matches.word(index);
@@ -63,7 +63,7 @@ pub(super) async fn unread<R: Reader>(
     matches.keep(sure);
 
     if let Some(facets) = facets {
-        let left = reader.count_facets(*first, &matches, facets).await?;
+        let left = Box::pin(reader.count_facets(*first, &matches, facets)).await?;
         matches.subtract(&left);
         possible.unite(&left);
     }

@@ -24,6 +24,10 @@ use crate::{Output, Result};
 const BLOCK: usize = 2 << 10;
 /// Neighbouring runs have much the same owners. This level finds that, and leaves the rest as it is, so it is quick to undo.
 const LEVEL: i32 = -1;
+/// A shorter table is read whole with the footer, and copying the rest of it costs far less than decompressing a block.
+const SMALL_TABLE: usize = 16 << 10;
+/// This level leaves a block as it is.
+const STORING: i32 = -1_000;
 /// A block is also the grain at which a search tells which positions its rows hold.
 const BLOCK_POSITIONS: u32 = 32 << 10;
 /// How many uses are held unsorted, at 16 bytes each. Sorted, they take two or three.
@@ -177,7 +181,8 @@ impl HolderWriter {
     ) -> Result<()> {
         self.sort().await;
         self.uses = Vec::new();
-        let mut block = OpenBlock { entries: Vec::new(), start: 0, fresh: 0, next_try: 0, origin_rows };
+        let level = if self.sorted.iter().map(Vec::len).sum::<usize>() < SMALL_TABLE { STORING } else { LEVEL };
+        let mut block = OpenBlock { entries: Vec::new(), start: 0, fresh: 0, next_try: 0, origin_rows, level };
         let (mut entries, mut group) = (self.entries().peekable(), Vec::new());
         while let Some(entry) = entries.next() {
             group.push(entry);
@@ -200,6 +205,7 @@ struct OpenBlock<'a> {
     /// How large it must be before closing it is considered again.
     next_try: usize,
     origin_rows: &'a [(u32, u32)],
+    level: i32,
 }
 
 impl<'a> OpenBlock<'a> {
@@ -232,7 +238,7 @@ impl<'a> OpenBlock<'a> {
             let (mut raw, mut previous) = (Vec::new(), (0, 0));
             self.entries.iter().for_each(|entry| entry.write(&mut previous, &mut raw));
             tables.segment.layout.resident_len += raw.len() as u64;
-            tables.add(Table::Holders, self.start, [first.into(), last.into()], |out| compress(&raw, LEVEL, out));
+            tables.add(Table::Holders, self.start, [first.into(), last.into()], |out| compress(&raw, self.level, out));
             tables.nanos += 3 * raw.len();
         }
     }

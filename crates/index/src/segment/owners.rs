@@ -52,11 +52,17 @@ fn note_holders<I: Io>(
 
 impl<I: Io> SegmentReader<'_, I> {
     pub(super) async fn note_owners(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
-        let (mut mapped, mut others) = (Vec::new(), Vec::new());
         // A search for a page keeps to the holders, which it needs anyway, and which are likelier to be cached.
-        let may_map = self.has_row_map() && !judges.iter().any(Judge::is_shown);
+        if !self.has_row_map() || judges.iter().any(Judge::is_shown) {
+            return self.judge_holders(judges, findings).await;
+        }
+        Box::pin(self.map_or_judge(judges, findings)).await
+    }
+
+    async fn map_or_judge(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
+        let (mut mapped, mut others) = (Vec::new(), Vec::new());
         for judge in judges {
-            match judge.plain_matches().filter(|matches| may_map && matches.len() > FEW) {
+            match judge.plain_matches().filter(|matches| matches.len() > FEW) {
                 Some(matches) => mapped.push((judge.leaf, matches)),
                 None => others.push(*judge),
             }

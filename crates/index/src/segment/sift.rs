@@ -53,7 +53,7 @@ impl<I: Io> SegmentReader<'_, I> {
         admitted.subtract(&unknown);
         let mut sifted = Sifted { admitted, unknown };
         if gate.asks_for_labels() {
-            self.sift_labels(gate, &mut sifted).await?;
+            Box::pin(self.sift_labels(gate, &mut sifted)).await?;
         }
         Ok(Some(sifted))
     }
