@@ -1,6 +1,6 @@
 # Postings for frequent pairs
 
-Large segments have since gained triples as well; see [rare-phrases.md](rare-phrases.md).
+Large segments have since gained triples ([rare-phrases.md](rare-phrases.md)), and lists for all pairs of the 255 words ([counts.md](counts.md)).
 
 ## The problem
 
