@@ -60,7 +60,7 @@ struct Sweep<'a> {
 
 impl RowMap {
     /// The memory that making it takes for each owner.
-    pub const OWNER_MEMORY: usize = size_of::<Owner>() + 32;
+    pub const OWNER_MEMORY: usize = size_of::<Owner>() + 20;
 
     /// The map of so many rows and origins in a stream of this length. It is `None` if it would take more than `room` bytes, as
     /// it can if many owners of a long run are listed again for each group.

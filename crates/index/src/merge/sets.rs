@@ -28,20 +28,22 @@ const LEVEL: i32 = 1;
 #[derive(Clone, Copy)]
 pub(super) struct Room {
     pub positions: u64,
-    /// The marks have as much, less the stored copy of the map. Those of 64 terms take less than the map's cells do.
     pub map: usize,
+    /// For the map and the marks together. Those of 64 terms take about half as much as the map does.
+    both: usize,
 }
 
 impl Room {
-    /// An entry of the holders takes five bytes or more, and adds at most two cells of ten. Long runs and gaps add a few more.
+    /// The map is usually shorter than the holders. Distinct short values make it three times as long, and long runs add a few cells.
     pub fn new(positions: u64, holders_len: usize) -> Room {
-        Room { positions, map: 5 * holders_len + positions as usize / 128 + (64 << 10) }
+        let map = 4 * holders_len + positions as usize / 128 + (64 << 10);
+        Room { positions, map, both: map + map / 2 }
     }
 
     /// All that the map and the sets need, apart from the finished sets.
     pub fn memory(&self, rows: usize) -> usize {
         let for_rows = (2 * RowMap::OWNER_MEMORY.max(size_of::<Mask>()) + 16) * rows;
-        (self.positions / u64::from(STRIDE) + 1) as usize * size_of::<u32>() + for_rows + 2 * self.map
+        (self.positions / u64::from(STRIDE) + 1) as usize * size_of::<u32>() + for_rows + self.both
     }
 }
 
@@ -79,7 +81,7 @@ impl<'a> SetBuilder<'a> {
             first_cells.resize(end.div_ceil(STRIDE) as usize, cell);
         }
         let words = map.ends.len() / 64 + 1;
-        let terms = for_marks.map.saturating_sub(map.memory()) / (words * size_of::<u64>());
+        let terms = for_marks.both.saturating_sub(map.memory()) / (words * size_of::<u64>());
         Some(SetBuilder {
             rest,
             map,

@@ -9,6 +9,7 @@ use tidewrack_spans::{Status, TraceId};
 
 use crate::corpus::{attribute, draft, json_array, sealed, spans, text, with_resource};
 use crate::exact::seeds;
+use crate::grams::with_grams;
 use crate::oracle::{Copy, check, check_fields, everything};
 use crate::shelf::Shelf;
 
@@ -219,4 +220,27 @@ fn a_comparison_reads_none_of_another_fields_numbers() {
     let [tokens, cost, ids] = ["@tokens:>50", "@cost:<=10", "@ids:>50"].map(count);
     assert_eq!([tokens.0, cost.0, ids.0], [150, 40, 200]);
     assert!(ids.1 > 1_000_000 && tokens.1.max(cost.1) < 20_000, "{tokens:?} {cost:?} {ids:?}");
+}
+
+#[test]
+fn distinct_short_values_and_long_gaps_leave_room_for_the_map() {
+    let shelf = Shelf::default();
+    let span = |start: u64| {
+        let value = |at| text(["a", "b", "c"][at as usize % 3], format!("v{start}x{at}"));
+        let blank = |at: u64| text("blank", "-".repeat(1 + (start * 40 + at) as usize % 4_000));
+        let values = (0..60).map(value).chain((0..start % 40).map(blank));
+        draft(
+            start,
+            start,
+            values.chain([text("note", "w1 ".repeat(20_000 * usize::from(start.is_multiple_of(999))))]).collect(),
+        )
+    };
+    let batch = spans((1..=3_000).map(span).collect());
+    let copies = Vec::from_iter(batch.iter().map(|span| Copy::new(span, 1)));
+    let segment = with_grams(&shelf, &[sealed(&shelf, batch, 1)], 1 << 20);
+    assert!(shelf.run(segment.table_sizes(&shelf)).unwrap().iter().any(|(table, _)| table == "rowmap"));
+    for query in ["w1", r#""w1 w1 w1 w1""#, "v12*", "v299* NOT v2997x1*"] {
+        let search = Search { count: true, ..Search::new(Query::parse(query).unwrap(), 0) };
+        assert!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()) > 0);
+    }
 }

@@ -1,6 +1,6 @@
 //! Which segments to write again by themselves.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use crate::ledger::{Sealed, View};
 
@@ -8,6 +8,10 @@ use crate::ledger::{Sealed, View};
 pub const MOST_DEAD: u32 = 16 << 10;
 /// It keeps them for good if they are no more than so many, or than one row in so many.
 const FEW_DEAD: (u32, u32) = (4 << 10, 64);
+/// A segment of format 2 with fewer spans is quick to count as it is.
+const UPGRADED_SPANS: u32 = 4 << 10;
+/// More of one team's would keep its new data from being merged.
+const UPGRADES_AT_ONCE: usize = 2;
 
 /// Segments that should be written again by themselves.
 pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
@@ -27,5 +31,44 @@ pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
             || settings.former_cutoffs.iter().any(|&(to, from)| segment.last_saved <= to && segment.first_start < from)
             || !listed.contains(&sealed.id())
     };
-    free.iter().filter(|sealed| stale(sealed)).map(|sealed| sealed.id()).collect()
+    let (stale, others): (Vec<&Sealed>, Vec<_>) = free.iter().partition(|sealed| stale(sealed));
+    stale.iter().map(|sealed| sealed.id()).chain(upgrades(view, others.into_iter())).collect()
+}
+
+/// The segments of format 2 whose turn it is, newest first. They are searched exactly, but counted far more slowly.
+fn upgrades<'a>(view: &View, free: impl Iterator<Item = &'a Sealed>) -> Vec<u128> {
+    let gains = |sealed: &&Sealed| sealed.segment.format == 2 && sealed.segment.spans >= UPGRADED_SPANS;
+    let running =
+        view.busy().iter().filter_map(|id| view.segments.get(id)).map(|sealed| &**sealed).filter(gains).count();
+    let mut due = Vec::from_iter(free.filter(gains));
+    due.sort_by_key(|sealed| Reverse(sealed.segment.last_saved));
+    due.iter().take(UPGRADES_AT_ONCE.saturating_sub(running)).map(|sealed| sealed.id()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewrack_index::{Object, Segment};
+
+    use super::*;
+    use crate::ledger::{Inputs, Job};
+
+    #[test]
+    fn large_segments_of_format_2_are_rewritten_a_few_at_a_time_and_newest_first() {
+        let mut view = View::default();
+        for (id, format, spans) in [(1, 2, 200_000), (2, 2, 200_000), (3, 2, 200_000), (4, 2, 100), (5, 3, 200_000)] {
+            let mut segment = Segment::placeholder(Object { id, len: 1 });
+            (segment.format, segment.spans, segment.last_saved) = (format, spans, id as u64);
+            let sealed = Sealed { segment, marked_through: 0, purged_through: 0, damaged: false };
+            Arc::make_mut(&mut view.segments).insert(id, Arc::new(sealed));
+        }
+        let due = |view: &View| {
+            upgrades(view, view.segments.values().map(|sealed| &**sealed).filter(|it| !view.busy().contains(&it.id())))
+        };
+        assert_eq!(due(&view), [3, 2]);
+        Arc::make_mut(&mut view.jobs)
+            .insert(1, Job { inputs: Inputs::Segments(vec![3]), worker: "a".into(), ticket: 0 });
+        assert_eq!(due(&view), [2]);
+    }
 }
