@@ -66,4 +66,5 @@ First runs took up to 2.1 s on the smaller and 8.4 s on the larger. A count of a
 so on a large team it needs a word, a field or a time range beside it. Spans of 20 and 60 MB were searched by pattern and by `@tool` in 2 to 5 s.
 Nothing was timed on 100 GB.
 
-One wrong turn: reading a span's kind for every alias took 125 ms in one step on a span of very many keys. It is now read when a mixed field needs it.
+An `OR` of 1,000 `@tool:` words at first made 1,000 inspections, and its count over 20,000 spans went from 0.4 s to 6-10 s. Joined into one, they take 1.1-1.6 s in a test build, since each span is still read once.
+Reading a span's kind for every alias took 125 ms in one step on a span of very many keys. It is now read when a mixed field needs it.

@@ -222,3 +222,10 @@ fn then_binds_loosest_in_a_trace_and_is_a_word_elsewhere() {
     );
     assert!(["TRACE(THEN a)", "TRACE(a THEN)", "TRACE(a THEN TRACE(b))"].map(echo).iter().all(Result::is_err));
 }
+
+#[test]
+fn a_wide_or_of_an_alias_reads_each_span_once() {
+    let words = (0..500).flat_map(|number| [format!("@tool:w{number}"), format!("@tool:=w{number}")]);
+    let query = Query::parse(&Vec::from_iter(words).join(" OR ")).unwrap().with_mixed_fields();
+    assert_eq!(query.leaves().filter(|leaf| matches!(leaf, Query::Inspects(_))).count(), 2);
+}

@@ -1,12 +1,19 @@
 //! Conditions that an index of words can't decide. It only narrows the spans down, and their values are then read.
 
-use std::{fmt, ops::Range};
+use std::{
+    collections::{BTreeMap, HashSet},
+    fmt,
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Equality, Fields, Pattern, Phrase, Query};
 use crate::otlp::{STATUS_MESSAGE, Value};
 use crate::text::{Key, Mode, Reading, Tokenizer, around, first_match, snippet};
+
+/// An `OR` of more inspections of the same fields than this becomes one, so that a span is read once for them all.
+const MOST_APART: usize = 8;
 
 /// Some value that the fields select passes a test.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +37,10 @@ pub enum Test {
     Equals(Equality),
     /// It is such a number.
     Compares(Comparison),
+    /// It holds one of these phrases.
+    AnyPhrase(Vec<Phrase>),
+    /// It is one of these texts or numbers.
+    AnyEqual(Vec<Equality>),
     /// Any value will do.
     Exists,
 }
@@ -37,24 +48,26 @@ pub enum Test {
 impl Test {
     /// Whether a match gives a snippet.
     pub fn is_shown(&self) -> bool {
-        matches!(self, Test::Phrase(_) | Test::Pattern(_))
+        matches!(self, Test::Phrase(_) | Test::AnyPhrase(_) | Test::Pattern(_))
     }
 
     /// Whether a value passes. `decoded` is a buffer.
     pub fn accepts(&self, value: Value, tokenizer: &mut Tokenizer, decoded: &mut String) -> bool {
         let is_within = |keys| value.number().is_some_and(|number| number.is_within(&keys));
+        let equals = |Equality { text, is_quoted, .. }: &Equality| {
+            !matches!(value, Value::Double(_)) && value.to_text() == *text
+                || !is_quoted && value.number().and_then(|_| Key::parse(text)).is_some_and(|key| is_within(key.alone()))
+        };
         match self {
-            Test::Phrase(phrase) => {
-                in_either_reading(value, tokenizer, decoded, |text| first_match(text, phrase)).is_some()
+            Test::Phrase(_) | Test::AnyPhrase(_) => {
+                in_either_reading(value, tokenizer, decoded, |text| self.first_match(text)).is_some()
             }
             Test::Pattern(pattern) => {
                 in_either_reading(value, tokenizer, decoded, |text| pattern.regex().is_match(text).then_some(()))
                     .is_some()
             }
-            Test::Equals(Equality { text, is_quoted, .. }) => {
-                !matches!(value, Value::Double(_)) && value.to_text() == *text
-                    || !is_quoted && Key::parse(text).is_some_and(|key| is_within(key.alone()))
-            }
+            Test::Equals(equality) => equals(equality),
+            Test::AnyEqual(equalities) => equalities.iter().any(equals),
             Test::Compares(comparison) => is_within(comparison.keys()),
             Test::Exists => true,
         }
@@ -64,6 +77,12 @@ impl Test {
     pub fn first_match(&self, decoded: &str) -> Option<Range<usize>> {
         match self {
             Test::Phrase(phrase) => first_match(decoded, phrase),
+            Test::AnyPhrase(phrases) => {
+                let words = HashSet::<_>::from_iter(Tokenizer::new().words(decoded, Mode::PLAIN));
+                let mut likely =
+                    phrases.iter().filter(|phrase| phrase.whole_tokens().iter().all(|it| words.contains(it)));
+                likely.find_map(|phrase| first_match(decoded, phrase))
+            }
             Test::Pattern(pattern) => Some(pattern.regex().find(decoded)?.range()),
             _ => None,
         }
@@ -84,7 +103,7 @@ impl Test {
             Test::Pattern(pattern) => pattern.implied(Some(fields).filter(|fields| *fields != Fields::all())),
             Test::Equals(equality) => Equality { fields, ..equality.clone() }.implied(),
             Test::Compares(comparison) => Query::Compares(Comparison { fields, ..comparison.clone() }),
-            Test::Exists => Query::And(Vec::new()),
+            Test::AnyPhrase(_) | Test::AnyEqual(_) | Test::Exists => Query::And(Vec::new()),
         }
     }
 }
@@ -128,6 +147,39 @@ impl Inspection {
             && self.test.accepts(Value::Omitted, &mut Tokenizer::new(), &mut String::new())
     }
 
+    /// What a leaf asks of the mixed fields of its alias, if it has one that has any.
+    fn of_mixed(leaf: &Query) -> Option<Inspection> {
+        let fields = match leaf {
+            Query::Phrase(phrase) => phrase.fields.as_ref()?,
+            Query::Equals(Equality { fields, .. }) | Query::Compares(Comparison { fields, .. }) => fields,
+            _ => return None,
+        };
+        let mixed = fields.mixed().and_then(|_| Inspection::of_leaf(leaf))?;
+        Some(Inspection { guard: fields.guard(|keys| mixed.test.implied(keys)), ..mixed })
+    }
+
+    /// The branches of an `OR` for some phrases, or some equalities, in the same fields.
+    fn joined(alike: Vec<Inspection>) -> Vec<Query> {
+        if alike.len() <= MOST_APART {
+            return alike.into_iter().map(|one| Query::Inspects(Box::new(one))).collect();
+        }
+        let fields = alike[0].fields.clone();
+        let guard = fields.guard(|keys| Query::Or(alike.iter().map(|one| one.test.implied(keys.clone())).collect()));
+        let (mut phrases, mut equalities) = (Vec::new(), Vec::new());
+        for Inspection { test, .. } in alike {
+            match test {
+                Test::Phrase(phrase) => phrases.push(phrase),
+                Test::Equals(equality) => equalities.push(equality),
+                _ => unreachable!("no others are joined"),
+            }
+        }
+        let test = if phrases.is_empty() { Test::AnyEqual(equalities) } else { Test::AnyPhrase(phrases) };
+        // A source tries an inspection's own guard span by span, which is too slow for one this long. Negated twice, it has no snippet.
+        let guard = Query::Not(Box::new(Query::Not(Box::new(guard))));
+        let any = Inspection { fields, test, guard: Query::And(Vec::new()) };
+        vec![Query::And(vec![guard, Query::Inspects(Box::new(any))])]
+    }
+
     /// The same condition as a leaf of a query, for any span.
     fn of_leaf(leaf: &Query) -> Option<Inspection> {
         let (fields, test) = match leaf {
@@ -145,15 +197,29 @@ impl Inspection {
 impl Query {
     /// The query as sources are asked it. They look an alias up in the fields that it contains, so this adds the mixed ones.
     pub fn with_mixed_fields(&self) -> Query {
-        self.map_leaves(&|leaf| match (leaf, Inspection::of_leaf(leaf)) {
-            (Query::Trace(_), _) => leaf.map_conditions(&Query::with_mixed_fields),
-            (Query::Inspects(_) | Query::HasField(_), _) => leaf.clone(),
-            (_, Some(mut mixed)) if mixed.fields.mixed().is_some() => {
-                mixed.guard = mixed.fields.guard(|keys| mixed.test.implied(keys));
-                Query::Or(vec![leaf.clone(), Query::Inspects(Box::new(mixed))])
+        match self {
+            Query::Not(inner) => Query::Not(Box::new(inner.with_mixed_fields())),
+            Query::And(parts) => Query::And(parts.iter().map(Query::with_mixed_fields).collect()),
+            Query::Trace(_) => self.map_conditions(&Query::with_mixed_fields),
+            Query::Or(parts) => {
+                let (mut either, mut alike) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+                for part in parts {
+                    match Inspection::of_mixed(part).filter(|it| !matches!(it.test, Test::Compares(_))) {
+                        Some(mixed) => {
+                            either.push(part.clone());
+                            alike.entry((mixed.fields.clone(), mixed.test.is_shown())).or_default().push(mixed);
+                        }
+                        None => either.push(part.with_mixed_fields()),
+                    }
+                }
+                either.extend(alike.into_values().flat_map(Inspection::joined));
+                Query::Or(either)
             }
-            _ => leaf.clone(),
-        })
+            leaf => match Inspection::of_mixed(leaf) {
+                Some(mixed) => Query::Or(vec![leaf.clone(), Query::Inspects(Box::new(mixed))]),
+                None => leaf.clone(),
+            },
+        }
     }
 
     /// The same query for a source whose index can't be trusted. It reads every span.
@@ -199,7 +265,7 @@ impl fmt::Display for Inspection {
             Test::Pattern(pattern) => write!(f, "{}{pattern}", self.fields),
             Test::Equals(equality) => write!(f, "{equality}"),
             Test::Compares(comparison) => write!(f, "{comparison}"),
-            Test::Exists => write!(f, "{}*", self.fields),
+            Test::AnyPhrase(_) | Test::AnyEqual(_) | Test::Exists => write!(f, "{}*", self.fields),
         }
     }
 }

@@ -111,6 +111,8 @@ fn tool_takes_the_calls_of_an_answer_and_never_its_prose() {
         &[
             ("@tool:wire_funds", &[2, 3, 5, 6, 8, 9, 10]),
             ("@tool:=wire_funds", &[2, 3, 5, 6, 9, 10]),
+            (&("@tool:=wire OR ".repeat(9) + "@tool:=look_up"), &[1]),
+            (&("@tool:could OR ".repeat(9) + "@tool:to_berg* OR @tool:tromsø"), &[1, 3, 5]),
             ("@tool:=wire OR @tool:=WIRE_FUNDS OR @tool:could OR @tool:call_1 OR @tool:fine", &[]),
             (r#"@tool:"to bergen""#, &[1, 5]),
             ("@tool:tromsø @tool:wir*", &[3]),
