@@ -59,7 +59,29 @@ dropped when 8 MiB are waiting.
 Writes gathered for 2 ms (now in [batches](read-cost.md)), since waking the thread for each cost twice as much as the write. That, and filling an evicted
 page's buffer in place of a new one in memory, saved a tenth of a burst's CPU.
 
-The price is that a restart empties the disk cache. The cold path has to meet its target anyway.
+### Restarts and deleted traces
+
+A restart emptied the cache, and refilling a node's tables takes 2 to 5 minutes at the target's size. A saved index is safe to read from, since
+every page is verified. The difficulty is deletion: a page that was written after the last save lies under another run's name, where
+nothing would ever erase it.
+
+| Option | Why not |
+|---|---|
+| Save only on a clean stop | Crashes and power cuts are the restarts that matter |
+| Check every run after a start | Reads 40 GB from the disk that the log syncs to |
+| A log of each placement, synced before its pages | An fsync for each batch |
+| Save which zones of 256 MiB may be written, and check only those (chosen) | Costs a sync of the pages and an index for each 256 MiB written. The writer drops pages meanwhile |
+
+The index is also saved every 3 s, or as often as 200 KB/s allow. Slots that are given up are punched out within two seconds. A first version
+missed the rest of the slot of an object's short last page, which is now filled with zeros.
+
+### What is kept, and how much
+
+Rows and recipes were prefetched with the tables' priority, and any new table took the place of whichever table the cursor met. Now they are
+`Spare`: they outlast ordinary pages, and new tables take their place and that of ordinary pages first.
+
+Real traces need 0.31% of their input cached, which is 12 GB a node at the target and 19 once a zone is lost. A fixed default is wrong for most
+disks, so it is a quarter of the free space. The index has one run for each 16 KiB of memory, so more than 32 times the memory would stay empty.
 
 ## Who fetches the tables, and when
 

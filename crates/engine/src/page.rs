@@ -37,7 +37,7 @@ pub(crate) fn pages_of(range: &Range<u64>) -> Range<u64> {
 }
 
 /// Consecutive pages of one object.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Run {
     pub id: u128,
     /// The object's own length.

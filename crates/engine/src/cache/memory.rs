@@ -189,7 +189,7 @@ impl MemoryCache {
         let Some(entry) = shard.entries.get_mut(&key) else { return false };
         match reuse {
             Reuse::Whole | Reuse::Always => (entry.chances, entry.used) = (3, now),
-            Reuse::Maybe => (entry.chances, entry.used) = (entry.chances.max(1), now),
+            Reuse::Spare | Reuse::Maybe => (entry.chances, entry.used) = (entry.chances.max(1), now),
             Reuse::Never => {}
         }
         read(&entry.payload);
@@ -200,11 +200,13 @@ impl MemoryCache {
         let room = self.shard_pages();
         let (queue, chances) = match reuse {
             Reuse::Whole | Reuse::Always if room > 0 => (TABLES, 2),
+            Reuse::Spare if room > 0 => (TABLES, 0),
             Reuse::Maybe if room > 0 => (PROBATION, 0),
             _ => return,
         };
         self.change(self.shard(&key), |shard| {
-            if shard.entries.contains_key(&key) {
+            // It may have been fetched for the disk's sake, and must not take the room of tables here.
+            if shard.entries.contains_key(&key) || (reuse == Reuse::Spare && 2 * shard.queues[TABLES].len > room) {
                 return;
             }
             let evicted = (room..=shard.entries.len()).fold(None, |_, _| shard.evict(Some(team), now));

@@ -3,7 +3,9 @@
 mod disk;
 mod memory;
 mod ring;
+mod saved;
 mod whole;
+mod writer;
 
 use std::time::Duration;
 

@@ -5,17 +5,23 @@ use std::{collections::BTreeMap, ops::Range};
 
 use tokio::time::Instant;
 
-use super::{HOG_SHARE, STALE_AFTER};
-use crate::{Map, Reuse};
+use super::{
+    HOG_SHARE, STALE_AFTER,
+    saved::{Placed, Saved, Zones},
+};
+use crate::{Map, Reuse, page::Run};
 
 /// How many runs one write may step over before it is dropped instead.
 const MOST_STEPS: usize = 256;
+/// A table is not dropped so soon. After this many steps it takes the place of another, since the free ones may be scattered.
+const TABLE_STEPS: usize = 2_048;
 
 struct Entry {
     id: u128,
+    object_len: u64,
     pages: Range<u64>,
     team: u32,
-    always: bool,
+    reuse: Reuse,
     read_again: bool,
     used: Instant,
     batch: u64,
@@ -36,7 +42,9 @@ pub(super) struct Ring {
     /// From an object and a run's first page to its slot. One object's runs never overlap.
     by_page: BTreeMap<(u128, u64), u64>,
     by_team: Map<u32, u64>,
+    /// The slots of tables, and of what was fetched ahead beside them.
     always: u64,
+    spare: u64,
     used: u64,
     /// The number of the batch of runs that is being written.
     batch: u64,
@@ -47,16 +55,16 @@ pub(super) struct Ring {
 impl Ring {
     pub fn new(slots: u64, most_runs: usize) -> Self {
         let (by_slot, by_page, by_team, vacated) = Default::default();
-        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, always: 0, used: 0, batch: 0, vacated }
+        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, always: 0, spare: 0, used: 0, batch: 0, vacated }
     }
 
     pub fn used_slots(&self) -> u64 {
         self.used
     }
 
-    /// Whether footers and tables fill less than half of it.
+    /// Whether footers, tables and what was fetched ahead fill less than half of it.
     pub fn has_room_for_tables(&self) -> bool {
-        2 * self.always < self.slots
+        2 * (self.always + self.spare) < self.slots
     }
 
     fn holding(&self, id: u128, page: u64) -> Option<(u64, &Entry)> {
@@ -88,8 +96,12 @@ impl Ring {
         self.by_team.get(&team).is_some_and(|slots| slots * HOG_SHARE as u64 > self.used)
     }
 
-    fn is_kept(&self, entry: &Entry, team: u32, reuse: Reuse, now: Instant) -> bool {
-        let has_priority = entry.always && reuse != Reuse::Always && self.always * 4 < self.slots * 3;
+    fn is_kept(&self, entry: &Entry, team: u32, (reuse, steps): (Reuse, usize), now: Instant) -> bool {
+        let has_priority = match entry.reuse {
+            Reuse::Always => steps < TABLE_STEPS && self.always * 4 < self.slots * 3,
+            Reuse::Spare => reuse != Reuse::Always && (self.always + self.spare) * 4 < self.slots * 3,
+            _ => false,
+        };
         let is_fresh = now.saturating_duration_since(entry.used) < STALE_AFTER;
         entry.read_again || has_priority || (is_fresh && self.is_hog(team) && !self.is_hog(entry.team))
     }
@@ -97,11 +109,12 @@ impl Ring {
     /// Clears `len` consecutive slots for a team's new run.
     pub fn make_room(&mut self, len: u64, team: u32, reuse: Reuse, now: Instant) -> Option<u64> {
         let mut steps = 0;
-        while steps < MOST_STEPS && len <= self.slots {
+        let most_steps = MOST_STEPS + if reuse == Reuse::Always { TABLE_STEPS } else { 0 };
+        while steps < most_steps && len <= self.slots {
             // With a full index a run has to go even if there is space, so the cursor moves on to the next one.
             let end = if self.by_slot.len() >= self.most_runs { u64::MAX } else { self.cursor + len };
             let in_the_way = self.by_slot.range(self.cursor..end).next();
-            match in_the_way.map(|(&slot, entry)| (slot, self.is_kept(entry, team, reuse, now))) {
+            match in_the_way.map(|(&slot, entry)| (slot, self.is_kept(entry, team, (reuse, steps), now))) {
                 None if end <= self.slots => return Some(std::mem::replace(&mut self.cursor, end)),
                 None => (self.cursor, steps) = (0, steps + 1),
                 Some((slot, false)) => self.remove(slot),
@@ -116,14 +129,52 @@ impl Ring {
     }
 
     /// Gives absent pages slots from [`Self::make_room`]. They are not found there before [`Self::publish`].
-    pub fn insert(&mut self, slot: u64, id: u128, pages: Range<u64>, team: u32, reuse: Reuse, now: Instant) {
-        let (always, batch) = (reuse == Reuse::Always, self.batch);
-        let entry = Entry { id, pages, team, always, read_again: false, used: now, batch };
+    pub fn insert(&mut self, slot: u64, Run { id, len, pages }: Run, team: u32, reuse: Reuse, now: Instant) {
+        let entry = Entry { id, object_len: len, pages, team, reuse, read_again: false, used: now, batch: self.batch };
         self.used += entry.len();
-        self.always += if entry.always { entry.len() } else { 0 };
+        self.slots_of(reuse).into_iter().for_each(|slots| *slots += entry.len());
         *self.by_team.entry(team).or_default() += entry.len();
         self.by_page.insert((id, entry.pages.start), slot);
         self.by_slot.insert(slot, entry);
+    }
+
+    fn slots_of(&mut self, reuse: Reuse) -> Option<&mut u64> {
+        match reuse {
+            Reuse::Always => Some(&mut self.always),
+            Reuse::Spare => Some(&mut self.spare),
+            _ => None,
+        }
+    }
+
+    /// The runs that lie in these zones, or with `None` all.
+    pub fn runs(&self, zones: Option<&Zones>) -> Vec<Placed> {
+        let runs = self
+            .by_slot
+            .iter()
+            .filter(|&(&slot, entry)| zones.is_none_or(|zones| zones.touches(slot..slot + entry.len())));
+        let placed = |(&slot, &Entry { id, object_len: len, ref pages, team, reuse, .. }): (&u64, &Entry)| Placed {
+            slot,
+            run: Run { id, len, pages: pages.clone() },
+            team,
+            reuse,
+        };
+        runs.map(placed).collect()
+    }
+
+    pub fn save(&self, open: Zones) -> Saved {
+        Saved { open, cursor: self.cursor, runs: self.runs(None) }
+    }
+
+    /// Fills an empty ring with those of the runs that it has room for, since it may have shrunk.
+    pub fn load(&mut self, cursor: u64, runs: Vec<Placed>, now: Instant) {
+        self.cursor = cursor.min(self.slots);
+        for Placed { slot, run, team, reuse } in runs.into_iter().take(self.most_runs) {
+            if slot + run.pages.end - run.pages.start <= self.slots {
+                self.insert(slot, run, team, reuse, now);
+            }
+        }
+        self.publish();
+        self.vacate_all();
     }
 
     /// Notes that every run is in the file.
@@ -139,7 +190,7 @@ impl Ring {
             _ => self.vacated.push(slot..slot + entry.len()),
         }
         self.used -= entry.len();
-        self.always -= if entry.always { entry.len() } else { 0 };
+        self.slots_of(entry.reuse).into_iter().for_each(|slots| *slots -= entry.len());
         match self.by_team.get_mut(&entry.team) {
             Some(slots) if *slots > entry.len() => *slots -= entry.len(),
             _ => _ = self.by_team.remove(&entry.team),

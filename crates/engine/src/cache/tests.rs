@@ -96,7 +96,7 @@ fn forgetting_an_object_frees_its_pages_in_every_queue_and_no_others() {
 fn write(ring: &mut Ring, team: u32, pages: Range<u64>, reuse: Reuse, now: Instant) -> Option<(u64, Range<u64>)> {
     let pages = ring.first_absent(team.into(), pages)?;
     let slot = ring.make_room(pages.end - pages.start, team, reuse, now)?;
-    ring.insert(slot, team.into(), pages.clone(), team, reuse, now);
+    ring.insert(slot, crate::page::Run { id: team.into(), len: u64::MAX, pages: pages.clone() }, team, reuse, now);
     assert_eq!(ring.find(team.into(), pages.start, now), None);
     ring.publish();
     Some((slot, pages))
@@ -111,6 +111,25 @@ fn on_disk_a_scan_spares_other_teams_and_what_is_always_needed() {
     assert_eq!((ring.first_absent(1, 0..100), ring.first_absent(2, 0..110)), (None, Some(100..110)));
     ring.forget(1, 0..u64::MAX);
     assert_eq!(Vec::from_iter(ring.objects()), [2]);
+}
+
+#[test]
+fn tables_outlast_what_was_fetched_ahead_and_new_tables_take_its_place() {
+    let (mut ring, now) = (Ring::new(1000, 1000), Instant::now());
+    let mut fill = |runs: Range<u64>, reuse| {
+        runs.for_each(|run| assert!(write(&mut ring, 1, run * 10..run * 10 + 10, reuse, now).is_some()));
+        [0..300, 300..700].map(|pages| ring.first_absent(1, pages).is_none())
+    };
+    fill(0..30, Reuse::Always);
+    fill(30..70, Reuse::Spare);
+    assert_eq!(fill(100..1000, Reuse::Maybe), [true, true]);
+    assert_eq!(fill(1000..1040, Reuse::Always), [true, false]);
+    assert_eq!(fill(2000..3000, Reuse::Spare), [true, false]);
+
+    let cache = cache();
+    read(&cache, 1, 0..500, Reuse::Always, now);
+    read(&cache, 1, 500..50_000, Reuse::Spare, now);
+    assert_eq!(read(&cache, 1, 0..500, Reuse::Never, now), 500);
 }
 
 proptest! {

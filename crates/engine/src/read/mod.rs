@@ -51,12 +51,14 @@ const PAUSE: Duration = Duration::from_millis(20);
 const MOST_PAUSES: usize = 10;
 
 /// How likely a range is to be read again, which decides how it is cached.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Reuse {
     /// The same as `Always`, for a range that is only ever read whole and alone. A long one is shared, not copied.
     Whole,
     /// Every search of the object needs it. It is the last to be evicted.
     Always,
+    /// It was fetched in case a search needs it. It outlasts what is only `Maybe` read again, and makes way for `Always`.
+    Spare,
     /// It is kept for a while, and longer if it is read again.
     Maybe,
     /// It is not cached.

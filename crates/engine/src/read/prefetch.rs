@@ -56,8 +56,9 @@ impl Prefetch {
     async fn fetch(self: Arc<Self>, Wanted { account, id, len, range, needed_from }: Wanted) {
         let _turn = self.bytes.acquire_many((range.end - range.start).max(SHORTEST) as u32).await;
         if (range.start >= needed_from || self.reader.has_room_for_tables()) && self.reader.lacks(id, &range) {
+            let reuse = if range.start >= needed_from { Reuse::Always } else { Reuse::Spare };
             // It is only a hint: the search that needs the range will meet the failure again.
-            self.reader.read(&account, (id, len), std::slice::from_ref(&range), Reuse::Always, false).await.ok();
+            self.reader.read(&account, (id, len), std::slice::from_ref(&range), reuse, false).await.ok();
         }
         self.steps.lock().remove(&(id, range.start));
     }

@@ -202,6 +202,22 @@ async fn the_disk_cache_saves_requests_and_its_damage_costs_only_those() {
 }
 
 #[tokio::test]
+async fn the_disk_cache_survives_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk_cache = Some((folder.path().to_owned(), 8 * MIB as u64));
+    let limits = Limits { disk_cache, memory_cache: Some(0), inline: false, ..limits() };
+    let (_, store, work) = start(limits.clone()).await;
+    let cached = async { while read(&work, &[3], Reuse::Maybe).await.is_ok() && !store.take_reads().is_empty() {} };
+    timeout(Duration::from_secs(30), cached).await.unwrap();
+    let index = || std::fs::read(folder.path().join("index")).unwrap_or_default();
+    assert!(!index().is_empty(), "the first write to a zone comes after an index that names it");
+    let (engine, store, work) = start(limits).await;
+    assert_eq!(engine.cached_objects().len(), 1, "it is there to be swept");
+    let cached = async { while read(&work, &[3], Reuse::Never).await.is_ok() && !store.take_reads().is_empty() {} };
+    timeout(Duration::from_secs(30), cached).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_forgotten_object_leaves_the_disk_caches_file() {
     let folder = tempfile::tempdir().unwrap();
     let on_disk = |size| Limits { disk_cache: Some((folder.path().to_owned(), size)), inline: false, ..limits() };

@@ -3,7 +3,8 @@
 use std::{
     convert::Infallible,
     net::{IpAddr, SocketAddr},
-    path::PathBuf,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -21,7 +22,15 @@ use super::{
 };
 use crate::api;
 
-const DEFAULT_DISK_CACHE: u64 = 8 << 30;
+/// Real traces need 0.31% of their input cached, and more for rows, which is far more than memory holds. So by default the disk
+/// cache has a quarter of the disk's room. The rest is for the journal, which grows while the bucket is down, and for neighbours.
+/// Beyond 32 times the memory, its index could not list the pages. See `journal/caches.md`.
+fn default_disk_cache(folder: &Path, memory: u64) -> Result<u64> {
+    std::fs::create_dir_all(folder)?;
+    let disk = rustix::fs::statvfs(folder)?;
+    let own: u64 = std::fs::read_dir(folder)?.map(|file| Ok(file?.metadata()?.blocks() * 512)).sum::<Result<_>>()?;
+    Ok(((disk.f_bavail * disk.f_frsize + own) / 4).min(32 * memory))
+}
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -157,11 +166,15 @@ impl Args {
             "a node needs 1GiB of memory, and {} is here for it",
             ByteSize(memory)
         );
-        let disk_cache = self.tuning.disk_cache.unwrap_or(DEFAULT_DISK_CACHE);
+        let cache = self.data_dir.join("cache");
+        let disk_cache = match self.tuning.disk_cache {
+            Some(size) => size,
+            None => default_disk_cache(&cache, memory).with_context(|| format!("can't use {}", cache.display()))?,
+        };
         let limits = Limits {
             memory: memory.try_into()?,
             cores: self.cores(),
-            disk_cache: Some((self.data_dir.join("cache"), disk_cache)),
+            disk_cache: Some((cache, disk_cache)),
             memory_cache: self.tuning.memory_cache.map(usize::try_from).transpose()?,
             inline: false,
             seed: getrandom::u64()?,

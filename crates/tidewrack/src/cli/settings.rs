@@ -33,7 +33,7 @@ pub struct Tuning {
     /// Hold the memory cache below its share of the memory limit; 0 for none
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub memory_cache: Option<u64>,
-    /// Size of the cache in the data folder; 0 for none [default: 8GiB]
+    /// Size of the cache in the data folder; 0 for none [default: a quarter of the disk's free space]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub disk_cache: Option<u64>,
     /// The most spans that sealing or compaction puts in a segment [default: 1000000]
