@@ -6,17 +6,19 @@ use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Addr;
 use tokio::{
     sync::Mutex,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
-    Charter, PREDECESSOR,
+    CHARTER, Charter, PREDECESSOR,
     endpoints::{self, Fit, OUT_OF_ORDER},
     get, roll_call,
 };
 use crate::base::fault::{Fault, Outcome};
 
 const BUCKET_CHECK: Duration = Duration::from_secs(10);
+const BETWEEN_PROBES: Duration = Duration::from_millis(500);
+const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 
 /// How a cluster came to be without its bucket.
 #[derive(Debug, Clone, Copy, PartialEq, thiserror::Error)]
@@ -103,7 +105,24 @@ impl Bucket {
         self.loss().map_or(Ok(()), refusal)
     }
 
-    pub async fn look(&self) -> Result<(), StoreError> {
+    /// Does work that waits for the bucket as long as it takes, but fails within 5 s once the bucket does not answer.
+    pub async fn while_reachable<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let lost = async {
+            loop {
+                sleep(BETWEEN_PROBES).await;
+                if !matches!(timeout(PROBE_PATIENCE, self.store.get_named(CHARTER)).await, Ok(Ok(_))) {
+                    return Fault::unavailable("the bucket does not answer");
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            fault = lost => Err(fault),
+        }
+    }
+
+    async fn look(&self) -> Result<(), StoreError> {
         let loss = Loss::of(&self.charter, &self.store).await?;
         match (std::mem::replace(&mut *self.loss.lock(), loss), loss) {
             (before, Some(cause)) if before != loss => tracing::error!(%cause, "this node saves nothing more"),

@@ -182,6 +182,17 @@ fn a_store_that_is_down_for_minutes_loses_nothing() {
 }
 
 #[test]
+fn a_flush_is_refused_in_time_while_the_store_is_down() {
+    play(3, calm(), async |world| {
+        world.save(TEAM, &[span(1)]).await;
+        let flush = async { tokio::time::timeout(seconds(5), world.any().ask(async |node| node.flush().await)).await };
+        let refusal = tokio::join!(world.bucket.outage(seconds(10)), flush).1.unwrap().unwrap().unwrap_err();
+        assert!(refusal.to_string().contains("the bucket does not answer"), "{refusal}");
+        world.flush().await;
+    });
+}
+
+#[test]
 fn an_object_that_is_put_back_is_merged_and_purged_again() {
     play(1, calm(), async |world| {
         world.save(TEAM, &[span(1), Version::new(2, 1, 0)]).await;
