@@ -49,7 +49,7 @@ pub struct Limits {
 pub struct Engine(pub(crate) Arc<Parts>);
 
 pub(crate) struct Parts {
-    store: Store,
+    pub store: Store,
     shares: Shares,
     pub searches: Arc<Door>,
     pub scans: Arc<Door>,
@@ -171,6 +171,9 @@ impl Engine {
 
     async fn pass(&self, door: &Arc<Door>, team: u32, class: Class) -> Result<Work, Overloaded> {
         let account = self.account(team, class);
+        if class == Class::Search {
+            self.0.store.throttle.admit(team).inspect_err(|_| self.refused())?;
+        }
         let place = door.admit(&account).await.inspect_err(|_| self.refused())?;
         Ok(Work::new(self.clone(), account, Some(place)))
     }

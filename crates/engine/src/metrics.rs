@@ -68,8 +68,12 @@ impl Writer<'_> {
         let rested = [("cpu_threads", parts.pool.as_ref().map_or(0.0, |pool| pool.restraint().rested.as_secs_f64()))];
         let about = ("flood_rest_seconds", "Time that a flooding team was kept from a budget, to spare others.");
         self.family(MetricType::Counter, about, "budget", rested)?;
-        let doors =
-            [("search", &parts.searches.refused), ("scan", &parts.scans.refused), ("ingest", &parts.ingest.refused)];
+        let doors = [
+            ("search", &parts.searches.refused),
+            ("scan", &parts.scans.refused),
+            ("ingest", &parts.ingest.refused),
+            ("store", &parts.store.throttle.shed),
+        ];
         self.counters(("door_refusals", "Requests refused at the door."), "door", &doors)?;
         let overdue = [(CLASSES[0], &parts.overdue[0]), (CLASSES[1], &parts.overdue[1])];
         self.counters(
@@ -89,6 +93,7 @@ impl Writer<'_> {
             ("copied", &store.copies),
             ("hedged", &store.hedges),
             ("failed", &store.failures),
+            ("throttled", &parts.store.throttle.refused),
             ("corrupt", &store.corrupt),
             ("shared", &store.shared),
         ];

@@ -54,7 +54,7 @@ impl Work {
 
     /// Whether the work of a call that is late may be asked for elsewhere too. If so, that is paid for.
     pub fn may_hedge(&self) -> bool {
-        self.engine.0.reader.flights.allowance.lock().hedge()
+        self.engine.0.reader.flights.may_hedge()
     }
 
     /// Whose request it is.

@@ -24,7 +24,8 @@ impl Error {
         Error::new(StatusCode::PRECONDITION_FAILED, "PreconditionFailed", "a precondition does not hold");
     pub const RANGE: Error =
         Error::new(StatusCode::RANGE_NOT_SATISFIABLE, "InvalidRange", "the range starts past the object's end");
-    pub const SLOW_DOWN: Error = Error::new(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "an injected failure");
+    pub const SLOW_DOWN: Error =
+        Error::new(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "Please reduce your request rate.");
     pub const INTERNAL: Error = Error::new(StatusCode::INTERNAL_SERVER_ERROR, "InternalError", "an injected failure");
     pub const OUTAGE: Error = Error::new(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", "an injected outage");
     pub const UNSUPPORTED: Error =

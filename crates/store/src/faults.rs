@@ -35,6 +35,12 @@ pub struct Faults {
     /// Send objects in chunks, without a length
     #[arg(long)]
     pub chunked: bool,
+    /// Reads a second that each partition takes; further ones get a 503 SlowDown. 0 is no limit
+    #[arg(long, default_value = "0")]
+    pub read_limit: u32,
+    /// Keys that start with the same so many bytes are one partition; with 0, each bucket is one
+    #[arg(long, default_value = "0")]
+    pub partition_prefix: usize,
     /// Whether every request gets a 503.
     #[arg(skip)]
     pub outage: bool,

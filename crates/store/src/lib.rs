@@ -7,6 +7,7 @@
 mod error;
 mod faults;
 mod files;
+mod limit;
 mod read;
 mod request;
 mod server;

@@ -35,6 +35,7 @@ use crate::{
     error::{Error, Result},
     faults::{Fate, Fault, Faults, STALL},
     files::Files,
+    limit::Partitions,
     read,
     request::{Head, Payload, Reply, reply, with_header},
     signature::Account,
@@ -58,6 +59,7 @@ struct Store {
     files: Arc<Files>,
     account: Option<Account>,
     faults: Mutex<(Faults, fastrand::Rng)>,
+    partitions: Mutex<Partitions>,
     stats: Stats,
 }
 
@@ -67,6 +69,8 @@ struct Stats {
     put: AtomicU64,
     bytes_read: AtomicU64,
     bytes_written: AtomicU64,
+    /// The reads that were over the limit.
+    throttled: AtomicU64,
 }
 
 impl Server {
@@ -79,6 +83,7 @@ impl Server {
             files: Arc::new(files),
             account: args.access_key.zip(args.secret_key).map(|(access, secret)| Account::new(access, secret)),
             faults: Mutex::new((args.faults, fastrand::Rng::with_seed(args.seed))),
+            partitions: Mutex::default(),
             stats: Stats::default(),
         });
         Ok(Server { address: listener.local_addr()?, accepting: tokio::spawn(accept(listener, store.clone())), store })
@@ -146,10 +151,14 @@ impl Store {
         }
         let reads = matches!(head.parts.method, Method::GET | Method::HEAD);
         (if reads { &self.stats.get } else { &self.stats.put }).fetch_add(1, Relaxed);
-        let fate = {
+        let (mut fate, limit) = {
             let (faults, random) = &mut *self.faults.lock();
-            faults.draw(random)
+            (faults.draw(random), (faults.read_limit, faults.partition_prefix))
         };
+        if reads && limit.0 > 0 && !self.partitions.lock().takes(head.parts.uri.path(), limit, Instant::now()) {
+            self.stats.throttled.fetch_add(1, Relaxed);
+            fate.fault = Some(Fault::SlowDown);
+        }
         // A write takes effect midway, so that others can see it before its own client hears of it.
         let (due, before) = (Instant::now() + fate.delay, if reads { fate.delay } else { fate.delay / 2 });
         if !before.is_zero() {

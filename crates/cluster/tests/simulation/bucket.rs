@@ -14,7 +14,10 @@ use tidewrack_mesh::{
     Addr,
     sim::{Process, Rng},
 };
-use tokio::{runtime::Handle, time::sleep};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep},
+};
 
 /// A request, as a staged race sees it.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -57,6 +60,10 @@ struct Weather {
     corruption: f64,
     /// Added to every listing.
     listing: Duration,
+    /// The time between the reads that it takes, and when it takes the next.
+    throttle: Option<(Duration, Instant)>,
+    /// The reads that it has taken and refused meanwhile.
+    reads: [u64; 2],
     hold: Option<Filter>,
     held: u64,
     panic_on: Option<&'static str>,
@@ -78,6 +85,8 @@ impl Bucket {
             outages: 0,
             corruption: 0.0,
             listing: Duration::ZERO,
+            throttle: None,
+            reads: [0; 2],
             hold: None,
             held: 0,
             panic_on: None,
@@ -121,6 +130,24 @@ impl Bucket {
 
     pub fn slow_listings(&self, by: Duration) {
         self.weather.lock().listing = by;
+    }
+
+    /// Takes only so many reads a second. Returns how many it took and refused under the last limit.
+    pub fn throttle(&self, rate: Option<u32>) -> [u64; 2] {
+        let mut weather = self.weather.lock();
+        weather.throttle = rate.map(|rate| (Duration::from_secs(1) / rate, Instant::now()));
+        std::mem::take(&mut weather.reads)
+    }
+
+    /// It saves up the reads of a tenth of a second.
+    fn refuses_read(&self) -> bool {
+        let Weather { throttle: Some((gap, due)), reads, .. } = &mut *self.weather.lock() else { return false };
+        let refuses = *due > Instant::now() + Duration::from_millis(100);
+        if !refuses {
+            *due = Instant::now().max(*due) + *gap;
+        }
+        reads[usize::from(refuses)] += 1;
+        refuses
     }
 
     /// An upload as it arrives, and whether its checksum is checked.
@@ -195,6 +222,9 @@ impl Bucket {
             (rng.millis(delay_ms.clone()) + stall, *outages > 0 || rng.chance(*trouble), rng.chance(*trouble))
         };
         sleep(delay / 2).await;
+        if verb == Verb::Get && self.refuses_read() {
+            return Err(Error::Generic { store: "simulated", source: "SlowDown".into() });
+        }
         while self.holds(verb, &path) {
             sleep(Duration::from_millis(20)).await;
         }

@@ -39,6 +39,7 @@ pub enum Fault {
     LostBucket,
     StoreOutage,
     BadStore,
+    ThrottledStore,
     CorruptUploads,
     SlowListings,
     ClockJump,
@@ -72,6 +73,7 @@ pub const ALL: &[Fault] = {
         LostBucket,
         StoreOutage,
         BadStore,
+        ThrottledStore,
         CorruptUploads,
         SlowListings,
         ClockJump,
@@ -212,6 +214,11 @@ impl<'a> Nemesis<'a> {
                 world.bucket.set_weather(5..400, 0.1);
                 sleep(length).await;
                 world.bucket.set_weather(30..100, 0.005);
+            }
+            Fault::ThrottledStore => {
+                world.bucket.throttle(Some(*rng.pick(&[5, 30, 100])));
+                sleep(2 * length).await;
+                world.bucket.throttle(None);
             }
             Fault::CorruptUploads => {
                 world.bucket.corrupt_uploads(*rng.pick(&[0.1, 0.5, 1.0]));

@@ -30,7 +30,7 @@ use crate::{
     account::{Account, Phase},
     budget::{Budget, Permit, Size},
     page::{PAGE, Run},
-    store::MOST_DAMAGED,
+    store::{MOST_DAMAGED, Turn},
 };
 
 /// A request takes one slot, and one more for each so many bytes, which bounds the bytes in flight too.
@@ -119,8 +119,9 @@ impl Flights {
         let mut flight = match self.join(&run) {
             Some(flight) => flight,
             None => {
+                let turn = self.store.throttle.turn(account).await;
                 let slots = self.slots.acquire(account, 1 + run.stored_len() / BYTES_PER_SLOT).await;
-                self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, slots, is_urgent))
+                self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, (turn, slots), is_urgent))
             }
         };
         let _served = account.enter(Phase::Served);
@@ -140,7 +141,7 @@ impl Flights {
         self: &Arc<Self>,
         account: Arc<Account>,
         run: Run,
-        slots: Permit,
+        (turn, slots): (Turn, Permit),
         is_urgent: bool,
     ) -> watch::Receiver<Outcome> {
         let key = (run.id, run.pages.start, run.pages.end);
@@ -152,7 +153,8 @@ impl Flights {
         let (flights, for_copy) =
             (self.clone(), is_urgent.then(|| self.slots_for_copy(&account, &run, &slots)).flatten());
         tokio::spawn(async move {
-            let attempt = |patience| flights.attempt(&account, &run, patience);
+            let first_turn = Mutex::new(Some(turn));
+            let attempt = |patience| flights.attempt(&account, &run, first_turn.lock().take(), patience);
             let mut copies = FuturesUnordered::new();
             tokio::select! {
                 biased;
@@ -171,7 +173,7 @@ impl Flights {
     /// A round of reads ends with its slowest, and the faster of two copies is seldom slow (`journal/hedging.md`). A copy
     /// takes only slots that are free.
     fn slots_for_copy(&self, account: &Arc<Account>, run: &Run, first: &Permit) -> Option<Permit> {
-        if run.stored_len() > LONGEST_COPIED {
+        if run.stored_len() > LONGEST_COPIED || self.store.is_pushing_back() {
             return None;
         }
         let slots = self.slots.try_acquire(account, first.bytes()).filter(|_| self.allowance.lock().copy())?;
@@ -229,7 +231,7 @@ impl Flights {
                     }
                 }
                 () = sleep_until(next) => if !copies.is_empty() {
-                    if copies.len() >= MOST_COPIES || !(sent.elapsed() >= stalled || self.allowance.lock().hedge()) {
+                    if copies.len() >= MOST_COPIES || !(sent.elapsed() >= stalled || self.may_hedge()) {
                         next = Instant::now() + delay;
                         continue;
                     }
@@ -242,7 +244,22 @@ impl Flights {
         }
     }
 
-    async fn attempt(&self, account: &Account, run: &Run, patience: Duration) -> Result<Bytes, StoreError> {
+    /// Whether a request that is late may be sent again now. If so, that is paid for.
+    pub fn may_hedge(&self) -> bool {
+        !self.store.is_pushing_back() && self.allowance.lock().hedge()
+    }
+
+    async fn attempt(
+        &self,
+        account: &Arc<Account>,
+        run: &Run,
+        turn: Option<Turn>,
+        patience: Duration,
+    ) -> Result<Bytes, StoreError> {
+        let _turn = match turn {
+            Some(turn) => turn,
+            None => self.store.throttle.turn(account).await,
+        };
         self.counters.requests.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_requests += 1);
         let start = Instant::now();

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use http::HeaderValue;
 use object_store::{
     CredentialProvider, RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential, AwsCredentialProvider},
@@ -51,6 +52,13 @@ pub enum Credentials {
         /// Holds the token that the agent wants, and is read at each renewal.
         token_file: String,
     },
+    /// A container's role, from an agent whose token never changes.
+    Agent {
+        /// Where it serves the keys.
+        url: String,
+        /// What it wants as `Authorization`.
+        token: String,
+    },
     /// A role that STS grants for an OpenID Connect token, as with EKS's roles for service accounts.
     WebIdentity {
         /// The role.
@@ -72,6 +80,7 @@ impl Credentials {
 
     /// Nothing is sent until keys are first wanted.
     pub(super) fn provider(&self, region: &str) -> Result<AwsCredentialProvider, StoreError> {
+        let mut authorization = None;
         let (settings, tls) = match self.clone() {
             Self::Keys { access_key: key_id, secret_key, session_token: token } => {
                 let keys = AwsCredential { key_id, secret_key, token };
@@ -94,6 +103,13 @@ impl Credentials {
                 let url = (Key::ContainerCredentialsFullUri, Some(url));
                 (vec![url, (Key::ContainerAuthorizationTokenFile, Some(token_file))], tls)
             }
+            Self::Agent { url, token } => {
+                let refusal = |_| StoreError::Unavailable("the container's token must be printable ASCII".into());
+                authorization.insert(HeaderValue::try_from(token).map_err(refusal)?).set_sensitive(true);
+                // The provider takes a token only from a file, so its header is replaced on the way.
+                let (tls, empty) = (is_https(&url), (Key::ContainerAuthorizationTokenFile, Some("/dev/null".into())));
+                (vec![(Key::ContainerCredentialsFullUri, Some(url)), empty], tls)
+            }
             Self::WebIdentity { role_arn, token_file, session_name, endpoint } => {
                 let tls = endpoint.as_deref().is_none_or(is_https);
                 if !tls && !endpoint.as_deref().is_some_and(is_loopback) {
@@ -103,7 +119,7 @@ impl Credentials {
                     (Key::RoleArn, Some(role_arn)),
                     (Key::WebIdentityTokenFile, Some(token_file)),
                     (Key::RoleSessionName, Some(session_name)),
-                    (Key::StsEndpoint, endpoint),
+                    (Key::StsEndpoint, Some(endpoint.unwrap_or_else(|| sts_of(region)))),
                 ];
                 (settings, tls)
             }
@@ -113,13 +129,17 @@ impl Credentials {
             .with_bucket_name("unused")
             .with_region(region)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_http_connector(Direct { tls, backoff: Arc::default() });
+            .with_http_connector(Direct { tls, backoff: Arc::default(), authorization });
         for (key, value) in settings.into_iter().filter_map(|(key, value)| Some((key, value?))) {
             builder = builder.with_config(key, value);
         }
         let source = builder.build().map_err(StoreError::failed)?.credentials().clone();
         Ok(Arc::new(Renewed { source, latest: OnceLock::new() }))
     }
+}
+
+fn sts_of(region: &str) -> String {
+    format!("https://sts.{region}.amazonaws.com{}", if region.starts_with("cn-") { ".cn" } else { "" })
 }
 
 fn is_https(url: &str) -> bool {
@@ -190,5 +210,22 @@ async fn renew(source: AwsCredentialProvider, latest: watch::Sender<Latest>) {
             latest.send_replace(Some(keys));
         }
         sleep(RENEW_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Making a provider sends nothing.
+    #[test]
+    fn a_web_identity_is_taken_to_the_sts_of_its_regions_partition() {
+        let (role_arn, token_file, session_name) = Default::default();
+        let source = Credentials::WebIdentity { role_arn, token_file, session_name, endpoint: None };
+        for (region, host) in
+            [("cn-north-1", "sts.cn-north-1.amazonaws.com.cn\""), ("eu-west-1", "sts.eu-west-1.amazonaws.com\"")]
+        {
+            assert!(format!("{:?}", source.provider(region).unwrap()).contains(host));
+        }
     }
 }

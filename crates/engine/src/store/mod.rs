@@ -11,12 +11,15 @@
 mod copy;
 mod credentials;
 mod dial;
+mod intake;
 mod named;
 mod ranged;
 mod reply;
 mod retry;
 mod s3;
+mod throttle;
 mod upload;
+mod window;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -28,6 +31,7 @@ use parking_lot::Mutex;
 use retry::{Backoff, Timeout};
 pub use s3::StoreConfig;
 use serde::{Deserialize, Serialize};
+pub(crate) use throttle::{Throttle, Turn};
 use tokio::time::Instant;
 pub use upload::Upload;
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,6 +40,8 @@ use crate::page::{Run, pages_of};
 
 /// How often bytes must arrive damaged before it is not put down to the way that they took.
 pub(crate) const MOST_DAMAGED: u32 = 3;
+/// S3's name for the error with which it asks for less.
+const SLOW_DOWN: &str = "SlowDown";
 /// The pages in one request of a read that passes the caches by, and how many such requests are in flight.
 const DIRECT_PAGES: u64 = 128;
 const DIRECT_READS: usize = 4;
@@ -174,26 +180,32 @@ impl Endpoint {
 #[derive(Clone)]
 pub struct Store {
     endpoints: Arc<[Endpoint]>,
+    /// One for all endpoints, since a search needs them all.
+    pub(crate) throttle: Arc<Throttle>,
 }
 
 impl Store {
+    fn on(endpoints: Vec<Endpoint>) -> Store {
+        Store { endpoints: endpoints.into(), throttle: Throttle::new() }
+    }
+
     /// A store over the given backends, such as those in memory. Each object is written in one request, however large.
     ///
     /// # Panics
     /// If there are none.
     pub fn new(backends: Vec<Arc<dyn ObjectStore>>) -> Store {
         assert!(!backends.is_empty(), "a store needs a backend");
-        Store { endpoints: backends.into_iter().map(|objects| Endpoint::new(objects, None)).collect() }
+        Store::on(backends.into_iter().map(|objects| Endpoint::new(objects, None)).collect())
     }
 
     /// A store over one backend that takes large objects in parts.
     pub fn with_parts(backend: Arc<impl ObjectStore + MultipartStore>) -> Store {
-        Store { endpoints: Arc::new([Endpoint::new(backend.clone(), Some(backend))]) }
+        Store::on(vec![Endpoint::new(backend.clone(), Some(backend))])
     }
 
     /// Each endpoint as a store of its own, in order.
     pub fn each_endpoint(&self) -> impl ExactSizeIterator<Item = Store> {
-        self.endpoints.iter().map(|endpoint| Store { endpoints: Arc::new([endpoint.clone()]) })
+        self.endpoints.iter().map(|endpoint| Store { endpoints: Arc::new([endpoint.clone()]), ..self.clone() })
     }
 
     pub(crate) fn endpoint_of(&self, id: u128) -> usize {
@@ -215,10 +227,15 @@ impl Store {
         self.endpoints[self.endpoint_of(id)].backoff.after(failures)
     }
 
+    /// Whether the store is taking fewer reads than it is asked for. A read that is sent only to save time then costs it.
+    pub fn is_pushing_back(&self) -> bool {
+        self.throttle.window().is_some()
+    }
+
     /// One request for stored bytes, neither retried nor verified.
     pub(crate) async fn get(&self, id: u128, range: Range<u64>) -> Result<Bytes, StoreError> {
         let (index, name) = self.name(id);
-        let endpoint = &self.endpoints[index];
+        let (endpoint, sent) = (&self.endpoints[index], Instant::now());
         let read = match &endpoint.ranged {
             Some(client) => client.get(id, &name, range).await,
             None => endpoint.objects.get_range(&endpoint.path(&name), range).await.map_err(|error| match error {
@@ -226,7 +243,17 @@ impl Store {
                 error => StoreError::failed(error),
             }),
         };
-        read.inspect(|_| *endpoint.answered.lock() = Some(Instant::now()))
+        match &read {
+            Ok(_) => {
+                *endpoint.answered.lock() = Some(Instant::now());
+                self.throttle.answered(sent.elapsed());
+            }
+            Err(StoreError::Unavailable(cause)) if cause.contains(SLOW_DOWN) => {
+                Box::pin(self.throttle.refused(sent.elapsed())).await;
+            }
+            Err(_) => {}
+        }
+        read
     }
 
     /// Asks the first endpoint once for a named object, which need not exist, only to see that it answers. The error is

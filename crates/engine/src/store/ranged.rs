@@ -25,7 +25,7 @@ use reqwest::Url;
 use tokio::io::AsyncWriteExt;
 
 use super::{
-    StoreError,
+    SLOW_DOWN, StoreError,
     dial::{Connection, Dialer, socket},
     reply::{self, Reply},
     retry::Backoff,
@@ -121,6 +121,11 @@ impl Client {
         Ok(self.signer.lock().insert(signer).clone())
     }
 
+    #[cfg(test)]
+    pub async fn scope(&self) -> String {
+        self.signer().await.unwrap().to_sign.clone()
+    }
+
     /// The connection used last, if the server has not closed it.
     fn reuse(&self) -> Option<Connection> {
         loop {
@@ -150,7 +155,8 @@ impl Client {
             (404, body) if error_code(&body) == Some("NoSuchKey") => Err(StoreError::Gone(id)),
             (416, _) => Err(StoreError::Corrupt(format!("object {id:032x} is shorter than it was written"))),
             (status, body) => {
-                let code = error_code(&body).map(|code| format!(" ({code})")).unwrap_or_default();
+                let code = if asks_for_less(status, &body) { Some(SLOW_DOWN) } else { error_code(&body) };
+                let code = code.map(|code| format!(" ({code})")).unwrap_or_default();
                 Err(StoreError::failed(io::Error::other(format!("a read got HTTP status {status}{code}"))))
             }
         }
@@ -168,12 +174,18 @@ impl Client {
         // The buffer is not needed for most of the wait.
         socket(&connection).readable().await?;
         let Reply { status, body, reusable } = reply::read(&mut connection, (range.end - range.start) as usize).await?;
-        // S3 asks for a new connection after an error of its own, which then reaches another of its servers.
-        if reusable && status < 500 {
+        // S3 asks for a new connection after an error of its own, which then reaches another of its servers. Its limit on
+        // reads is the same on all of them.
+        if reusable && (status < 500 || asks_for_less(status, &body)) {
             self.keep(connection);
         }
         Ok((status, body))
     }
+}
+
+/// Some stores say it with a 429, and a proxy has no code for it. MinIO's code is `SlowDownRead`.
+fn asks_for_less(status: u16, body: &[u8]) -> bool {
+    status == 429 || (status == 503 && error_code(body).is_none_or(|code| code.starts_with(SLOW_DOWN)))
 }
 
 /// S3's name for an error, such as `ExpiredToken`, which is a 400 like many others.

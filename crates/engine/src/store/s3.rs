@@ -8,7 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::{Method, header::CONTENT_LENGTH};
+use http::{
+    HeaderValue, Method,
+    header::{AUTHORIZATION, CONTENT_LENGTH},
+};
 use object_store::{
     ClientOptions, RetryConfig,
     aws::{AmazonS3Builder, AwsCredentialProvider, Checksum},
@@ -31,8 +34,23 @@ pub struct StoreConfig {
     pub urls: Vec<String>,
     /// Where the keys come from. They are never looked for anywhere else.
     pub credentials: Credentials,
-    /// The region that requests are signed for.
+    /// The region that requests are signed for, unless a URL names its own.
     pub region: String,
+}
+
+impl StoreConfig {
+    /// An Amazon endpoint's name has its region after `s3`, and it refuses requests that are signed for another.
+    fn region_of(&self, url: &str) -> String {
+        let named = || {
+            let url = Url::parse(url).ok()?;
+            let host = url.host_str()?;
+            let labels = host.strip_suffix(".cn").unwrap_or(host).strip_suffix(".amazonaws.com")?.split('.');
+            let mut labels = labels.skip_while(|label| !["s3", "s3-fips"].contains(label));
+            labels.next()?;
+            Some(labels.find(|label| *label != "dualstack").unwrap_or("us-east-1").to_owned())
+        };
+        named().unwrap_or_else(|| self.region.clone())
+    }
 }
 
 impl std::fmt::Debug for StoreConfig {
@@ -50,6 +68,8 @@ impl std::fmt::Debug for StoreConfig {
 pub(super) struct Direct {
     pub tls: bool,
     pub backoff: Arc<Backoff>,
+    /// Replaces that header in every request.
+    pub authorization: Option<HeaderValue>,
 }
 
 impl HttpConnector for Direct {
@@ -62,7 +82,11 @@ impl HttpConnector for Direct {
         }
         let client = builder.pool_idle_timeout(Duration::from_secs(15)).build();
         let client = client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
-        Ok(HttpClient::new(Observed { client, backoff: self.backoff.clone() }))
+        Ok(HttpClient::new(Observed {
+            client,
+            backoff: self.backoff.clone(),
+            authorization: self.authorization.clone(),
+        }))
     }
 }
 
@@ -71,11 +95,15 @@ impl HttpConnector for Direct {
 struct Observed {
     client: reqwest::Client,
     backoff: Arc<Backoff>,
+    authorization: Option<HeaderValue>,
 }
 
 #[async_trait::async_trait]
 impl HttpService for Observed {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(token) = &self.authorization {
+            request.headers_mut().insert(AUTHORIZATION, token.clone());
+        }
         let (sent, is_get) = (request.headers().get(CHECKSUM).cloned(), request.method() == Method::GET);
         let mut reply = self.client.call(request).await?;
         self.backoff.observe(reply.status().as_u16());
@@ -112,13 +140,13 @@ impl Store {
         if places.len() < config.urls.len() {
             return Err(StoreError::Unavailable("a store URL is listed twice".into()));
         }
-        let keys = config.credentials.provider(&config.region)?;
+        let keys = config.credentials.provider(config.region_of(&config.urls[0]).as_str())?;
         make_room_for_sockets();
         let endpoint = |url: &String| {
             endpoint(config, url, keys.clone())
                 .map_err(|cause| StoreError::Unavailable(format!("store URL {url:?}: {cause}")))
         };
-        Ok(Store { endpoints: config.urls.iter().map(endpoint).collect::<Result<_, _>>()? })
+        Ok(Store::on(config.urls.iter().map(endpoint).collect::<Result<_, _>>()?))
     }
 }
 
@@ -144,7 +172,7 @@ fn endpoint(
     url: &str,
     keys: AwsCredentialProvider,
 ) -> Result<Endpoint, Box<dyn std::error::Error>> {
-    let url = Url::parse(url)?;
+    let (region, url) = (config.region_of(url), Url::parse(url)?);
     if let Some(instead) = path_style(&url) {
         return Err(format!("the bucket goes in the path, not in the host: {instead}").into());
     }
@@ -158,23 +186,17 @@ fn endpoint(
         .with_endpoint(url.origin().ascii_serialization())
         .with_allow_http(true)
         .with_bucket_name(bucket)
-        .with_region(&config.region)
+        .with_region(&region)
         .with_credentials(keys)
         // SHA-256 of a large body would hold up a thread that also carries Raft. The signature covers the CRC.
         .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_unsigned_payload(true)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_http_connector(Direct { tls: url.scheme() == "https", backoff: backoff.clone() });
+        .with_http_connector(Direct { tls: url.scheme() == "https", backoff: backoff.clone(), authorization: None });
     let s3 = Arc::new(builder.build()?);
     let prefix = Path::from_url_path(prefix)?;
-    let ranged = Some(Arc::new(ranged::Client::new(
-        s3.credentials().clone(),
-        &config.region,
-        &url,
-        bucket,
-        &prefix,
-        backoff.clone(),
-    )?));
+    let ranged =
+        Some(Arc::new(ranged::Client::new(s3.credentials().clone(), &region, &url, bucket, &prefix, backoff.clone())?));
     Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix, backoff, answered: Arc::default() })
 }
 
@@ -225,6 +247,23 @@ mod tests {
         });
         let store = open(urls).unwrap();
         assert_eq!(store.create_named("name", "ours".into()).await, Ok(true));
+    }
+
+    /// Making a store sends nothing, and nor does signing a URL.
+    #[tokio::test]
+    async fn each_url_is_signed_for_its_own_region() {
+        let regions = [
+            ("s3.eu-north-1.amazonaws.com", "eu-north-1"),
+            ("s3.dualstack.us-west-2.amazonaws.com", "us-west-2"),
+            ("bucket.vpce-1a2b.s3.ap-south-1.vpce.amazonaws.com", "ap-south-1"),
+            ("s3.cn-north-1.amazonaws.com.cn", "cn-north-1"),
+            ("s3.amazonaws.com", "us-east-1"),
+            ("s3.example.com", "eu-west-1"),
+        ];
+        let store = open(regions.map(|(host, _)| format!("http://{host}/bucket")).into()).unwrap();
+        for (endpoint, (_, region)) in store.endpoints.iter().zip(regions) {
+            assert!(endpoint.ranged.as_ref().unwrap().scope().await.contains(&format!("/{region}/s3/")));
+        }
     }
 
     /// Making a store sends nothing.

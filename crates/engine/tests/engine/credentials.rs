@@ -117,6 +117,13 @@ async fn so_are_a_pods() {
     assert!(requests.contains("authorization: new-token"), "{requests}");
 }
 
+#[tokio::test]
+async fn so_are_those_of_an_agent_with_a_fixed_token() {
+    let requests =
+        renews(1, |url, _| Credentials::Agent { url: format!("{url}/agent"), token: "Basic a".into() }).await;
+    assert!(requests.contains("authorization: Basic a\r\n"), "{requests}");
+}
+
 fn web_identity(url: &str, token_file: String) -> Credentials {
     let (role_arn, session_name, endpoint) = ("role".into(), "test".into(), Some(format!("{url}/sts")));
     Credentials::WebIdentity { role_arn, token_file, session_name, endpoint }

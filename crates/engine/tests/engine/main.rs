@@ -10,6 +10,7 @@ mod pool;
 mod reads;
 mod scripted;
 mod store;
+mod throttling;
 
 use std::sync::Arc;
 

@@ -21,6 +21,12 @@ pub enum Fate {
     Damage,
     /// A write is refused with a 409, and takes no effect.
     Conflict,
+    /// A read is refused after so long, as by a store that is asked too often.
+    SlowDown(Duration),
+}
+
+pub trait Judge: std::fmt::Debug + Send {
+    fn fate(&mut self) -> Fate;
 }
 
 #[derive(Debug, Default)]
@@ -29,6 +35,8 @@ pub struct Scripted {
     /// What happens to the next requests, and then to all others.
     pub next: Mutex<VecDeque<Fate>>,
     pub always: Mutex<Option<Fate>>,
+    /// Decides in place of `always`.
+    pub judge: Mutex<Option<Box<dyn Judge>>>,
     reads: Mutex<Vec<Range<u64>>>,
 }
 
@@ -43,7 +51,8 @@ impl Scripted {
     }
 
     fn fate(&self) -> Fate {
-        self.next.lock().pop_front().or(*self.always.lock()).unwrap_or(Fate::Take(LATENCY))
+        let judged = || self.judge.lock().as_mut().map(|judge| judge.fate());
+        self.next.lock().pop_front().or_else(judged).or(*self.always.lock()).unwrap_or(Fate::Take(LATENCY))
     }
 }
 
@@ -64,7 +73,10 @@ impl ObjectStore for Scripted {
             self.reads.lock().push(range.clone());
         }
         let fate = self.fate();
-        sleep(if let Fate::Take(time) = fate { time } else { LATENCY }).await;
+        sleep(if let Fate::Take(time) | Fate::SlowDown(time) = fate { time } else { LATENCY }).await;
+        if let Fate::SlowDown(_) = fate {
+            return Err(Error::Generic { store: "scripted", source: "SlowDown".into() });
+        }
         let mut result = self.objects.get_opts(path, options).await?;
         match (fate, result.payload) {
             (Fate::Fail, _) => return Err(failure()),

@@ -20,6 +20,13 @@ struct Observed {
     failures: usize,
 }
 
+/// Has the store take only so many reads a second, or with 0 all.
+pub async fn limit_reads(store: &Client, rate: u64) -> anyhow::Result<()> {
+    let change = Call::post("/_faults", "", &serde_json::json!({ "read_limit": rate }));
+    let call = Call { method: hyper::Method::PUT, headers: Vec::new(), ..change };
+    store.call_at(0, &call).await.map(drop).context("changing the store's limit")
+}
+
 /// Times reads of the store at this client's first URL, and fails unless it behaves as the setup says.
 pub async fn check(store: &Client, stated: &Setup) -> anyhow::Result<()> {
     // The store delays and fails a request before it looks at the signature, so these need none.

@@ -64,6 +64,9 @@ pub struct Options {
     /// Instead, send one burst at each of these rates in searches a second, until its p99 passes one second.
     #[arg(long, value_delimiter = ',')]
     sweep: Vec<usize>,
+    /// Instead, send one burst to count its reads, and then one to a store that takes each of these parts of their rate.
+    #[arg(long, value_delimiter = ',', conflicts_with = "sweep", value_parser = clap::value_parser!(u64).range(1..))]
+    throttle: Vec<u64>,
     /// Write every search's figures to this file, as JSON Lines.
     #[arg(long)]
     samples: Option<PathBuf>,
@@ -95,6 +98,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     }
     sleep(Duration::from_secs(options.rest)).await;
     let sizes: Vec<usize> = match &options.sweep[..] {
+        [] if !options.throttle.is_empty() => vec![options.searches; 1 + options.throttle.len()],
         [] => vec![options.searches; options.bursts],
         rates => rates.iter().map(|rate| rate * options.window as usize).collect(),
     };
@@ -102,7 +106,11 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let asks = block_in_place(|| queries::incident(&spans, &options.kinds, sizes.iter().sum(), bench.run))?;
     let (mut shots, mut spent, mut best_rate) = (Vec::new(), Spent::default(), 0);
     for (number, &size) in sizes.iter().enumerate() {
-        let fired = one_burst(&mut bench, options, number, &asks[shots.len()..][..size], &mut spent).await?;
+        let asks = &asks[shots.len()..][..size];
+        let fired = match number.checked_sub(1).and_then(|at| options.throttle.get(at)) {
+            Some(&part) => throttled_burst(&mut bench, options, (&shots[..size], part), asks, &mut spent).await?,
+            None => one_burst(&mut bench, options, (number, 0), asks, &mut spent).await?,
+        };
         let [p50, p99] = [0.5, 0.99].map(|p| percentile(fired.iter().map(|shot| ms(shot.latency())), p));
         println!("burst {}: {size} searches in {} s, p50 {p50:.0} ms, p99 {p99:.0} ms", number + 1, options.window);
         shots.extend(fired);
@@ -159,10 +167,37 @@ fn report(samples: &[Sample], spent: &Spent, peak: u64) {
     println!("the nodes' threads waited {:.1} s for a core", spent.starved);
 }
 
+/// A burst to a store that takes one `part` of the rate at which the `free` one read, without its second copies.
+async fn throttled_burst(
+    bench: &mut Bench,
+    options: &Options,
+    (free, part): (&[Shot], u64),
+    asks: &[Ask],
+    spent: &mut Spent,
+) -> anyhow::Result<Vec<Shot>> {
+    let reads: u64 =
+        free.iter().map(|shot| shot.sample().stats).map(|stats| stats.store_requests - stats.store_copies).sum();
+    let (needed, before) = (options.window * part, bench.cluster.store_stats().await?);
+    let shots = one_burst(bench, options, (0, (reads / needed).max(1)), asks, spent).await?;
+    let (after, end) = (bench.cluster.store_stats().await?, shots.iter().map(|shot| shot.received).max());
+    let took = end.zip(shots.first()).map_or(0.0, |(end, first)| (end - first.due).as_secs_f64());
+    let (sent, refused) = (after.get - before.get, after.throttled - before.throttled);
+    println!(
+        "at 1/{part} of the rate of {reads} reads: {} answered in {took:.1} s, {:.2} times what those need; the store took {} and \
+         refused {:.0}%",
+        shots.iter().filter(|shot| shot.tried.result.is_ok()).count(),
+        took / needed as f64,
+        sent - refused,
+        100.0 * refused as f64 / sent as f64,
+    );
+    Ok(shots)
+}
+
+/// While it lasts, the store takes `read_limit` reads a second, unless that is 0.
 async fn one_burst(
     bench: &mut Bench,
     options: &Options,
-    number: usize,
+    (number, read_limit): (usize, u64),
     asks: &[Ask],
     spent: &mut Spent,
 ) -> anyhow::Result<Vec<Shot>> {
@@ -181,8 +216,14 @@ async fn one_burst(
     let starved = bench.cluster.starved_seconds();
     let freezes = matches!(options.fault, Some(Fault::Freeze));
     client.expect_freeze(freezes.then(|| (victim, tokio::time::Instant::now() + window / 2)));
+    if read_limit > 0 {
+        bench.cluster.limit_reads(read_limit).await?;
+    }
     let searches = volley::open_loop(&client, &bench.teams, asks, window);
     let (shots, ()) = tokio::try_join!(searches, strike(&mut bench.cluster, options.fault, victim, window / 2))?;
+    if read_limit > 0 {
+        bench.cluster.limit_reads(0).await?;
+    }
     spent.cpu += bench.cluster.cpu_seconds() - cpu;
     let waits = bench.cluster.starved_seconds().into_iter().zip(starved);
     spent.starved += waits.map(|(now, before)| (now - before).max(0.0)).sum::<f64>();

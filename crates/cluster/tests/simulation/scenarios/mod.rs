@@ -23,6 +23,7 @@ mod snapshots;
 mod stalls;
 mod storage;
 mod teams;
+mod throttling;
 mod wild;
 mod writes;
 

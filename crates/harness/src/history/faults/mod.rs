@@ -72,6 +72,8 @@ pub enum Kind {
     StoreOutageAndWipe,
     /// Half of all uploads arrive with a bit flipped, and the store may not check checksums.
     CorruptUploads,
+    /// The store takes 20 reads a second, and refuses the rest.
+    ThrottleStore,
     /// SIGKILL to a majority.
     KillMajority,
     /// SIGSTOP to a majority.
@@ -116,7 +118,7 @@ impl Saboteur<'_> {
         let mut nodes = Vec::from_iter(0..count);
         self.rng.shuffle(&mut nodes);
         let (victims, others) = nodes.split_at(match kind {
-            Kind::StoreOutage | Kind::CorruptUploads => 0,
+            Kind::StoreOutage | Kind::CorruptUploads | Kind::ThrottleStore => 0,
             Kind::KillMajority | Kind::PauseMajority => count / 2 + 1,
             Kind::RollingRestart | Kind::IsolateAll | Kind::KillAll | Kind::KillAllAndLoseDisks => count,
             _ => self.minority(),
@@ -219,6 +221,11 @@ impl Saboteur<'_> {
                 self.stage.store.kill();
                 self.rest(1_000, 3_000).await;
                 self.crash(victims, Kind::Wipe).await?;
+            }
+            Kind::ThrottleStore => {
+                self.stage.store.limit_reads(20).await?;
+                self.rest(2_000, 5_000).await;
+                self.stage.store.limit_reads(0).await?;
             }
             Kind::CorruptUploads => {
                 self.stage.store.corrupt_uploads(0.5, self.rng.chance(0.5)).await?;

@@ -54,6 +54,11 @@ impl Store {
         Ok(())
     }
 
+    /// Has it take only so many reads a second, or with 0 all.
+    pub async fn limit_reads(&self, rate: u64) -> anyhow::Result<()> {
+        crate::cluster::limit_reads(&self.client, rate).await
+    }
+
     /// Crashes it.
     pub fn kill(&mut self) {
         if let Some(mut child) = self.child.take() {

@@ -1,0 +1,248 @@
+//! A store that limits reads gets what it will take, and a burst is answered about as soon as its reads allow.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
+use tidewrack_engine::{Class, Engine, Late, Limits, PAGE, Reuse, Store, StoreError};
+use tokio::time::{Instant, sleep, sleep_until};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    limits,
+    scripted::{Fate, Judge, Scripted},
+    upload,
+};
+
+const PAGES: u64 = 4_000;
+const SEARCHES: u64 = 600;
+const BURST: Duration = Duration::from_secs(3);
+
+fn draw(of: impl std::hash::Hash) -> u64 {
+    xxh3_64(&std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), of).to_le_bytes())
+}
+
+/// How a store keeps to its limit.
+#[derive(Debug, Clone, Copy)]
+enum Keeping {
+    /// It saves up the reads of so many seconds, and is as slow to refuse as to answer.
+    Slowly(f64),
+    /// The same, but it refuses at once.
+    Quickly(f64),
+    /// It takes a second's reads, and refuses all others at once until the next.
+    BySecond,
+}
+
+#[derive(Debug)]
+struct Limit {
+    rate: f64,
+    keeping: Keeping,
+    left: f64,
+    began: Instant,
+    last: f64,
+    /// The reads that it got, and those that it refused.
+    counts: Arc<[AtomicU64; 2]>,
+}
+
+impl Judge for Limit {
+    fn fate(&mut self) -> Fate {
+        let now = self.began.elapsed().as_secs_f64();
+        let (last, number) = (std::mem::replace(&mut self.last, now), self.counts[0].fetch_add(1, Relaxed));
+        self.left = match self.keeping {
+            Keeping::Slowly(saved) | Keeping::Quickly(saved) => {
+                (self.left + (now - last) * self.rate).min(saved * self.rate)
+            }
+            Keeping::BySecond if now.floor() > last.floor() => self.rate,
+            Keeping::BySecond => self.left.min(self.rate),
+        };
+        let latency = Duration::from_millis(30 + draw(number) % 70);
+        if self.left < 1.0 {
+            self.counts[1].fetch_add(1, Relaxed);
+            let is_slow = matches!(self.keeping, Keeping::Slowly(_));
+            return Fate::SlowDown(if is_slow { latency } else { Duration::from_millis(1) });
+        }
+        self.left -= 1.0;
+        if draw((number, 0)).is_multiple_of(200) { Fate::SlowDown(latency) } else { Fate::Take(latency) }
+    }
+}
+
+/// Nodes without caches, so that a search which is given up or asked twice costs all of its reads again.
+struct Cluster {
+    nodes: Vec<Engine>,
+    counts: Arc<[AtomicU64; 2]>,
+    /// How many reads a round of a top-20 search makes.
+    width: u64,
+    reads: AtomicU64,
+}
+
+impl Cluster {
+    async fn new(nodes: u64, width: u64, rate: f64, keeping: Keeping) -> Self {
+        let store = Scripted::new();
+        let node = |seed| Engine::new(Limits { seed, ..limits() }, Store::new(vec![store.clone()])).unwrap();
+        let (nodes, counts) = (Vec::from_iter((0..nodes).map(node)), Arc::<[AtomicU64; 2]>::default());
+        upload(&nodes[0], 1, PAGES as usize * PAGE).await;
+        let limit = Limit { rate, keeping, left: f64::MAX, began: Instant::now(), last: 0.0, counts: counts.clone() };
+        *store.judge.lock() = Some(Box::new(limit));
+        Self { nodes, counts, width, reads: 0.into() }
+    }
+
+    /// One search in ten is a count, with nine times the reads.
+    fn width(width: u64, search: u64) -> u64 {
+        if search.is_multiple_of(10) { 9 * width } else { width }
+    }
+
+    /// Three rounds of reads: the first on the coordinator, and the others on up to eight searchers each.
+    async fn search(&self, search: u64, team: u32, attempt: u64) -> Result<(), Duration> {
+        let node = |of| &self.nodes[draw((search, of)) as usize % self.nodes.len()];
+        let (coordinator, is_count) = (node((0, attempt)), search.is_multiple_of(10));
+        let work =
+            if is_count { coordinator.admit_scan(team).await } else { coordinator.admit(team, Class::Search).await };
+        let work = &work.map_err(|refusal| refusal.retry_after)?;
+        let hint =
+            |late| if let Late::Overloaded(refusal) = late { refusal.retry_after } else { Duration::from_secs(1) };
+        let part = async |node: &Engine, reads: u64| {
+            let part = node.work(team, Class::Search).inherit(work.past());
+            let read = async |_| {
+                let start = self.reads.fetch_add(1, Relaxed) % PAGES * PAGE as u64;
+                part.read(1, PAGES * PAGE as u64, std::slice::from_ref(&(start..start + 1)), Reuse::Never).await
+            };
+            let read = part.within(try_join_all((0..reads).map(read))).await.map_err(hint)?;
+            work.charge_remote(part.stats());
+            read.map_err(|_| Duration::from_secs(1))
+        };
+        let rounds = async {
+            part(coordinator, self.width).await?;
+            for round in 1..3 {
+                let (reads, searchers) = (Self::width(self.width, search), self.width.min(8));
+                try_join_all((0..searchers).map(|at| part(node((round, at)), reads / searchers))).await?;
+            }
+            Ok(())
+        };
+        work.within(rounds).await.map_err(hint)?
+    }
+
+    /// A client that obeys hints, and asks again after a second without a reply to a top-20 search.
+    async fn ask(&self, search: u64, team: u32) {
+        let silence = Duration::from_secs(if search.is_multiple_of(10) { 6 } else { 1 });
+        let (mut waiting, mut next, mut attempts) = (FuturesUnordered::new(), Instant::now(), 0..);
+        loop {
+            tokio::select! {
+                biased;
+                Some(outcome) = waiting.next() => match outcome {
+                    Ok(()) => return,
+                    Err(hint) => next = Instant::now() + hint,
+                },
+                () = sleep_until(next), if waiting.len() < 3 => {
+                    waiting.push(self.search(search, team, attempts.next().unwrap()));
+                    next = Instant::now() + silence;
+                }
+            }
+        }
+    }
+
+    fn refused(&self) -> f64 {
+        self.counts[1].load(Relaxed) as f64 / self.counts[0].load(Relaxed) as f64
+    }
+}
+
+/// Sends a burst to a store that takes one `part` of its rate of reads.
+async fn burst(nodes: u64, width: u64, part: u32, keeping: Keeping) {
+    let reads: u64 = (0..SEARCHES).map(|search| width + 2 * Cluster::width(width, search)).sum();
+    let (needed, start) = (BURST * part, Instant::now());
+    let cluster = Arc::new(Cluster::new(nodes, width, reads as f64 / needed.as_secs_f64(), keeping).await);
+    let ask = |search| {
+        let cluster = cluster.clone();
+        tokio::spawn(async move {
+            sleep(BURST * search as u32 / SEARCHES as u32).await;
+            // The teams are of Zipf's sizes.
+            cluster.ask(search, 40_f64.powf((draw(search) % 1000) as f64 / 1000.0) as u32).await;
+        })
+    };
+    tokio::time::timeout(2 * needed, try_join_all((0..SEARCHES).map(ask))).await.unwrap().unwrap();
+    let (took, refused) = (start.elapsed().div_duration_f64(needed), cluster.refused());
+    println!("{nodes} nodes, 1/{part}, {keeping:?}: {took:.2} times as long, {refused:.2} refused");
+    // A store that counts by the second is idle for part of each, unless it is sent far too much.
+    assert!(took < if matches!(keeping, Keeping::BySecond) { 1.5 } else { 1.3 } && refused < 0.2);
+}
+
+async fn bursts(nodes: u64, width: u64) {
+    for part in [2, 9] {
+        for keeping in [Keeping::Slowly(0.1), Keeping::Quickly(0.1), Keeping::Quickly(1.0), Keeping::BySecond] {
+            burst(nodes, width, part, keeping).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_takes_little_longer_than_its_reads_need_and_few_are_refused() {
+    bursts(3, 4).await;
+    burst(5, 1, 2, Keeping::Slowly(0.1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes a minute"]
+async fn so_it_does_on_many_nodes() {
+    bursts(30, 16).await;
+}
+#[tokio::test(start_paused = true)]
+#[ignore = "takes a minute"]
+async fn so_it_does_on_the_target_cluster() {
+    bursts(100, 56).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_team_is_served_beside_a_flood_that_has_the_store_throttling() {
+    let cluster = Cluster::new(3, 4, 1_000.0, Keeping::Slowly(0.1)).await;
+    let flood = join_all((0..200).map(async |client| {
+        for search in 0.. {
+            cluster.ask(1_000 * search + client, 1).await;
+        }
+    }));
+    let quiet = async {
+        let mut times = Vec::new();
+        sleep(Duration::from_secs(2)).await;
+        for search in 0..41 {
+            let start = Instant::now();
+            cluster.ask(10 * search + 1, 2).await;
+            times.push(start.elapsed());
+        }
+        times.sort();
+        times[20]
+    };
+    let median = tokio::select! { median = quiet => median, _ = flood => unreachable!() };
+    assert!(cluster.nodes[0].store().is_pushing_back());
+    assert!(median < Duration::from_millis(400), "{median:?}, and 260 ms alone");
+    sleep(Duration::from_secs(6)).await;
+    assert!(!cluster.nodes[0].store().is_pushing_back(), "it ends with its cause");
+}
+
+#[tokio::test(start_paused = true)]
+async fn chance_failures_hold_nothing_back() {
+    let cluster = Cluster::new(1, 56, 1e9, Keeping::Slowly(1.0)).await;
+    for search in 0..100 {
+        cluster.ask(search, 1).await;
+        assert!(!cluster.nodes[0].store().is_pushing_back());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_takes_nothing_is_said_to_be_down_and_not_busy() {
+    let cluster = Cluster::new(1, 4, 0.0, Keeping::Slowly(1.0)).await;
+    let search = async |number: u64| {
+        sleep(Duration::from_millis(100 * number)).await;
+        let work = cluster.nodes[0].admit(1, Class::Search).await.ok()?;
+        let range = number * PAGE as u64..(number + 1) * PAGE as u64;
+        work.within(work.read(1, PAGES * PAGE as u64, &[range], Reuse::Never)).await.ok()
+    };
+    let outcomes = join_all((0..100).map(search)).await;
+    assert!(outcomes[30..].iter().all(|outcome| matches!(outcome, Some(Err(StoreError::Unavailable(_))))));
+}
