@@ -36,5 +36,11 @@ async fn answers_stay_exact_and_memory_bounded_under_floods() -> anyhow::Result<
 
 #[tokio::test(flavor = "multi_thread")]
 async fn growth_is_measured_with_small_caches_and_exact_answers() -> anyhow::Result<()> {
-    harness("growth --sizes 2MB,6MB --agents 4 --each 2 --bursts 0 --rest 0").await
+    harness("growth --idle --sizes 2MB,6MB --agents 4 --each 2 --bursts 0 --rest 0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_live_team_is_measured_with_exact_answers_beside_replacements_and_deletions() -> anyhow::Result<()> {
+    harness("growth --sizes 8MB --rate 1MB --nodes 3 --agents 8 --each 2 --bursts 1 --replaced 0.2 --delete-every 2")
+        .await
 }

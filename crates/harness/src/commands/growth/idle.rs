@@ -55,5 +55,5 @@ async fn one_size(options: &Options, size: u64, start: &mut Option<Spans>) -> an
     let samples = block_in_place(|| verified.judge(&spans[0], &shots))?;
     let (share, each) = (100.0 * stored.stored_bytes as f64 / bytes as f64, mb(bytes) / 1e3 / stored.segments as f64);
     let notes = vec![format!("stored {share:.1}%, in {} segments of {each:.1} GB of input", stored.segments)];
-    Ok(Measured { bytes, notes, plan, costs, shots, samples })
+    Ok(Measured { bytes, notes, is_behind: false, plan, costs, shots, samples })
 }

@@ -116,6 +116,9 @@ impl Run<'_> {
     async fn all(&mut self, plans: Vec<Plan>) -> anyhow::Result<Vec<Measured>> {
         let (mut measured, sizes) = (Vec::new(), &self.options.sizes);
         for (number, plan) in plans.into_iter().enumerate() {
+            if measured.last().is_some_and(|size: &Measured| size.is_behind) {
+                break;
+            }
             measured.push(self.one_size(sizes[number], *sizes.get(number + 1).unwrap_or(&sizes[number]), plan).await?);
         }
         Ok(measured)
@@ -172,8 +175,7 @@ impl Run<'_> {
         let (times, bytes) = (self.acknowledgments(start), self.feed.acknowledged().bytes);
         let notes = vec![format!("{ingest}, in the bursts {:.0}", percentile(times.iter().copied(), 0.99)), state];
         println!("at {:.1} GB: {}", mb(bytes) / 1e3, notes.join("; "));
-        let is_behind = times.is_empty() || percentile(times, 0.5) > MOST_BEHIND_MS;
-        ensure!(!is_behind, "the cluster did not take the rate: lower --rate, or give it more cores");
+        let is_behind = percentile(times, 0.5) > MOST_BEHIND_MS;
         let (costs, of_rows) = cost::take_turns(self.cluster, self.team, &plan.rows, usize::MAX).await?;
         // With nothing in flight this has one right answer, which no lost or leftover span can hide in.
         let all = Ask { team: 0, label: "all", search: Search::count("") };
@@ -185,6 +187,6 @@ impl Run<'_> {
 
         sleep(BEFORE_COLD).await;
         shots.extend(self.burst(&plan.cold).await?.into_iter().chain(of_rows).chain([all]));
-        Ok(Measured { bytes, notes, plan, costs, shots, samples: Vec::new() })
+        Ok(Measured { bytes, notes, is_behind, plan, costs, shots, samples: Vec::new() })
     }
 }
