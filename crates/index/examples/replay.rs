@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tidewrack-harness export --size 5GB --teams 1 --out FOLDER
-//! replay build FILE [PAIR_BYTES] < FOLDER/*.spans
+//! replay build FILE [PAIR_BYTES | interim] < FOLDER/*.spans
 //! replay search FILE [SETTING] < FOLDER/searches.jsonl
 //! ```
 //!
@@ -25,8 +25,10 @@ use tidewrack_spans::{otlp, query::Query};
 
 const TAIL_TEXT: usize = 40 << 20;
 
-fn build(file: &str, gram_bytes: Option<usize>) {
-    let keep = Keep { gram_bytes, ..Keep::default() };
+fn build(file: &str, option: Option<&str>) {
+    let is_interim = option == Some("interim");
+    let gram_bytes = option.filter(|_| !is_interim).map(|bytes| bytes.parse().unwrap());
+    let keep = Keep { gram_bytes, is_interim, ..Keep::default() };
     let (shelf, mut input) = (Shelf::default(), BufReader::new(std::io::stdin().lock()));
     let (mut tail, mut sealed, mut len) = (Tail::new(), Vec::new(), [0; 4]);
     let mut more = true;
@@ -128,10 +130,10 @@ fn search(file: &str, only: Option<&String>) {
 
 fn main() {
     match &std::env::args().collect::<Vec<_>>()[1..] {
-        [command, file, rest @ ..] if command == "build" => {
-            build(file, rest.first().map(|bytes| bytes.parse().unwrap()))
-        }
+        [command, file, rest @ ..] if command == "build" => build(file, rest.first().map(String::as_str)),
         [command, file, rest @ ..] if command == "search" => search(file, rest.first()),
-        _ => eprintln!("usage: replay build FILE [PAIR_BYTES] < REQUESTS, or replay search FILE [SETTING] < SEARCHES"),
+        _ => eprintln!(
+            "usage: replay build FILE [PAIR_BYTES | interim] < REQUESTS, or replay search FILE [SETTING] < SEARCHES"
+        ),
     }
 }

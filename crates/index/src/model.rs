@@ -232,7 +232,7 @@ pub struct Keep {
     pub gram_bytes: Option<usize>,
     /// The filters of a merge's inputs, by the id of each one's object. With them it need not find their runs again.
     pub filters: Vec<(u128, crate::directory::Directory)>,
-    /// Whether the output will soon be merged again, so that its filter should be fit for that.
+    /// Whether the output will soon be merged again, so that its filter should be fit to inherit, and it needs no triples.
     pub is_interim: bool,
 }
 

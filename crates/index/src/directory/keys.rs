@@ -22,7 +22,7 @@ const COARSE_RARITY: u32 = 4;
 /// For each section, times a scale: the memory past which a filter gets coarser instead of larger.
 const BUDGET: [usize; LONG_RUNS + 1] = [384 << 10, 640 << 10, 1024 << 10, 1024 << 10, 1280 << 10];
 /// The least scale leaves room for a section in which every bit is set.
-const SCALES: RangeInclusive<usize> = 4..=72;
+const SCALES: RangeInclusive<usize> = 4..=160;
 
 /// Hashes go to the sets about this many at a time, so that their cache misses overlap.
 const BATCH: usize = 1024;

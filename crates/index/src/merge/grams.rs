@@ -44,7 +44,7 @@ pub(super) fn memory(largest_block: usize) -> usize {
     2 * PAIRS * size_of::<Positions>() + 2 * largest_block
 }
 
-/// A list so far. In a pair's, each delta is followed by the rank of the word before the pair.
+/// A list so far. In a pair's, each delta is followed by the rank of the word before the pair, if there are triples.
 #[derive(Clone, Default)]
 struct Positions {
     deltas: Vec<u8>,
@@ -65,6 +65,7 @@ pub(super) struct Collector {
     memory: usize,
     longest: usize,
     budget: usize,
+    has_triples: bool,
 }
 
 /// Finds the only rank that a token can have.
@@ -89,7 +90,7 @@ impl Slots {
 
 impl Collector {
     /// A collector for the first of some words. `None` if there is no budget.
-    pub fn new(commonest: &[&[u8]], budget: usize) -> Option<Collector> {
+    pub fn new(commonest: &[&[u8]], budget: usize, has_triples: bool) -> Option<Collector> {
         if budget == 0 {
             return None;
         }
@@ -104,7 +105,8 @@ impl Collector {
         let multipliers = (0..SLOT_TRIES).map(|seed| (2 * seed + 1).wrapping_mul(0x9e37_79b1));
         let slots = multipliers.into_iter().find_map(|multiplier| Slots::new(&digests, multiplier))?;
         let (ranked, lists) = (digests.len() as u8, vec![Positions::default(); PAIRS]);
-        Some(Collector { words, slots, ranked, lists, previous: [UNRANKED; 2], memory: 0, longest: 0, budget })
+        let previous = [UNRANKED; 2];
+        Some(Collector { words, slots, ranked, lists, previous, memory: 0, longest: 0, budget, has_triples })
     }
 
     /// What is left of the budget.
@@ -164,7 +166,9 @@ impl Collector {
                 self.longest = self.longest.max(deltas.capacity());
             }
             put_varint_evenly(deltas, position - std::mem::replace(last, position));
-            deltas.push(before);
+            if self.has_triples {
+                deltas.push(before);
+            }
         }
         while self.memory + self.longest.min(self.memory) > self.budget {
             self.ranked -= 1;
@@ -191,7 +195,9 @@ impl Collector {
                 while !deltas.is_empty() && positions.len() < RUN {
                     position += deltas.u32()?;
                     positions.push(position);
-                    if let Some(Positions { deltas, last }) = triples.get_mut(usize::from(deltas.byte()?)) {
+                    if self.has_triples
+                        && let Some(Positions { deltas, last }) = triples.get_mut(usize::from(deltas.byte()?))
+                    {
                         put_varint(deltas, position - std::mem::replace(last, position));
                     }
                 }
@@ -205,7 +211,7 @@ impl Collector {
                 write_list(&grams::triple(before, first, second), triple, &mut positions, lists, writer).await?;
             }
         }
-        writer.tables.grams = Some(Grams { heavy: WORDS, words: named.concat().into() });
+        writer.tables.grams = Some(Grams { heavy: WORDS, words: named.concat().into(), has_triples: self.has_triples });
         Ok(())
     }
 }

@@ -45,6 +45,8 @@ use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 const SMALL_INPUT: u64 = 512 << 10;
 /// The filter of an interim segment with up to so much distinct text. The more it has, the more a vain search costs.
 const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (64 << 20, Detail::Triples)];
+/// A merge that needs more for its filter is a top merge, which mostly inherits its runs. It asks only for the least.
+const AMPLE_KEYS: usize = 320 << 20;
 /// The least and the most that a pass reads ahead. Less than the most makes a merge wait for the store.
 const READ_AHEAD: (usize, usize) = (3 << 20, 12 << 20);
 
@@ -111,7 +113,7 @@ impl Shares {
 
         let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
         // With less than two bytes a token the filter is both slow and coarse, and a smaller merge is the better choice.
-        let keys = (2 * tokens as usize).clamp(Keys::least_memory(tokens), Keys::memory(tokens));
+        let keys = (2 * tokens as usize).min(AMPLE_KEYS).clamp(Keys::least_memory(tokens), Keys::memory(tokens));
         let read_ahead = READ_AHEAD.0.min(streamed);
         let mut shares = Shares { opened, fixed, keys, read_ahead };
         let spare = allowance.saturating_sub(opened + shares.claimed());
@@ -182,7 +184,8 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     let budget = keep.gram_bytes.unwrap_or_else(|| grams::budget(inputs));
     let commonest = terms::commonest(&readers, Keys::common_words(u64::MAX)).await;
     let heritage = Heritage::settle(&readers, &census.inputs, &commonest, keep, &mut writer.keys).await?;
-    let mut grams = Collector::new(&commonest, budget);
+    // An interim segment is small enough that the lists of pairs are short.
+    let mut grams = Collector::new(&commonest, budget, !keep.is_interim);
     let (remaps, positions) = text::copy(&readers, &census.inputs, &heritage, grams.as_mut(), &mut writer).await?;
     if grams.is_none() {
         terms::merge(&readers, (&remaps, positions), None, None, &mut writer).await?;

@@ -5,14 +5,14 @@
 //! their footer ends by saying which:
 //!
 //! ```text
-//! grams  = heavy:varint  words:bytes
+//! grams  = heavy:varint  words:bytes  [0:u8, if there are no triples]
 //! words  = up to 256, each padded with zeros to 16 bytes, commonest first; a word's index is its rank
 //! pair   = 1:u8  first rank:u8  second rank:u8  1:u8
 //! triple = 1:u8  second rank:u8  third rank:u8  2:u8  first rank:u8  1:u8
 //! ```
 //!
 //! Any three of the words have a list, perhaps an empty one. So do two, if either's rank is below `heavy`, as all are
-//! from format 3 on. Format 1 has no triples.
+//! from format 3 on. Format 1 has no triples, nor has an interim segment.
 
 use bytes::Bytes;
 
@@ -57,17 +57,20 @@ pub(crate) fn is_gram(term: &[u8]) -> bool {
 pub(crate) struct Grams {
     pub heavy: usize,
     pub words: Bytes,
+    pub has_triples: bool,
 }
 
 impl Grams {
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         put_len(out, self.heavy);
         put_bytes(out, &self.words);
+        out.extend((!self.has_triples).then_some(0));
     }
 
     /// Reads them at `rest`, which is the end of `footer`.
     pub(super) fn read(footer: &Bytes, rest: &mut Cursor) -> Result<Grams> {
-        Ok(Grams { heavy: rest.u32()? as usize, words: footer.slice_ref(rest.bytes()?) })
+        let (heavy, words) = (rest.u32()? as usize, footer.slice_ref(rest.bytes()?));
+        Ok(Grams { heavy, words, has_triples: rest.is_empty() || rest.byte()? != 0 })
     }
 
     fn rank(&self, list: &List) -> Option<u8> {
@@ -86,7 +89,8 @@ impl Footer {
                 Some((pair(first, second), usize::from(first.min(second)) < grams.heavy))
             }
             [first, second, third] => {
-                Some((triple(grams.rank(first)?, grams.rank(second)?, grams.rank(third)?), self.version > 1))
+                let term = triple(grams.rank(first)?, grams.rank(second)?, grams.rank(third)?);
+                Some((term, self.version > 1 && grams.has_triples))
             }
             _ => None,
         }

@@ -41,13 +41,14 @@ pub fn with_grams(shelf: &Shelf, inputs: &[Segment], bytes: usize) -> Segment {
 
 #[test]
 fn phrases_match_the_oracle_under_any_budget_and_after_another_merge() {
-    for seed in seeds(0, 4) {
+    for seed in seeds(0, 8) {
         let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(seed));
         let shared: Vec<String> = (0..20).map(|_| words(&mut rng, 60)).collect();
         let batches = [0, 20, 40].map(|first| batch(&mut rng, &shared, 1 + 3 * first));
         let inputs = batches.clone().map(|batch| sealed(&shelf, batch, 1));
         let budget = [1 << 20, 200_000, 100_000, 40_000][seed as usize % 4];
         let keep = Keep { deleted: vec![batches[0][0].key.trace], gram_bytes: Some(budget), ..Keep::default() };
+        let keep = Keep { is_interim: seed % 8 >= 4, ..keep };
         let segment = merged(&shelf, &[with_grams(&shelf, &inputs[..2], 1 << 20), inputs[2].clone()], &keep);
 
         let all: Vec<Copy> = batches.iter().flatten().map(|span| Copy::new(span, 1)).collect();
