@@ -31,13 +31,20 @@ struct Stretch {
     fate: Fate,
 }
 
+/// What becomes of the positions from one entry of the index to the next.
+#[derive(Debug, Clone, Copy)]
+enum Grain {
+    Shifted(u32),
+    Dropped,
+    Mixed,
+}
+
 #[derive(Debug)]
 pub(super) struct Remap {
     stretches: Vec<Stretch>,
     /// The stretch at every `1 << GRAIN`th position.
     index: Vec<u32>,
-    /// For each of those, the shift of all positions up to the next, if they are kept and have the same.
-    shifts: Vec<Option<u32>>,
+    grains: Vec<Grain>,
     end: u32,
 }
 
@@ -46,7 +53,7 @@ impl Remap {
         Remap {
             stretches: vec![Stretch { start: 0, shift: 0, fate: Fate::Unused }],
             index: Vec::new(),
-            shifts: Vec::new(),
+            grains: Vec::new(),
             end: 0,
         }
     }
@@ -79,8 +86,13 @@ impl Remap {
             }
             self.index.push(at as u32);
             let Stretch { shift, fate, .. } = self.stretches[at];
-            let is_whole = self.stretches[at + 1].start - position >= 1 << GRAIN;
-            self.shifts.push((is_whole && matches!(fate, Fate::Kept { .. })).then_some(shift));
+            let left = self.stretches[at + 1].start - position;
+            self.grains.push(match fate {
+                Fate::Kept { .. } if left >= 1 << GRAIN => Grain::Shifted(shift),
+                // The last positions of a dropped stretch may stay, as the context of the next.
+                Fate::Duplicate | Fate::Unused if left >= (1 << GRAIN) + CONTEXT as u32 => Grain::Dropped,
+                _ => Grain::Mixed,
+            });
         }
     }
 
@@ -110,7 +122,11 @@ impl Remap {
 
     #[inline]
     fn shift_of(&self, position: u32) -> Option<u32> {
-        self.shifts.get((position >> GRAIN) as usize)?.or_else(|| self.shift_near_edge(position))
+        match *self.grains.get((position >> GRAIN) as usize)? {
+            Grain::Shifted(shift) => Some(shift),
+            Grain::Dropped => None,
+            Grain::Mixed => self.shift_near_edge(position),
+        }
     }
 
     fn shift_near_edge(&self, position: u32) -> Option<u32> {

@@ -7,6 +7,7 @@ use super::row_map::RowMap;
 use super::tables::Rest;
 use crate::budget::Pace;
 use crate::codec::compress;
+use crate::prefetch::prefetch;
 use crate::segment::SegmentWriter;
 use crate::segment::row_map::GROUP_CELLS;
 use crate::term::Term;
@@ -204,15 +205,26 @@ impl<'a> SetBuilder<'a> {
 fn mark(map: &RowMap, first_cells: &[u32], positions: &[u32], marks: &mut [u64]) {
     // So many ends are compared at once, which mostly leaves no branch to mispredict.
     const NEAR: usize = 4;
-    for &position in positions {
-        let Some(&first) = first_cells.get((position / STRIDE) as usize) else { continue };
-        let ends = &map.ends[first as usize..];
-        let passed = match ends.first_chunk::<NEAR>() {
-            Some(near) if near[NEAR - 1] > position => near.iter().filter(|&&end| end <= position).count(),
-            _ => ends.iter().take_while(|&&end| end <= position).count(),
-        };
-        let cell = first as usize + passed;
-        marks[cell / 64] |= u64::from(map.starts.get(cell).is_some_and(|&start| start <= position)) << (cell % 64);
+    // In the map of over 64 million positions each step misses the CPU's cache, so many are fetched before any is used.
+    let (batch, is_large) = (64, first_cells.len() > 1 << 18);
+    for positions in positions.chunks(batch) {
+        if is_large {
+            positions.iter().for_each(|&position| prefetch(first_cells, (position / STRIDE) as usize));
+            for &first in positions.iter().filter_map(|&position| first_cells.get((position / STRIDE) as usize)) {
+                prefetch(&map.ends, first as usize);
+                prefetch(&map.starts, first as usize);
+            }
+        }
+        for &position in positions {
+            let Some(&first) = first_cells.get((position / STRIDE) as usize) else { continue };
+            let ends = &map.ends[first as usize..];
+            let passed = match ends.first_chunk::<NEAR>() {
+                Some(near) if near[NEAR - 1] > position => near.iter().filter(|&&end| end <= position).count(),
+                _ => ends.iter().take_while(|&&end| end <= position).count(),
+            };
+            let cell = first as usize + passed;
+            marks[cell / 64] |= u64::from(map.starts.get(cell).is_some_and(|&start| start <= position)) << (cell % 64);
+        }
     }
 }
 

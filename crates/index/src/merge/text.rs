@@ -284,7 +284,9 @@ impl Copier<'_> {
             |token| {
                 left = left.wrapping_sub(1);
                 let digest = Keys::digest(token);
-                digests.push(digest);
+                if keys.is_some() {
+                    digests.push(digest);
+                }
                 if let Some(grams) = grams {
                     ranks.push(grams.rank(token, digest));
                 }
