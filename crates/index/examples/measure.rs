@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! tidewrack-harness generate --size 4GB --format protobuf --out /dev/stdout |
-//!     cargo run --release -p tidewrack-index --example measure -- [TAIL_MB [FAN_IN [QUERIES [MERGE_MB]]]]
+//!     cargo run --release -p tidewrack-index --example measure -- [TAIL_MB [FAN_IN [QUERIES [MERGE_MB [WRITERS]]]]]
 //! ```
 //!
 //! The input is OTLP requests, as JSON Lines or as protobuf after 4-byte big-endian lengths. A tail is sealed at
 //! `TAIL_MB` of distinct text, and segments are merged `FAN_IN` at a time until one is left; 1 merges nothing.
+//! The last merge takes up to twice as many. Traces are dealt to the tails of `WRITERS`.
 //! `QUERIES` of each kind are run at the end, and a merge may use `MERGE_MB` of memory.
 
 #![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
@@ -20,6 +21,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::time::Duration;
 
 use shelf::{Cost, Shelf, cpu_time};
+use tidewrack_index::directory::Directory;
 use tidewrack_index::{
     Filter, Keep, Object, Order, Output, Search, Segment, Source, Tail, Visible, merge, merge_memory,
     merge_memory_within, seal, seal_memory,
@@ -41,7 +43,8 @@ struct Run {
     input: u64,
     log: u64,
     segments: Vec<Segment>,
-    filters: u64,
+    /// By the id of each one's segment.
+    filters: Vec<(u128, Directory)>,
     /// The tokens of some values, to draw queries from.
     samples: Vec<Vec<String>>,
 }
@@ -108,9 +111,10 @@ impl Run {
     }
 
     /// Returns the first tail.
-    fn ingest(&mut self, tail_bytes: usize) -> Tail {
+    fn ingest(&mut self, tail_bytes: usize, writers: usize) -> Tail {
         let mut input = BufReader::with_capacity(1 << 20, std::io::stdin().lock());
-        let (mut tail, mut first, mut rng) = (Tail::new(), None, fastrand::Rng::with_seed(1));
+        let mut tails = Vec::from_iter((0..writers).map(|_| Tail::new()));
+        let (mut first, mut rng) = (None, fastrand::Rng::with_seed(1));
         let mut next = next_request(&mut input);
         while let Some(request) = next {
             self.input += request.len() as u64;
@@ -118,25 +122,32 @@ impl Run {
             if rng.usize(..=self.samples.len() / 50) == 0 {
                 self.sample(&spans[rng.usize(..spans.len())], &mut rng);
             }
-            self.log += timed(&mut self.times, "1 append", || self.shelf.measure(tail.append(&spans))).0.len() as u64;
-            timed(&mut self.times, "2 index", || self.shelf.measure(tail.index()));
+            let mut parts = vec![Vec::new(); writers];
+            spans.into_iter().for_each(|span| parts[usize::from(span.key.trace.0[0]) % writers].push(span));
+            for (tail, part) in tails.iter_mut().zip(parts).filter(|(_, part)| !part.is_empty()) {
+                self.log +=
+                    timed(&mut self.times, "1 append", || self.shelf.measure(tail.append(&part))).0.len() as u64;
+                timed(&mut self.times, "2 index", || self.shelf.measure(tail.index()));
+            }
             next = next_request(&mut input);
-            if tail.text_bytes() >= tail_bytes || next.is_none() {
+            let is_due = |tail: &&mut Tail| tail.text_bytes() >= tail_bytes || (next.is_none() && tail.spans() > 0);
+            for tail in tails.iter_mut().filter(is_due) {
                 let saved = vec![1; tail.batches() as usize];
-                let sealing = || self.shelf.measure(seal(&tail, &saved, &Keep::default(), &mut self.shelf.output()));
+                let sealing = || self.shelf.measure(seal(tail, &saved, &Keep::default(), &mut self.shelf.output()));
                 for (segment, filter) in timed(&mut self.times, "3 seal", sealing).0.unwrap().segments {
+                    self.filters.push((segment.object.id, filter));
                     self.segments.push(segment);
-                    self.filters += filter.object.len;
                 }
-                first.get_or_insert(std::mem::take(&mut tail));
+                first.get_or_insert(std::mem::take(tail));
             }
         }
         first.unwrap()
     }
 
     fn merge(&mut self, fan_in: usize, level: usize, memory: usize) {
-        self.filters = 0;
-        let keep = Keep { memory, ..Keep::default() };
+        let is_interim = self.segments.len() > 2 * fan_in;
+        let keep = Keep { memory, is_interim, filters: std::mem::take(&mut self.filters), ..Keep::default() };
+        let fan_in = if is_interim { fan_in } else { self.segments.len() };
         for (number, inputs) in std::mem::take(&mut self.segments).chunks(fan_in).enumerate() {
             let merging = || self.shelf.measure(merge(&self.shelf, inputs, &keep, &mut self.shelf.output()));
             let (written, cost) = timed(&mut self.times, &format!("4 merge {level}"), merging);
@@ -149,8 +160,8 @@ impl Run {
                 println!("needs {least:.0} MB, reserves {most:.0}, {peak}");
             }
             inputs.iter().for_each(|input| self.shelf.put(input.object.id, Default::default()));
+            self.filters.push((segment.object.id, filter));
             self.segments.push(segment);
-            self.filters += filter.object.len;
         }
     }
 
@@ -163,18 +174,15 @@ impl Run {
         }
         let sum = |of: fn(&Segment) -> u64| self.segments.iter().map(of).sum::<u64>();
         let share = |bytes: u64| 100.0 * bytes as f64 / self.input as f64;
-        print!(
-            "{} segments: stored {:.2}% =",
-            self.segments.len(),
-            share(sum(|segment| segment.object.len) + self.filters)
-        );
+        let filters: u64 = self.filters.iter().map(|(_, filter)| filter.stored()).sum();
+        print!("{} segments: stored {:.2}% =", self.segments.len(), share(sum(|segment| segment.object.len) + filters));
         tables
             .iter()
             .filter(|(_, len)| share(*len) >= 0.005)
             .for_each(|(name, len)| print!(" {name} {:.2}", share(*len)));
         let (hot, distinct) =
             (sum(|segment| segment.hot().end - segment.hot().start), sum(|segment| segment.text_bytes));
-        println!(" filters {:.2}; hot {:.2}%, distinct {:.1}%", share(self.filters), share(hot), share(distinct));
+        println!(" filters {:.2}; hot {:.2}%, distinct {:.1}%", share(filters), share(hot), share(distinct));
     }
 
     fn queries(&self, count: usize) -> Vec<(&'static str, Vec<Query>)> {
@@ -292,7 +300,7 @@ fn main() {
     let (tail_bytes, fan_in, queries) =
         ((argument(1, 16.0) * MB) as usize, argument(2, 8.0) as usize, argument(3, 20.0) as usize);
     let mut run = Run::default();
-    let tail = run.ingest(tail_bytes);
+    let tail = run.ingest(tail_bytes, argument(5, 1.0) as usize);
     println!("input {:.0} MB, log {:.2}%", run.input as f64 / MB, 100.0 * run.log as f64 / run.input as f64);
     let saved = vec![1; tail.batches() as usize];
     let [text, memory, reserved] =
