@@ -44,7 +44,8 @@ use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 /// An input up to this long is read whole, in one request.
 const SMALL_INPUT: u64 = 512 << 10;
 /// The filter of an interim segment with up to so much distinct text. The more it has, the more a vain search costs.
-const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (64 << 20, Detail::Triples)];
+/// A busy team's seals have more, and hold nearly every triple of common words.
+const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (16 << 20, Detail::Triples)];
 /// A merge that needs more for its filter is a top merge, which mostly inherits its runs. It asks only for the least.
 const AMPLE_KEYS: usize = 320 << 20;
 /// The least and the most that a pass reads ahead. Less than the most makes a merge wait for the store.
