@@ -23,7 +23,7 @@ use crate::{
     memory::Memory,
     metrics::Metrics,
     pool::Pool,
-    read::{Flights, Prefetch, Reader, Wanted},
+    read::{Flights, Prefetch, Prefetching, Reader},
     shares::read_slots,
 };
 
@@ -209,18 +209,10 @@ impl Engine {
         Work::new(self.clone(), self.account(team, class), None)
     }
 
-    /// Brings tables into the caches, in the background and as upkeep: those from `needed_from` on, and the others too if
-    /// there is room to spare. Returns about how many bytes that will fetch.
-    pub fn prefetch(&self, team: u32, (id, len): (u128, u64), mut range: Range<u64>, needed_from: u64) -> u64 {
-        if !self.0.reader.has_room_for_tables() {
-            range.start = needed_from;
-        }
-        if range.end > len || !self.0.reader.lacks(id, &range) {
-            return 0;
-        }
-        let (account, bytes) = (self.account(team, Class::Upkeep), range.end - range.start);
-        self.0.prefetch.add(&self.0.runtime, Wanted { account, id, len, range, needed_from });
-        bytes
+    /// Brings ranges of an object into the caches, in the background and as upkeep: the `needed` one, and the `spare` one
+    /// too if there is room for it.
+    pub fn prefetch(&self, team: u32, object: (u128, u64), needed: Range<u64>, spare: Range<u64>) -> Prefetching {
+        self.0.prefetch.add((&self.0.runtime, self.account(team, Class::Upkeep)), object, needed, spare)
     }
 
     /// The objects that have a page in a cache. This looks at every page in memory, so it is work for the pool.

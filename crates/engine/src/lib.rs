@@ -35,7 +35,7 @@ pub use fair::Class;
 pub use heap::Counting;
 pub use memory::Charge;
 pub use page::PAGE;
-pub use read::{Reuse, Suspect};
+pub use read::{Prefetching, Reuse, Suspect};
 pub use shares::{Share, Shares};
 pub use shortage::Resident;
 pub use store::{ChecksumMatched, Credentials, Store, StoreConfig, StoreError, Upload};

@@ -28,7 +28,7 @@ use std::{sync::Arc, time::Duration};
 
 use bounded_set::BoundedSet;
 pub use trace::TraceReader;
-pub use warm::{keep, warm};
+pub use warm::{warm, warm_outputs};
 
 use crate::{base::Context, ledger::TeamId, members::Members, tails::Replica, views::Views};
 

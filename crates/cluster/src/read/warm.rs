@@ -1,6 +1,6 @@
 //! Gets segments' footers and tables to their searchers before a search needs them.
 //!
-//! Searchers are told of new segments, and of all when the roster has settled after a change. That is too late for a
+//! Searchers fetch those of new segments before the swap, and are told of all when the roster has settled after a change. That is too late for a
 //! burst that meets a failure, so a team's first search also has the stand-ins fetch what the failed searcher had.
 
 use std::{
@@ -14,11 +14,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewrack_engine::Prefetching;
 use tidewrack_index::{Object, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Reading, bounded_set::BoundedSet, snapshot::Snapshot};
@@ -28,7 +29,7 @@ use crate::{
         fault::Outcome,
         peer::{Call, Service},
     },
-    ledger::{TeamId, object_maker, policy::is_keepable},
+    ledger::{Outputs, TeamId, object_maker, policy::is_keepable},
     members::Members,
     views::Catalog,
 };
@@ -38,24 +39,38 @@ const QUEUE: usize = 50_000;
 const PACE: (u64, u64) = (400, 40 << 20);
 /// After a quiet time it may run ahead of that by this much, which covers a failover.
 const SAVED: Duration = Duration::from_secs(8);
+/// How long a job's outputs wait for their searchers: a second, and one more for so many bytes.
+const NEW_PATIENCE: (Duration, u64) = (Duration::from_secs(1), 10 << 20);
 /// Urgent work is not done again for up to this long, so that a cache that is too small for it doesn't churn.
 const REMEMBERED: Duration = Duration::from_secs(60);
 const LARGE_TABLES: u64 = 1 << 20;
 
-/// A segment, and how long its [hot](Segment::hot) and [hottest](Segment::hottest) ends are.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Tables(Object, [u64; 2]);
+/// What a node should have cached of an object.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Tables {
+    object: Object,
+    needed: Range<u64>,
+    /// This only if the caches have room to spare.
+    spare: Range<u64>,
+}
 
 impl From<&Segment> for Tables {
     fn from(segment: &Segment) -> Self {
-        Self(segment.object, [segment.hot(), segment.hottest()].map(|range| range.end - range.start))
+        let needed = segment.hottest();
+        Self { object: segment.object, spare: segment.hot().start..needed.start, needed }
     }
 }
 
 impl Tables {
-    /// All of a directory that this node keeps, if the caches have room for more than segments need.
+    /// Of a directory that this node keeps. Its words are a small part of it, and rule out the most.
     pub fn of_kept(directory: &Directory) -> Self {
-        Self(directory.object, [directory.object.len, 0])
+        let words = directory.words_end();
+        Self { object: directory.object, needed: 0..words, spare: words..directory.object.len }
+    }
+
+    fn fetch(self, cx: &Context) -> Prefetching {
+        let Object { id, len } = self.object;
+        cx.engine.prefetch(object_maker(id).0, (id, len), self.needed, self.spare)
     }
 }
 
@@ -82,7 +97,7 @@ impl Default for Queue {
 impl Queue {
     /// Puts tables that searches are about to need at the head of the queue.
     pub fn hurry(&self, tables: Tables) {
-        if self.hurried.insert(tables.0.id) {
+        if self.hurried.insert(tables.object.id) {
             let mut waiting = self.waiting.lock();
             waiting.truncate(QUEUE - 1);
             waiting.push_front(tables);
@@ -91,11 +106,16 @@ impl Queue {
     }
 }
 
-/// Tells a searcher of segments that are its own.
+/// Tells a node of objects that are its own.
 #[derive(Serialize, Deserialize)]
-pub struct Warm {
-    segments: Vec<Tables>,
-    is_urgent: bool,
+pub struct Warm(Vec<Tables>, Haste);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Haste {
+    InTurn,
+    First,
+    /// It answers once it has what searches need.
+    AtOnce,
 }
 
 impl Call for Warm {
@@ -104,14 +124,16 @@ impl Call for Warm {
     type Reply = ();
 
     async fn serve(self, reading: Arc<Reading>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        let queue = &reading.warming;
-        if self.is_urgent {
-            self.segments.into_iter().rev().for_each(|tables| queue.hurry(tables));
-        } else {
-            let mut waiting = queue.waiting.lock();
-            let room = QUEUE - waiting.len();
-            waiting.extend(self.segments.into_iter().take(room));
-            queue.added.notify_one();
+        let (Warm(tables, haste), queue) = (self, &reading.warming);
+        match haste {
+            Haste::InTurn => {
+                let mut waiting = queue.waiting.lock();
+                let room = QUEUE - waiting.len();
+                waiting.extend(tables.into_iter().take(room));
+                queue.added.notify_one();
+            }
+            Haste::First => tables.into_iter().rev().for_each(|tables| queue.hurry(tables)),
+            Haste::AtOnce => _ = join_all(tables.into_iter().map(|tables| tables.fetch(&reading.cx).needed())).await,
         }
         Ok(((), Vec::new()))
     }
@@ -123,12 +145,11 @@ pub async fn prefetch(reading: Arc<Reading>) {
     let mut due = Instant::now();
     loop {
         let next = queue.waiting.lock().pop_front();
-        let Some(Tables(Object { id, len }, ends)) = next else {
+        let Some(tables) = next else {
             queue.added.notified().await;
             continue;
         };
-        let [hot, hottest] = ends.map(|end| len.saturating_sub(end));
-        let bytes = reading.cx.engine.prefetch(object_maker(id).0, (id, len), hot..len, hottest);
+        let bytes = tables.fetch(&reading.cx).bytes;
         let cost = Duration::from_micros((1_000_000 / PACE.0).max(bytes * 1_000_000 / PACE.1));
         if bytes > 0 {
             due = due.max(Instant::now()) + cost;
@@ -142,31 +163,44 @@ pub async fn prefetch(reading: Arc<Reading>) {
 
 /// Has the segments' searchers fetch their tables, in their own time.
 pub async fn warm(members: &Members, cx: &Context, catalog: &Catalog, segments: impl Iterator<Item = &Segment>) {
-    tell_searchers(members, cx, catalog, segments, false).await;
+    tell(cx, by_searcher(members, catalog, segments), Haste::InTurn).await;
 }
 
-/// Has this node fetch those of the directories that it keeps.
-pub async fn keep<'a>(cx: &Context, directories: impl Iterator<Item = &'a Directory>) {
-    let segments = directories.filter(|directory| is_keepable(directory)).map(Tables::of_kept).collect();
-    cx.call(&cx.me, &Warm { segments, is_urgent: true }).await.ok();
+/// Has a job's outputs cached before any search meets them: segments' tables by their searchers, and small directories here.
+/// A busy team gets a new segment every second, and each would cost its first searches two rounds.
+pub async fn warm_outputs(members: &Members, cx: &Context, catalog: &Catalog, outputs: &Outputs) {
+    let (segments, directories): (Vec<_>, Vec<_>) = match outputs {
+        Outputs::Segments { segments, .. } => segments.iter().map(|(segment, filter)| (segment, filter)).unzip(),
+        Outputs::Directory(listing) => (Vec::new(), listing.iter().map(|listing| &listing.directory).collect()),
+    };
+    let mut lists = by_searcher(members, catalog, segments.into_iter());
+    for directory in directories.into_iter().filter(|directory| is_keepable(directory)) {
+        lists.entry(cx.me.clone()).or_default().push(Tables::of_kept(directory));
+    }
+    let needed = |list: &Vec<Tables>| list.iter().map(|tables| tables.needed.end - tables.needed.start).sum::<u64>();
+    let most = lists.values().map(needed).max().unwrap_or(0);
+    timeout(NEW_PATIENCE.0.mul_f64(1.0 + most as f64 / NEW_PATIENCE.1 as f64), tell(cx, lists, Haste::AtOnce))
+        .await
+        .ok();
 }
 
-async fn tell_searchers(
+fn by_searcher<'a>(
     members: &Members,
-    cx: &Context,
     catalog: &Catalog,
-    segments: impl Iterator<Item = &Segment>,
-    is_urgent: bool,
-) {
+    segments: impl Iterator<Item = &'a Segment>,
+) -> BTreeMap<Addr, Vec<Tables>> {
     let searchers = catalog.searchers(members, &members.placement());
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for segment in segments {
         for owner in searchers.owners(segment.object) {
-            lists.entry(owner).or_default().push(segment.into());
+            lists.entry(owner.clone()).or_default().push(segment.into());
         }
     }
-    let calls: Vec<_> = lists.into_iter().map(|(node, segments)| (node, Warm { segments, is_urgent })).collect();
-    join_all(calls.iter().map(|(node, warm)| cx.call(node, warm))).await;
+    lists
+}
+
+async fn tell(cx: &Context, lists: BTreeMap<Addr, Vec<Tables>>, haste: Haste) {
+    join_all(lists.into_iter().map(async |(node, tables)| cx.call(&node, &Warm(tables, haste)).await)).await;
 }
 
 impl Snapshot {
@@ -184,7 +218,7 @@ impl Snapshot {
             let has_moved =
                 |segment: &&Segment| usual.owners(segment.object).into_iter().all(|node| failed.contains(node));
             let moved: Vec<_> = catalog.segments.iter().map(|sealed| &sealed.segment).filter(has_moved).collect();
-            tell_searchers(&reading.members, &reading.cx, catalog, moved.into_iter(), true).await;
+            tell(&reading.cx, by_searcher(&reading.members, catalog, moved.into_iter()), Haste::First).await;
         });
     }
 }
@@ -195,7 +229,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn urgent_tables_go_first_and_are_not_fetched_again_at_once() {
-        let (queue, tables) = (Queue::default(), |id| Tables(Object { id, len: 100 }, [100, 10]));
+        let (queue, tables) =
+            (Queue::default(), |id| Tables { object: Object { id, len: 100 }, needed: 90..100, spare: 0..90 });
         queue.waiting.lock().push_back(tables(1));
         [2, 3, 2].into_iter().for_each(|id| queue.hurry(tables(id)));
         sleep(2 * REMEMBERED).await;

@@ -20,7 +20,7 @@ use crate::{
         Bounds, Inputs, Job, Listing, Outputs, Refusal, TeamCommand, TeamId, View,
         policy::{self, live_columns},
     },
-    read::{keep, warm},
+    read::warm_outputs,
     tails::{InUse, stream},
 };
 
@@ -131,13 +131,14 @@ impl Worker {
 impl RunningJob {
     async fn run(&self, job: u64) -> Outcome<()> {
         let worker = &self.worker;
-        let view = worker.views.latest(self.team).await?.view;
+        let current = worker.views.latest(self.team).await?;
+        let view = &current.view;
         worker.bucket.check().await?;
         let work = async {
             match &self.inputs {
-                Inputs::Extent(extent) => self.seal(job, &view, *extent).await,
-                Inputs::Segments(ids) => self.merge_segments(job, &view, ids).await,
-                Inputs::Directories(ids) => self.merge_directories(job, &view, ids).await,
+                Inputs::Extent(extent) => self.seal(job, view, *extent).await,
+                Inputs::Segments(ids) => self.merge_segments(job, view, ids).await,
+                Inputs::Directories(ids) => self.merge_directories(job, view, ids).await,
             }
         };
         let outputs = tokio::select! {
@@ -149,6 +150,7 @@ impl RunningJob {
                 return Ok(());
             }
         };
+        warm_outputs(&worker.members, &worker.cx, current.catalog(), &outputs).await;
         // The work is worth keeping through a change of leader.
         let finish = TeamCommand::Finish { job, outputs: outputs.clone() };
         while let Err(fault) = worker.ledger.propose(self.team, finish.clone()).await {
@@ -171,16 +173,11 @@ impl RunningJob {
         } else {
             worker.cx.metrics.merges.inc();
         }
-        match &outputs {
-            Outputs::Segments { segments, .. } => keep(&worker.cx, segments.iter().map(|(_, filter)| filter)).await,
-            Outputs::Directory(listing) => keep(&worker.cx, listing.iter().map(|listing| &listing.directory)).await,
-        }
-        if let (Outputs::Segments { segments, .. }, Ok(current)) = (outputs, worker.views.latest(self.team).await) {
+        if let Outputs::Segments { segments, .. } = outputs {
             if !matches!(self.inputs, Inputs::Extent(_)) {
                 worker.cx.metrics.merged_bytes.inc_by(segments.iter().map(|(segment, _)| segment.object.len).sum());
             }
             worker.checkers.refresh(self.team);
-            warm(&worker.members, &worker.cx, current.catalog(), segments.iter().map(|(segment, _)| segment)).await;
         }
         Ok(())
     }

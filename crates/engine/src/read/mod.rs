@@ -21,7 +21,8 @@ pub(crate) use flight::Flights;
 pub use flight::Suspect;
 use futures::{StreamExt, stream};
 use gather::{Gather, coalesce};
-pub(crate) use prefetch::{Prefetch, Wanted};
+pub(crate) use prefetch::Prefetch;
+pub use prefetch::Prefetching;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -159,9 +160,10 @@ impl Reader {
             && !pages_of(range).all(|page| self.memory.with((id, page), Reuse::Never, now, |_| ()))
     }
 
-    /// Whether the largest cache has room for tables that searches can do without.
-    pub fn has_room_for_tables(&self) -> bool {
-        self.disk.as_ref().is_some_and(DiskCache::has_room_for_tables) || self.memory.has_room_for_tables()
+    /// Whether the largest cache has room for so many bytes that searches can do without.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.has_room_for_tables() && 4 * bytes <= disk.capacity)
+            || (self.memory.has_room_for_tables() && 4 * bytes <= self.memory.capacity() as u64)
     }
 
     pub fn cached_objects(&self) -> BTreeSet<u128> {

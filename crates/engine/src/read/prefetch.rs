@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::{runtime::Handle, sync::Semaphore, task::JoinHandle};
 
 use super::{Reader, Reuse};
 use crate::account::Account;
@@ -16,13 +17,19 @@ const SHORTEST: u64 = 32 << 10;
 /// Steps beyond this many are left for the first search that needs them.
 const BACKLOG: usize = 4_096;
 
-pub(crate) struct Wanted {
-    pub account: Arc<Account>,
-    pub id: u128,
-    pub len: u64,
-    pub range: Range<u64>,
-    /// What lies before this is fetched only while the caches have room to spare.
-    pub needed_from: u64,
+/// A prefetch that has begun. It goes on if this is dropped.
+#[derive(Default)]
+pub struct Prefetching {
+    /// About how many bytes it will fetch.
+    pub bytes: u64,
+    needed: Vec<JoinHandle<()>>,
+}
+
+impl Prefetching {
+    /// Ends once the range that is needed has been fetched, or has failed to be.
+    pub async fn needed(self) {
+        join_all(self.needed).await;
+    }
 }
 
 pub(crate) struct Prefetch {
@@ -37,26 +44,33 @@ impl Prefetch {
         Arc::new(Self { reader, steps: Mutex::default(), bytes: Semaphore::new(BYTES) })
     }
 
-    pub fn add(self: &Arc<Self>, runtime: &Handle, Wanted { account, id, len, range, needed_from }: Wanted) {
-        let mut steps = self.steps.lock();
-        // The end comes first, since it has the footer.
-        let parts = [needed_from..range.end, range.start..needed_from];
-        let steps_of = |part: Range<u64>| {
-            let starts =
-                (0..part.end.saturating_sub(part.start).div_ceil(STEP)).rev().map(move |step| part.start + step * STEP);
-            starts.map(move |start| start..part.end.min(start + STEP))
-        };
-        for range in parts.into_iter().flat_map(steps_of) {
-            if steps.len() < BACKLOG && steps.insert((id, range.start)) {
-                runtime.spawn(self.clone().fetch(Wanted { account: account.clone(), id, len, range, needed_from }));
+    pub fn add(
+        self: &Arc<Self>,
+        (runtime, account): (&Handle, Arc<Account>),
+        (id, len): (u128, u64),
+        needed: Range<u64>,
+        spare: Range<u64>,
+    ) -> Prefetching {
+        let (mut steps, mut begun) = (self.steps.lock(), Prefetching::default());
+        let spare = Some(spare).filter(|spare| self.reader.has_room_for(spare.end.saturating_sub(spare.start)));
+        let parts = [(needed, Reuse::Always)].into_iter().chain(spare.map(|spare| (spare, Reuse::Spare)));
+        for (part, reuse) in parts.filter(|(part, _)| part.end <= len && self.reader.lacks(id, part)) {
+            begun.bytes += part.end - part.start;
+            // The end comes first, since it has a segment's footer.
+            for start in (0..(part.end - part.start).div_ceil(STEP)).rev().map(|step| part.start + step * STEP) {
+                if steps.len() < BACKLOG && steps.insert((id, start)) {
+                    let range = start..part.end.min(start + STEP);
+                    let step = runtime.spawn(self.clone().fetch(account.clone(), (id, len), range, reuse));
+                    begun.needed.extend((reuse == Reuse::Always).then_some(step));
+                }
             }
         }
+        begun
     }
 
-    async fn fetch(self: Arc<Self>, Wanted { account, id, len, range, needed_from }: Wanted) {
+    async fn fetch(self: Arc<Self>, account: Arc<Account>, (id, len): (u128, u64), range: Range<u64>, reuse: Reuse) {
         let _turn = self.bytes.acquire_many((range.end - range.start).max(SHORTEST) as u32).await;
-        if (range.start >= needed_from || self.reader.has_room_for_tables()) && self.reader.lacks(id, &range) {
-            let reuse = if range.start >= needed_from { Reuse::Always } else { Reuse::Spare };
+        if (reuse == Reuse::Always || self.reader.has_room_for(0)) && self.reader.lacks(id, &range) {
             // It is only a hint: the search that needs the range will meet the failure again.
             self.reader.read(&account, (id, len), std::slice::from_ref(&range), reuse, false).await.ok();
         }

@@ -101,6 +101,11 @@ impl Directory {
         self.sections.first().map_or(0, Section::columns)
     }
 
+    /// Where the section of single words ends, which comes first.
+    pub fn words_end(&self) -> u64 {
+        section::end(self.sections.get(..1).unwrap_or_default())
+    }
+
     /// Whether it is long enough that a damaged page is better left alone. The keys there then rule nothing out, in it
     /// and in what it is merged into.
     pub fn outlives_damage(&self) -> bool {

@@ -8,7 +8,7 @@ use super::Caps;
 use crate::ledger::{Inputs, Listing, View};
 
 /// The largest directory that its maker keeps in its caches.
-const KEPT_BYTES: u64 = 64 << 20;
+const KEPT_BYTES: u64 = 96 << 20;
 /// The sizes at which the levels of directories end. One that is past them all is not merged with others.
 const LEVELS: [u64; 3] = [8 << 30, 32 << 30, 128 << 30];
 const MAX_DIRECTORY_INPUTS: usize = 64;
