@@ -25,7 +25,7 @@ use crate::base::{
 };
 
 /// A keeper answers from its caches. After this long the store is likely to be quicker.
-const KEEPER_PATIENCE: Duration = Duration::from_millis(25);
+const KEEPER_PATIENCE: Duration = Duration::from_millis(40);
 
 pub struct Directories<'a> {
     snapshot: &'a Snapshot,

@@ -6,6 +6,7 @@ mod bounded_set;
 mod coordinator;
 mod cursor;
 mod directories;
+mod early_snippets;
 mod gathered;
 mod keeper;
 mod matches;

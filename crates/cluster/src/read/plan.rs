@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use super::{
     best::Best,
     directories::Directories,
+    early_snippets::EarlySnippets,
     gathered::{Room, hits_memory},
     searcher::{Operation, Question},
     snapshot::Snapshot,
@@ -76,12 +77,14 @@ impl<'a> Plan<'a> {
             let response = self.snapshot.scatter_question(&question, &sources).await?;
             Outcome::Ok(Event::Searched(sources, response.hits))
         };
+        let mut snippets = EarlySnippets::new(self.snapshot, &search);
         let (mut events, began) = (FuturesUnordered::new(), Instant::now());
         if let Some(directories) = self.directories.as_ref().filter(|_| search.limit > 0) {
             // Most keepers are writers too, and a call that leaves with the one for the tail wakes nobody.
             events.push(directories.keepers_of(&self.segments).map(|()| Ok(Event::KeepersAnswered)).boxed());
         }
         while let Some(step) = waves.step() {
+            snippets.fetch(best.kept());
             if !step.tails.is_empty() {
                 let search = Search { spacing: waves.spacing(), ..search.clone() };
                 let ask = async move {
@@ -110,6 +113,7 @@ impl<'a> Plan<'a> {
             let mut event = tokio::select! {
                 biased;
                 Some(event) = events.next() => Some(event),
+                Some(()) = snippets.next() => None,
                 () = sleep_until(began + HEAD_START), if step.is_head_start => {
                     waves.end_head_start();
                     None
@@ -131,7 +135,7 @@ impl<'a> Plan<'a> {
                 event = events.next().now_or_never().flatten();
             }
         }
-        Ok(best.into_hits())
+        Ok(snippets.finish(best.into_hits()).await)
     }
 
     /// `None` if it has no span within the search's times and past its cursor.

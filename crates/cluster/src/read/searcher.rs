@@ -34,7 +34,7 @@ use crate::{
 /// Sources that one request has under way on one node. The engine's budgets decide how many of them really run.
 const SOURCES_AT_ONCE: usize = 512;
 /// The most hits of a page that is worth extra requests to have sooner.
-const SHORT_PAGE: usize = 64;
+pub const SHORT_PAGE: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub enum Operation {
