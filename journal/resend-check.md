@@ -37,3 +37,21 @@ machine with a load of 50 to 80 on 32 cores.
 | 1 in 100,000 has no start time | 64, each request with one such | 241, 116, 2,110 ms, 2,039 MiB | 14,610, 0, 39 ms, 552 MiB |
 | 1 in 10,000 is dated 2100 | 1, with timely spans | 86, 0, 115 ms, 592 MiB | 5,242, 0, 1.2 ms, 634 MiB |
 | | 64, each request with one such | 139, 195, 2,141 ms, 1,611 MiB | 21,742, 0, 28 ms, 634 MiB |
+
+## Start times that are scattered
+
+In a backfill every segment covers every span, so each write needs blocks from all over. Their cache had two generations, of which a scan
+could use one, a quarter of it was loaded ahead, and those loads bypassed the disk cache. So from 3 million spans on, a node of 1 GiB
+waited for the store in most writes.
+
+The cache is now `quick_cache`, which uses all its memory. A new segment's blocks are all loaded, and so are those of a segment once a write has waited
+for a full one, into the disk cache too. The short blocks of wild times don't count, or one span without a start would load a whole team's.
+
+One node of 1 GiB, a store with 30-100 ms, and 150 requests of 20 spans with starts over a year. One run each, side by side on a busy machine.
+
+| spans in the team | before: p50, p90 in ms | now |
+|---|---|---|
+| 3 million | 82, 192 | 4, 13 |
+| 7 million, which is more than the memory holds | 48, 212 | 13, 88 |
+
+The cost of a write still grows with the segments that overlap it. Past the disk cache, at 4 bytes a span, it waits for the store again.
