@@ -27,7 +27,7 @@ Each row turns one thing off, in the same build. Two copies of the whole build d
 | no Raft follower rests | 19.7, 18.5, 19.3 | +1.4 | 137 | 19 |
 | every holder gets each record at once | 18.6, 18.2, 20.1 | +0.6 | 161 | 18 |
 
-The fourth row overstates its change: the earlier build also passed a request's zstd on after inflating it, and this switch compresses it anew.
+The row of inflating overstates its change: the earlier build also passed a request's zstd on after inflating it, and this switch compresses it anew.
 Resting followers and lagging holders stay. They save 12 and 36 switches a MB, and each is a message that costs more between machines than here.
 
 **Passing a request on whole** (`write/packed.rs`). The gateway needed only trace ids. For a team with one writer it now needs nothing, and
