@@ -209,7 +209,7 @@ impl<'a, I: Io> Findings<'a, I> {
             // If the candidates are few, or many owners hang on them, their text spares a count the owners' recipes.
             let (owners, whole) = (&findings.leaves[leaf], findings.leaves[leaf].candidates.whole.len());
             if owners.unsure() >= if whole <= 64 { 1 } else { 64 + 2 * whole } {
-                findings.confirm(reader, leaf, phrase).await?;
+                Box::pin(findings.confirm(reader, leaf, phrase)).await?;
             }
         }
         findings.hand_down(reader, plan).await?;
@@ -297,7 +297,7 @@ impl<'a, I: Io> Findings<'a, I> {
                 let found = candidates::find(reader, &phrases, &schedule, (&mut parts, &postings), &mut claim).await?;
                 let found = leaves.iter().copied().zip(phrases.iter().copied()).zip(found).collect();
                 match page.take().filter(|_| parts.len() == 0) {
-                    Some(page) => self.add_for_page(reader, plan, found, page).await?,
+                    Some(page) => Box::pin(self.add_for_page(reader, plan, found, page)).await?,
                     None => self.add(reader, found).await?,
                 }
             }
@@ -358,7 +358,9 @@ impl<'a, I: Io> Findings<'a, I> {
         unsure.sort_unstable();
         unsure.dedup();
         let unsure: Vec<_> = unsure.into_iter().map(|slot| (slot, Owner::Origin(slot - first))).collect();
-        verify::settle(reader, plan, self, &unsure).await?;
+        if !unsure.is_empty() {
+            Box::pin(verify::settle(reader, plan, self, &unsure)).await?;
+        }
 
         let mut matched: Vec<_> =
             self.leaves.iter_mut().filter(|owners| owners.sure.from(first).next().is_some()).collect();

@@ -39,7 +39,7 @@ impl<'a, I: Io> Lookups<'a, I> {
                 Query::Compares(comparison) if is_here(&comparison.fields) => Some(selections.terms_of(comparison)),
                 Query::InTraces(traces) if lookups.rows(traces).is_none() => {
                     lookups.claims.push(Claim::new(reader.io(), reader.rows() as usize / 8)?);
-                    lookups.rows.push((traces, Arc::new(rows_of(reader, gate, traces).await?)));
+                    lookups.rows.push((traces, Arc::new(Box::pin(rows_of(reader, gate, traces)).await?)));
                     None
                 }
                 Query::Trace(_) => return Err(Error::Unavailable("one source can't answer for whole traces".into())),

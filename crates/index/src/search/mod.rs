@@ -8,6 +8,9 @@
 //!    or none ([`findings`]);
 //! 3. walks the rows that may match the whole query, and settles the unsure ones as it meets them ([`walk`],
 //!    [`verify`]). If those keep failing, it rules the rest out together ([`narrowing`]). A [`count`] reads as few of them as it can.
+//!
+//! Steps that most searches skip are boxed. A future is as large as its largest step, and is copied as it starts, which
+//! tells on a count over thousands of small segments.
 
 mod bits;
 mod by_field;
@@ -75,7 +78,7 @@ pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'
 async fn with_snippets<R: Reader>(reader: &R, search: &Search, mut found: Found) -> Result<Found> {
     if reader.has_read_ahead() {
         let places: Vec<_> = found.hits.iter().map(|hit| hit.place.clone()).collect();
-        let each = snippets(reader, &search.query, &places).await?;
+        let each = Box::pin(snippets(reader, &search.query, &places)).await?;
         found.hits.iter_mut().zip(each).for_each(|(hit, snippets)| hit.snippets = Some(snippets));
     }
     Ok(found)
@@ -95,9 +98,9 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     // A wave costs its rounds again, which pays only if it spares most of the work.
     let (rows, mut most) = (u64::from(reader.rows()), u64::from(reader.rows() / 4));
     let listed = if size > most { plan.positions() } else { (plan.positions() / rows.max(1)).saturating_mul(size) };
-    if let Some(rare) = plan.rare_part().filter(|_| listed > 16 * R::WAVE && !scope.is_empty()) {
+    if let Some(rare) = (listed > 16 * R::WAVE && !scope.is_empty()).then(|| plan.rare_part()).flatten() {
         // The long lists are then read only where the rows are that the rare part leaves.
-        let findings = Findings::gather(reader, &rare, gate, &scope, (Effort::Lazy, None)).await?;
+        let findings = Box::pin(Findings::gather(reader, &rare, gate, &scope, (Effort::Lazy, None))).await?;
         let possible = findings.possible(&rare).await;
         size = if every_row { u64::MAX } else { (search.limit as u64).saturating_mul(12) };
         (scope, most) = (possible.ranges(), possible.count() as u64 / 2);

@@ -30,7 +30,7 @@ pub(super) async fn reach<R: Reader>(
         return Ok(zones);
     }
 
-    let owners = admitted_owners(reader, gate, &rows.iter().cloned().flatten().collect::<Vec<_>>()).await?;
+    let owners = Box::pin(admitted_owners(reader, gate, &rows.iter().cloned().flatten().collect::<Vec<_>>())).await?;
     let _claim = Claim::new(reader.io(), 2 * MAX_RUNS * size_of::<Range<u32>>())?;
     let (mut ranges, mut is_whole) = (Vec::new(), true);
     let add = |_, _, runs: &[Run]| {
@@ -41,7 +41,7 @@ pub(super) async fn reach<R: Reader>(
         ranges.extend(runs.iter().filter(|_| is_whole).map(|run| run.start..run.end()));
         Ok(())
     };
-    reader.visit_recipes(&owners, add).await?;
+    Box::pin(reader.visit_recipes(&owners, add)).await?;
     coalesce(&mut ranges, R::HOLE);
     Ok(if is_whole { ranges } else { zones })
 }

@@ -114,12 +114,12 @@ impl<'a, R: Reader> Walk<'a, R> {
             tried += slots.len();
             let mut rows: Vec<u32> = slots.iter().map(|slot| first + slot).collect();
             if self.tally.search.snippets && missing > 0 && rows.len() <= MOST_AHEAD {
-                self.reader.read_ahead(&rows, &findings.likely_text(self.plan, &slots, missing)).await?;
+                Box::pin(self.reader.read_ahead(&rows, &findings.likely_text(self.plan, &slots, missing))).await?;
             }
             // A hit that is sure through a NOT still needs the phrases that it may hold, for its snippets.
             let is_open = |slot: u32| !sure.has(slot) || (missing > 0 && findings.is_unsure(slot));
             if slots.iter().any(|&slot| is_open(slot)) {
-                rows = self.settle(&rows, sure, &mut findings).await?;
+                rows = Box::pin(self.settle(&rows, sure, &mut findings)).await?;
             }
             let (gate, tally, claim, mut covered) = (self.gate, &mut self.tally, &mut self.claim, Ok(()));
             let visit = |number: u32, row: &Row| {

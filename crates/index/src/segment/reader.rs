@@ -146,10 +146,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     async fn scope(&self, gate: &Gate<'_>) -> Result<Vec<Range<u32>>> {
         let in_time = self.row_blocks(&gate.times);
         let Some(trace) = gate.filter.trace else {
-            let ends = self.rows_of(
-                [in_time.start, in_time.end.saturating_sub(1)].into_iter().filter(|end| in_time.contains(end)),
-            );
-            return Ok(ends.first().zip(ends.last()).map(|(first, last)| first.start..last.end).into_iter().collect());
+            let rows = self.first_row(in_time.start)..self.first_row(in_time.end);
+            return Ok(Vec::from_iter(Some(rows).filter(|rows| !rows.is_empty())));
         };
         Ok(self.rows_of(self.trace_blocks(&[trace]).await?.into_iter().filter(|block| in_time.contains(block))))
     }

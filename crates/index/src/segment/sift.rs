@@ -86,7 +86,7 @@ impl<I: Io> SegmentReader<'_, I> {
     }
 
     /// The first row of a block, or the number of rows for one past the last.
-    fn first_row(&self, block: u32) -> u32 {
+    pub(super) fn first_row(&self, block: u32) -> u32 {
         let index = self.footer.index(Table::Rows);
         if block < index.blocks() { index.key(block).min(self.rows()) } else { self.rows() }
     }
