@@ -33,6 +33,8 @@ sets would be two fifths smaller, but every search would need the table between 
 
 ## Building them
 
+This is how they were first built; the row map below has since taken the place of the stretches.
+
 Following one list through the holders is a count, 7 ms, and 12,741 of those would take longer than the merge. So 128 terms go together, one in
 each bit of a mask (`merge/sets.rs`). The ends of all runs cut the stream into 1.3 million stretches. A term marks its stretches, one pass over
 the holders joins the masks into rows, and a transposition gives the bitmaps. That is about a sixth of a merge's CPU.
@@ -44,12 +46,59 @@ the holders joins the masks into rows, and a transposition gives the bitmaps. Th
   lost every set without a word. With 128 bits the worst case fits.
 - Marking misses the CPU's cache twice for each position. Prefetching took it from 12.5% of the merge to 8.8%.
 
+## Terms without a set, histograms, and replaced spans
+
+A word with under 3,100 positions, or a phrase of four, still took a block of the holders for each position. A histogram read the row of every match, and so did
+any count once spans were replaced ([dead-rows.md](dead-rows.md)).
+
+The figures are means of 300 rare phrases, common phrases and booleans each, on one segment of 10 GB with its tables cached (`crates/index/examples/counts.rs`).
+Requests and bytes are exact, and counted before near ranges are joined. **CPU times are from a machine under a load of 50-110**, in a build without link-time
+optimization, and vary by a third between runs. A hundred such segments make a TB.
+
+| for one segment | requests | KB | CPU µs | with the page's histogram and counts: KB, µs |
+|---|---|---|---|---|
+| before, with no replaced span | 1.8 | 121 | 1,030 and 1,440 | 7,070; 15,000 and 16,800 |
+| before, with 1% replaced | 669 | 5,320 | 5,610 | 7,160; 16,700 |
+| the replaced rows in the footer, columns, and a row map of varints | 1.7 | 118 | 510 | 127; 800 |
+| **and cells of fixed width, 1,024 rows evaluated at once, and lists for all pairs** | 1.7 | 73 | 370 and 390 | 78; 370 and 490 |
+| the same, with one more span in a thousand replaced later | 2.0 | 78 | 300 | 78; 580 |
+| the goal | 1.0 | 60 | 250 | 180; 750 |
+
+On 1.8 GB of real traces in one segment, the mean fell from 520 µs to 100, and with the histogram from 5,600 to 140.
+
+| For terms without a set | Stored, of the input | Why not |
+|---|---|---|
+| Lists of rows for terms of 256 positions or more | 0.65%, by arithmetic | They do nothing for phrases, which were two thirds of the holders' time, nor for prefixes |
+| Holders that are searched in place | 0.09% for 0.08%, by arithmetic | A count would still copy 9 MB out of the cache |
+| **A map from positions to rows, without fields or runs** | 0.04%; of real traces 0.09% | |
+
+- **We guessed that the holders were long because of conversations.** A dump showed long stretches of one row's runs, parted by nothing but leads. A phrase that ends
+  in a whole lead is in every owner of the next piece, so the map lets the lead join that piece. Shorter gaps stay gaps: after a merge has dropped a piece, the next one's
+  lead can continue a text that its owners don't have.
+- **The sets are now built from the map.** A term marks a bitmap of cells, which fits the CPU's cache, and 256 terms go through the map at once. Runs that
+  overlap can no longer make that quadratic. What that saves of a merge was lost in the noise.
+- **Pages don't use the map**, so that they need no more cached than before. It is prefetched next, ahead of rows and recipes.
+- **Lists for all pairs store 0.51% of the input more**, which takes the whole from 17.7% to 18.2%. A pair of two ranked words that were not among the 32 commonest, and
+  too rare for a set, read both words' lists. That was two fifths of all bytes. Lists for only the pairs without a set might halve the cost, but a set can be dropped for
+  lack of room after its list has been left out.
+- **A label** is a name, service and status together, at a byte a row. A legend for each block would follow drift better, but by arithmetic cost 400 µs a segment to add up.
+  Start times are kept whole, since only a block in which an interval ends is read.
+
+## Tiny segments
+
+Their counts cost 28% more CPU than in 0.1.0. A profile of 2,500 segments has no one cause. The largest is a search's state, which grew with each feature and was copied by every future around it: 9%.
+Decompressing holders is 3%, and the rest is allocations in planning and the scheduler's turn for each segment. Boxing the state at the source gained 5%, in two alternating pairs of runs. The steps that
+most searches skip are now boxed too, and holders under 16 KB are not compressed. The sum has not been measured against 0.1.0.
+
 ## What is left
 
-- **Bytes are about twice the goal.** A few searches in a hundred pair a very common word with one past rank 255, and read megabytes.
-- **A passage of boilerplate** is checked on the recipe of each span that may hold it: 7 ms and 1.2 MB for 3.3 GB of real traces, with a p99 of
-  80 ms. A phrase of four common words or more has no set either, and costs what any did before.
-- **A histogram** reads the row of every match, for its name, service and status. Columns of those beside the sets would end that.
+- **Requests are up to twice the goal** if every segment is visited. A boolean takes one for each term, and a rare phrase two in each segment that its directory passes.
+- **A pair with a word past rank 255** reads megabytes, and that is two searches in a hundred and over a third of the bytes.
+- **A passage of boilerplate** is checked on the recipes of the spans that may hold it.
+- **The footer is still 1.7 MB**, of which the index of terms is about two thirds. Packing its numbers by bits would save a quarter, by arithmetic. Only two levels would save
+  more, at a round for every cold search.
+- **The holders are hardly smaller.** Coding each entry's first owner from the one before saved 6% of generated traces' and cost 2% of real ones'. On real traces zstd's level 1 saves 11%, and with
+  blocks of 8 KB 18%, at several times the CPU for each hit. Most of their bytes are rows that lie far apart, so numbering owners by trace is the next thing to try.
 
 ## Counting by a field of conversations
 

@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! counts replace FILE NEW_FILE
-//! counts search FILE [each] < FOLDER/searches.jsonl
+//! counts search FILE [late] [each] < FOLDER/searches.jsonl
 //! ```
 //!
 //! `replace` writes the segment again with one span in a hundred replaced. `search` counts each search, and checks the total
-//! against a count that reads the rows. `each` prints the cost of every search.
+//! against a count that reads the rows. `late` first buries one more span in a thousand. `each` prints every cost, and checks nothing.
 
 #![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
 
@@ -17,7 +17,7 @@ mod shelf;
 use std::collections::BTreeMap;
 
 use shelf::{Shelf, cpu_time};
-use tidewrack_index::{Breakdown, Filter, Keep, Mark, Search, Segment, Source, Visible, merge};
+use tidewrack_index::{Breakdown, Filter, Keep, Mark, Order, Search, Segment, Source, Visible, merge};
 use tidewrack_spans::{Status, query::Query};
 
 /// The sequence numbers that saved every span, and that replaced some.
@@ -35,13 +35,18 @@ fn at(snapshot: u64) -> Visible {
     Visible { snapshot, ..Visible::default() }
 }
 
+/// Marks for one standing span in so many.
+fn marks(shelf: &Shelf, segment: &Segment, one_in: u32) -> Vec<Mark> {
+    let all = Search { order: Order::Oldest, ..Search::new(Query::And(Vec::new()), usize::MAX) };
+    let hits = shelf.run(Source::Segment(segment).search(shelf, &all, &at(REPLACED))).unwrap().hits;
+    let mut rng = fastrand::Rng::with_seed(1);
+    let replaced = hits.iter().filter(|_| rng.u32(..one_in) == 0);
+    replaced.map(|hit| Mark { key: hit.key, saved: SAVED, replaced: REPLACED }).collect()
+}
+
 fn replace(file: &str, new_file: &str) {
     let (shelf, old) = open(file);
-    let all = Search::new(Query::And(Vec::new()), usize::MAX);
-    let hits = shelf.run(Source::Segment(&old).search(&shelf, &all, &at(SAVED))).unwrap().hits;
-    let mut rng = fastrand::Rng::with_seed(1);
-    let replaced = hits.iter().filter(|_| rng.u8(..100) == 0);
-    let marks = replaced.map(|hit| Mark { key: hit.key, saved: SAVED, replaced: REPLACED }).collect();
+    let marks = marks(&shelf, &old, 100);
     let (keep, before) = (Keep { marks, ..Keep::default() }, cpu_time());
     let (segment, filter) = shelf.run(merge(&shelf, &[old], &keep, &mut shelf.output())).unwrap().segments.remove(0);
     let share = |len: u64| 100.0 * len as f64 / segment.input_bytes as f64;
@@ -66,8 +71,13 @@ fn facets(segment: &Segment) -> Breakdown {
     }
 }
 
-fn search(file: &str, each: bool) {
-    let (shelf, segment) = open(file);
+fn search(file: &str, options: &[String]) {
+    let [late, each] = ["late", "each"].map(|name| options.iter().any(|option| option == name));
+    let (shelf, mut segment) = open(file);
+    if late {
+        let burial = shelf.run(segment.burial(&shelf, &marks(&shelf, &segment, 1_000), &[])).unwrap();
+        segment = segment.after(&burial, 0).unwrap();
+    }
     let run = |search: &Search, snapshot| {
         shelf.cache_only(Some((segment.object, segment.hot())));
         let start = cpu_time();
@@ -117,7 +127,7 @@ fn search(file: &str, each: bool) {
 fn main() {
     match &std::env::args().collect::<Vec<_>>()[1..] {
         [command, file, new_file] if command == "replace" => replace(file, new_file),
-        [command, file, rest @ ..] if command == "search" => search(file, !rest.is_empty()),
-        _ => eprintln!("usage: counts replace FILE NEW_FILE, or counts search FILE [each] < SEARCHES"),
+        [command, file, rest @ ..] if command == "search" => search(file, rest),
+        _ => eprintln!("usage: counts replace FILE NEW_FILE, or counts search FILE [late] [each] < SEARCHES"),
     }
 }
