@@ -93,6 +93,26 @@ from the general client's provider once a second, so whatever renews those renew
 I had assumed that `object_store` at least reads chunked replies. It refuses a GET without `Content-Length`, as the new test showed for named
 objects, so it needed a mend of its own (`Observed` in `store/s3.rs`).
 
+## A first burst over TLS
+
+Incidents follow quiet, and idle connections last 15 s. `reads URL --clients 10 --width 25 --rounds 1` is a node's first round of a burst: 250 reads
+on two cores. The store was behind nginx with a chain of two RSA certificates and no session tickets. Three runs each, at a load of 60 on 32 cores:
+
+| | Median time of the round | Requests a read | CPU a read |
+|---|---|---|---|
+| plain, new connections | 108-127 ms | 1.0 | 99-157 µs |
+| TLS, new connections | 203-773 ms | 1.1-1.8 | 576-1,074 µs |
+| the same with `object_store` | 184-451 ms | 1.2-1.8 | 647-1,745 µs |
+| TLS, 256 connections kept ready (`--rest 20`) | 105-114 ms | 1.0 | 120-159 µs |
+
+The handshakes made reads late, and their hedges then needed more handshakes. So a node keeps 128 connections for each core, and replaces
+them as they expire or the store closes them. That took 0.7 ms each, or 1.2% of a core. Keeping them alive with requests would take less CPU, but
+17 requests a second are billed on every node. Resuming sessions needs the store's help. How long S3 keeps a connection that has sent
+no request is not measured. If it is less than 15 s they are replaced sooner, at 80 a second at most.
+
+Over 50 rounds our reader took 117-130 µs a request and 25 MiB, and `object_store` 219-225 µs and 37-54 MiB. That is 14 CPU-seconds of a burst of
+150,000 reads, whose goal is 50 in all, and the general client can't open connections ahead. So the reader stays.
+
 ## One lookup for many connections
 
 Every measurement named the store by its IP address, which hid that each new connection looked its name up. Idle connections

@@ -75,6 +75,8 @@ impl Engine {
             let opened = DiskCache::open(&folder, size, limits.memory >> 14);
             opened.inspect_err(|error| tracing::warn!(%error, ?folder, "running without a disk cache")).ok()?
         });
+        // A node's part of a burst has about this many reads in flight at its peaks. See `journal/read-coalescing.md`.
+        store.stay_connected((128 * cores).min(read_slots(limits.memory).main / 4));
         let flights = Flights::new(store.clone(), read_slots(limits.memory), cores);
         let reader =
             Arc::new(Reader { memory: cache.clone(), disk, flights, pool: pool.clone(), sources: Default::default() });

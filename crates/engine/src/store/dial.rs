@@ -124,6 +124,10 @@ impl Dialer {
         Ok(Self { origin, connector, tls: (url.scheme() == "https").then(tls).transpose()? })
     }
 
+    pub fn has_tls(&self) -> bool {
+        self.tls.is_some()
+    }
+
     pub async fn connect(&self) -> io::Result<Connection> {
         let stream = self.connector.clone().call(self.origin.clone()).await.map_err(io::Error::other)?.into_inner();
         let Some((connector, name)) = &self.tls else { return Ok(Either::Left(stream)) };

@@ -40,6 +40,7 @@ use crate::page::{Run, pages_of};
 
 /// How often bytes must arrive damaged before it is not put down to the way that they took.
 pub(crate) const MOST_DAMAGED: u32 = 3;
+const CONNECT_EVERY: Duration = Duration::from_millis(100);
 /// S3's name for the error with which it asks for less.
 const SLOW_DOWN: &str = "SlowDown";
 /// The pages in one request of a read that passes the caches by, and how many such requests are in flight.
@@ -225,6 +226,20 @@ impl Store {
     /// How long to wait before an object is asked for again, after so many failures.
     pub(crate) fn backoff(&self, id: u128, failures: u32) -> Duration {
         self.endpoints[self.endpoint_of(id)].backoff.after(failures)
+    }
+
+    /// Keeps so many connections in all ready for a burst of reads, for as long as the store has a handle.
+    pub(crate) fn stay_connected(&self, count: usize) {
+        let each = count.div_ceil(self.endpoints.len());
+        for client in self.endpoints.iter().filter_map(|endpoint| endpoint.ranged.as_ref().map(Arc::downgrade)) {
+            tokio::spawn(async move {
+                while let Some(client) = client.upgrade() {
+                    // A plain connection is opened in little time.
+                    client.stay_connected(if client.has_tls() { each } else { 0 }).await;
+                    tokio::time::sleep(CONNECT_EVERY).await;
+                }
+            });
+        }
     }
 
     /// Whether the store is taking fewer reads than it is asked for. A read that is sent only to save time then costs it.

@@ -15,6 +15,7 @@ use std::{
 use aws_lc_rs::{digest, hmac};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
+use futures::{FutureExt, future::join_all};
 use object_store::{
     aws::{AwsCredential, AwsCredentialProvider},
     path::Path,
@@ -22,7 +23,7 @@ use object_store::{
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Url;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{
     SLOW_DOWN, StoreError,
@@ -33,6 +34,8 @@ use super::{
 
 /// S3 closes connections that have been idle for about 20 s.
 const IDLE_LIMIT: Duration = Duration::from_secs(15);
+const STEPS_TO_FILL: usize = 32;
+const AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// What a signed path escapes.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 
@@ -90,7 +93,7 @@ pub(super) struct Client {
     /// The bucket and prefix, escaped, between slashes.
     folder: String,
     signer: Mutex<Option<Arc<Signer>>>,
-    /// Longest idle first. There are never more than there were requests in flight.
+    /// Longest idle first.
     idle: Mutex<VecDeque<(Instant, Connection)>>,
 }
 
@@ -129,13 +132,31 @@ impl Client {
     /// The connection used last, if the server has not closed it.
     fn reuse(&self) -> Option<Connection> {
         loop {
-            let (since, connection) = self.idle.lock().pop_back()?;
-            let is_quiet =
-                || socket(&connection).try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
-            if since.elapsed() < IDLE_LIMIT && is_quiet() {
+            let (since, mut connection) = self.idle.lock().pop_back()?;
+            if is_open(since, &mut connection) {
                 return Some(connection);
             }
         }
+    }
+
+    pub fn has_tls(&self) -> bool {
+        self.dialer.has_tls()
+    }
+
+    /// Closes connections that have expired, and opens others until so many are idle. A burst comes after a quiet time, and
+    /// would spend its first moments on TLS handshakes. These send no request, so they are not billed.
+    pub async fn stay_connected(&self, wanted: usize) {
+        let idle = {
+            let mut idle = self.idle.lock();
+            idle.retain_mut(|(since, connection)| is_open(*since, connection));
+            idle.len()
+        };
+        // A few at a time, so that they don't all expire together.
+        let open = async |_| match tokio::time::timeout(IDLE_LIMIT, self.dialer.connect()).await {
+            Ok(Ok(connection)) => self.keep(connection),
+            _ => tokio::time::sleep(AFTER_FAILURE).await,
+        };
+        join_all((idle..wanted).take(wanted.div_ceil(STEPS_TO_FILL)).map(open)).await;
     }
 
     fn keep(&self, connection: Connection) {
@@ -181,6 +202,11 @@ impl Client {
         }
         Ok((status, body))
     }
+}
+
+/// It is read through TLS, since a server sends its session tickets after the handshake.
+fn is_open(idle_since: Instant, connection: &mut Connection) -> bool {
+    idle_since.elapsed() < IDLE_LIMIT && connection.read(&mut [0]).now_or_never().is_none()
 }
 
 /// Some stores say it with a 429, and a proxy has no code for it. MinIO's code is `SlowDownRead`.
@@ -249,6 +275,30 @@ mod tests {
             stream
         };
         tokio::join!(serve, client.get(7, "name", 0..1)).1.unwrap_err()
+    }
+
+    #[tokio::test]
+    async fn connections_are_opened_ahead_replaced_when_closed_and_kept_after_a_slow_down() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = Url::parse(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        let keys = AwsCredential { key_id: "a".into(), secret_key: "s".into(), token: None };
+        let client = client(Arc::new(StaticCredentialProvider::new(keys)), &url);
+        client.stay_connected(1).await;
+        drop(listener.accept().await.unwrap());
+        let mut stream = loop {
+            client.stay_connected(1).await;
+            if let Ok(accepted) = tokio::time::timeout(Duration::from_millis(10), listener.accept()).await {
+                break accepted.unwrap().0;
+            }
+        };
+        drop(listener);
+        for _ in 0..2 {
+            let serve = async {
+                assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+                stream.write_all(b"HTTP/1.1 503 No\r\ncontent-length: 21\r\n\r\n<Code>SlowDown</Code>").await.unwrap();
+            };
+            assert!(tokio::join!(serve, client.get(7, "name", 0..1)).1.unwrap_err().to_string().contains(SLOW_DOWN));
+        }
     }
 
     #[tokio::test]

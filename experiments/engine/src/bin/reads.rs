@@ -27,6 +27,9 @@ struct Options {
     /// Keep what is read in a small memory cache, and in a disk cache in this folder
     #[arg(long)]
     cache: Option<PathBuf>,
+    /// Seconds of quiet before the first round
+    #[arg(long, default_value_t = 0)]
+    rest: u64,
     #[arg(long, default_value_t = 30)]
     clients: u32,
     #[arg(long, default_value_t = 50)]
@@ -76,6 +79,9 @@ async fn main() -> anyhow::Result<()> {
         upload.write(vec![id as u8; LEN as usize].into()).await?;
         upload.finish().await?;
     }
+    let before = cpu(ClockId::ProcessCPUTime);
+    tokio::time::sleep(std::time::Duration::from_secs(options.rest)).await;
+    println!("at rest: CPU {:?}", cpu(ClockId::ProcessCPUTime) - before);
     let (start, cpu_before) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
     let clients = (0..options.clients).map(|team| {
         let (work, options) = (engine.work(team, Class::Search), options.clone());
