@@ -3,6 +3,7 @@
 use std::{
     future::poll_fn,
     ops::Range,
+    pin::Pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -69,7 +70,12 @@ impl Work {
 
     /// Runs a future on the CPU pool, inside the runtime's context. It should yield about once a millisecond, by waking
     /// itself and returning `Pending`. It is dropped if the caller is, and its panic reaches the caller.
-    pub async fn run<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> T {
+    pub fn run<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> impl Future<Output = T> {
+        // Boxed at once. An async function has room for each copy that it makes, so nested ones grew to megabytes.
+        self.run_boxed(Box::pin(future))
+    }
+
+    async fn run_boxed<T: Send + 'static>(&self, future: Pin<Box<impl Future<Output = T> + Send + 'static>>) -> T {
         let future = self.counted(future);
         if let Some(pool) = &self.engine.0.pool {
             return pool.spawn(self.account.clone(), future).await;
@@ -85,14 +91,18 @@ impl Work {
     /// Like [`Self::run`], but it stays on the caller's thread while its team is within its share of the event loop,
     /// which saves waking two threads. Every socket waits meanwhile, so each poll must end within about a millisecond,
     /// whatever the input.
-    pub async fn step<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> T {
+    pub fn step<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> impl Future<Output = T> {
+        self.step_boxed(Box::pin(future))
+    }
+
+    async fn step_boxed<T: Send + 'static>(&self, future: Pin<Box<impl Future<Output = T> + Send + 'static>>) -> T {
         let mut future = Box::pin(self.counted(future));
         if let Some(pool) = &self.engine.0.pool
             && let Some(output) = pool.run_in_place(&self.account, future.as_mut()).await
         {
             return output;
         }
-        self.run(future).await
+        self.run_boxed(future).await
     }
 
     /// Charges for bytes that the event loop has moved through a socket. If the team is over its share of the loop, this

@@ -60,6 +60,13 @@ async fn a_short_step_stays_in_place_and_a_long_one_moves_to_the_pool() {
 }
 
 #[tokio::test]
+async fn a_large_step_does_not_make_its_callers_future_large() {
+    let work = threaded().work(1, Class::Search);
+    let large = || std::future::ready([0u8; 100_000]).map(drop);
+    assert!(size_of_val(&work.run(large())).max(size_of_val(&work.step(large()))) < 2_000);
+}
+
+#[tokio::test]
 async fn upkeep_leaves_a_thread_free() {
     let (engine, running) = (engine(Limits { inline: false, cores: 2, ..limits() }), Arc::new(AtomicU64::new(0)));
     let job = async |team| {
