@@ -30,6 +30,10 @@ Each row turns one thing off, in the same build. Two copies of the whole build d
 The row of inflating overstates its change: the earlier build also passed a request's zstd on after inflating it, and this switch compresses it anew.
 Resting followers and lagging holders stay. They save 12 and 36 switches a MB, and each is a message that costs more between machines than here.
 
+Real traces (`ingest --real`, 1.8 GB in plain requests on three nodes) gain less, since nothing is inflated. Side by side on a busy machine, a build without
+link-time optimization took 8.1 and 8.9 CPU-ms a MB, against 8.7 and 10.8 with the first four changes off. The 99th percentile of acknowledgments
+in the fleet was 84-108 ms before and 89-144 after, where the bare loop had 35-166. Twenty nodes shared the disk, and its part in that was not measured.
+
 **Passing a request on whole** (`write/packed.rs`). The gateway needed only trace ids. For a team with one writer it now needs nothing, and
 otherwise it inflates one block for the first trace. The writer turns down whatever is unusual before it writes, so limits and messages stay in one
 place. A request of many traces would share less text this way, so a gateway stops while under three quarters of a team's spans land where they belong.

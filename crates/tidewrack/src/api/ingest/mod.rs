@@ -31,7 +31,7 @@ pub const LOGS_PATH: &str = "/v1/logs";
 /// What the first reservation assumes.
 const USUAL_SPAN_BYTES: usize = 2048;
 const USUAL_COMPRESSION: usize = 6;
-/// A longer body is kept off the event loop.
+/// A longer body is kept off the event loop, as is one that may inflate to that: a span is parsed in one step.
 const LARGE_BODY: usize = 1 << 20;
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -91,7 +91,8 @@ async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold:
     {
         return Ok(response(Losses::default(), expired));
     }
-    let (node, inner, large) = (team.node().clone(), work.clone(), body.len() > LARGE_BODY);
+    let (node, inner, large) =
+        (team.node().clone(), work.clone(), body.len() > LARGE_BODY || format.compression.is_some());
     let body = Vec::from(body);
     let decoding = async move { decode(body, format, (&node, &inner), &mut hold).await.map(|request| (request, hold)) };
     let (request, _hold) = if large { work.run(decoding).await } else { work.step(decoding).await }?;
