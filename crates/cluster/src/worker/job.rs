@@ -105,8 +105,7 @@ impl Worker {
             _ if heavy && (self.members.load.is_above_mean(10) || self.members.lag.is_strained()) => {
                 return Err(Fault::elsewhere("busy with writes"));
             }
-            _ if self.is_filled_by_heavy_merges(memory) => return Err(Fault::elsewhere("busy with a large merge")),
-            _ => Some(self.merge_slots[usize::from(heavy)].clone().try_acquire_owned().map_err(Fault::elsewhere)?),
+            _ => Some(self.merge_slots.take(heavy, memory).ok_or_else(|| Fault::elsewhere("busy with merges"))?),
         };
         let job = self
             .ledger
@@ -119,12 +118,6 @@ impl Worker {
             drop(slot);
         });
         Ok(())
-    }
-
-    /// Whether a merge that needs so much memory would wait here for a long one to end, with its inputs claimed.
-    fn is_filled_by_heavy_merges(&self, memory: usize) -> bool {
-        self.merge_slots[1].available_permits() < Self::heavy_slots(self.cx.config.cores)
-            && self.merging.available_permits() < memory.min(self.merging_bytes) >> 10
     }
 }
 
@@ -370,8 +363,7 @@ impl RunningJob {
         F: Future<Output = index::Result<T>> + Send + 'static,
     {
         let memory = memory + UPLOAD_MEMORY.min(2 * stored as usize);
-        let worker = &self.worker;
-        let _share = worker.merging.acquire_many((memory.min(worker.merging_bytes) >> 10) as u32).await;
+        let _share = self.worker.merge_slots.memory(memory).await;
         metered(&self.work, memory, merge).await
     }
 }

@@ -1,6 +1,7 @@
 //! Does the seals and merges that this node has taken on. Its writer starts the seals, and a group's leader the rest.
 
 mod job;
+mod slots;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,6 +10,7 @@ use parking_lot::Mutex;
 use tidewrack_engine::Engine;
 use tokio::{sync::Semaphore, time::Instant};
 
+use self::slots::MergeSlots;
 use crate::{
     base::{Context, objects::UPLOAD_MEMORY},
     bucket::Bucket,
@@ -33,11 +35,7 @@ pub struct Worker {
     running: Mutex<BTreeMap<(TeamId, Inputs), u64>>,
     /// Those that failed here lately.
     failed: Mutex<BTreeMap<(TeamId, Inputs), Instant>>,
-    /// The KiB of upkeep's memory that merges may take. The rest is sealing's own, since only sealing frees tails.
-    merging: Semaphore,
-    merging_bytes: usize,
-    /// For light merges and for heavy ones. A node with none free refuses, and the merge goes to another.
-    merge_slots: [Arc<Semaphore>; 2],
+    merge_slots: MergeSlots,
     /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
     seal_slots: [Semaphore; 2],
 }
@@ -53,7 +51,6 @@ impl Worker {
         checkers: &Arc<Checkers>,
     ) -> Self {
         let (config, engine) = (&cx.config, &cx.engine);
-        let merging = engine.shares().merging;
         Self {
             cx: cx.clone(),
             bucket: bucket.clone(),
@@ -65,16 +62,9 @@ impl Worker {
             caps: policy::Caps { spans: config.segment_max_spans.max(1), memory: Self::merge_memory(engine) },
             running: Mutex::default(),
             failed: Mutex::default(),
-            merging: Semaphore::new(merging >> 10),
-            merging_bytes: merging,
-            merge_slots: [2 * config.cores + 2, Self::heavy_slots(config.cores)]
-                .map(|slots| Arc::new(Semaphore::new(slots))),
+            merge_slots: MergeSlots::new(config.cores, engine.shares().merging),
             seal_slots: [32, config.cores + 1].map(Semaphore::new),
         }
-    }
-
-    fn heavy_slots(cores: usize) -> usize {
-        (cores - 1).max(1)
     }
 
     /// The most that one merge may take on a node with this engine, beside its upload.
