@@ -27,6 +27,24 @@ The time is over what the reads need. The goal is 1.3, with under a fifth refuse
 
 The last row's ninth is 140 reads a second, less than five least windows send. The tests keep only one case of that row.
 
+## Real nodes
+
+Three runs on a quiet machine of 32 cores, with both clusters side by side. Every search was answered exactly.
+
+```sh
+tidewrack-harness burst --nodes 3 --size 1GB --segments 300 --memory-cache 4MiB --disk-cache 0 --ingest-rate 5MB --lead-in 2 --rest 6 --throttle 2,9
+```
+
+| Nodes | A half: time; refused | A ninth |
+|---|---|---|
+| 3 | 1.13-1.19; 7-8% | 0.82-0.85; 7% |
+| 8 | 1.11, 1.15 and **1.32**; 7-8% | 0.84-0.85; 8-9% |
+
+The time is over what the first burst's reads need, and the third happened to read a fifth less. Over what the store took for it, the ninth is
+1.04-1.08. On a machine with twice as many busy threads as cores, an earlier version took 4.3 at a half, where the burst without a limit already
+had a median of 2.9 s. Why was not found out. With 200 searches there, this version took 0.97-1.44. Searches are not let in in the order that they
+first came, so at a ninth a client with 30 s of patience may give up on one: 6 of 200 did in one run.
+
 ## How many reads to send
 
 A rate needs several round trips to be measured, and at 18 times the limit each of them is a fifth of the refusals that are allowed. A window
