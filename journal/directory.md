@@ -130,13 +130,20 @@ The kept one makes no team read more than before. At those sizes it rewrites 0.0
 A search of a hundredth of the time reads 1.1 directories at 54 TB, and 1.5 if deletions rewrite one old segment for each hundred new ones.
 The count swings: its most was 19, and 27 when the policy was asked only after every fifth segment.
 
-An upload has 10,000 parts at most, so such a merge states its length first and gets parts of up to 35 MB.
+## Long directories
+
+By arithmetic a key's read grew to 100-130 KB in a directory of 128 GiB, and one damaged page had 700 segments rewritten.
+
+| Problem | Kept | Not kept |
+|---|---|---|
+| One huge object | Its bytes are cut into objects of 1 GiB. Sections are in order of key, so each object has a range of keys, and the ledger gains only an id and a length for each | A directory for each range of rows. Those could merge on separate nodes, but each repeats the list of columns: by arithmetic 120 MB of ledger at 400 TB, where all of it is 10 |
+| Wide reads | A guide in each section of over 512 MiB: 6 bytes for 64 frames, found by arithmetic. A search uses it if it is cached, and otherwise reads wide and fetches 64 KB of it beside. So it never costs a round | Two exact bytes a page: 270 MB for each coordinator of 54 TB, against 100. A finer spline in the ledger: 120 MB. Padding rows up to a straight line: 3% more stored, and still thousands of knots |
+| A damaged page | Its keys rule nothing out. A merge halves the failing window down to 512 rows and lists those as lost. A directory under 256 MiB, one with a missing object, or one that has lost a 128th of a section is dropped, and its segments are read for new filters | Making all filters again for one page, which is hours of CPU to spare one search in 100,000 |
+
+A merge also reads its next window while it works on one.
 
 What remains:
 
-- **The top level is linear**, at one directory for about 9 TB. A merge is one job on one core, which starts again if its node fails. It
-  reads 8 MiB a round, so at 100 ms a round the largest spends over half an hour on reads alone. Going further needs directories that are
-  cut by key into objects that merge in parallel.
-- **Bytes fall less than requests.** A key's read grows with the root of its section, so by arithmetic a directory that is sixteen times as
-  large costs a quarter of what the sixteen did. The rows themselves are linear in the number of segments.
-- No directory of more than a few GB has been built. Those sizes are simulated.
+- **A merge is still one job** on one core, which starts again if its node fails. The top level is linear, at one directory for about 9 TB.
+- The rows themselves are linear in the number of segments: about 5 KB for 700. By arithmetic a guided read is 10-16 KB there.
+- No directory of more than a few GB has been built. Parts, guides and lost rows are tested on small ones, with the thresholds lowered.

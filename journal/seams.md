@@ -70,10 +70,7 @@ that was seen before costs one hash and is not cut again.
 
 ## Passages in boilerplate
 
-A passage's window can fall in a system prompt that thousands of spans hold. Two things keep that from checking them
-one by one. If many spans hang on few candidates, the candidates are checked once, for all of them. And a pair of words
-from each end of the passage is required as well, which changes no answer. Of 737 passages of 150 tokens on real
-traces, 690 take two rounds, 38 three, and 9 four or five. Those last are the weak spot.
+A passage's window can fall in a system prompt that thousands of spans hold. [passages.md](passages.md) has how those are ruled out together.
 
 ## How we know that it is exact
 

@@ -84,10 +84,7 @@ saved a quarter of the bytes and cost up to four rounds. The rules now (`search/
   looked up in waves, which costs no round.
 
 A passage is found by its rarest four words, and those may lie in a system prompt that every span holds. Each such span was
-then checked on its text. One passage that left the prompt only in its last third took 20 rounds and 135 MB. Now a search
-that finds over 64 unsure rows for each hit is planned again with *guards*: phrases from each end of the passage, and its
-very first and last words, which every match must also hold. Using those from the start would have every passage read long
-lists.
+then checked on its text. One passage that left the prompt only in its last third took 20 rounds and 135 MB. [passages.md](passages.md) has the remedy.
 
 Postings for frequent pairs came later, and cut the bytes in the table above; see [pairs.md](pairs.md).
 

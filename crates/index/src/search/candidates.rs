@@ -111,11 +111,6 @@ impl<'a> Judge<'a> {
         (self.exact && self.phrase.is_one_window() && self.phrase.fields.is_none()).then_some(self.whole)
     }
 
-    /// Whether a snippet may need to know where it matched.
-    pub fn is_shown(&self) -> bool {
-        self.phrase.shown.is_some()
-    }
-
     /// Every anchor, in no order.
     pub fn anchors(&self) -> impl Iterator<Item = u32> {
         self.whole.iter().copied().chain(self.partial.iter().map(|partial| partial.anchor))

@@ -125,6 +125,11 @@ impl<'a, I: Io> Findings<'a, I> {
         }
     }
 
+    /// Whether snippets may show any of the phrases.
+    pub fn are_shown(&self) -> bool {
+        self.leaves.iter().any(|owners| owners.shown.is_some())
+    }
+
     /// Fails if something that was proved could not be noted.
     pub(super) fn is_whole(&self) -> Result<()> {
         self.outgrown.clone().map_or(Ok(()), Err)

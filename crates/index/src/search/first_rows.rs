@@ -1,6 +1,6 @@
 //! Looks up the holders of no more of a wave's candidates than its page needs.
 //!
-//! A wave's lists reach far, since too short a wave costs a round. Its holders are cached and cost only CPU, which is most
+//! A wave's lists reach far, since too short a wave costs a round. Cached holders cost only CPU, which is most
 //! of a search's. So they are looked up for a few rows first, and for more only if those have too few matches.
 
 use std::ops::Range;
@@ -43,7 +43,9 @@ impl<I: Io> Findings<'_, I> {
         let mut size = (rows.saturating_mul(CANDIDATES_PER_HIT).saturating_mul(hits as u64) / candidates.max(1))
             .max(enough as u64);
         let mut is_filled = false;
-        while !is_filled && size < rows / 2 {
+        // Otherwise each step would take a round.
+        let is_cached = size < rows / 2 && !reader.lacks_holders(&reader.zones(&self.scope));
+        while is_cached && !is_filled && size < rows / 2 {
             let (first, _) = split(&self.scope, size, order);
             let zones = reader.zones(&first);
             self.add(reader, found.iter_mut().map(|(leaf, rest)| (*leaf, rest.take_within(&zones))).collect()).await?;

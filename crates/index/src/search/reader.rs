@@ -237,6 +237,11 @@ pub(crate) trait Reader: Sync {
     /// Shows each judge the runs that may hold its candidates, and notes what it says for their owners.
     fn holders(&self, judges: &[Judge], findings: &mut Findings<Self::Io>) -> impl Future<Output = Result<()>> + Send;
 
+    /// Whether looking up the holders of some of these positions would take a round.
+    fn lacks_holders(&self, _zones: &[Range<u32>]) -> bool {
+        false
+    }
+
     /// The origin of each row.
     fn origins_of(&self, rows: Range<u32>) -> impl Future<Output = Result<Vec<u32>>> + Send;
 

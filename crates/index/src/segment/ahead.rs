@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use super::{SegmentReader, Table};
 use crate::budget::Claim;
 use crate::search::Reader;
+use crate::term::coalesce;
 use crate::{Io, Result};
 
 /// Longer blocks are left until they are known to be needed.
@@ -21,6 +22,9 @@ pub(super) const BULKY_BLOCK: u64 = 256 << 10;
 /// the page, but the rest need not wait for the wave's slowest segment and then take a round of its own.
 const LARGE_TEXT: u64 = 64 << 20;
 
+/// More blocks of row origins than this are not read on a guess.
+const MOST_ORIGIN_BLOCKS: usize = 64;
+
 /// With so many blocks at hand, text that is checked is no longer kept.
 const MOST_BLOCKS: usize = 1024;
 
@@ -29,6 +33,8 @@ const MOST_BLOCKS: usize = 1024;
 pub(super) struct Ahead {
     pub blocks: HashMap<(Table, u32), Bytes>,
     claimed: usize,
+    /// Whether any of them are rows, recipes or text.
+    pub has_hits: bool,
     /// Whether snippets are wanted, which will need the text that matches are checked on.
     keeps_text: bool,
 }
@@ -68,6 +74,30 @@ impl<I: Io> SegmentReader<'_, I> {
         Ok(())
     }
 
+    /// If some blocks of holders must come from the store, reads with them the row origins of those of `rows` that they
+    /// reach. A cache that has lost the one has lost the other, and the hits' recipes would wait a round more for it.
+    pub(super) async fn read_with_row_origins(&self, holders: &[u32], rows: &Range<u32>) -> Result<()> {
+        if holders.len() > MOST_BLOCKS || !self.lacks(Table::Holders, holders)? {
+            return Ok(());
+        }
+        let index = self.footer.index(Table::Holders);
+        let reach = |&block: &u32| {
+            rows.start.max(index.first_extra(block) as u32)
+                ..rows.end.min((index.second_extra(block) as u32).saturating_add(1))
+        };
+        let mut reached: Vec<_> = holders.iter().map(reach).filter(|rows| !rows.is_empty()).collect();
+        coalesce(&mut reached, 0);
+        let origins = self.footer.index(Table::RowOrigins).covering(&reached);
+        if origins.len() <= MOST_ORIGIN_BLOCKS && self.lacks(Table::RowOrigins, &origins)? {
+            let mut claim = Claim::empty(self.io);
+            futures::try_join!(
+                self.blocks(Table::Holders, holders, &mut claim),
+                self.keep(Table::RowOrigins, origins)
+            )?;
+        }
+        Ok(())
+    }
+
     /// Keeps text that is about to be checked, if snippets will need it and it is little.
     pub(super) async fn keep_for_snippets(&self, text: &[Range<u32>]) -> Result<()> {
         let blocks = self.footer.index(Table::Text).covering(text);
@@ -78,7 +108,7 @@ impl<I: Io> SegmentReader<'_, I> {
         if is_kept { self.keep(Table::Text, blocks).await } else { Ok(()) }
     }
 
-    fn lacks(&self, table: Table, blocks: &[u32]) -> Result<bool> {
+    pub(super) fn lacks(&self, table: Table, blocks: &[u32]) -> Result<bool> {
         for &block in blocks {
             let place = self.footer.index(table).place(block)?;
             if self.at_hand(table, block, &place).is_none() && self.io.lacks(self.segment.object, &place) {
@@ -90,10 +120,13 @@ impl<I: Io> SegmentReader<'_, I> {
 
     async fn keep(&self, table: Table, mut blocks: Vec<u32>) -> Result<()> {
         let index = self.footer.index(table);
-        blocks.retain(|&block| table == Table::Rows || index.first_extra(block) <= BULKY_BLOCK);
+        blocks.retain(|&block| {
+            matches!(table, Table::Rows | Table::RowOrigins) || index.first_extra(block) <= BULKY_BLOCK
+        });
         let mut claim = Claim::empty(self.io);
         let read = self.blocks(table, &blocks, &mut claim).await?;
         let mut ahead = self.ahead.lock();
+        ahead.has_hits |= table != Table::RowOrigins && !blocks.is_empty();
         ahead.blocks.extend(blocks.into_iter().map(|block| (table, block)).zip(read));
         ahead.claimed += claim.hand_over();
         Ok(())

@@ -53,7 +53,7 @@ fn note_holders<I: Io>(
 impl<I: Io> SegmentReader<'_, I> {
     pub(super) async fn note_owners(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
         // A search for a page keeps to the holders, which it needs anyway, and which are likelier to be cached.
-        if !self.has_row_map() || judges.iter().any(Judge::is_shown) {
+        if !self.has_row_map() || findings.are_shown() {
             return self.judge_holders(judges, findings).await;
         }
         Box::pin(self.map_or_judge(judges, findings)).await
@@ -94,6 +94,9 @@ impl<I: Io> SegmentReader<'_, I> {
         }
         blocks.sort_unstable();
         blocks.dedup();
+        if findings.are_shown() {
+            self.read_with_row_origins(&blocks, &findings.rows).await?;
+        }
         let (mut raw, mut claim) = (Vec::new(), Claim::empty(self.io));
         // Runs with one start share a block, so a value in a million fields makes a long one, which takes several turns.
         let mut judged = vec![0; blocks.len()];

@@ -263,6 +263,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.note_owners(judges, findings).await
     }
 
+    fn lacks_holders(&self, zones: &[Range<u32>]) -> bool {
+        self.lacks(Table::Holders, &self.footer.index(Table::Holders).covering(zones)).unwrap_or(false)
+    }
+
     async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {
         if self.origins() == 1 {
             return Ok(vec![0; rows.len()]);
@@ -338,8 +342,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     }
 
     fn is_costly(&self, range: &Range<u32>) -> bool {
-        let (index, ahead) = (self.footer.index(Table::Text), &self.ahead.lock().blocks);
-        let is_unread = |block| !ahead.is_empty() && !ahead.contains_key(&(Table::Text, block));
+        let (index, ahead) = (self.footer.index(Table::Text), self.ahead.lock());
+        let is_unread = |block| ahead.has_hits && !ahead.blocks.contains_key(&(Table::Text, block));
         self.is_bulky(range) || index.covering(std::slice::from_ref(range)).into_iter().any(is_unread)
     }
 
@@ -348,7 +352,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     }
 
     fn has_read_ahead(&self) -> bool {
-        !self.ahead.lock().blocks.is_empty()
+        self.ahead.lock().has_hits
     }
 
     async fn warm(&self, ranges: &[Range<u32>]) -> Result<()> {

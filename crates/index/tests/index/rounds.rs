@@ -128,6 +128,20 @@ fn rows_and_recipes_that_are_not_cached_cost_no_round_and_change_no_hit() {
 }
 
 #[test]
+fn tables_that_are_not_cached_cost_one_round_together() {
+    let large = large();
+    let (shelf, segment) = (&large.shelf, &large.segment);
+    for query in ["id000000004321", "the", "\"of the\"", "w17 w18"] {
+        let search = Search { snippets: true, ..newest(query) };
+        shelf.cache_only(None);
+        let (found, cost) = shelf.measure(Source::Segment(segment).search(shelf, &search, &everything()));
+        assert!(found.unwrap().hits.iter().all(|hit| hit.snippets.is_some()));
+        // The footer; the lists; holders and row origins; rows, recipes and text.
+        assert_eq!(cost.rounds, 4, "{query}");
+    }
+}
+
+#[test]
 fn whole_values_are_compared_together_after_reading_ahead() {
     let large = large();
     let (shelf, segment) = (&large.shelf, &large.segment);
