@@ -23,7 +23,7 @@ the piece's lead. If the dropped piece was shorter than a context, part of it is
 twice would put lists out of order. Then only the missing tokens are written, with no gap.
 
 Pieces are told apart by a seeded 128-bit hash. A table of all of them would grow with the input, so it keeps two
-generations of 450,000. Repeats are either close together, as when a trace is in two inputs, or frequent.
+generations. They had 450,000 each, which was far too few for a team with many writers: see [merge-cost.md](merge-cost.md).
 
 ## What it costs and gains
 

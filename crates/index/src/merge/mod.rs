@@ -44,8 +44,10 @@ use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 /// An input up to this long is read whole, in one request.
 const SMALL_INPUT: u64 = 512 << 10;
 /// The filter of an interim segment with up to so much distinct text. The more it has, the more a vain search costs.
-/// A busy team's seals have more, and hold nearly every triple of common words.
-const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (16 << 20, Detail::Triples)];
+const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (64 << 20, Detail::Triples)];
+/// With more text than this it has nearly every triple of common words, and so gets a full filter sooner. Not so if its text
+/// hardly repeats: that would double the cost of sealing what is the dearest input already.
+const CROWDED_TEXT: u64 = 16 << 20;
 /// A merge that needs more for its filter is a top merge, which mostly inherits its runs. It asks only for the least.
 const AMPLE_KEYS: usize = 320 << 20;
 /// The least and the most that a pass reads ahead. Less than the most makes a merge wait for the store.
@@ -76,6 +78,9 @@ pub(crate) fn filter_detail(parts: &[Segment], keep: &Keep) -> Detail {
     let is_interim = sum(|part| part.spans.into()) <= u64::from(keep.max_spans / 2)
         && merge_memory(&[parts, parts].concat()) <= keep.memory;
     let text = sum(|part| part.text_bytes);
+    if text > CROWDED_TEXT && 2 * text <= sum(|part| part.input_bytes) {
+        return Detail::Full;
+    }
     INTERIM_DETAIL.into_iter().find(|&(most, _)| is_interim && text <= most).map_or(Detail::Full, |(_, detail)| detail)
 }
 
