@@ -33,8 +33,24 @@ is the same build with the allowance at zero, which leaves the one-second rule.
 Hedging added under 1% to the requests. At a width of 10 it does nothing for one round's p99, but a search has four rounds,
 and a count has hundreds of reads in each.
 
-What is left, about 200 ms, is one failure and its retry, each of up to 100 ms. Only sending every read twice would remove
-that, at twice the requests. The first two failures in a row are retried with no pause, since the store's failures are
+What is left, about 200 ms, is one failure and its retry, each of up to 100 ms. Only sending every read twice removes
+that (see below). The first two failures in a row are retried with no pause, since the store's failures are
 independent; later ones back off from 25 ms to 800 ms.
 
 Writes are not hedged. Nobody waits on them but sealing, and a second copy of a 5 MiB part is not cheap.
+
+## Two copies of a page's reads
+
+Three rounds of up to 100 ms each, with a retry in one search of ten, have a p99 of 346-382 ms by arithmetic. The faster of two copies has 269-284. On an
+idle team of 60 GB, with everything else equal, a prototype measured:
+
+| | p50 | p99 | requests |
+|---|---|---|---|
+| hedges only | 182 | 385 | 18 |
+| two copies once a search is 90 ms old | 172 | 331-345 | 24 |
+| always two copies | 151 | 312-327 | 36 |
+
+Only the last can meet 300 ms, so it was built. It applies to reads of up to 256 KB for a page of up to 64 hits, and never to counts. The slower copy is left to
+land, since dropping it would close its connection. Copies take only free slots, and stop while the team waits for the CPU, while the store pushes back, and once
+half of the saved hedges are spent. A core earns 1,000 a second and saves ten seconds of them, so a burst has its copies and a steady flood does not double its reads.
+Hedges of calls between nodes are paid from the same allowance as those of reads, in place of a semaphore of their own.

@@ -8,6 +8,8 @@ other builds, which made the same run vary by a third.
 
 ## No inverted index
 
+This was the first design. [tail-pages.md](tail-pages.md) has why links between equal terms were added to it.
+
 The tail is a dictionary and a flat array of term numbers. Adding a token is one lookup and one store. Lists of
 positions would add a scattered write to each token, to speed up searches that are few: the array is scanned with SIMD
 for a phrase's rarest word, and the other words are read off beside it. We did not build the lists, because the scan is
