@@ -217,6 +217,11 @@ impl Engine {
         self.0.prefetch.add((&self.0.runtime, self.account(team, Class::Upkeep)), object, needed, spare)
     }
 
+    /// Whether a prefetch would take a spare range of this length.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.0.reader.has_room_for(bytes)
+    }
+
     /// The objects that have a page in a cache. This looks at every page in memory, so it is work for the pool.
     pub fn cached_objects(&self) -> BTreeSet<u128> {
         self.0.reader.cached_objects()

@@ -32,6 +32,8 @@ pub struct Directories<'a> {
     work: Work,
     query: Arc<Query>,
     trace: Option<TraceId>,
+    /// Whether the query has a phrase of several words.
+    has_runs: bool,
     pub lookup: Arc<Lookup>,
     /// For each of the catalog's directories, which columns may match.
     answers: Vec<OnceCell<Vec<bool>>>,
@@ -49,6 +51,7 @@ impl<'a> Directories<'a> {
             work: if search.limit > 0 { snapshot.work.urgent() } else { snapshot.work.clone() },
             query: Arc::new(search.query.clone()),
             trace,
+            has_runs: search.query.phrases().iter().any(|phrase| phrase.tokens.len() > 1),
             answers: vec![OnceCell::new(); catalog.listings.len()],
             sifted: vec![OnceCell::new(); catalog.keepers.len()],
         })
@@ -56,9 +59,16 @@ impl<'a> Directories<'a> {
 
     /// Which of a directory's columns may match. One that it leaves out may.
     pub async fn look(&self, directory: u32) -> Outcome<&[bool]> {
-        let ask = async || match self.kept(directory).await {
-            Some(passes) => Ok(passes.clone()),
-            None => self.read(directory, None).await,
+        let ask = async || {
+            let mut read = pin!(self.read(directory, None));
+            tokio::select! {
+                biased;
+                kept = self.kept(directory) => match kept {
+                    Some(passes) => Ok(passes.clone()),
+                    None => read.await,
+                },
+                passes = &mut read, if self.may_be_beyond_keeper(directory) => passes,
+            }
         };
         Ok(self.answers[directory as usize].get_or_try_init(ask).await?)
     }
@@ -96,6 +106,13 @@ impl<'a> Directories<'a> {
             Ok(segments)
         };
         Ok(try_join_all(listed.into_iter().map(sift)).await?.into_iter().flatten().map(|(id, _)| id).collect())
+    }
+
+    /// Whether the query needs more than a directory's words, and a node like this one has no room for the rest. Waiting
+    /// for its keeper to say so would put off the first round of reads.
+    fn may_be_beyond_keeper(&self, directory: u32) -> bool {
+        let directory = &self.snapshot.current.catalog().listings[directory as usize].directory;
+        self.has_runs && !self.snapshot.reading.cx.engine.has_room_for(directory.stored() - directory.words_end())
     }
 
     /// What the directory's keeper says, if it has one that knows.

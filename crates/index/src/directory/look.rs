@@ -47,7 +47,10 @@ impl Directory {
         self.check()?;
         let mut look = Look::new(self, lookup, vec![true; self.columns()]);
         let mut claim = Claim::empty(io);
-        let mut cached: Vec<_> = lookup.within(self.useful(FREE)).collect();
+        // Single words rule out less than runs do, but they are what a small cache keeps.
+        let mut free = self.useful(FREE);
+        free[Purpose::Words as usize] = FREE[Purpose::Words as usize];
+        let mut cached: Vec<_> = lookup.within(free).collect();
         look.consult_guides(io, &cached).await?;
         cached.retain(|&key| !self.lacks(io, &look.locate(key)));
         look.read(io, cached, &mut claim).await?;
