@@ -1,6 +1,6 @@
 //! The query language: what it accepts, what it refuses, and that no input breaks it.
 
-use tidewrack_spans::query::{Fields, Query, QueryError};
+use tidewrack_spans::query::{Fields, Query, QueryError, Test};
 use tidewrack_spans::text::Number;
 
 fn understood(text: &str) -> String {
@@ -209,6 +209,18 @@ fn a_pattern_is_guarded_only_by_the_words_that_it_sets_apart() {
     assert_eq!(error(r#"@output:REGEX("a(")"#), "invalid pattern in REGEX: unclosed group");
     assert!([error("REGEX(abc)"), error(r#"REGEX("a" b)"#)].iter().all(|error| error.contains("straight quotes")));
     assert!(error(&r#"REGEX("a") "#.repeat(9)).contains("more than 8"));
+}
+
+#[test]
+fn a_text_that_matches_a_pattern_has_one_of_its_fragments() {
+    let others = "İıſ\u{212a}ªｉⅰ𝐢é²";
+    for (plain, other) in "aeiIks2".chars().flat_map(|plain| others.chars().map(move |other| (plain, other))) {
+        let Ok(Query::Inspects(inspection)) = Query::parse(&format!("REGEX(\"[{plain}{other}]zmir\")")) else {
+            panic!()
+        };
+        let Test::Pattern(pattern) = &inspection.test else { panic!() };
+        assert!(pattern.fragments().unwrap().is_match(format!("{other}zmir").as_bytes()), "{pattern}");
+    }
 }
 
 #[test]

@@ -155,8 +155,14 @@ fn shape(c: char, tokenizer: &mut Tokenizer) -> char {
 /// A class has a shape if its members are all separators, or all cases of one letter.
 fn shape_of_class(members: Vec<char>, tokenizer: &mut Tokenizer) -> char {
     let mut looks = members.iter().map(|&c| (shape(c, tokenizer), tokenizer.words(&c.to_string(), Mode::PLAIN)));
+    // `İ` has the token of `i`, but a fragment with `i` would not find it. One with `s` does find `ſ`.
+    let is_found = |first: char, other: char| !first.is_ascii_alphanumeric() || other.is_ascii() || other == 'ſ';
     match looks.next().filter(|_| members.len() <= MAX_CLASS) {
-        Some((first, tokens)) if looks.all(|other| other.0 != UNKNOWN && other.1 == tokens) => first,
+        Some((first, tokens))
+            if looks.all(|other| other.0 != UNKNOWN && other.1 == tokens && is_found(first, other.0)) =>
+        {
+            first
+        }
         _ => UNKNOWN,
     }
 }
