@@ -54,11 +54,17 @@ pub fn can_forget(view: &View, sealed: &Sealed) -> bool {
     (1..=view.settings.horizon).contains(&sealed.segment.dead.last_replaced()) && !sealed.damaged
 }
 
+/// As in a merge, a mark waits until its replacement is sealed, so that a repair can bring the old copy back.
+/// A batch that was given up is in no extent any more, but it was never sealed.
+fn buriable_through(view: &View) -> u64 {
+    view.sealed_through().min(view.settings.lost.first().map_or(u64::MAX, |lost| lost - 1))
+}
+
 impl Upkeep {
-    /// As in a merge, a mark waits until its replacement is sealed, so that a restore can bring the old copy back.
+    /// Buries the copies that marks name, and has segments forget what no cursor needs.
     pub(super) async fn bury_marks(&self, view: &View, progress: &mut Progress, work: &Work) -> Outcome<()> {
         progress.keep_to(view);
-        let (through, busy, asked) = (view.sealed_through(), view.busy(), &mut progress.marked_through);
+        let (through, busy, asked) = (buriable_through(view), view.busy(), &mut progress.marked_through);
         asked.retain(|id, _| view.segments.contains_key(id));
         // The rewrite that is due for one with too many dead rows will apply its marks.
         let is_free = |sealed: &&Arc<Sealed>| {
@@ -190,4 +196,17 @@ async fn filter(view: &View, suspects: &mut Suspects, through: u64, work: &Work)
     }
     due.into_keys().for_each(|id| suspects.learn(id, through, true));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_whose_replacement_was_given_up_is_left_for_the_repair() {
+        let mut view = View { sequence: 9, ..View::default() };
+        assert_eq!(buriable_through(&view), 9);
+        Arc::make_mut(&mut view.settings).lost.extend([7, 8]);
+        assert_eq!(buriable_through(&view), 6);
+    }
 }
