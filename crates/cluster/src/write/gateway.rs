@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     Packed, Writing,
-    limits::{IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE},
+    limits::{GIANT_PART, IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE},
     pressure::Pressure,
     split::{self, PartPlan, Slot},
     uploads,
@@ -104,7 +104,7 @@ impl Writing {
     pub fn ingest_memory(bytes: usize, spans: usize) -> usize {
         // Sorting spans takes half as much again as holding them. The parts under way have copies of theirs.
         let for_spans = (spans * 3 / 2 + spans.min(1 << 16)) * size_of::<Span>();
-        2 * bytes.min(PARTS_AT_ONCE * 2 * PART_BYTES) + for_spans + (32 << 10)
+        2 * bytes.min(GIANT_PART) + for_spans + (32 << 10)
     }
 
     /// See [`Node::ingest`](crate::Node::ingest).
@@ -349,14 +349,17 @@ impl Attempt {
             staged: self.staged.then_some(self.request),
             again: self.again,
         };
-        let first = writers.iter().position(|node| *node == plan.slot.node).unwrap_or(0);
+        let (members, is_giant) = (&self.writing.members, plan.bytes > GIANT_PART);
+        let place = |wanted: &Addr| writers.iter().position(|node| node == wanted);
+        let here = place(&self.writing.cx.me).filter(|&at| is_giant && members.fit(&members.placement(), &writers[at]));
+        let first = here.or(place(&plan.slot.node)).unwrap_or(0);
         let mut outcome = Err(Fault::unavailable("no node takes writes"));
         for (tries, node) in writers.iter().cycle().skip(first).take(writers.len().min(4)).enumerate() {
             outcome = self.write_at(node, write(), content).await;
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
             // next writer has none of the traces' earlier text.
             let spill = is_refused(&outcome) && tries == 0 && self.writing.at_all_writers.usual() < CROWDED;
-            if !spill && !matches!(outcome, Err(Fault::Elsewhere(_))) {
+            if (!spill || is_giant) && !matches!(outcome, Err(Fault::Elsewhere(_))) {
                 break;
             }
         }

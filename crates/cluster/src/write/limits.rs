@@ -12,6 +12,9 @@ pub const LARGE_PART: usize = 1 << 20;
 pub const LONGEST_PASSED: usize = PART_BYTES / 2;
 /// Of one staged request.
 pub const PARTS_AT_ONCE: usize = 4;
+/// A request reserves memory for copies of parts up to this size. A larger part stays with its gateway if that is a
+/// writer: sending it on would take its size again on both nodes. See `journal/counted-memory.md`.
+pub const GIANT_PART: usize = PARTS_AT_ONCE * 2 * PART_BYTES;
 /// Bytes of one team that a gateway has with writers at once, so that a flood can't fill the links between nodes.
 pub const IN_FLIGHT: usize = 24 << 20;
 

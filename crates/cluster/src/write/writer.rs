@@ -18,7 +18,7 @@ use tokio::{
 use super::{
     Writing,
     extent::{Claim, OwnExtent},
-    limits::LARGE_PART,
+    limits::{GIANT_PART, LARGE_PART},
     wire::{self, Content, Form},
 };
 use crate::{
@@ -132,7 +132,8 @@ impl Writing {
                         wire::pack(&spans, compress)
                             .map(|(form, payload)| frame(&Forward(write, form, delegation), payload))
                     };
-                    step_unless(large, work, pack).await?
+                    let message = step_unless(large, work, pack).await?;
+                    if message.len() > GIANT_PART { self.cx.counted(message) } else { message }
                 }
                 Content::Packed(packed) => frame(
                     &Forward(write, Form::Original(packed.codec, packed.inflated), delegation),

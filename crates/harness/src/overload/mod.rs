@@ -79,6 +79,8 @@ pub enum Scenario {
     DistinctWords,
     /// One team sends spans of 20 MB of random ids and searches after each, while another team writes.
     RandomIds,
+    /// Eight teams at once each send a span with 63 MB of random ids, and as many in its resource and in its scope.
+    GiantOrigins,
 }
 
 impl Scenario {

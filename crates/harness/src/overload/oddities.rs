@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rayon::prelude::*;
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -115,6 +115,26 @@ pub async fn giants(stage: &Stage<'_>, oddity: Oddity, (spans, bytes): (u64, usi
         stage.bench.cluster.settle().await?;
     }
     Ok(())
+}
+
+/// Eight teams at once save the largest span that there can be: its resource and its scope are as large as its body.
+pub async fn giant_origins(stage: &Stage<'_>) -> anyhow::Result<()> {
+    let ids = |seed| Oddity::Words.spans(63_000_000, &mut Rng::new(&[18, seed])).remove(0);
+    let export = block_in_place(|| {
+        let (mut record, mut origin) = (ids(0), otlp::Origin::default());
+        origin.resource.attributes.extend(ids(1).span.attributes.pop());
+        origin.scope.attributes.extend(ids(2).span.attributes.pop());
+        record.origin = Arc::new(origin);
+        Export::new(&[record], false)
+    });
+    let (teams, start) = (try_join_all((0..8).map(|_| stage.new_team())).await?, Instant::now());
+    // A node has room for one or two at a time, and each takes many seconds to seal.
+    let (client, patience) = (&stage.bench.cluster.client, 20 * PATIENCE);
+    let save = async |team| client.call(&Call::export(team, &export), patience, patience).await.result;
+    try_join_all(teams.iter().map(save)).await?;
+    println!("  all were saved in {:.1?}", start.elapsed());
+    stage.bench.cluster.settle().await?;
+    try_join_all(teams.iter().map(|team| require_count(stage, team, 1))).await.map(drop)
 }
 
 /// One team sends spans of 20 MB of random ids, and searches after each, while another writes as usual.

@@ -71,6 +71,7 @@ pub async fn run(stage: &Stage<'_>, scenario: Scenario) -> anyhow::Result<()> {
         Scenario::GiantArray => oddities::giants(stage, Oddity::Array, (1, 60_000_000)).await,
         Scenario::DistinctWords => oddities::giants(stage, Oddity::Words, (4, 64_000_000)).await,
         Scenario::RandomIds => oddities::random_ids(stage).await,
+        Scenario::GiantOrigins => oddities::giant_origins(stage).await,
         Scenario::Teams => {
             let writers = Writers::start(stage, 900, 30_000_000).await?;
             stage.beside(async { Ok(()) }).await?;

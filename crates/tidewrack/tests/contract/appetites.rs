@@ -5,11 +5,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
-use opentelemetry_proto::tonic::{
-    common::v1::{AnyValue, InstrumentationScope, KeyValue, any_value::Value::StringValue},
-    resource::v1::Resource,
-};
 use prost::Message;
 use reqwest::Method;
 use serde_json::json;
@@ -79,37 +74,5 @@ fn a_flood_of_reads_of_a_trace_with_a_long_service_name() {
     assert_eq!(team.export("application/json", "identity", spans.to_string()).status, 200);
     flood(500, || team.request(Method::GET, &trace_path(1)));
     assert_eq!(spans_of(&team.get(&trace_path(1)).ok()).len(), 9_000);
-    assert_inside_limit(&cluster, 3);
-}
-
-#[test]
-#[ignore = "takes minutes, and can still fail: see journal/counted-memory.md"]
-fn eight_teams_with_ids_in_their_resource_scope_and_span() {
-    let ids = |seed: u64| -> String {
-        let id = |at: u64| (at + (seed << 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
-        (0..9_000_000).map(|at| format!("{:06x} ", id(at))).collect()
-    };
-    let attributes = |seed| {
-        let value = Some(AnyValue { value: Some(StringValue(ids(seed))) });
-        vec![KeyValue { key: "ids".into(), value, ..KeyValue::default() }]
-    };
-    let mut request = protobuf_request(vec![protobuf_text(1, 1, &format!("needle {}", ids(1)))]);
-    let origin = &mut request.resource_spans[0];
-    origin.resource = Some(Resource { attributes: attributes(2), ..Resource::default() });
-    origin.scope_spans[0].scope = Some(InstrumentationScope { attributes: attributes(3), ..Default::default() });
-    let (cluster, body) = (Cluster::start(&[]), Bytes::from(request.encode_to_vec()));
-    let teams = Vec::from_iter((0..8).map(|node| cluster.team().on(node % 3)));
-    let save = |team: &Client| {
-        let send =
-            || team.request(Method::POST, "/v1/traces").header("content-type", PROTOBUF).body(body.clone()).send();
-        let deadline = Instant::now() + Duration::from_secs(600);
-        while !send().is_ok_and(|reply| reply.status() == 200) {
-            assert!(Instant::now() < deadline, "it was never saved");
-            thread::sleep(Duration::from_secs(1));
-        }
-    };
-    thread::scope(|scope| teams.iter().for_each(|team| drop(scope.spawn(move || save(team)))));
-    cluster.flush();
-    assert!(teams.iter().all(|team| team.count("needle") == 1));
     assert_inside_limit(&cluster, 3);
 }

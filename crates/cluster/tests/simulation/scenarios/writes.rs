@@ -128,6 +128,25 @@ fn a_compressed_request_goes_to_its_writer_as_it_came_and_is_settled_there_alike
     assert!(forwarded.contains(&vec![true]) && forwarded.iter().all(|calls| calls.len() <= 1), "{forwarded:?}");
 }
 
+/// Sending it on would take its size again on two nodes.
+#[test]
+fn a_giant_span_stays_with_its_gateway() {
+    play(3, calm(), async |world| {
+        let forwarded = Arc::<Mutex<Vec<_>>>::default();
+        let seen = forwarded.clone();
+        world.sim.intercept(move |message| {
+            seen.lock().unwrap().extend(is(message, Service::Write).then(|| message.to.clone()));
+            Verdict::Pass
+        });
+        for gateway in world.machines() {
+            let spans = vec![span(1).span_with_long_name(&Arc::default(), 33 << 20)];
+            let save = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
+            assert_eq!(world.request((TEAM, &gateway), Class::Ingest, save).await, Some(Ok(0)));
+        }
+        assert_eq!(*forwarded.lock().unwrap(), []);
+    });
+}
+
 /// The client's check of the five seconds is what fails otherwise.
 #[test]
 fn a_request_with_extra_time_for_its_size_is_refused_as_soon_without_a_majority() {
