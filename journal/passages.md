@@ -60,3 +60,18 @@ applies only to cached holders. When those must be read, the row origins that th
 about 200 KB more. Caching the row origins whole does that too, but every miss in memory would then read 400 KB from the disk.
 
 A segment with over 64 MiB of text always reads its hits' text ahead. In the prototype that took a round from 0.2% of searches, and did not move the p99 by itself.
+
+## Whole clusters
+
+These have every change of the release up to then, and all answers were checked.
+
+| top-20 p99, ms | `751130b` | now |
+|---|---|---|
+| `burst --size 2GB --segments 3000 --rest 8 --lead-in 1 --window 6`, 16 cores of a quiet machine, alternately | 409, 390, 401 | 273, 260, 272 |
+| its CPU-seconds, ingest included | 91, 87, 91 | 98, 88, 88 |
+| `burst --real FOLDER --teams 1 --caches 10%stored --rest 5 --ingest-rate 0`, a busy machine | 436, in 3 segments | 479 and 489 before the mending of holders above, and 491 after it, in 6 segments |
+| the same with `30%stored` | | 322 |
+
+**With a tenth cached, real traces did not get faster.** A top 20 took a median of four rounds, and passages up to nine. That is 3 MB on each node. The likely cause is that
+footers, holders and the kept filters don't all fit, since with three times the room the median is two; evictions were not counted. Two further runs side by side, one compacted with
+a tenth and one with three tenths, had p99s of 1,924 and 1,097 at a load of over 100, with many searches sent twice. The cause was not established.
