@@ -290,6 +290,21 @@ async fn silence_in_either_direction_fails_waiting_calls() {
 }
 
 #[tokio::test]
+async fn a_silent_peer_is_quiet_before_its_calls_fail_and_a_slow_handler_is_not() {
+    let (a, b) = (node().await, node().await);
+    b.serve(OTHER, handler(|_| pending()));
+    let proxy = Proxy::to(b.local()).await;
+    a.call(&proxy.addr, ECHO, Lane::Call, Bytes::new()).await.unwrap();
+    let waiting = tokio::spawn(a.call(&proxy.addr, OTHER, Lane::Call, Bytes::new()));
+    assert!(tokio::time::timeout(Duration::from_secs(1), a.until_quiet(&proxy.addr)).await.is_err());
+    proxy.replies.send_replace(Flow::Stuck);
+    a.until_quiet(&proxy.addr).await;
+    assert!(!waiting.is_finished() && !a.suspect(&proxy.addr));
+    proxy.replies.send_replace(Flow::Free);
+    until(|| !a.quiet(&proxy.addr)).await;
+}
+
+#[tokio::test]
 async fn silence_is_noticed_even_if_every_caller_gives_up_early() {
     let (a, b) = (node().await, node().await);
     let proxy = Proxy::to(b.local()).await;

@@ -46,7 +46,7 @@ impl Metrics {
             ("teams_shed", "Times that this writer had a team steered away to even out the load", &self.sheds),
             ("rests", "Times that this node asked for less work because it was much slower than others", &self.rests),
             ("search_replans", "Searches planned again because data had moved", &self.replans),
-            ("search_hedges", "Times that a slow searcher's work was also sent to another", &self.hedges),
+            ("search_hedges", "Times that a slow or quiet node's work was also sent to another", &self.hedges),
             ("seals", "Extents that this node sealed", &self.seals),
             ("merges", "Merges of segments or directories that this node finished", &self.merges),
             ("merged_bytes", "Stored bytes that those merges wrote", &self.merged_bytes),
@@ -61,7 +61,7 @@ impl Metrics {
         registry.register("nodes_up", "Those of them that are up", self.nodes_up.clone());
         let about = "Segments that are missing or corrupt, in the groups that this node leads";
         registry.register("damaged_objects", about, self.damaged_objects.clone());
-        let about = "1 while this node can't reach the bucket, pass large messages or get CPU time, though others can";
+        let about = "1 while this node lacks the bucket, large packets, its disk or CPU time, though others don't";
         registry.register("sick", about, self.sick.clone());
         registry.register("tail_bytes", "Memory of unsealed extents", self.tail_bytes.clone());
         registry.register("journal_bytes", "Disk used by unsealed extents", self.journal_bytes.clone());

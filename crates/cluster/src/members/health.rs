@@ -5,24 +5,28 @@
 //!
 //! | It can't | It | The others |
 //! |---|---|---|
-//! | reach the bucket | sends back work that needs the bucket, and hands over what it leads. It still votes and holds logs | pass it over |
+//! | reach the bucket, or finish a write to its disk | sends back work that needs the bucket, and hands over what it leads. It still votes and holds logs | pass it over |
 //! | get CPU time | hands over what it leads | pass it over |
-//! | pass large messages | withdraws from the network, since any call or connection may get stuck | take it for down |
+//! | pass large messages to half of its peers | withdraws from the network, since any call or connection may get stuck | take it for down |
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, select_ok, try_join_all},
+    stream::FuturesUnordered,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::Store;
+use tidewrack_engine::{Store, Unanswered};
 use tidewrack_mesh::{Addr, Lane};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
-use super::Members;
+use super::{Members, Placement, mix};
 use crate::{
     base::{
         fault::{Fault, Outcome},
@@ -40,6 +44,10 @@ const EVERY: Duration = Duration::from_millis(500);
 const ECHO_BYTES: usize = 16 << 10;
 /// How many naps the test of the CPU takes, and how long each should be.
 const NAPS: (u32, Duration) = (5, Duration::from_millis(10));
+/// A disk is suspected once a write has taken this long. A witness's may take a third of it.
+const HUNG: Duration = Duration::from_millis(1_500);
+/// The reads that must all pass for a witness. One would pass by chance while the bucket fails most for everyone.
+const WITNESS_READS: usize = 8;
 /// A test that has not passed is started again at this interval.
 const ROUND: Duration = Duration::from_millis(250);
 /// How many peers are asked, and how long they have to answer.
@@ -53,13 +61,15 @@ const MOST_DOUBTS: u32 = 3;
 /// Work that a sick node finishes within this time did not need the bucket.
 const GRACE: Duration = Duration::from_millis(20);
 
-/// What a node tests. As a call, it asks a peer whether that passes it now.
+/// What a node tests.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Test {
-    /// That a large message gets to some peer and back.
+    /// That a large message gets to half of the peers that answer, and back.
     Links,
     /// That this endpoint of the store answers.
     Bucket(usize),
+    /// That no write to the journal is stuck.
+    Disk,
     /// That a task which wakes gets to run.
     Cpu,
 }
@@ -78,10 +88,11 @@ impl Health {
         !self.0.borrow().is_empty()
     }
 
-    /// Fails if the node can't reach the bucket, and others can.
+    /// Fails if the node can't reach the bucket, and others can. A hung disk counts too, since what passes to or from the
+    /// bucket goes through the journal or the disk cache.
     pub fn has_bucket(&self) -> Outcome<()> {
         let failing = self.0.borrow();
-        let cause = failing.iter().find(|(test, _)| matches!(test, Test::Bucket(_)));
+        let cause = failing.iter().find(|(test, _)| matches!(test, Test::Bucket(_) | Test::Disk));
         cause.map_or(Ok(()), |(_, cause)| Err(Fault::elsewhere(cause)))
     }
 
@@ -135,14 +146,24 @@ impl Call for Echo {
     }
 }
 
-impl Call for Test {
+/// Asks a peer whether it passes a test now. With the bucket, it tries the very read that the caller gets no answer to.
+#[derive(Serialize, Deserialize)]
+pub struct Witness(Test, Option<Unanswered>);
+
+impl Call for Witness {
     const SERVICE: Service = Service::Test;
     const LANE: Lane = Lane::Probe;
     type Server = Members;
     type Reply = ();
 
     async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        members.try_once(self, members.witnesses(), self.patience().1).await?;
+        let Self(test, read) = self;
+        if test == Test::Disk && members.journal.stalled_for() > HUNG / 3 {
+            return Err(Fault::elsewhere("this disk is slow too"));
+        }
+        let tries = 0..if matches!(test, Test::Bucket(_)) { WITNESS_READS } else { 1 };
+        try_join_all(tries.map(|_| members.try_once(test, members.witnesses(), read.clone(), test.patience().1)))
+            .await?;
         Ok(((), Vec::new()))
     }
 }
@@ -176,14 +197,15 @@ pub async fn stand_aside(members: Arc<Members>) {
 }
 
 impl Members {
-    /// The members that follow this one in the roster, those that are up first.
+    /// A few members, those that are up first. They are drawn by hash, since neighbours by address often fail together.
     fn witnesses(&self) -> Vec<Addr> {
-        let placement = self.placement();
-        let members = &placement.roster.members;
-        let ring = members.range(&self.cx.me..).chain(members.range(..&self.cx.me));
-        let others = ring.filter(|(node, member)| **node != self.cx.me && member.standing != Standing::Left);
-        let (up, down) = (others.clone().filter(|(_, member)| member.up), others.filter(|(_, member)| !member.up));
-        up.chain(down).take(WITNESSES).map(|(node, _)| node.clone()).collect()
+        let (placement, own) = (self.placement(), Placement::hash(&self.cx.me));
+        let members = placement.roster.members.iter();
+        let others = members.filter(|(node, member)| **node != self.cx.me && member.standing != Standing::Left);
+        let mut others =
+            Vec::from_iter(others.map(|(node, member)| (!member.up, mix(Placement::hash(node), own), node)));
+        others.sort_unstable();
+        others.into_iter().take(WITNESSES).map(|(_, _, node)| node.clone()).collect()
     }
 
     fn endpoint(&self, at: usize) -> Outcome<Store> {
@@ -196,20 +218,47 @@ impl Members {
         self.endpoint(at).ok()?.last_answer()
     }
 
-    async fn try_once(&self, test: Test, peers: Vec<Addr>, patience: Duration) -> Outcome<()> {
+    /// A real read that is worth trying again, since a small ping may pass where it doesn't.
+    fn unanswered(&self, test: Test) -> Option<Unanswered> {
+        let Test::Bucket(at) = test else { return None };
+        self.endpoint(at).ok()?.unanswered()
+    }
+
+    /// If large messages pass only within groups of nodes, the smaller group fails this.
+    async fn echo_from_half(&self, peers: &[Addr]) -> Outcome<()> {
+        let echo = |peer, len| self.cx.send::<Echo>(peer, frame(&Echo, vec![0; len]));
+        let mut needed = 1;
+        if peers.len() > 2 {
+            let small = join_all(peers.iter().map(|peer| timeout(ROUND, echo(peer, 0)))).await;
+            needed = small.iter().filter(|echoed| matches!(echoed, Ok(Ok(_)))).count().div_ceil(2).max(1);
+        }
+        let mut large = FuturesUnordered::from_iter(peers.iter().map(|peer| echo(peer, ECHO_BYTES)));
+        while needed > 0 {
+            let echoed = large.next().await.ok_or_else(|| Fault::elsewhere("too few peers answer"))?;
+            needed -= usize::from(echoed.is_ok());
+        }
+        Ok(())
+    }
+
+    async fn try_once(
+        &self,
+        test: Test,
+        peers: Vec<Addr>,
+        read: Option<Unanswered>,
+        patience: Duration,
+    ) -> Outcome<()> {
         let once = async {
             match test {
-                Test::Bucket(at) => self.endpoint(at)?.ping(bucket::PLACE).await.map_err(Fault::elsewhere),
+                Test::Bucket(at) => self.endpoint(at)?.ping(bucket::PLACE, read).await.map_err(Fault::elsewhere),
                 Test::Cpu => {
                     for _ in 0..NAPS.0 {
                         sleep(NAPS.1).await;
                     }
                     Ok(())
                 }
-                Test::Links => {
-                    let message = frame(&Echo, vec![0; ECHO_BYTES]);
-                    any_of(peers.iter().map(|peer| self.cx.send::<Echo>(peer, message.clone()))).await
-                }
+                Test::Disk if self.journal.stalled_for() > HUNG => Err(Fault::elsewhere("a write is stuck")),
+                Test::Disk => Ok(()),
+                Test::Links => self.echo_from_half(&peers).await,
             }
         };
         timeout(patience, once).await.unwrap_or_else(|_| Err(Fault::elsewhere("there is no answer")))
@@ -217,10 +266,11 @@ impl Members {
 
     async fn try_until_it_passes(&self, test: Test, failure: &Mutex<Option<Fault>>) {
         let (began, mut tries) = (Instant::now(), FuturesUnordered::new());
-        // Nearly always one peer is enough.
-        let mut peers = Vec::from_iter(self.witnesses().into_iter().take(1));
+        // Nearly always one peer is enough. Any one, so that a link that works can't hide the others.
+        let mut peers = self.witnesses();
+        peers = Vec::from_iter(peers.get(self.cx.random.number() as usize % peers.len().max(1)).cloned());
         while self.last_pass(test).is_none_or(|at| at < began) {
-            tries.push(self.try_once(test, peers, test.patience().0));
+            tries.push(self.try_once(test, peers, self.unanswered(test), test.patience().0));
             let next = Instant::now() + ROUND;
             while let Ok(Some(outcome)) = timeout_at(next, tries.next()).await {
                 let Err(fault) = outcome else { return };
@@ -235,8 +285,8 @@ impl Members {
         sleep(ROUND).await;
         let mut doubts = 0;
         loop {
-            let witnesses = self.witnesses();
-            let passes = timeout(PATIENCE, any_of(witnesses.iter().map(|peer| self.cx.call(peer, &test)))).await;
+            let (witnesses, call) = (self.witnesses(), Witness(test, self.unanswered(test)));
+            let passes = timeout(PATIENCE, any_of(witnesses.iter().map(|peer| self.cx.call(peer, &call)))).await;
             for _ in 0..CONFIRMING_ROUNDS {
                 sleep(ROUND).await;
             }
@@ -275,6 +325,7 @@ impl Test {
     fn describe(self, node: &Addr, how: &str) -> String {
         match self {
             Self::Bucket(_) => format!("{node} can't reach the bucket, though other nodes can: {how}"),
+            Self::Disk => format!("{node}'s disk does not finish a write, though other nodes' disks do"),
             Self::Cpu => format!("{node} is starved of CPU, though other nodes are not"),
             Self::Links => format!(
                 "large packets don't get through between {node} and the other nodes, though small ones do; check its \

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod discovery;
+mod fares;
 mod founding;
 mod health;
 mod heartbeat;
@@ -19,7 +20,7 @@ pub use founding::check_seeds;
 pub use load::Load;
 use parking_lot::Mutex;
 pub use placement::{Placement, mix};
-use tidewrack_mesh::{Addr, Disk};
+use tidewrack_mesh::{Addr, Disk, Journal};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
@@ -41,6 +42,7 @@ pub struct Members {
     ledger: Arc<LedgerClient>,
     charter: Charter,
     disk: Arc<dyn Disk>,
+    journal: Journal,
     /// The most that one merge may take here.
     merge_memory: usize,
     /// Tells this run of the node from earlier ones.
@@ -55,6 +57,7 @@ pub struct Members {
     /// When the root leader, or a deputy in touch with it, last answered.
     answered: Mutex<Instant>,
     pub health: health::Health,
+    pub fares: fares::Fares,
     pub lag: lag::Lag,
     pub load: Load,
     /// What the root leader has heard from each node.
@@ -69,6 +72,7 @@ impl Members {
         ledger: Arc<LedgerClient>,
         charter: Charter,
         disk: Arc<dyn Disk>,
+        journal: Journal,
         merge_memory: usize,
     ) -> Self {
         let assumed = Roster { version: 0, ..Roster::founding(&cx.config.seeds, charter.groups) };
@@ -80,6 +84,7 @@ impl Members {
             heard: Mutex::default(),
             to_relay: Mutex::default(),
             health: health::Health::default(),
+            fares: fares::Fares::default(),
             lag: lag::Lag::default(),
             load: Load::default(),
             formed: watch::Sender::new(false),
@@ -89,6 +94,7 @@ impl Members {
             ledger,
             charter,
             disk,
+            journal,
         }
     }
 
@@ -101,7 +107,7 @@ impl Members {
         self.cx.serve::<heartbeat::Report>(self);
         self.cx.serve::<seats::Seats>(self);
         self.cx.serve::<health::Echo>(self);
-        self.cx.serve::<health::Test>(self);
+        self.cx.serve::<health::Witness>(self);
         self.cx.serve::<clocks::ReadClock>(&self.cx);
         founding::serve_hello(self);
         self.point_at_voters();
@@ -110,7 +116,7 @@ impl Members {
         self.cx.tasks.keep_running(heartbeat::send(self.clone()));
         let endpoints = (0..self.cx.engine.store().each_endpoint().len()).map(health::Test::Bucket);
         endpoints
-            .chain([health::Test::Links, health::Test::Cpu])
+            .chain([health::Test::Links, health::Test::Disk, health::Test::Cpu])
             .for_each(|test| self.cx.tasks.keep_running(health::watch(self.clone(), test)));
         self.cx.tasks.keep_running(health::stand_aside(self.clone()));
         self.cx.tasks.keep_running(lag::watch(self.clone(), on_rest));

@@ -127,8 +127,11 @@ impl Placement {
 
     /// How many of `others` share the node's zone.
     pub fn neighbours(&self, node: &Addr, others: &[Addr]) -> usize {
-        let zone = |node| self.roster.members.get(node).map(|member| &member.profile.zone);
-        others.iter().filter(|other| *other != node && zone(other) == zone(node)).count()
+        others.iter().filter(|other| *other != node && self.zone(other) == self.zone(node)).count()
+    }
+
+    pub fn zone(&self, node: &Addr) -> Option<&str> {
+        self.roster.members.get(node).map(|member| member.profile.zone.as_str())
     }
 }
 

@@ -71,7 +71,8 @@ impl Node {
         let ledger = Arc::new(ledger);
         let tails = Arc::new(Tails::new(&cx.engine, cx.metrics.tail_bytes.clone()));
         let merge_memory = Worker::merge_memory(&cx.engine);
-        let members = Arc::new(Members::new(cx.clone(), ledger.clone(), charter.clone(), disk, merge_memory));
+        let members =
+            Arc::new(Members::new(cx.clone(), ledger.clone(), charter.clone(), disk, journal.clone(), merge_memory));
         let bucket = Arc::new(Bucket::new(charter, cx.engine.store().clone()));
         let views = Arc::new(Views::new(ledger.clone()));
         let replica = Arc::new(Replica::new(cx.clone(), journal, tails.clone()));

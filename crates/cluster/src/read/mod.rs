@@ -8,6 +8,7 @@ mod cursor;
 mod directories;
 mod early_snippets;
 mod gathered;
+mod hedge;
 mod keeper;
 mod matches;
 mod pace;
@@ -47,6 +48,9 @@ pub struct Reading {
     /// Hashes of fields that a team is known to have sent.
     known_fields: BoundedSet<(TeamId, u64)>,
     routes: route::Routes,
+    /// How long short searches take at their coordinators, and their calls for segments.
+    coordinating: hedge::Usual,
+    searching: hedge::Usual,
     warming: warm::Queue,
 }
 
@@ -60,6 +64,8 @@ impl Reading {
 
             known_fields: BoundedSet::new(KNOWN_FIELDS, Duration::MAX),
             routes: route::Routes::default(),
+            coordinating: hedge::Usual::default(),
+            searching: hedge::Usual::default(),
             warming: warm::Queue::default(),
         }
     }

@@ -6,13 +6,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Permit, Share, Work};
-use tidewrack_mesh::Lane;
+use tidewrack_mesh::{Addr, Lane};
 use tokio::time::Instant;
 
-use super::{Reading, searcher::is_plain};
+use super::{Reading, hedge::Hop, searcher::is_plain};
 use crate::{
     Caller, Result, SearchReply, SearchRequest,
     base::{
@@ -23,6 +24,7 @@ use crate::{
         peer::{Call, Reserved, Service},
     },
     ledger::TeamId,
+    members::Placement,
 };
 
 /// The coordinators of a team that is not busy, and of any team's scans, whose cost is with the searchers.
@@ -33,6 +35,8 @@ const CROWD: usize = 6;
 const KEPT: Duration = Duration::from_secs(10);
 /// After so many coordinators have failed, a node coordinates the search itself.
 const TRIES: usize = 3;
+/// A short search that takes longer, though its coordinator answers pings, may be with one that is sick and doesn't know yet.
+const HEDGE_AFTER: Duration = Duration::from_millis(450);
 
 impl SearchRequest {
     /// Whether planning it and merging its answers take steps that are short enough for the event loop.
@@ -116,37 +120,55 @@ impl Call for Coordinate {
 impl Reading {
     /// See [`Node::search`](crate::Node::search).
     pub async fn search(self: &Arc<Self>, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply> {
-        Ok(work.within(self.route(caller, work, request)).await??)
+        Ok(work.within(self.route(caller, work, &Arc::new(request), Vec::new())).await??)
     }
 
-    async fn route(self: &Arc<Self>, caller: &Caller, work: &Work, request: SearchRequest) -> Outcome<SearchReply> {
-        let (placement, request) = (self.members.placement(), Arc::new(request));
-        let (routes, team) = (&self.routes, caller.team);
-        let (ranked, mut tried) = (placement.searchers(team), Vec::new());
-        let count = || ranked.len().min(if request.is_scan() { FEWEST } else { routes.coordinators(team) });
-        let learn = |among, crowd| routes.learn(team, among, if request.is_scan() { 0 } else { crowd });
-        while tried.len() < TRIES {
-            let among = count();
-            let fit = ranked[..among].iter().filter(|node| self.members.fit(&placement, node) && !tried.contains(node));
-            let fit: Vec<_> = fit.collect();
-            if fit.is_empty() || fit.contains(&&self.cx.me) {
-                break;
-            }
-            let node = fit[self.cx.random.number() as usize % fit.len()];
-            let call = async |delegation| {
-                let (request, is_first_try) = (request.clone(), tried.is_empty());
-                let call = Coordinate { caller: *caller, delegation, request, is_first_try };
-                self.cx.call_for(work, node, Lane::Call, &call).await.map(|(reply, _)| reply)
+    fn route<'a>(
+        self: &'a Arc<Self>,
+        caller: &'a Caller,
+        work: &'a Work,
+        request: &'a Arc<SearchRequest>,
+        tried: Vec<Addr>,
+    ) -> BoxFuture<'a, Outcome<SearchReply>> {
+        async move {
+            let (placement, routes, team) = (self.members.placement(), &self.routes, caller.team);
+            let ranked = placement.searchers(team);
+            let among = ranked.len().min(if request.is_scan() { FEWEST } else { routes.coordinators(team) });
+            let learn = |crowd| routes.learn(team, among, if request.is_scan() { 0 } else { crowd });
+            let Some(node) = self.other_coordinator(&placement, &ranked[..among], &tried) else {
+                let (_place, crowd) = routes.enter(team);
+                learn(crowd);
+                return self.coordinate(caller, request, work).await;
             };
-            let outcome = self.cx.delegate(node, (work, work.past()), call).await;
-            match outcome.inspect(|&(_, crowd)| learn(among, crowd)).and_then(|(reply, _)| Ok(reply?.0)) {
-                Err(Fault::Elsewhere(_)) => tried.push(node),
-                outcome => return outcome.inspect(|reply| work.charge_remote(reply.stats)),
-            }
+            let (past, is_first_try) = (work.past(), tried.is_empty());
+            let call = async |delegation| {
+                let call = Coordinate { caller: *caller, delegation, request: request.clone(), is_first_try };
+                let ((reply, crowd), _) = self.cx.call_for(work, node, Lane::Call, &call).await?;
+                learn(crowd);
+                let Reserved(reply, _) = reply?;
+                work.charge_remote(reply.stats);
+                let queued = reply.stats.queued.saturating_sub(past.waited);
+                Outcome::Ok((reply, queued))
+            };
+            let timing = (is_first_try && request.is_light()).then_some((&self.coordinating, HEDGE_AFTER));
+            let another = || self.route(caller, work, request, [&tried, std::slice::from_ref(node)].concat());
+            self.hedged(Hop { node, work, timing }, self.cx.delegate(node, (work, past), call), another).await
         }
-        let (_place, crowd) = routes.enter(team);
-        learn(count(), crowd);
-        self.coordinate(caller, &request, work).await
+        .boxed()
+    }
+
+    /// The better of two coordinators, or none if this node should do it itself.
+    fn other_coordinator<'a>(&self, placement: &Placement, ranked: &'a [Addr], tried: &[Addr]) -> Option<&'a Addr> {
+        let mut fit =
+            Vec::from_iter(ranked.iter().filter(|node| self.members.fit(placement, node) && !tried.contains(node)));
+        if tried.len() >= TRIES || fit.contains(&&self.cx.me) {
+            return None;
+        }
+        if fit.iter().any(|node| !self.is_doubtful(node)) {
+            fit.retain(|node| !self.is_doubtful(node));
+        }
+        let draw = || fit.get(self.cx.random.number() as usize % fit.len().max(1)).copied();
+        [draw()?, draw()?].into_iter().min_by_key(|node| self.members.fares.cost(node))
     }
 }
 

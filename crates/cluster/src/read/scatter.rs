@@ -1,19 +1,16 @@
 //! Puts one question to many sources, each on the node best placed for it, and on another if that one fails or is slow.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt, TryStreamExt,
-    future::{BoxFuture, Either, select},
-    stream::FuturesUnordered,
-};
+use futures::{FutureExt, TryFutureExt, TryStreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tidewrack_engine::{Share, Stats};
 use tidewrack_index::{Hit, Mark, Search};
 use tidewrack_mesh::Addr;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::{
     gathered::Gathered,
+    hedge::Hop,
     searcher::{Ask, Operation, Question, Response},
     snapshot::Snapshot,
     target::{Stored, Target, places},
@@ -29,7 +26,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(270);
 /// With a large segment it would take five rounds and megabytes, so it is asked only if the first is far too slow.
 const HEDGE_LARGE_AFTER: Duration = Duration::from_millis(600);
 const SLOW: Duration = Duration::from_millis(300);
-/// More targets than this are slow for their own reasons, and are not hedged.
+/// More targets than this are slow for their own reasons, and are hedged only if their node falls quiet.
 const HEDGE_TARGETS: usize = 64;
 
 impl Snapshot {
@@ -70,8 +67,8 @@ impl Snapshot {
     pub fn by_searcher(&self, sources: Vec<u32>) -> impl Iterator<Item = Vec<u32>> + use<> {
         let (searchers, mut parts) = (self.searchers(), BTreeMap::<_, Vec<u32>>::new());
         for source in sources {
-            let object = self.current.catalog().segments[source as usize].segment.object;
-            parts.entry(searchers.owner(object, self.turn)).or_default().push(source);
+            let segment = &self.current.catalog().segments[source as usize].segment;
+            parts.entry(searchers.owner(segment.into(), self.turn)).or_default().push(source);
         }
         Vec::from_iter(parts.into_values()).into_iter()
     }
@@ -117,11 +114,11 @@ impl Snapshot {
         .boxed()
     }
 
-    /// Groups segments by searcher, and extents by writer. They go apart, since only segments are worth hedging. Any
+    /// Groups segments by searcher, and extents by writer. They go apart, since only segments are hedged for being late. Any
     /// other holder gets each extent alone: it may have one and lack another.
     fn assign(&self, targets: Vec<Arc<Target>>, tried: &[Addr]) -> Outcome<Vec<(Addr, Vec<Arc<Target>>)>> {
         let healthy = |node: &Addr| self.reading.members.healthy(&self.placement, node);
-        let mut searchers = self.searchers();
+        let (mut searchers, network) = (self.searchers(), &self.reading.cx.network);
         if !tried.is_empty() {
             searchers = Arc::new(
                 searchers.only(|node| !tried.contains(node) && self.reading.members.fit(&self.placement, node)),
@@ -133,15 +130,16 @@ impl Snapshot {
             match &target.stored {
                 Stored::Segment(segment) => {
                     let itself = Some(&self.reading.cx.me).filter(|me| !tried.contains(me));
-                    let owner = searchers.owner(segment.object, self.turn).or(itself);
+                    let owner = searchers.owner(segment.into(), self.turn).or(itself);
                     let owner = owner.ok_or_else(|| Fault::elsewhere("no searcher is left to try"))?;
                     segments.entry(owner.clone()).or_default().push(target);
                 }
                 Stored::Extent { id, .. } => {
                     // The writer has the tail in memory. Failing that, all coordinators pick the same holder to rebuild it.
                     let holders = self.extent(target.tag).map_or(&[][..], |extent| &extent.replicas).iter().enumerate();
-                    let rank =
-                        |&(at, node): &(usize, &Addr)| (!healthy(node), at > 0, Placement::succession(node, *id));
+                    let rank = |&(at, node): &(usize, &Addr)| {
+                        (!healthy(node), at > 0, at > 0 && network.quiet(node), Placement::succession(node, *id))
+                    };
                     let holder = holders.filter(|(_, node)| !tried.contains(node)).min_by_key(rank);
                     let (at, holder) =
                         holder.ok_or_else(|| Fault::Moved(format!("no holder of extent {id} can answer")))?;
@@ -157,34 +155,30 @@ impl Snapshot {
     }
 
     async fn ask_or_pass_on(&self, node: Addr, ask: Ask, tried: &[Addr]) -> Outcome<Response> {
-        let began = Instant::now();
+        let (reading, began, waited) = (&self.reading, Instant::now(), self.work.past().waited);
         let pass_on =
             || self.send(ask.question.clone(), ask.targets.clone(), [tried, std::slice::from_ref(&node)].concat());
-        self.work.earn_hedge();
-        let mut asked = pin!(self.reading.ask(&node, &ask, &self.work));
-        let has_large = ask.segments().any(|segment| is_large(&segment.hot()));
-        let outcome = match timeout(if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER }, &mut asked).await {
-            Ok(outcome) => outcome,
-            Err(_) if tried.is_empty() && is_light(&ask) && self.work.may_hedge() => {
-                self.reading.cx.metrics.hedges.inc();
-                return match select(asked, pass_on()).await {
-                    Either::Left((Ok(response), _)) | Either::Right((Ok(response), _)) => Ok(response),
-                    Either::Left((Err(Fault::Elsewhere(_)), hedge)) => hedge.await,
-                    Either::Left((Err(fault), _)) => Err(fault),
-                    Either::Right((Err(_), asked)) => asked.await,
-                };
+        // A tail's writer is asked even so: another holder would have to rebuild it, which only a hedge may cost.
+        if tried.is_empty() && ask.segments().next().is_some() && reading.is_doubtful(&node) {
+            match pass_on().await {
+                Err(Fault::Elsewhere(_)) => {}
+                outcome => return outcome,
             }
-            Err(_) => asked.await,
-        };
+        }
+        let has_large = ask.segments().any(|segment| is_large(&segment.hot()));
+        let least = if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
+        let timing = (tried.is_empty() && is_light(&ask)).then_some((&reading.searching, least));
+        let asked = reading.ask(&node, &ask, &self.work).map_ok(|response| {
+            let queued = response.remote.queued.saturating_sub(waited);
+            (response, queued)
+        });
+        let outcome = reading.hedged(Hop { node: &node, work: &self.work, timing }, asked, pass_on).await;
         if began.elapsed() > SLOW {
             let (kind, targets, remote) =
                 (ask.kind(), ask.targets.len(), outcome.as_ref().map(|response| response.remote));
             tracing::debug!(%node, kind, targets, took = ?began.elapsed(), ?remote, "a searcher was slow");
         }
-        match outcome {
-            Err(Fault::Elsewhere(_)) => pass_on().await,
-            outcome => outcome,
-        }
+        outcome
     }
 }
 

@@ -192,7 +192,7 @@ fn by_searcher<'a>(
     let searchers = catalog.searchers(members, &members.placement());
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for segment in segments {
-        for owner in searchers.owners(segment.object) {
+        for owner in searchers.owners(segment.into()) {
             lists.entry(owner.clone()).or_default().push(segment.into());
         }
     }
@@ -216,7 +216,7 @@ impl Snapshot {
         tokio::spawn(async move {
             let (catalog, usual) = (current.catalog(), searchers.only(|_| true));
             let has_moved =
-                |segment: &&Segment| usual.owners(segment.object).into_iter().all(|node| failed.contains(node));
+                |segment: &&Segment| usual.owners((*segment).into()).into_iter().all(|node| failed.contains(node));
             let moved: Vec<_> = catalog.segments.iter().map(|sealed| &sealed.segment).filter(has_moved).collect();
             tell(&reading.cx, by_searcher(&reading.members, catalog, moved.into_iter()), Haste::First).await;
         });

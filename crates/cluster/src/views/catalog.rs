@@ -34,8 +34,6 @@ pub struct Catalog {
     pub keepers: Vec<(Addr, Arc<[Directory]>)>,
     /// For each directory that is kept, the index of its keeper and its own there.
     pub kept: Vec<Option<(usize, usize)>>,
-    /// The size of all the segments.
-    pub stored: u64,
     team: TeamId,
     searchers: usize,
     /// Choosing the searchers means sorting all nodes, which is too much to do for each search.
@@ -73,27 +71,20 @@ impl Catalog {
         let searchers =
             ((segments.len() as u64 / PER_SEARCHER.0 + stored / PER_SEARCHER.1) as usize).next_power_of_two();
         let searchers = searchers.max(FEWEST_SEARCHERS);
-        Self {
-            segments,
-            listings,
-            columns,
-            keepers,
-            kept,
-            stored,
-            team: view.team,
-            searchers,
-            chosen: Mutex::default(),
-        }
+        Self { segments, listings, columns, keepers, kept, team: view.team, searchers, chosen: Mutex::default() }
     }
 
     /// The nodes that share the team's segments. Only the fit ones may be asked.
     pub fn searchers(&self, members: &Members, placement: &Arc<Placement>) -> Arc<Searchers> {
-        let (mut chosen, fit) = (self.chosen.lock(), |node: &_| members.fit(placement, node));
+        let (mut chosen, cost) =
+            (self.chosen.lock(), |node: &_| members.fit(placement, node).then(|| members.fares.cost(node)));
         let searchers = Arc::new(match chosen.as_ref().filter(|it| it.placement.as_ptr() == Arc::as_ptr(placement)) {
             Some(known) if known.checked.elapsed() <= HEALTH_KEPT => return known.searchers.clone(),
-            Some(known) => known.searchers.only(fit),
+            Some(known) => known.searchers.costing(cost),
             None => {
-                Searchers::new(placement.searchers(self.team).into_iter().take(self.searchers), self.stored).only(fit)
+                let nodes = placement.searchers(self.team).into_iter().take(self.searchers);
+                let nodes = nodes.map(|node| (node.clone(), placement.zone(&node)));
+                Searchers::new(nodes, self.segments.iter().map(|sealed| (&sealed.segment).into())).costing(cost)
             }
         });
         let placement = Arc::downgrade(placement);

@@ -1,71 +1,140 @@
 //! Which of a team's searchers own a segment. That only keeps caches warm: any node can search any segment.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use tidewrack_index::Object;
+use tidewrack_index::{Object, Segment};
 use tidewrack_mesh::Addr;
 
 use crate::members::{Placement, mix};
 
 /// A segment has at most one owner for each so many bytes.
 const LEAST_SHARE: u64 = 64 << 20;
+/// Nearly every search starts on the team's newest segments, of which up to this many are hot.
+const HOT_SEGMENTS: usize = 16;
+/// A hot segment has an owner for each so many searchers, and two at least.
+const SEARCHERS_PER_COPY: usize = 16;
+/// Their further copies may add this part to what the team's tables take in the caches.
+const HOT_PART: u64 = 8;
+/// An owner keeps its turn unless a call would wait this much longer there than with the next.
+const MARGIN: Duration = Duration::from_millis(25);
 
+/// What decides a segment's owners.
+#[derive(Clone, Copy)]
+pub struct Placed {
+    object: Object,
+    last_start: u64,
+}
+
+impl From<&Segment> for Placed {
+    fn from(segment: &Segment) -> Self {
+        Self { object: segment.object, last_start: segment.last_start }
+    }
+}
+
+#[derive(Clone)]
+struct Searcher {
+    node: Addr,
+    hash: u64,
+    zone: usize,
+    /// How long a call would wait there, if it may be asked.
+    cost: Option<Duration>,
+}
+
+#[derive(Clone)]
 pub struct Searchers {
-    /// Each with its hash, and whether it may be asked.
-    nodes: Vec<(u64, Addr, bool)>,
+    nodes: Vec<Searcher>,
     /// The stored bytes that fall to each.
     share: u64,
+    /// A segment is hot if it reaches past this time, and is no longer than this. So is one that is not listed yet.
+    hot: (u64, u64),
+    hot_owners: usize,
 }
 
 impl Searchers {
-    pub fn new(nodes: impl Iterator<Item = Addr>, stored: u64) -> Self {
-        let nodes: Vec<_> = nodes.map(|node| (Placement::hash(&node), node, true)).collect();
-        Self { share: (stored / nodes.len().max(1) as u64).max(LEAST_SHARE), nodes }
+    /// Each node comes with its zone. The segments are the team's, newest first.
+    pub fn new<Z: Ord>(nodes: impl Iterator<Item = (Addr, Z)>, segments: impl Iterator<Item = Placed> + Clone) -> Self {
+        let mut zones = BTreeMap::new();
+        let nodes = Vec::from_iter(nodes.map(|(node, zone)| {
+            let next = zones.len();
+            let zone = *zones.entry(zone).or_insert(next);
+            Searcher { hash: Placement::hash(&node), node, zone, cost: Some(Duration::ZERO) }
+        }));
+        let stored: u64 = segments.clone().map(|segment| segment.object.len).sum();
+        let hot_owners = (nodes.len() / SEARCHERS_PER_COPY).max(2);
+        let (room, mut taken) = (stored / HOT_PART / (hot_owners as u64 - 1), 0);
+        let first_cold = segments.filter(|segment| segment.object.len <= room).enumerate().find(|(at, segment)| {
+            taken += segment.object.len;
+            *at == HOT_SEGMENTS || taken > room
+        });
+        let hot = (first_cold.map_or(0, |(_, segment)| segment.last_start), room);
+        Self { share: (stored / nodes.len().max(1) as u64).max(LEAST_SHARE), nodes, hot, hot_owners }
     }
 
-    /// The same, but only those that pass the test may be asked.
+    /// The same with new costs. A node without one may not be asked.
+    pub fn costing(&self, cost: impl Fn(&Addr) -> Option<Duration>) -> Self {
+        let mut searchers = self.clone();
+        searchers.nodes.iter_mut().for_each(|searcher| searcher.cost = cost(&searcher.node));
+        searchers
+    }
+
+    /// The same, but exactly those that pass the test may be asked.
     pub fn only(&self, test: impl Fn(&Addr) -> bool) -> Self {
-        let nodes = self.nodes.iter().map(|(hash, node, _)| (*hash, node.clone(), test(node)));
-        Self { nodes: nodes.collect(), share: self.share }
+        self.costing(|node| test(node).then_some(Duration::ZERO))
     }
 
     /// Those that may not be asked.
     pub fn failed(&self) -> impl Iterator<Item = &Addr> {
-        self.nodes.iter().filter(|(_, _, usable)| !usable).map(|(_, node, _)| node)
+        self.nodes.iter().filter(|searcher| searcher.cost.is_none()).map(|searcher| &searcher.node)
     }
 
-    /// Each searcher's rank for a segment, with the searcher if it may be asked.
-    fn ranks(&self, segment: Object) -> impl Iterator<Item = (Reverse<u64>, Option<&Addr>)> {
-        let key = mix(segment.id as u64, (segment.id >> 64) as u64);
-        self.nodes.iter().map(move |(hash, node, usable)| (Reverse(mix(*hash, key)), usable.then_some(node)))
+    /// Most searches of the team read its newest and its largest segments, so a single owner would limit them however
+    /// large the cluster is, and its loss would find all of them cold.
+    fn count(&self, Placed { object, last_start }: Placed) -> usize {
+        let is_hot = last_start > self.hot.0 && object.len <= self.hot.1;
+        ((object.len / self.share) as usize).max(if is_hot { self.hot_owners } else { 1 })
     }
 
-    fn first(&self, segment: Object) -> Option<&Addr> {
-        self.ranks(segment).filter(|(_, node)| node.is_some()).min()?.1
-    }
-
-    /// A segment has an owner for each share that it holds. Most searches of the team read its largest segments, so a
-    /// single owner would limit them however large the cluster is. A stand-in is cold, and comes only if none is left.
-    pub fn owners(&self, segment: Object) -> Vec<&Addr> {
-        let (count, mut owners) = (segment.len / self.share, Vec::new());
-        if count > 1 {
-            let mut ranks: Vec<_> = self.ranks(segment).collect();
-            ranks.sort_unstable();
-            owners.extend(ranks.into_iter().take(count as usize).filter_map(|(_, node)| node));
-        }
-        if owners.is_empty() {
-            owners.extend(self.first(segment));
+    /// The owners that may be asked, in as many zones as there are. A stand-in is cold, and comes only if none is left.
+    fn usable(&self, segment: Placed) -> Vec<&Searcher> {
+        let mut ranked = Vec::from_iter(&self.nodes);
+        ranked.sort_by_cached_key(|searcher| searcher.rank(segment));
+        let mut taken = vec![0; ranked.len()];
+        let mut ranked = Vec::from_iter(ranked.into_iter().map(|searcher| {
+            taken[searcher.zone] += 1;
+            (taken[searcher.zone], searcher)
+        }));
+        ranked.sort_by_key(|&(place_in_zone, _)| place_in_zone);
+        let (mut owners, count) = (Vec::new(), self.count(segment));
+        for (at, (_, searcher)) in ranked.into_iter().enumerate() {
+            if searcher.cost.is_some() && (at < count || owners.is_empty()) {
+                owners.push(searcher);
+            }
         }
         owners
     }
 
-    /// The owner whose turn it is.
-    pub fn owner(&self, segment: Object, turn: u64) -> Option<&Addr> {
-        if segment.len / self.share <= 1 {
-            return self.first(segment);
+    pub fn owners(&self, segment: Placed) -> Vec<&Addr> {
+        self.usable(segment).into_iter().map(|searcher| &searcher.node).collect()
+    }
+
+    /// The owner whose turn it is, or the next if that is clearly less busy.
+    pub fn owner(&self, segment: Placed, turn: u64) -> Option<&Addr> {
+        if self.count(segment) == 1 {
+            let first = self.nodes.iter().min_by_key(|searcher| searcher.rank(segment))?;
+            if first.cost.is_some() {
+                return Some(&first.node);
+            }
         }
-        let owners = self.owners(segment);
-        owners.get(turn as usize % owners.len().max(1)).copied()
+        let owners = self.usable(segment);
+        let at = turn as usize % owners.len().max(1);
+        let (own, next) = (owners.get(at)?, owners[(at + 1) % owners.len()]);
+        Some(if own.cost > next.cost.map(|cost| cost + MARGIN) { &next.node } else { &own.node })
+    }
+}
+
+impl Searcher {
+    fn rank(&self, Placed { object, .. }: Placed) -> Reverse<u64> {
+        Reverse(mix(self.hash, mix(object.id as u64, (object.id >> 64) as u64)))
     }
 }
 
@@ -75,10 +144,19 @@ mod tests {
 
     use super::*;
 
+    fn segment(gib: u64, last_start: u64) -> Placed {
+        Placed { object: Object { id: 7 + u128::from(last_start), len: gib << 30 }, last_start }
+    }
+
+    /// A node's zone is the first letter of its name. The team's segments end at the times 1 to `segments`.
+    fn searchers(nodes: usize, segments: u64) -> Searchers {
+        let nodes = (0..nodes).map(|node| (format!("{}-{node}:1", node % 3).into(), node % 3));
+        Searchers::new(nodes, (1..=segments).rev().map(|time| segment(1, time)))
+    }
+
     #[test]
     fn a_segment_has_an_owner_for_each_share_and_a_stand_in_only_when_all_fail() {
-        let all = Searchers::new((0..100).map(|node| format!("n{node}:1").into()), 100 << 30);
-        let segment = |gib: u64| Object { id: 7, len: gib << 30 };
+        let (all, segment) = (searchers(100, 100), |gib| segment(gib, 0));
         assert_eq!([0, 1, 8].map(|gib| all.owners(segment(gib)).len()), [1, 1, 8]);
         let owners = all.owners(segment(8));
         let asked: BTreeSet<_> = (0..16).filter_map(|turn| all.owner(segment(8), turn)).collect();
@@ -86,5 +164,30 @@ mod tests {
         assert_eq!(all.only(|node| node != owners[0]).owners(segment(8)), owners[1..]);
         assert_eq!(all.only(|node| !owners.contains(&node)).owners(segment(8)), all.owners(segment(9))[8..]);
         assert_eq!(all.only(|_| false).owner(segment(8), 0), None);
+    }
+
+    #[test]
+    fn the_newest_segments_have_owners_in_several_zones_and_more_in_a_larger_cluster() {
+        for (nodes, copies) in [(6, 2), (96, 6)] {
+            let all = searchers(nodes, 5_000);
+            for time in 4_985..5_010 {
+                let owners = all.owners(segment(1, time));
+                let zones = BTreeSet::from_iter(owners.iter().map(|node| &node.as_str()[..1]));
+                assert_eq!((owners.len(), zones.len()), (copies, copies.min(3)));
+            }
+            assert_eq!(all.owners(segment(1, 4_984)).len(), 1);
+        }
+        let few = searchers(6, 16);
+        assert_eq!([16, 15, 14].map(|time| few.owners(segment(1, time)).len()), [2, 2, 1]);
+    }
+
+    #[test]
+    fn a_busy_owner_loses_its_turns() {
+        let (all, hot) = (searchers(6, 100), segment(1, 100));
+        let owners = all.owners(hot);
+        for (cost, asked) in [(MARGIN, owners[0]), (2 * MARGIN, owners[1])] {
+            let costed = all.costing(|node| Some(cost * u32::from(node == owners[0])));
+            assert_eq!([0, 1].map(|turn| costed.owner(hot, turn).unwrap()), [asked, owners[1]]);
+        }
     }
 }

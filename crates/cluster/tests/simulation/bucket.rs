@@ -36,7 +36,12 @@ pub enum Access {
     Unreachable,
     /// They are refused.
     Expired,
+    /// Only short reads and writes are answered, as when large packets are dropped.
+    SmallOnly,
 }
+
+/// The most that passes with [`Access::SmallOnly`].
+const PACKET: u64 = 200;
 
 type Filter = Box<dyn Fn(Verb, &str) -> bool + Send>;
 
@@ -248,13 +253,23 @@ struct Client {
 }
 
 impl Client {
+    fn access(&self) -> Access {
+        let access = |process: &Process| self.bucket.weather.lock().access.get(process.addr()).copied();
+        self.process.as_ref().and_then(access).unwrap_or(Access::Full)
+    }
+
+    async fn pass(&self, bytes: u64) {
+        if bytes > PACKET && self.access() == Access::SmallOnly {
+            std::future::pending().await
+        }
+    }
+
     async fn request<T, F>(&self, verb: Verb, path: &Path, act: impl FnOnce(Arc<InMemory>, Path) -> F) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let access = |process: &Process| self.bucket.weather.lock().access.get(process.addr()).copied();
-        let access = self.process.as_ref().and_then(access).unwrap_or(Access::Full);
+        let access = self.access();
         if self.process.as_ref().is_some_and(|process| !process.life().step()) || access == Access::Unreachable {
             return std::future::pending().await;
         }
@@ -285,6 +300,7 @@ impl fmt::Display for Client {
 #[async_trait]
 impl ObjectStore for Client {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.pass(payload.content_length() as u64).await;
         let (arrived, checked) = self.bucket.carry(payload.clone());
         if path.as_ref().starts_with("data/") {
             let sum = xxhash_rust::xxh3::xxh3_64(&bytes::Bytes::from(payload));
@@ -302,7 +318,10 @@ impl ObjectStore for Client {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.request(Verb::Get, path, async |objects, path| objects.get_opts(&path, options).await).await
+        let result =
+            self.request(Verb::Get, path, async |objects, path| objects.get_opts(&path, options).await).await?;
+        self.pass(result.range.end - result.range.start).await;
+        Ok(result)
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {

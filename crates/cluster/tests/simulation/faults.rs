@@ -190,7 +190,7 @@ impl<'a> Nemesis<'a> {
                 machine.stumbled.set(true);
             }
             Fault::SlowDisk => {
-                disk.set_sync_ms(1..*rng.pick(&[30, 300, 3_000]));
+                disk.set_sync_ms(1..*rng.pick(&[30, 300, 3_000, 10_000]));
                 sleep(length).await;
                 disk.set_sync_ms(1..4);
             }
@@ -200,12 +200,18 @@ impl<'a> Nemesis<'a> {
                 sim.starve(&machine.addr, 1);
             }
             Fault::NarrowLinks => {
-                sim.narrow_links(&machine.addr, *rng.pick(&[60, 150, 500, 1_400]));
+                let most = *rng.pick(&[60, 150, 500, 1_400]);
+                match rng.chance(0.3) {
+                    true => world.narrow_around(&[machine.addr.clone(), world.any().addr.clone()], most),
+                    false => sim.narrow_links(&machine.addr, most),
+                }
                 sleep(2 * length).await;
                 sim.heal();
             }
             Fault::LostBucket => {
-                world.bucket.set_access(&machine.addr, *rng.pick(&[Access::Unreachable, Access::Expired]));
+                world
+                    .bucket
+                    .set_access(&machine.addr, *rng.pick(&[Access::Unreachable, Access::Expired, Access::SmallOnly]));
                 sleep(2 * length).await;
                 world.bucket.set_access(&machine.addr, Access::Full);
             }

@@ -200,6 +200,16 @@ impl World {
         self.sim.partition(std::slice::from_ref(&machine.addr), &others);
     }
 
+    /// Holds up the messages of over `most` bytes between these machines and the others.
+    pub fn narrow_around(&self, inside: &[Addr], most: usize) {
+        for other in self.machines().iter().filter(|other| !inside.contains(&other.addr)) {
+            for addr in inside {
+                self.sim.narrow_way(addr, &other.addr, most);
+                self.sim.narrow_way(&other.addr, addr, most);
+            }
+        }
+    }
+
     /// Starts a node on the machine, unless one is running.
     pub fn boot(&self, machine: &Machine) {
         self.boot_on(machine, &self.bucket);

@@ -8,6 +8,7 @@
 //! A write returns only once its object is known to be whole. Each carries a checksum, and if the store does not say
 //! that it has checked that, the object is read back. See `journal/upload-integrity.md`.
 
+mod contact;
 mod copy;
 mod credentials;
 mod dial;
@@ -24,6 +25,8 @@ mod window;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use contact::Contact;
+pub use contact::Unanswered;
 pub use credentials::Credentials;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, multipart::MultipartStore, path::Path};
@@ -114,20 +117,12 @@ struct Endpoint {
     ranged: Option<Arc<ranged::Client>>,
     prefix: Path,
     backoff: Arc<Backoff>,
-    /// When it last answered a read of pages, or a ping.
-    answered: Arc<Mutex<Option<Instant>>>,
+    contact: Arc<Mutex<Contact>>,
 }
 
 impl Endpoint {
     fn new(objects: Arc<dyn ObjectStore>, parts: Option<Arc<dyn MultipartStore>>) -> Self {
-        Self {
-            objects,
-            parts,
-            ranged: None,
-            prefix: Path::default(),
-            backoff: Arc::default(),
-            answered: Arc::default(),
-        }
+        Self { objects, parts, ranged: None, prefix: Path::default(), backoff: Arc::default(), contact: Arc::default() }
     }
 
     fn path(&self, rest: &str) -> Path {
@@ -250,7 +245,8 @@ impl Store {
     /// One request for stored bytes, neither retried nor verified.
     pub(crate) async fn get(&self, id: u128, range: Range<u64>) -> Result<Bytes, StoreError> {
         let (index, name) = self.name(id);
-        let (endpoint, sent) = (&self.endpoints[index], Instant::now());
+        let (endpoint, sent, asked) = (&self.endpoints[index], Instant::now(), Unanswered::new(id, &range));
+        endpoint.contact.lock().sent(&asked);
         let read = match &endpoint.ranged {
             Some(client) => client.get(id, &name, range).await,
             None => endpoint.objects.get_range(&endpoint.path(&name), range).await.map_err(|error| match error {
@@ -258,11 +254,9 @@ impl Store {
                 error => StoreError::failed(error),
             }),
         };
+        endpoint.contact.lock().ended(&asked, read.is_ok());
         match &read {
-            Ok(_) => {
-                *endpoint.answered.lock() = Some(Instant::now());
-                self.throttle.answered(sent.elapsed());
-            }
+            Ok(_) => self.throttle.answered(sent.elapsed()),
             Err(StoreError::Unavailable(cause)) if cause.contains(SLOW_DOWN) => {
                 Box::pin(self.throttle.refused(sent.elapsed())).await;
             }
@@ -271,12 +265,19 @@ impl Store {
         read
     }
 
-    /// Asks the first endpoint once for a named object, which need not exist, only to see that it answers. The error is
-    /// fit for anyone to read.
-    pub async fn ping(&self, name: &str) -> Result<(), StoreError> {
+    /// Sees that the first endpoint answers: by trying `read` again, or else with a named object, which need not exist.
+    /// The error is fit for anyone to read.
+    pub async fn ping(&self, name: &str, read: Option<Unanswered>) -> Result<(), StoreError> {
+        if let Some(Unanswered { id, range }) = read
+            && self.get(id, range).await.is_ok()
+        {
+            return Ok(());
+        }
         let (endpoint, path) = self.locate_named(name);
         match async { endpoint.objects.get(&path).await?.bytes().await }.await {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => *endpoint.answered.lock() = Some(Instant::now()),
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => {
+                endpoint.contact.lock().answered = Some(Instant::now())
+            }
             Err(error) => return Err(StoreError::in_brief(&error)),
         }
         Ok(())
@@ -284,7 +285,12 @@ impl Store {
 
     /// When the first endpoint last answered a read of pages or a ping.
     pub fn last_answer(&self) -> Option<Instant> {
-        *self.endpoints[0].answered.lock()
+        self.endpoints[0].contact.lock().answered
+    }
+
+    /// The longest read that the first endpoint has left unanswered since.
+    pub fn unanswered(&self) -> Option<Unanswered> {
+        self.endpoints[0].contact.lock().unanswered.clone()
     }
 
     /// Reads a range of an object of `len` bytes from the store itself, only to see that it is there and undamaged.

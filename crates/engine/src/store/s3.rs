@@ -197,7 +197,7 @@ fn endpoint(
     let prefix = Path::from_url_path(prefix)?;
     let ranged =
         Some(Arc::new(ranged::Client::new(s3.credentials().clone(), &region, &url, bucket, &prefix, backoff.clone())?));
-    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix, backoff, answered: Arc::default() })
+    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix, backoff, contact: Arc::default() })
 }
 
 #[cfg(test)]

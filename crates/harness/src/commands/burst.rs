@@ -137,6 +137,13 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let behind = percentile(figures::acknowledgments(&spent.ingest), 1.0);
     ensure!(spent.ingest.is_empty() || behind < 5000.0, "ingest did not keep its rate: it fell {behind:.0} ms behind");
     let p99 = |count| latency(samples.iter().filter(|sample| sample.count == count), 0.99);
+    if options.fault.is_some() && options.sweep.is_empty() {
+        // Each burst takes the nodes in turn from the first, and has the next victim.
+        let (nodes, size) = (bench.cluster.nodes().len(), options.searches);
+        let spared = samples.iter().enumerate().filter(|(at, _)| at % size % nodes != at / size % nodes);
+        let p99 = |count| latency(spared.clone().map(|(_, sample)| sample).filter(|it| it.count == count), 0.99);
+        println!("first sent to a live node: p99 with a count {:.0} ms, top 20 {:.0} ms", p99(true), p99(false));
+    }
     if options.sweep.is_empty() {
         println!(
             "p99 with a count {:.0} ms, of all {:.0} ms, top 20 {:.0} ms",
@@ -219,7 +226,8 @@ async fn one_burst(
     if read_limit > 0 {
         bench.cluster.limit_reads(read_limit).await?;
     }
-    let searches = volley::open_loop(&client, &bench.teams, asks, window);
+    let in_turn = client.starting_at(0);
+    let searches = volley::open_loop(&in_turn, &bench.teams, asks, window);
     let (shots, ()) = tokio::try_join!(searches, strike(&mut bench.cluster, options.fault, victim, window / 2))?;
     if read_limit > 0 {
         bench.cluster.limit_reads(0).await?;

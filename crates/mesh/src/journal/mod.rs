@@ -77,6 +77,8 @@ struct Shared {
     work: Notify,
     /// Wakes records that wait for their predecessors.
     enqueued: Notify,
+    /// When the write that is under way began.
+    writing_since: Mutex<Option<Instant>>,
 }
 
 impl Shared {
@@ -98,7 +100,8 @@ impl Journal {
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Journal> {
         let (state, next_file) = recover::recover(&*disk).await?;
         let room = Arc::new(Semaphore::new(QUEUE_BYTES));
-        let shared = Arc::new(Shared { disk, state: state.into(), room, work: Notify::new(), enqueued: Notify::new() });
+        let (work, enqueued, writing_since) = Default::default();
+        let shared = Arc::new(Shared { disk, state: state.into(), room, work, enqueued, writing_since });
         let writer = tokio::spawn(Writer::new(shared.clone(), next_file).await?.run());
         Ok(Journal { shared, _writer: Arc::new(WriterTask(writer.abort_handle())) })
     }
@@ -191,6 +194,11 @@ impl Journal {
     pub fn remove(&self, stream: u128) {
         self.shared.state.lock().remove(stream);
         self.shared.work.notify_one();
+    }
+
+    /// For how long the disk has been at its present write.
+    pub fn stalled_for(&self) -> Duration {
+        self.shared.writing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// The size of its files.

@@ -46,7 +46,10 @@ impl Writer {
         loop {
             let batch = self.shared.state.lock().next_batch();
             if !batch.is_empty() {
-                match self.write(&batch).await {
+                *self.shared.writing_since.lock() = Some(Instant::now());
+                let written = self.write(&batch).await;
+                *self.shared.writing_since.lock() = None;
+                match written {
                     Ok(places) => self.shared.state.lock().written(&places),
                     Err(error) => self.shared.state.lock().failed(&batch, &error),
                 }

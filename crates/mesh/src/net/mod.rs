@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 pub use frame::MAX_BODY;
 pub use tcp::{NetConfig, TcpNetwork};
@@ -125,6 +126,17 @@ impl From<Bytes> for Offer {
     }
 }
 
+/// Returns once `condition` holds. It is looked at again whenever `changed` notifies its waiters.
+pub(crate) async fn wait_until(changed: &Notify, condition: impl Fn() -> bool) {
+    loop {
+        let change = changed.notified();
+        if condition() {
+            return;
+        }
+        change.await;
+    }
+}
+
 /// One node's view of the network.
 pub trait Network: Send + Sync {
     /// The address at which others reach this node.
@@ -159,6 +171,13 @@ pub trait Network: Send + Sync {
     /// Whether a recent call to `peer` failed and nothing has got through since. It is a hint for choosing among
     /// peers: calls to a suspect are still tried.
     fn suspect(&self, peer: &Addr) -> bool;
+
+    /// Whether `peer` is suspect, or owes a reply and has left a ping unanswered for about 100 ms. A slow handler does
+    /// not make it so. It is known in under half the time that failing a call takes, and is more often wrong.
+    fn quiet(&self, peer: &Addr) -> bool;
+
+    /// Returns once `peer` is [quiet](Network::quiet), which this node itself never is.
+    fn until_quiet<'a>(&'a self, peer: &'a Addr) -> BoxFuture<'a, ()>;
 
     /// Takes this node off the network, or puts it back. While it is off, calls between it and others fail at once,
     /// those under way included, except on [`Lane::Probe`].

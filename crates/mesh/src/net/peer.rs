@@ -3,6 +3,9 @@
 //! A peer is alive as long as any byte arrives from it on any lane, so neither a slow handler nor a full link looks
 //! like a failure. Silence is counted in the watchdog's own ticks rather than by the clock: if this process stalls, so
 //! does the count, and the sockets are read again before the next tick.
+//!
+//! Well before a peer counts as failed it is *quiet*, which tells callers to ask another as well. For that the
+//! connection of their calls is pinged itself, since it may be stuck while others work, as when large packets are dropped.
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,6 +32,10 @@ const TICK: Duration = Duration::from_millis(50);
 const TICKS_PER_PING: u32 = 2;
 /// A connection with calls in progress is pinged this often, to tell the peer that their callers are still there.
 const TICKS_PER_REMINDER: u32 = 20;
+/// A peer is quiet once a ping has gone unanswered for two ticks, and for that much longer than its answers lately took.
+const QUIET_TICKS: u32 = 2;
+/// How long a slow answer to a ping is remembered. So a peer that is merely busy is taken for quiet once, not each time.
+const SLOWNESS_KEPT: Duration = Duration::from_secs(10);
 /// With the tick in which it was last heard or first called, 425 to 500 ms.
 const SILENT_TICKS: u32 = 9;
 /// For one connection that is dead while the peer answers on others, as when a firewall has forgotten it.
@@ -49,6 +56,7 @@ pub(super) struct Peer {
     turns: Arc<Turns>,
     state: Mutex<State>,
     called: Notify,
+    quieted: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -60,6 +68,8 @@ struct State {
     /// A call went out and nothing has come back since, even if its caller has stopped waiting.
     owed: bool,
     silence: u32,
+    /// The longest silence that it has lately broken, and when.
+    longest_pause: Option<(u32, Instant)>,
     ticks: u32,
     ticks_since_call: u32,
     /// When a suspect may next be dialled for a probe.
@@ -67,6 +77,20 @@ struct State {
 }
 
 impl State {
+    /// The ticks for which a caller has heard nothing, from the peer at all or on the connection of short calls.
+    fn pause(&self) -> u32 {
+        let is_open = self.links[Lane::Call as usize].as_ref().is_some_and(|link| !link.is_closed());
+        self.silence.max(if is_open { self.link_silence[Lane::Call as usize] } else { 0 })
+    }
+
+    fn usual_pause(&self) -> u32 {
+        self.longest_pause.filter(|(_, at)| at.elapsed() < SLOWNESS_KEPT).map_or(TICKS_PER_PING, |(ticks, _)| ticks)
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.suspect || self.pause() >= self.usual_pause() + QUIET_TICKS
+    }
+
     fn close_links(&mut self, error: &NetError) {
         self.links.iter_mut().filter_map(Option::take).for_each(|link| link.close(error.clone()));
     }
@@ -103,8 +127,12 @@ pub(super) async fn probe(to: &Addr, credentials: &Credentials, service: u16, bo
 }
 
 impl Peer {
-    pub fn new(addr: Addr, credentials: Arc<Credentials>, turns: Arc<Turns>) -> Peer {
-        Peer { addr, credentials, turns, state: Mutex::default(), called: Notify::new() }
+    pub fn new(addr: Addr, credentials: Arc<Credentials>, turns: Arc<Turns>, quieted: Arc<Notify>) -> Peer {
+        Peer { addr, credentials, turns, state: Mutex::default(), called: Notify::new(), quieted }
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.state.lock().is_quiet()
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -190,6 +218,18 @@ impl Peer {
     /// Returns whether there is still something to watch.
     fn tick(self: &Arc<Self>) -> bool {
         let state = &mut *self.state.lock();
+        let (pause, was_quiet, was_suspect) = (state.pause(), state.is_quiet(), state.suspect);
+        let is_watched = self.count_silence(state);
+        if !was_suspect && state.pause() == 0 && (state.usual_pause()..SILENT_TICKS - 1).contains(&pause) {
+            state.longest_pause = Some((pause, Instant::now()));
+        }
+        if !was_quiet && state.is_quiet() {
+            self.quieted.notify_waiters();
+        }
+        is_watched
+    }
+
+    fn count_silence(self: &Arc<Self>, state: &mut State) -> bool {
         state.ticks = state.ticks.wrapping_add(1);
         state.ticks_since_call = state.ticks_since_call.saturating_add(1);
         let (heard, busy) = self.check_links(state);
@@ -212,7 +252,10 @@ impl Peer {
         }
         let slow = state.ticks_since_call > EAGER_PROBE_TICKS;
         let ticks = if state.suspect { state.ticks } else { state.silence };
+        let was_just_pinged =
+            !state.suspect && ticks == TICKS_PER_PING && state.link_silence[Lane::Call as usize] == TICKS_PER_PING;
         if ticks.is_multiple_of(if slow && state.suspect { SLOW_PROBE_TICKS } else { TICKS_PER_PING })
+            && !was_just_pinged
             && self.may_ping(state)
         {
             // The control lane is never full, so its answer is the quickest. Opening it is also the probe.
@@ -230,16 +273,21 @@ impl Peer {
         state.turn.take_if(|turn| *turn <= Instant::now() + TICKS_PER_PING * TICK).is_some()
     }
 
-    /// Returns whether anything arrived since the last tick, and whether calls are waiting.
+    /// Returns whether anything arrived since the last tick, and whether calls or a ping are waiting.
     fn check_links(&self, state: &mut State) -> (bool, bool) {
         let (mut any_heard, mut any_busy) = (false, false);
-        for (link, silence) in state.links.iter().zip(&mut state.link_silence) {
+        for ((link, silence), lane) in state.links.iter().zip(&mut state.link_silence).zip(Lane::ALL) {
             let Some(link) = link else { continue };
-            let (heard, busy) = (link.heard.swap(false, Ordering::Relaxed), link.is_busy());
+            let heard = link.heard.swap(false, Ordering::Relaxed);
+            // A stuck connection stays quiet after its callers have been answered elsewhere.
+            let owes_pong = lane == Lane::Call && *silence >= TICKS_PER_PING && !heard && !link.is_closed();
+            let busy = owes_pong || link.is_busy();
             *silence = if heard || !busy { 0 } else { *silence + 1 };
             if *silence >= DEAD_LINK_TICKS {
                 link.close(NetError::unreachable(&self.addr, "the connection has gone silent"));
-            } else if busy && state.ticks.is_multiple_of(TICKS_PER_REMINDER) {
+            } else if (busy && state.ticks.is_multiple_of(TICKS_PER_REMINDER))
+                || (lane == Lane::Call && *silence == TICKS_PER_PING)
+            {
                 link.outbox.signal(Kind::Ping);
             }
             state.suspect &= !heard || link.is_closed();

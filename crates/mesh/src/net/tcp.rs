@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use super::handshake::Credentials;
@@ -17,7 +18,7 @@ use super::link::Ticket;
 use super::peer::{Peer, probe};
 use super::server::{self, Services};
 use super::turns::Turns;
-use super::{Addr, Handler, Lane, MAX_BODY, Meter, NetError, Network, Offer};
+use super::{Addr, Handler, Lane, MAX_BODY, Meter, NetError, Network, Offer, wait_until};
 
 /// When a large cluster starts, every node dials the seeds at once.
 const BACKLOG: u32 = 4_096;
@@ -45,6 +46,8 @@ struct Shared {
     services: Arc<Services>,
     credentials: Arc<Credentials>,
     turns: Arc<Turns>,
+    /// Is told when a peer falls quiet.
+    quieted: Arc<Notify>,
     /// The peers called lately, each with its watchdog.
     peers: RwLock<HashMap<Addr, (Arc<Peer>, AbortHandle)>>,
 }
@@ -66,7 +69,13 @@ impl TcpNetwork {
         let services = Arc::new(Services::new(config.advertise));
         let acceptor = tokio::spawn(server::accept(listener, credentials.clone(), services.clone())).abort_handle();
         Ok(Arc::new(TcpNetwork {
-            shared: Arc::new(Shared { services, credentials, turns: Arc::default(), peers: RwLock::default() }),
+            shared: Arc::new(Shared {
+                services,
+                credentials,
+                turns: Arc::default(),
+                quieted: Arc::default(),
+                peers: RwLock::default(),
+            }),
             acceptor,
         }))
     }
@@ -103,7 +112,8 @@ impl Shared {
         }
         let mut peers = self.peers.write();
         let (peer, _) = peers.entry(to.clone()).or_insert_with(|| {
-            let peer = Arc::new(Peer::new(to.clone(), self.credentials.clone(), self.turns.clone()));
+            let peer =
+                Arc::new(Peer::new(to.clone(), self.credentials.clone(), self.turns.clone(), self.quieted.clone()));
             (peer.clone(), tokio::spawn(watch_until_unused(Arc::downgrade(self), to.clone(), peer)).abort_handle())
         });
         peer.call(service, lane, body)
@@ -163,6 +173,14 @@ impl Network for TcpNetwork {
     fn suspect(&self, peer: &Addr) -> bool {
         let withdrawn = *self.shared.services.withdrawn.borrow() && peer != self.local();
         withdrawn || self.shared.peers.read().get(peer).is_some_and(|(peer, _)| peer.is_suspect())
+    }
+
+    fn quiet(&self, peer: &Addr) -> bool {
+        self.shared.peers.read().get(peer).is_some_and(|(peer, _)| peer.is_quiet())
+    }
+
+    fn until_quiet<'a>(&'a self, peer: &'a Addr) -> BoxFuture<'a, ()> {
+        wait_until(&self.shared.quieted, || self.quiet(peer)).boxed()
     }
 
     fn withdraw(&self, withdrawn: bool) {

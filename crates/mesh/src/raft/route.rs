@@ -98,17 +98,36 @@ impl Route {
     }
 
     /// Tries the leader once: through other nodes if it is suspect, since only this node's link to it may be broken,
-    /// and failing that directly.
+    /// and failing that directly. A query does no harm twice, so it takes both ways as soon as the leader is quiet.
     async fn attempt(&self, leader: &Addr, errand: &Errand) -> Result<Bytes, Refusal> {
         let net = &self.link.net;
-        let relays = if net.suspect(leader) { self.leads() } else { BTreeSet::new() };
-        for via in relays.iter().filter(|via| *via != leader && *via != self.link.me() && !net.suspect(via)) {
+        let may_hedge = !net.suspect(leader) && matches!(errand, Errand::Query(_));
+        if net.suspect(leader)
+            && let Some(reply) = self.through_others(leader, errand).await
+        {
+            return Ok(reply);
+        }
+        let hedge = async {
+            net.until_quiet(leader).await;
+            Box::pin(self.through_others(leader, errand)).await
+        };
+        tokio::select! {
+            biased;
+            reply = self.link.call(leader, Lane::Call, PATIENCE, errand.clone().into()) => reply,
+            Some(reply) = hedge, if may_hedge => Ok(reply),
+        }
+    }
+
+    async fn through_others(&self, leader: &Addr, errand: &Errand) -> Option<Bytes> {
+        for via in
+            self.leads().iter().filter(|via| *via != leader && *via != self.link.me() && !self.link.net.quiet(via))
+        {
             // On another lane than the appends that it will wait for, so that it can't take their room.
             if let Ok(reply) = self.link.call(via, Lane::Bulk, PATIENCE, Request::Relay(errand.clone())).await {
-                return Ok(reply);
+                return Some(reply);
             }
         }
-        self.link.call(leader, Lane::Call, PATIENCE, errand.clone().into()).await
+        None
     }
 
     /// Sends an errand to the leader, again and again if need be. It fails with the last cause.

@@ -217,6 +217,11 @@ impl Sim {
         self.wires.lock().narrow.insert(addr.clone(), most);
     }
 
+    /// The same for the messages from one machine to one other.
+    pub fn narrow_way(&self, from: &Addr, to: &Addr, most: usize) {
+        self.wires.lock().narrow_ways.insert((from.clone(), to.clone()), most);
+    }
+
     /// Lets a process run for only one tick in so many, as when its CPU is starved. With 1 it runs as usual.
     pub fn starve(&self, addr: &Addr, ticks: u32) {
         if let Some(process) = self.process(addr) {
@@ -230,6 +235,7 @@ impl Sim {
         wires.cuts.clear();
         wires.blocks.clear();
         wires.narrow.clear();
+        wires.narrow_ways.clear();
     }
 
     /// Sets what happens at random to messages sent from now on.

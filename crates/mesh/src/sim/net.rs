@@ -13,13 +13,15 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
 
 use super::{Life, Rng};
+use crate::net::wait_until;
 use crate::{Addr, Handler, Lane, NetError, Network};
 
 const CHECK_MS: u64 = 100;
+const QUIET_CHECKS: u32 = 2;
 const SILENT_CHECKS: u32 = 4;
 const RETRANSMIT_MS: u64 = 40;
 
@@ -91,6 +93,9 @@ pub(super) struct Endpoint {
     withdrawn: bool,
     handlers: BTreeMap<u16, Handler>,
     suspects: BTreeSet<Addr>,
+    /// The peers that will be suspects if they stay silent, each with its silent checks.
+    quiet: BTreeMap<Addr, u32>,
+    quieted: Arc<Notify>,
 }
 
 impl Endpoint {
@@ -102,6 +107,8 @@ impl Endpoint {
             withdrawn: false,
             handlers: BTreeMap::new(),
             suspects: BTreeSet::new(),
+            quiet: BTreeMap::new(),
+            quieted: Arc::default(),
         }
     }
 
@@ -129,6 +136,7 @@ enum Event {
     Check(u64),
     Cancel(AbortHandle),
     Probe(Addr, Addr),
+    Ping(Addr, Addr),
 }
 
 /// A handler to start. That happens outside the lock, because it may use the network.
@@ -150,6 +158,8 @@ pub(super) struct Wires {
     pub blocks: BTreeSet<(Addr, Addr)>,
     /// The machines whose links drop large packets, with the longest message that gets through.
     pub narrow: BTreeMap<Addr, usize>,
+    /// The same for single directions, (from, to).
+    pub narrow_ways: BTreeMap<(Addr, Addr), usize>,
     pub interceptor: Option<Interceptor>,
     /// A digest of every message so far, with its time.
     pub history: crc32fast::Hasher,
@@ -168,6 +178,7 @@ impl Wires {
             cuts: BTreeSet::new(),
             blocks: BTreeSet::new(),
             narrow: BTreeMap::new(),
+            narrow_ways: BTreeMap::new(),
             interceptor: None,
             history: crc32fast::Hasher::new(),
             rng,
@@ -272,8 +283,33 @@ impl Wires {
         } else if (died || self.is_shut_out(&call.from, &call.to, call.lane)) && !silent {
             self.fail(id, "the connection was reset");
         } else {
+            if silent_checks == QUIET_CHECKS && call.lane != Lane::Probe {
+                self.note_quiet(call.from.clone(), call.to.clone());
+            }
             self.calls.entry(id).and_modify(|call| call.silent_checks = silent_checks);
             self.schedule(CHECK_MS, Event::Check(id));
+        }
+    }
+
+    fn note_quiet(&mut self, from: Addr, to: Addr) {
+        let Some(caller) = self.endpoints.get_mut(&from).filter(|caller| !caller.quiet.contains_key(&to)) else {
+            return;
+        };
+        caller.quiet.insert(to.clone(), QUIET_CHECKS);
+        caller.quieted.notify_waiters();
+        self.schedule(CHECK_MS, Event::Ping(from, to));
+    }
+
+    /// A quiet peer answers or becomes a suspect, even if its callers have gone.
+    fn ping(&mut self, from: Addr, to: Addr) {
+        let is_silent = self.is_silent(&from, &to);
+        let Some(caller) = self.endpoints.get_mut(&from) else { return };
+        let Some(checks) = caller.quiet.remove(&to).filter(|_| is_silent) else { return };
+        if checks + 1 < SILENT_CHECKS {
+            caller.quiet.insert(to.clone(), checks + 1);
+            self.schedule(CHECK_MS, Event::Ping(from, to));
+        } else if caller.suspects.insert(to.clone()) {
+            self.schedule(CHECK_MS, Event::Probe(from, to));
         }
     }
 
@@ -291,7 +327,9 @@ impl Wires {
     fn judge(&mut self, id: u64, message: &Message, bytes: usize) -> Verdict {
         let (from, to) = if message.is_reply { (&message.to, &message.from) } else { (&message.from, &message.to) };
         let unpowered = self.endpoints.get(to).is_some_and(|peer| peer.silent && !peer.life.is_alive());
-        let too_large = [from, to].iter().any(|end| self.narrow.get(end).is_some_and(|&most| bytes > most));
+        let way = self.narrow_ways.get(&(from.clone(), to.clone()));
+        let too_large =
+            [self.narrow.get(from), self.narrow.get(to), way].into_iter().flatten().any(|&most| bytes > most);
         if self.is_cut(from, to) || self.is_blocked(&message.from, &message.to) || unpowered || too_large {
             // Some requests outlive their callers in a buffer, and arrive when the link is back.
             let kept = self.calls.contains_key(&id) || self.rng.chance(0.95);
@@ -345,6 +383,7 @@ impl Wires {
             Event::Check(id) => self.check(id),
             Event::Cancel(task) => task.abort(),
             Event::Probe(from, to) => self.probe(from, to),
+            Event::Ping(from, to) => self.ping(from, to),
         }
         None
     }
@@ -437,6 +476,16 @@ impl Network for SimNetwork {
             .endpoints
             .get(&self.local)
             .is_some_and(|me| me.suspects.contains(peer) || (me.withdrawn && *peer != self.local))
+    }
+
+    fn quiet(&self, peer: &Addr) -> bool {
+        let wires = self.wires.lock();
+        wires.endpoints.get(&self.local).is_some_and(|me| me.suspects.contains(peer) || me.quiet.contains_key(peer))
+    }
+
+    fn until_quiet<'a>(&'a self, peer: &'a Addr) -> BoxFuture<'a, ()> {
+        let quieted = self.wires.lock().endpoints.get(&self.local).map(|me| me.quieted.clone()).unwrap_or_default();
+        async move { wait_until(&quieted, || self.quiet(peer)).await }.boxed()
     }
 
     fn withdraw(&self, withdrawn: bool) {

@@ -8,6 +8,7 @@ mod caches;
 mod damage;
 mod deadlines;
 mod deletions;
+mod hedges;
 mod jobs;
 mod large;
 mod log;

@@ -111,6 +111,69 @@ fn a_node_whose_keys_have_expired_stands_aside() {
 }
 
 #[test]
+fn a_node_that_gets_only_short_answers_from_the_bucket_stands_aside() {
+    play_with_cold_segments(3, async |world, victim| {
+        // Only real reads show this fault, so the victim must own some segments.
+        world.save(TEAM, &Vec::from_iter((10..30).map(span))).await;
+        world.flush().await;
+        wait(8_000).await;
+        let fault = || world.bucket.set_access(&victim.addr, Access::SmallOnly);
+        world.shrugs_off(&victim, "can't reach the bucket", fault).await;
+        world.bucket.set_access(&victim.addr, Access::Full);
+        world.recovers(&victim).await;
+    });
+}
+
+#[test]
+fn a_node_whose_disk_hangs_stands_aside() {
+    play_with_cold_segments(3, async |world, victim| {
+        let disk = world.sim.disk(&victim.addr);
+        disk.set_sync_ms(30_000..30_001);
+        world.load_beside(&victim, seconds(5)).await;
+        world.shrugs_off(&victim, "disk", || ()).await;
+        disk.set_sync_ms(1..4);
+        wait(30_000).await;
+        world.recovers(&victim).await;
+    });
+}
+
+#[test]
+fn two_nodes_that_pass_large_packets_only_to_each_other_withdraw() {
+    for first in 0..5 {
+        play(5, calm(), async |world| {
+            world.seal_each([1]).await;
+            let mut machines = world.machines();
+            machines.rotate_left(first);
+            let (pair, others) = machines.split_at(2);
+            world.narrow_around(&[pair[0].addr.clone(), pair[1].addr.clone()], 100);
+            wait(6_000).await;
+            assert!(pair.iter().all(|sick| sick.ready().is_err_and(|said| said.contains("large packets"))));
+            for (id, via) in (2..).zip(others) {
+                assert_eq!(via.ready(), Ok(()));
+                assert!(world.write(TEAM, via, &[span(id)]).await);
+                assert_eq!(world.spans_via(via).await.map(|spans| spans.len() as u64), Some(id));
+            }
+            world.sim.heal();
+            world.recovers(&pair[0]).await;
+        });
+    }
+}
+
+#[test]
+fn a_bucket_that_fails_most_requests_of_all_makes_no_node_sick() {
+    // A request can fail before and after it takes effect, so these fail 51%, 75% and 95%.
+    for trouble in [0.3, 0.5, 0.78] {
+        play(5, calm(), async |world| {
+            world.bucket.set_weather(30..100, trouble);
+            for _ in 0..600 {
+                world.machines().iter().for_each(|machine| assert_eq!(machine.ready(), Ok(()), "{trouble}"));
+                wait(100).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_node_whose_links_drop_large_packets_withdraws() {
     play_with_cold_segments(3, async |world, victim| {
         world.shrugs_off(&victim, "large packets", || world.sim.narrow_links(&victim.addr, 100)).await;

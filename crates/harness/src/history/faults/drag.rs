@@ -37,6 +37,12 @@ impl Drag {
         }
     }
 
+    /// Makes a node's fsyncs wait until it is [set](Self::set) to be slow no longer.
+    pub fn hang(&self, node: usize) -> io::Result<()> {
+        self.set(node, true)?;
+        self.flag(node).map_or(Ok(()), |flag| fs::write(flag, "hang"))
+    }
+
     fn flag(&self, node: usize) -> Option<PathBuf> {
         self.0.as_ref().map(|dir| dir.join(format!("node-{node}.slow")))
     }

@@ -58,8 +58,14 @@ pub enum Kind {
     ExpireKeys,
     /// The links between the victims and the others drop large packets.
     DropLargePackets,
+    /// The same, but large packets still pass among the victims.
+    SplitLargePackets,
+    /// The way between the victims and the store drops large packets.
+    NarrowBucket,
     /// Each of the victims' fsyncs takes a second.
     SlowDisk,
+    /// The victims' fsyncs don't return.
+    HangDisk,
     /// The victims run for a twentieth of the time.
     StarveCpu,
     /// Nothing passes between a victim and one other node.
@@ -205,7 +211,14 @@ impl Saboteur<'_> {
                 self.damage(victims, &[victims, others].concat(), Damage::SmallOnly);
                 self.damage(others, victims, Damage::SmallOnly);
             }
+            Kind::SplitLargePackets | Kind::NarrowBucket => {
+                let store = [victims.len() + others.len()];
+                let far = if kind == Kind::NarrowBucket { &store } else { others };
+                self.damage(victims, far, Damage::SmallOnly);
+                self.damage(far, victims, Damage::SmallOnly);
+            }
             Kind::SlowDisk => victims.iter().try_for_each(|&node| self.stage.drag.set(node, true))?,
+            Kind::HangDisk => victims.iter().try_for_each(|&node| self.stage.drag.hang(node))?,
             Kind::StarveCpu => victims.iter().try_for_each(|&node| self.stage.starve(node))?,
             Kind::DropLink => self.separate(victims, &others[..1]),
             Kind::IsolateAll => self.separate(victims, victims),

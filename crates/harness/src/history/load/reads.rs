@@ -75,7 +75,8 @@ impl Load {
         let (mut page, reply) = self.page(team, &search, node, patience).await;
         for hit in reply.hits.iter().filter(|_| search.snippets) {
             if !hit.snippets.iter().any(|snippet| snippet.text.contains(&excerpt)) {
-                page.garbled.push(format!("the hit {:?} has no snippet of its match", hit.name));
+                let (name, snippets) = (&hit.name, &hit.snippets);
+                page.garbled.push(format!("the hit {name:?} has no snippet of its match: {snippets:?} for {search:?}"));
             }
         }
         let attempt = page.attempt.clone();

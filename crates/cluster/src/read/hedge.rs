@@ -1,0 +1,98 @@
+//! Asks a second node when the first fails, falls quiet or is late. Both answer for a snapshot that is valid for the
+//! request, so it doesn't matter which comes first. See `journal/failover.md`.
+
+use std::{future::pending, pin::pin, time::Duration};
+
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use tidewrack_engine::Work;
+use tidewrack_mesh::Addr;
+use tokio::time::{Instant, sleep};
+
+use super::Reading;
+use crate::base::fault::{Fault, Outcome};
+
+/// A moving mean of how long calls of one kind take.
+#[derive(Default)]
+pub struct Usual(Mutex<Duration>);
+
+impl Usual {
+    fn note(&self, took: Duration) {
+        let mut mean = self.0.lock();
+        *mean = (*mean * 7 + took) / 8;
+    }
+
+    /// When all calls are slow, the nodes or the store are overloaded, and hedges would keep them so. The allowance
+    /// alone would not prevent that, since a call's many reads earn more than its hedge is charged.
+    fn late_after(&self, least: Duration) -> Duration {
+        least.max(*self.0.lock() * 2)
+    }
+}
+
+pub struct Hop<'a> {
+    pub node: &'a Addr,
+    pub work: &'a Work,
+    /// For a call that a short page waits for and that any node could answer: its kind, and the soonest that it is late.
+    pub timing: Option<(&'a Usual, Duration)>,
+}
+
+impl Reading {
+    /// Whether new work that others can do as well should pass a node over, though it has not failed yet.
+    pub(super) fn is_doubtful(&self, node: &Addr) -> bool {
+        self.cx.network.quiet(node) || self.members.fares.is_failing(node)
+    }
+
+    /// `first` calls the hop's node, and also gives the time that the call queued there. `second` asks others.
+    pub(super) async fn hedged<T, F: Future<Output = Outcome<T>>>(
+        &self,
+        Hop { node, work, timing }: Hop<'_>,
+        first: impl Future<Output = Outcome<(T, Duration)>>,
+        second: impl FnOnce() -> F,
+    ) -> Outcome<T> {
+        let (fares, began) = (&self.members.fares, Instant::now());
+        work.earn_hedge();
+        let mut first = pin!(async {
+            let _counted = fares.under_way(node);
+            let (answer, queued) = first.await?;
+            if let Some((usual, _)) = timing {
+                usual.note(began.elapsed());
+                fares.answered(node, queued);
+            }
+            Ok(answer)
+        });
+        let late = async {
+            let Some((usual, least)) = timing else { return pending().await };
+            while let Some(left) = usual.late_after(least).checked_sub(began.elapsed()).filter(|left| !left.is_zero()) {
+                sleep(left).await;
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = &mut first => Some(outcome),
+            () = self.cx.network.until_quiet(node) => None,
+            () = late => None,
+        };
+        let outcome = match outcome {
+            Some(outcome) => outcome,
+            None if !work.may_hedge() => first.await,
+            None => {
+                self.cx.metrics.hedges.inc();
+                return match select(first, pin!(second())).await {
+                    Either::Left((Err(Fault::Elsewhere(_)), second)) => second.await,
+                    Either::Left((outcome, _)) => outcome,
+                    Either::Right((Ok(answer), _)) => {
+                        fares.outrun(node);
+                        Ok(answer)
+                    }
+                    Either::Right((Err(fault), first)) => {
+                        first.await.map_err(|own| if matches!(own, Fault::Elsewhere(_)) { fault } else { own })
+                    }
+                };
+            }
+        };
+        match outcome {
+            Err(Fault::Elsewhere(_)) => second().await,
+            outcome => outcome,
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! A node that stops answering costs a search a hedge, and hedges don't feed a slowness that all nodes share.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewrack_mesh::Addr;
+use tokio::time::Instant;
+
+use super::*;
+
+const HEDGES: &str = "search_hedges";
+/// The simulated network calls a peer quiet after 200 ms, and fails its calls after 400. The rest is for the messages.
+const HEDGE: Duration = Duration::from_millis(200);
+const MESSAGES: Duration = Duration::from_millis(150);
+
+impl World {
+    /// How long an answer takes.
+    async fn time(&self, via: &Machine, count: bool) -> Duration {
+        let began = Instant::now();
+        self.search(TEAM, via, Question { limit: 20, count, ..Question::everything() }).await.unwrap();
+        began.elapsed()
+    }
+
+    async fn leader(&self) -> Addr {
+        let leader = Arc::new(Mutex::new(None));
+        let seen = leader.clone();
+        self.sim.intercept(move |message| {
+            if is(message, Service::TeamGroups) && message.is_raft_append() {
+                *seen.lock() = Some(message.from.clone());
+            }
+            Verdict::Pass
+        });
+        self.until("a leader is heard", async || leader.lock().clone()).await
+    }
+}
+
+/// Of eight nodes, two are only gateways for the team. Their searches may meet the victim twice: as their coordinator, and
+/// then as the writer of the tail.
+#[test]
+fn a_frozen_coordinator_or_writer_costs_pages_and_counts_a_hedge_each() {
+    let outcomes = (0..8).map(|victim| {
+        play(5, calm(), async |world| {
+            (0..3).for_each(|_| drop(world.add_machine()));
+            world.start_all().await;
+            wait(5_000).await;
+            world.save(TEAM, &[span(1), span(2)]).await;
+            wait(500).await;
+            let mut others = world.machines();
+            let victim = others.remove(victim);
+            if world.leader().await == victim.addr {
+                return (Duration::ZERO, 0);
+            }
+            world.sim.pause(&victim.addr);
+            let searches = others.iter().flat_map(|via| (0..12).map(|number| world.time(via, number % 2 == 0)));
+            let slowest = join_all(searches).await.into_iter().max().unwrap();
+            world.sim.resume(&victim.addr);
+            (slowest, world.total(HEDGES))
+        })
+    });
+    let mut outcomes = Vec::from_iter(outcomes);
+    outcomes.sort();
+    let (writer, others) = outcomes.split_last().unwrap();
+    assert!(writer.0 < 2 * HEDGE + MESSAGES && writer.1 > 0, "{outcomes:?}");
+    assert!(
+        others.iter().all(|other| other.0 < HEDGE + MESSAGES) && others.iter().any(|other| other.1 > 0),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn a_barrier_goes_round_a_link_that_is_cut() {
+    play(3, calm(), async |world| {
+        let leader = world.leader().await;
+        let via = world.machines().into_iter().find(|machine| machine.addr != leader).unwrap();
+        world.time(&via, false).await;
+        world.sim.block_calls(&via.addr, &leader);
+        let took = world.time(&via, false).await;
+        assert!(took < HEDGE + MESSAGES, "{took:?}");
+    });
+}
+
+#[test]
+fn a_store_that_is_slow_for_all_soon_causes_no_hedges() {
+    play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
+        world.restart_all().await;
+        world.save(TEAM, &[1, 2, 3, 4, 5, 6].map(span)).await;
+        world.flush().await;
+        world.bucket.set_weather(300..350, 0.0);
+        let (via, mut hedges) = (world.any(), Vec::new());
+        for _ in 0..20 {
+            world.time(&via, false).await;
+            hedges.push(world.total(HEDGES));
+        }
+        assert!(hedges[0] > 0 && hedges[19] == hedges[9], "{hedges:?}");
+    });
+}
