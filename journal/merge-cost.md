@@ -23,7 +23,11 @@ text, and the next copy comes after 800 MB of other writers' seals. The table no
 Segments were small because that merge needs 1.2 GB, and a node with default options on 8 GiB allowed 750 MB. Merges may now borrow up to 1.4 GB from the cache, while the
 root has room. The price is that the cache shrinks by that much for the minute of a top merge, though one that inherits peaks at only 0.5 GB.
 
-Segments that wait store more: 26% for the seals and 25% for interim ones, of which the largest team has about 15 GB. So a team of 50 GB is nearer 21%.
+Segments that wait store more: about 21% for the seals and 25% for interim ones, of which the largest team has about 15 GB. So by arithmetic a team of 50 GB is nearer 21%.
+
+The one run in a cluster was worse: `ingest --teams 1 --size 17GB --agents 4000 --memory-limit 6554MiB`, on three nodes, stored 23.5% in eight segments, with every answer right. Three writers
+give each trace fewer turns in a seal, so the cap on the inputs' text is reached at 7-10 GB. The old build was not run at that size. An earlier try of 28 GB made no top merge in seven minutes,
+because nodes refused it while interim merges held their memory. It now waits for them (`worker/slots.rs`).
 
 **Merging along one writer first** was weighed by the text that windows of one writer's input keep, and not built:
 
@@ -66,7 +70,7 @@ burst's searches replayed on one of them (`examples/replay.rs`), not a burst in 
 
 Not built:
 
-- **Inheriting from seals.** They would need five spare bits, and 16 MB each in place of 6. By arithmetic the interim merge saves about what sending them costs.
+- **Inheriting from seals.** They would need five spare bits, and 16 MB each in place of 8. By arithmetic the interim merge saves about what sending them costs.
 - **Inheriting pairs**, which would end tokenizing in the top merge (14% of it, and collecting 7%). Inputs rank their words differently, and a pair at a seam changes when a repeat is dropped. It is the next step.
 - **Cheaper merges of directories.** Filters of interim segments are no longer merged at all, and the rest was not touched.
 
