@@ -29,6 +29,8 @@ const UNUSUAL: f64 = 0.02;
 const TRUST: f64 = 1.0;
 /// A few long traces stretch a source over hours. Most of its spans are taken to overlap with only so many others.
 const OVERLAP: usize = 8;
+/// A segment that was passed need not wait for the directories of so many that come before it.
+const OVERTAKEN: usize = 64;
 
 /// A tail or a segment.
 #[derive(Clone, Copy)]
@@ -201,7 +203,9 @@ impl Waves {
             if !std::mem::replace(&mut self.has_asked_directories, true) {
                 directories.extend(self.unread.iter().filter_map(|source| Some(source.column?.0)));
             }
-            wave.extend(self.unread.drain(..self.width()));
+            let (width, blind) = self.width();
+            let mut at = 0..;
+            wave.extend(self.unread.extract_if(..width, |source| at.next() < Some(blind) || source.is_passed()));
             self.spent += wave.iter().map(Source::cost).sum::<f64>();
             self.asked.extend(&wave);
         }
@@ -210,8 +214,8 @@ impl Waves {
         (!self.asked.is_empty() || !self.unread.is_empty()).then_some(step)
     }
 
-    /// How many of the unread segments to ask now.
-    fn width(&self) -> usize {
+    /// How many of the unread segments to go through now. All that were passed are asked, and so many of the first others.
+    fn width(&self) -> (usize, usize) {
         let fruitfulness = self.fruitfulness();
         let hits = |source: &Source| fruitfulness * self.promise(source);
         let mut ahead = Ahead::default();
@@ -225,23 +229,31 @@ impl Waves {
         let is_blind = self.have_keepers_answered && self.passed + self.segments_ruled_out == 0;
         let blind = if is_blind { BLIND - self.spent } else { 0.0 };
         let (mut cost, mut waste, mut best) = (0.0, 0.0, (f64::INFINITY, 0));
+        let (mut first_overtaken, mut overtaken) = (usize::MAX, 0);
         for (width, next) in self.unread.iter().map(Some).chain([None]).enumerate() {
+            let must_wait = next.filter(|next| !next.is_passed() && cost >= blind);
+            if let Some(next) = must_wait.filter(|_| self.passed > 0 && overtaken < OVERTAKEN) {
+                (first_overtaken, overtaken) = (first_overtaken.min(width), overtaken + 1);
+                ahead.open.push((*next, hits(next)));
+                continue;
+            }
             // The chance that the next one is needed, if the true rate of hits is spread exponentially.
             let needed = next.map_or(0.0, |next| {
                 let missing = (self.limit - self.page.partition_point(|&rank| rank < next.edge)) as f64;
                 missing / (missing + ahead.before(next.edge))
             });
             let loss = waste + ROUND * needed;
-            if loss <= best.0 || cost <= least {
+            if loss <= best.0 || (cost <= least && overtaken == 0) {
                 best = (loss, width);
             }
-            let is_allowed = |next: &&Source| cost < if next.column.is_some() { blind } else { most };
-            let Some(next) = next.filter(is_allowed) else { break };
+            let Some(next) = next.filter(|next| must_wait.is_none() && (cost < most || !next.is_passed())) else {
+                break;
+            };
             cost += next.cost();
             waste += next.cost() * (1.0 - needed);
             ahead.open.push((*next, hits(next)));
         }
-        best.1
+        (best.1, first_overtaken)
     }
 
     /// About how many spans there are for each match.

@@ -239,6 +239,18 @@ fn a_directory_is_asked_again_only_once_its_segments_disappoint() {
 }
 
 #[test]
+fn a_rare_match_is_searched_without_waiting_for_newer_directories() {
+    let mut sources: Vec<_> = team(30, LARGE, 0.0, 0.0, 1).iter().map(|it| it.source).collect();
+    sources.iter_mut().for_each(|source| source.column = Some((source.id, 0)));
+    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
+    assert_eq!(waves.step().unwrap().directories.len(), 30);
+    (10..30).for_each(|directory| waves.listed(directory, &[directory == 25]));
+    assert_eq!(waves.step().unwrap().wave, [25]);
+    waves.listed(3, &[true]);
+    assert_eq!(waves.step().unwrap().wave, [3]);
+}
+
+#[test]
 fn the_page_is_exact_however_sources_overlap_and_answers_come() {
     for seed in 0..500 {
         let draw = |at: u64, below: u64| mix(seed, at) % below;
