@@ -228,7 +228,8 @@ pub struct Keep {
     /// The memory that a merge may use if it helps. See [`merge_memory_within`](crate::merge_memory_within).
     pub memory: usize,
     /// The most bytes that a merge spends on lists of grams, and then on sets of rows. `None` follows the size of the segment, and is
-    /// what [`merge_memory`](crate::merge_memory) allows for.
+    /// what [`merge_memory`](crate::merge_memory) allows for. Only tests and measurements set it: without the lists a merge takes half
+    /// the time, and a rare phrase reads ten times the bytes. See `journal/merge-cost.md`.
     pub gram_bytes: Option<usize>,
     /// The filters of a merge's inputs, by the id of each one's object. With them it need not find their runs again.
     pub filters: Vec<(u128, crate::directory::Directory)>,

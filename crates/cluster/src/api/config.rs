@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_engine::Engine;
 use tidewrack_mesh::{Addr, Disk, Network, raft};
 
-/// A node's settings.
+/// A node's settings. The options in `tidewrack/src/cli` say when to change those that a command can set.
 #[derive(Debug, Clone)]
 pub struct Config {
     /// Where clients reach this node, for the status report.
@@ -25,17 +25,19 @@ pub struct Config {
     pub replicas: Option<usize>,
     /// The number of ledger groups that teams are spread over. Fixed at founding.
     pub ledger_groups: u32,
-    /// The most spans that sealing or compaction puts in one segment.
+    /// The most spans that sealing or compaction puts in one segment. Only tests and benchmarks change it, to get many segments.
     pub segment_max_spans: u32,
     /// How long an extent takes writes before it is sealed, unless it fills up first.
     pub seal_after: Duration,
     /// How long a node may be down before others take its place in the ledger groups.
     pub replace_after: Duration,
-    /// The most spans in one part of a request, and so in one ledger record: 4,096 take about 230 KB.
+    /// The most spans in one part of a request, and so in one ledger record: 4,096 take about 230 KB. Only tests
+    /// change it, so that small requests are staged in parts.
     pub part_spans: usize,
-    /// The bytes a second that one writer should take from one team. `None` follows its cores.
+    /// The bytes a second that one writer should take from one team. `None` follows its cores. Only tests set it, so
+    /// that a trickle gets several writers.
     pub writer_rate: Option<u64>,
-    /// The size at which a ledger group's log is folded into a snapshot.
+    /// The size at which a ledger group's log is folded into a snapshot. Only tests change it, to get snapshots often.
     pub ledger_log_bytes: usize,
 }
 

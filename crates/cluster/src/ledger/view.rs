@@ -153,6 +153,8 @@ pub struct Settings {
     pub name: String,
     /// By the hash of the key.
     pub keys: BTreeMap<[u8; 32], Scope>,
+    /// It bounds what a team stores and what its counts cost. It is off because it deletes for good, and only the team knows how long
+    /// it needs its traces. See `journal/switches.md`.
     pub retention: Option<Duration>,
     /// Spans that start before this have expired.
     pub retain_from: u64,

@@ -55,6 +55,7 @@ pub struct Args {
     /// Port for clients: HTTP and gRPC
     #[arg(long, default_value_t = 4318)]
     port: u16,
+    // It is off because `--port` serves gRPC too. Turn it on to spare SDKs a setting.
     /// A second port for clients, for SDKs that expect gRPC on 4317
     #[arg(long, value_name = "PORT")]
     grpc_port: Option<u16>,
@@ -64,12 +65,18 @@ pub struct Args {
     /// The node's URL in status reports [default: from --host and --port]
     #[arg(long)]
     url: Option<String>,
+    // With three zones or more, the cluster survives the loss of one. It is unset because a node can't find out where
+    // it runs. Set it wherever machines can fail together. See `journal/switches.md`.
     /// Failure domain; copies are spread over as many as there are
     #[arg(long, env = "TIDEWRACK_ZONE")]
     zone: Option<String>,
+    // Narrow it only in a large cluster, to keep kinds of work apart or to leave merges to machines with more memory.
     /// The work that it takes from other nodes; any node answers any request
     #[arg(long, value_delimiter = ',', default_value = "ledger,ingest,search,compact")]
     roles: Vec<Role>,
+    // It keeps API keys and spans from the network. It is off because it needs a certificate that clients trust. Turn
+    // it on unless clients come over loopback or through a proxy that ends TLS beside the node. See
+    // `journal/switches.md`.
     /// Serve clients over TLS, with this PEM certificate chain
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,

@@ -22,6 +22,8 @@ pub struct Args {
     /// Go on without the segments and checkpoints that are missing or corrupt; what they held is lost for good
     #[arg(long)]
     without_damaged: bool,
+    // It spares reading the whole bucket. It is off because it misses corruption inside an object, which a search then
+    // meets. Turn it on when the outage can't wait for that reading. See `journal/switches.md`.
     /// Read only the end of each object, which finds those that are missing or cut short
     #[arg(long)]
     quick: bool,

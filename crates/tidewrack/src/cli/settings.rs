@@ -24,33 +24,51 @@ const MIN_SECRET_BYTES: usize = 16;
 #[derive(Debug, Clone, Default, clap::Args)]
 #[command(next_help_heading = "Tuning")]
 pub struct Tuning {
+    // Set it where the node shares its machine. Less memory makes smaller segments, which cost every search more; a
+    // machine of 8 GiB makes them of full size. See `journal/merge-cost.md`.
     /// Resident memory of a node, at least 1GiB [default: 80% of the machine's or cgroup's; with `up`, 2GiB]
     #[arg(long, value_name = "SIZE", value_parser = memory_limit)]
     pub memory_limit: Option<u64>,
+    // Set it where the node shares its cores. The CPU pool, and the rate that one writer takes from a team, follow it.
     /// Cores of a node [default: the machine's or cgroup's; with `up`, an equal share of them]
     #[arg(long, value_name = "N")]
     pub cores: Option<NonZero<usize>>,
-    /// Hold the memory cache below its share of the memory limit; 0 for none
+    // It stands in for a corpus far larger than memory. In production it would only leave memory unused.
+    /// For tests and benchmarks: hold the memory cache below its share of the memory limit; 0 for none
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub memory_cache: Option<u64>,
+    // Raise it if the nodes together cache less than 0.31% of the input, since searches then take more rounds of reads.
+    // Lower it where others need the disk. See `journal/caches.md`.
     /// Size of the cache in the data folder; 0 for none [default: a quarter of the disk's free space]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub disk_cache: Option<u64>,
-    /// The most spans that sealing or compaction puts in a segment [default: 1000000]
+    // It makes thousands of segments out of a small corpus. In production, memory bounds a segment.
+    /// For tests and benchmarks: the most spans that sealing or compaction puts in a segment [default: 1000000]
     #[arg(long, value_name = "N")]
     pub segment_max_spans: Option<NonZero<u32>>,
+    // Lower it to have spans reach the bucket, and deleted ones leave the logs, sooner. That makes more and smaller
+    // segments, each of which stores its traces' conversations again. See `journal/merge-cost.md`.
     /// Age at which a log extent that has not filled up is sealed [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub seal_after: Option<Duration>,
+    // Raise it above the time that a planned restart takes, so that restarts move no voters. Until it has passed, the
+    // node's groups can spare one failure fewer.
     /// How long a node may be down before others take its place [default: 30s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub replace_after: Option<Duration>,
+    // Give 3 to a large cluster only if it need survive just one failure at a time: each write then has two copies
+    // fewer to send and sync. 1 survives none, and is for tests.
     /// Copies of the log and the ledger, fixed at founding [default: 5 with five nodes, 3 with three, else 1]
     #[arg(long, value_name = "N", value_parser = replicas)]
     pub replicas: Option<usize>,
+    // Eight suit about 6,000 ingest requests a second, so found a cluster that will take more with more. A team stays
+    // in one group.
     /// Raft groups that teams are spread over, fixed at founding [default: 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub ledger_groups: Option<u32>,
+    // It keeps spans, queries and the ledger from anyone who can read or change packets between the nodes. It is off
+    // because it adds about half to the CPU of a large call, and ingest moves in such calls. Turn it on unless the
+    // nodes' network is private or already encrypted. See `journal/calls-between-nodes.md`.
     /// Encrypt traffic between nodes, with keys derived from the cluster secret; on all nodes or on none
     #[arg(long)]
     pub peer_tls: bool,
@@ -95,6 +113,9 @@ pub struct Bucket {
     /// The bucket, as http(s)://host[:port]/bucket[/prefix]. With several, objects are spread over them
     #[arg(long, env = "TIDEWRACK_STORE_URL", value_name = "URL", value_delimiter = ',', required = true)]
     pub store_url: Vec<String>,
+    // A role's keys expire, so no lasting key lies on the machine. Roles are off so that a node never asks a metadata
+    // service, or takes an identity, unbidden. Name one wherever AWS gives the machine or pod a role. See
+    // `journal/switches.md`.
     /// Where the keys to the bucket come from. A role's are renewed before they expire
     #[arg(long, value_name = "SOURCE", default_value = "keys")]
     pub store_credentials: Source,

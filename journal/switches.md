@@ -1,0 +1,15 @@
+# What is off by default
+
+No optimization hides behind an option or a feature flag: a design that lost is a patch or a program in [experiments/](../experiments). What is off either
+needs something that only the operator has, or has a price that not everyone should pay. Only the first row's price was measured.
+
+| Switch | Gains | Why it is off | Turn it on |
+|---|---|---|---|
+| `--peer-tls` | Nobody on the network reads or changes what nodes exchange | Calls of 1 MB or more take 41-60% more CPU ([calls-between-nodes.md](calls-between-nodes.md)). A whole cluster's cost was not measured | Unless the nodes' network is private or already encrypted |
+| `--tls-cert` | The same for clients' keys and spans | It needs a certificate that clients trust. A node without it warns, unless it listens on loopback | Unless a proxy ends TLS beside the node |
+| `--store-credentials` with a role | Keys that expire, in place of lasting ones on the machine | A chain of sources, as the AWS SDKs have, asks a metadata service unbidden and may take an identity that nobody meant | Wherever AWS gives the machine or pod a role |
+| `--zone` | A cluster of three zones survives the loss of one | A node can't find out where it runs | Wherever machines can fail together |
+| A team's retention | A bound on what it stores, and so on what its counts cost | It deletes for good ([retention.md](retention.md)) | Once the team knows how long it needs its traces |
+| `restore --quick` | It reads the end of each object, not the whole bucket | It misses corruption inside an object ([upload-integrity.md](upload-integrity.md)) | When the outage can't wait for that reading |
+| `--without-damaged` | `backup` and `restore` go on past damage | What the damaged objects held is given up ([backup.md](backup.md)) | When no whole copy is left |
+| A search's `hint` | The query that was probably meant | It can take a second search, and up to 2 s | Where a person or a model wrote the query. The page, the command line and MCP do |
