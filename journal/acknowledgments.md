@@ -79,7 +79,7 @@ node's memory for ledgers; and each recent part has a Bloom filter.
 
 ## What is left
 
-[docs/performance.md](../docs/performance.md#acknowledgments-in-release-010) has the current figures. The medians meet both goals, and one run in three
+[earlier-runs.md](earlier-runs.md#acknowledgments-in-release-010) has the figures of release 0.1.0. The medians meet both goals, and one run in three
 misses each.
 
 - With about 80% of the cores in use the p99 is 43-123 ms. Most slow parts then spend their time outside the writer's stages, on the way

@@ -2,7 +2,7 @@
 
 The first whole system took typical traces for 2.4 times less CPU than Quickwit, and text without repetition for more. The
 goals were 4 and 2 times less, and 6 on real traces. It also stored too much of real traces, and of text without repetition.
-Today's figures are in [docs/performance.md](../docs/performance.md#ingest).
+The figures after these changes are in [earlier-runs.md](earlier-runs.md#ingest).
 
 Profiles are `perf record` on all three nodes during `tidewrack-harness ingest`. Times by stage are one thread's, from
 `crates/index/examples/measure.rs`, with the builds side by side on a 32-core EPYC under a load of 20-70. The same build moved

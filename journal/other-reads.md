@@ -1,7 +1,7 @@
 # Reads besides the burst
 
 Every feature was timed through HTTP, MCP, the command line and the page, on a small corpus, one of a few large segments and one of
-thousands of tiny ones. [The figures](../docs/performance.md#other-reads) showed no cost in MCP, and about 5 ms for starting a
+thousands of tiny ones. [The figures](earlier-runs.md#other-reads) showed no cost in MCP, and about 5 ms for starting a
 command. Two things stood out.
 
 ## The page's counts

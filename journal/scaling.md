@@ -2,7 +2,7 @@
 
 Each section is a bottleneck in the order that it was met. The machines are virtual, with two cores each and tunnelled
 links; their speed differs by up to 2x and changes from minute to minute, so a difference of a tenth means nothing. The
-load is `tidewrack-harness fleet`: 900 teams, 15 MB/s and 300 agents for each node. `docs/scale.md` has the current figures.
+load is `tidewrack-harness fleet`: 900 teams, 15 MB/s and 300 agents for each node. [earlier-clusters.md](earlier-clusters.md) has the figures that followed.
 
 ## 0. On one machine
 
@@ -228,7 +228,7 @@ machines takes ten minutes of their time, and the run about ten more.
 
 ## 13. What one machine can show
 
-With no machines to be had, `fleet` learned to start its own nodes and read their CPU. `docs/scale.md` has the figures.
+With no machines to be had, `fleet` learned to start its own nodes and read their CPU. [earlier-clusters.md](earlier-clusters.md#many-processes-on-one-machine) has the figures.
 
 **920 processes on 8 cores collapsed under 60 MB/s.** They had formed, and idled on 2.5 cores. Once the load began, all 8 were full, nodes
 missed each other's half-second deadline, and two of the logs that I counted had 82 and 94 suspects. Each suspect was dialled ten times a second,

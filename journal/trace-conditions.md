@@ -4,7 +4,7 @@
 finding its 1,074 answers took 199 MCP calls. A trace lies in any number of tails and segments, so no source can answer alone.
 
 Figures are the CPU of all nodes, from `stats`, with warm caches: three nodes of 2 GiB on a 32-core machine under a load of 45 to 100.
-"A million traces" have two tiny spans each. [performance.md](../docs/performance.md#investigators-questions) has generated agent traces.
+"A million traces" have two tiny spans each. [earlier-runs.md](earlier-runs.md#investigators-questions) has generated agent traces.
 
 ## The coordinator puts traces in the place of `TRACE(...)`
 
