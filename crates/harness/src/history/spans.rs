@@ -8,7 +8,7 @@ use std::fmt::Write;
 use serde::{Deserialize, Serialize};
 
 use super::record::CopyId;
-use crate::client::{Hit, Order, Search};
+use crate::client::{Hit, Order, Search, Snippet};
 use crate::otlp::{self, Origin, Record, Span, Status, Value};
 use crate::rng::{Rng, mix};
 
@@ -29,6 +29,17 @@ pub const WHILE_RUNNING: [&str; 8] = [
     "@stage:<1",
     "Unfinished",
     "pend*",
+];
+/// The text that each of those matches, if it gives a snippet.
+const SHOWN_WHILE_RUNNING: [Option<&str>; WHILE_RUNNING.len()] = [
+    Some("still running"),
+    Some("midst of the work"),
+    Some("in the midst of the work"),
+    None,
+    None,
+    None,
+    Some("Unfinished"),
+    Some("pending"),
 ];
 const FIRST_START: u64 = 1_750_000_000 * NANOS;
 const NANOS: u64 = 1_000_000_000;
@@ -227,9 +238,14 @@ impl Scope {
             && self.quote.is_none_or(|quote| quote.draft == *draft)
     }
 
-    /// What some snippet of each hit must hold.
-    pub fn excerpt(&self) -> String {
-        self.quote.map_or(EVERYWHERE.into(), |quote| quote.phrase())
+    /// Whether a hit has one to three snippets, each with a match of some term that the query asks for. Which terms get
+    /// one is not promised.
+    pub fn is_shown(&self, draft: &Draft, snippets: &[Snippet]) -> bool {
+        let word = self.chapters.map_or(EVERYWHERE.into(), |_| format!("c{} ", draft.id.chapter));
+        let asked = self.quote.map_or(word, |quote| quote.phrase());
+        let state = SHOWN_WHILE_RUNNING[self.wording].filter(|_| self.running == Some(true));
+        let has_match = |text: &str| text.contains(&asked) || state.is_some_and(|state| text.contains(state));
+        (1..=3).contains(&snippets.len()) && snippets.iter().all(|snippet| has_match(&snippet.text))
     }
 
     /// The search that asks for it. Small pages get snippets, and searches of some chapters a count.
@@ -250,5 +266,26 @@ impl Scope {
             trace_id: trace.map(|id| hex::encode(id.to_be_bytes())),
             ..Search::new(self.quote.map_or_else(words, |quote| format!("\"{}\"", quote.phrase())))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_snippet_must_hold_a_term_that_was_asked_for() {
+        let draft = Draft { id: Identity { chapter: 8, trace: 0, span: 0 }, stage: 0, size: 0 };
+        let is_shown = |running, texts: &[&str]| {
+            let scope = Scope { chapters: Some((7, 9)), running: Some(running), wording: 7, ..Scope::default() };
+            let snippets = texts.iter().map(|&text| Snippet { field: String::new(), text: text.into() });
+            scope.is_shown(&draft, &Vec::from_iter(snippets))
+        };
+        assert!(is_shown(true, &["tidemark c8 still", "pending"]));
+        assert!(is_shown(true, &["pending"]));
+        assert!(!is_shown(true, &[]));
+        assert!(!is_shown(true, &["pending"; 4]));
+        assert!(!is_shown(true, &["pending", "tidemark c9 still"]), "that is another span's");
+        assert!(!is_shown(false, &["pending"]), "that is under a NOT");
     }
 }

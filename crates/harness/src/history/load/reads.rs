@@ -27,11 +27,16 @@ struct Outline {
 }
 
 impl Load {
+    /// The copy that was sent under this name.
+    fn named(&self, name: &str) -> Option<(Draft, CopyId)> {
+        let copy = spans::copy_named(name)?;
+        Some((*self.history.lock().batches.get(copy.0)?.drafts.get(copy.1)?, copy))
+    }
+
     /// Adds a span of a reply to a page: as the copy that it names if it equals that, and otherwise as garbled.
     fn identify(&self, page: &mut Page, name: &str, equals: impl FnOnce(&Draft, CopyId) -> bool) {
-        let draft = |copy: CopyId| self.history.lock().batches.get(copy.0)?.drafts.get(copy.1).copied();
-        match spans::copy_named(name).filter(|&copy| draft(copy).is_some_and(|draft| equals(&draft, copy))) {
-            Some(copy) => page.hits.push(copy),
+        match self.named(name).filter(|(draft, copy)| equals(draft, *copy)) {
+            Some((_, copy)) => page.hits.push(copy),
             None => page.garbled.push(format!("the span {name:?} is not as it was sent")),
         }
     }
@@ -71,12 +76,12 @@ impl Load {
         node: usize,
         patience: Duration,
     ) -> Attempt {
-        let (search, excerpt) = (scope.search(limit), scope.excerpt());
+        let search = scope.search(limit);
         let (mut page, reply) = self.page(team, &search, node, patience).await;
         for hit in reply.hits.iter().filter(|_| search.snippets) {
-            if !hit.snippets.iter().any(|snippet| snippet.text.contains(&excerpt)) {
+            if self.named(&hit.name).is_some_and(|(draft, _)| !scope.is_shown(&draft, &hit.snippets)) {
                 let (name, snippets) = (&hit.name, &hit.snippets);
-                page.garbled.push(format!("the hit {name:?} has no snippet of its match: {snippets:?} for {search:?}"));
+                page.garbled.push(format!("the hit {name:?} of {:?} has the snippets {snippets:?}", search.q));
             }
         }
         let attempt = page.attempt.clone();
