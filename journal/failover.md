@@ -21,6 +21,9 @@ A node without the bucket answers pings, so short pages are still hedged by the 
 limit. The allowance gives a hedge for twenty requests, and a search makes about a hundred reads, so every search could pay for its own hedge: when all
 calls were slow, all were sent twice. A call is now late only at twice the recent mean.
 
+On a starved machine pings go unanswered too. In one pair of runs with three times as much work as cores, a burst with a killed node took 48 CPU-seconds with these hedges and 36 without. That may
+have been noise, but hedges for quietness now stop as well while calls usually take over half a second.
+
 ## The warm second
 
 The rule of one owner for each share of the team's bytes gave no second owner above about 50 segments. The newest segments now have two or more, in

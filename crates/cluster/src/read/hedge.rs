@@ -12,6 +12,10 @@ use tokio::time::{Instant, sleep};
 use super::Reading;
 use crate::base::fault::{Fault, Outcome};
 
+/// While calls usually take this long, a peer that is quiet is more likely starved than gone, and so are the others. A hedge
+/// would gain little over waiting for the call to fail, and a rebuilt tail or a second count is dear.
+const OVERLOADED: Duration = Duration::from_millis(500);
+
 /// A moving mean of how long calls of one kind take.
 #[derive(Default)]
 pub struct Usual(Mutex<Duration>);
@@ -37,9 +41,13 @@ pub struct Hop<'a> {
 }
 
 impl Reading {
+    fn is_overloaded(&self) -> bool {
+        [&self.coordinating, &self.searching].iter().any(|usual| *usual.0.lock() > OVERLOADED)
+    }
+
     /// Whether new work that others can do as well should pass a node over, though it has not failed yet.
     pub(super) fn is_doubtful(&self, node: &Addr) -> bool {
-        self.cx.network.quiet(node) || self.members.fares.is_failing(node)
+        (self.cx.network.quiet(node) || self.members.fares.is_failing(node)) && !self.is_overloaded()
     }
 
     /// `first` calls the hop's node, and also gives the time that the call queued there. `second` asks others.
@@ -74,7 +82,7 @@ impl Reading {
         };
         let outcome = match outcome {
             Some(outcome) => outcome,
-            None if !work.may_hedge() => first.await,
+            None if self.is_overloaded() || !work.may_hedge() => first.await,
             None => {
                 self.cx.metrics.hedges.inc();
                 return match select(first, pin!(second())).await {

@@ -96,3 +96,29 @@ fn a_store_that_is_slow_for_all_soon_causes_no_hedges() {
         assert!(hedges[0] > 0 && hedges[19] == hedges[9], "{hedges:?}");
     });
 }
+
+#[test]
+fn a_quiet_node_is_waited_for_while_all_calls_are_slow() {
+    play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
+        world.restart_all().await;
+        world.save(TEAM, &Vec::from_iter((1..=20).map(span))).await;
+        world.flush().await;
+        let leader = world.leader().await;
+        let (via, others): (Vec<_>, Vec<_>) = world.machines().into_iter().partition(|machine| machine.addr == leader);
+        let hedges_beside = async |victim: &Machine| {
+            let before = via[0].counter(HEDGES);
+            world.sim.block_calls(&leader, &victim.addr);
+            world.time(&via[0], false).await;
+            world.sim.heal();
+            wait(1_000).await;
+            via[0].counter(HEDGES) - before
+        };
+        assert!(hedges_beside(&others[0]).await > 0);
+        world.bucket.set_weather(600..620, 0.0);
+        for _ in 0..10 {
+            world.time(&via[0], false).await;
+        }
+        assert_eq!(hedges_beside(&others[0]).await, 0);
+    });
+}
