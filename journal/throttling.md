@@ -13,7 +13,7 @@ so they starved together and their clients asked again.
 save up 0.1 s of reads and refuse slowly or at once, one saves up 1 s, and one counts by the second.
 
 ```sh
-cargo test --workspace --test engine throttling -- --include-ignored --nocapture
+THROTTLING_SIZE=100x56 cargo test --workspace --test engine throttling::a_burst -- --nocapture   # also 3x4 and 30x16
 ```
 
 The time is over what the reads need. The goal is 1.3, with under a fifth refused.

@@ -174,29 +174,22 @@ async fn burst(nodes: u64, width: u64, part: u32, keeping: Keeping) {
     assert!(took < if matches!(keeping, Keeping::BySecond) { 1.5 } else { 1.3 } && refused < 0.2);
 }
 
-async fn bursts(nodes: u64, width: u64) {
+/// How many nodes there are, and how many reads a round makes. Large clusters take a minute, so `.ci/run` asks for them.
+fn size() -> (u64, u64) {
+    let Ok(text) = std::env::var("THROTTLING_SIZE") else { return (3, 4) };
+    let size = text.split_once('x').and_then(|(nodes, width)| nodes.parse().ok().zip(width.parse().ok()));
+    size.expect("THROTTLING_SIZE is the nodes and the reads of a round, such as 100x56")
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_takes_little_longer_than_its_reads_need_and_few_are_refused() {
+    let (nodes, width) = size();
     for part in [2, 9] {
         for keeping in [Keeping::Slowly(0.1), Keeping::Quickly(0.1), Keeping::Quickly(1.0), Keeping::BySecond] {
             burst(nodes, width, part, keeping).await;
         }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_burst_takes_little_longer_than_its_reads_need_and_few_are_refused() {
-    bursts(3, 4).await;
     burst(5, 1, 2, Keeping::Slowly(0.1)).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "takes a minute"]
-async fn so_it_does_on_many_nodes() {
-    bursts(30, 16).await;
-}
-#[tokio::test(start_paused = true)]
-#[ignore = "takes a minute"]
-async fn so_it_does_on_the_target_cluster() {
-    bursts(100, 56).await;
 }
 
 #[tokio::test(start_paused = true)]
