@@ -1,6 +1,6 @@
 //! A log record as a span of no duration, under the span that it names.
 
-use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::{
     Origin, canonical,
@@ -14,7 +14,7 @@ const EVENT_NAME: &str = "event.name";
 
 /// What an origin adds to the ids of its records.
 pub fn seed(origin: &Origin) -> u64 {
-    let hash = |message, bytes| canonical::hash(message, bytes, Xxh3::new()).digest128();
+    let hash = |message, bytes| xxh3_128(canonical::rewrite(message, bytes, &mut Vec::new()));
     combine(hash(Message::ResourceLogs, &origin.resource), hash(Message::ScopeLogs, &origin.scope)) as u64
 }
 
@@ -26,10 +26,12 @@ pub fn as_span(record: &[u8], seed: u64) -> Result<Vec<u8>, &'static str> {
         return Err("a log record names no trace");
     }
     let time = if int(1) == 0 { int(11) } else { int(1) };
+    // The id comes first, so that its buffer is freed before the span's is made.
+    let id = id(record, seed);
 
     let mut span = Vec::with_capacity(record.len() + 128);
     put_bytes(&mut span, 1, trace);
-    put_bytes(&mut span, 2, &id(record, seed));
+    put_bytes(&mut span, 2, &id);
     // The record is still worth having if what it names can't be a span.
     put_bytes(&mut span, 4, if parent.len() == 8 { parent } else { &[] });
     put_bytes(&mut span, 5, name(record));
@@ -69,13 +71,15 @@ fn named_by_attribute(record: &[u8]) -> &[u8] {
 /// A hash of the record and its origin. It must never change, or a record sent again would make a second span.
 /// The order of fields, and whether empty ones are written, differ between encoders and don't count at any depth.
 fn id(record: &[u8], seed: u64) -> [u8; 8] {
-    let mut by_number = [0; 12];
+    let (mut by_number, mut buffer) = ([0; 12], Vec::new());
     for field in Fields(record) {
         let Some(spec) = Message::LogRecord.field(field.number) else { continue };
         let Some(hash) = by_number.get_mut(field.number as usize - 1) else { continue };
         *hash = match spec.kind {
-            Kind::Message(inner) if canonical::len(inner, field.bytes) == 0 => continue,
-            Kind::Message(inner) => canonical::hash(inner, field.bytes, Xxh3::with_seed(*hash)).digest(),
+            Kind::Message(inner) => match canonical::rewrite(inner, field.bytes, &mut buffer) {
+                [] => continue,
+                bytes => xxh3_64_with_seed(bytes, *hash),
+            },
             Kind::Id(_) if field.bytes.iter().all(|&byte| byte == 0) => continue,
             _ if field.int == 0 && field.bytes.is_empty() => continue,
             _ => xxh3_64_with_seed(field.bytes, *hash ^ field.int),

@@ -138,6 +138,25 @@ fn neither_order_nor_defaults_change_the_id_at_any_depth() {
 }
 
 #[test]
+fn unknown_fields_deep_in_a_body_do_not_change_the_id() {
+    let field = |number, bytes: Vec<u8>| {
+        let mut field = Vec::new();
+        prost::encoding::bytes::encode(number, &bytes, &mut field);
+        field
+    };
+    let id = |unknown: Vec<u8>| {
+        let value = [field(1, "x".into()), unknown].concat();
+        let body = (0..20).fold(value, |value, _| field(5, field(1, value)));
+        let request = field(1, field(2, field(2, [field(5, body), field(9, vec![1; 16])].concat())));
+        otlp::parse_as(Signal::Logs, request.into()).unwrap().spans[0].key
+    };
+    // The lengths around it take one, two and three bytes.
+    for len in [1, 200, 20_000] {
+        assert_eq!(id(field(99, vec![7; len])), id(Vec::new()));
+    }
+}
+
+#[test]
 fn a_record_without_a_trace_is_rejected() {
     let in_trace = |trace_id| LogRecord { trace_id, ..record() };
     let request = read("", [vec![], vec![0; 16], vec![1; 15], vec![1; 16]].map(in_trace).into());
