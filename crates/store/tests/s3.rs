@@ -219,7 +219,7 @@ async fn faults_change_while_it_runs_and_failed_requests_are_counted() {
     assert_eq!(read(&s3, "key").await.unwrap(), "text");
     control("PUT /_faults", json!({"outage": true, "latency_ms": "1-2"})).await.unwrap();
     assert!(read(&s3, "key").await.is_err() && s3.put(&"key".into(), "lost".into()).await.is_err());
-    let stats = json!({"get": 2, "put": 2, "bytes_read": 4, "bytes_written": 4});
+    let stats = json!({"get": 2, "put": 2, "bytes_read": 4, "bytes_written": 4, "throttled": 0});
     assert_eq!(control("GET /_stats", json!({})).await, Some(stats));
     for bad in [json!({"fail_rate": 2}), json!({"latency_ms": "9-1"}), json!({"latency": "5"})] {
         assert_eq!(control("PUT /_faults", bad).await, None);

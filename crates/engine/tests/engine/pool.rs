@@ -46,13 +46,17 @@ async fn futures_run_off_the_runtime_but_can_use_it_and_are_charged() {
     assert!(!work.stats().cpu.is_zero());
 }
 
-#[tokio::test]
+/// The clock is paused, since on a busy machine a thread may get less CPU than the team's share, and never use that up.
+#[tokio::test(start_paused = true)]
 async fn a_short_step_stays_in_place_and_a_long_one_moves_to_the_pool() {
     let (engine, here) = (threaded(), std::thread::current().id());
     let ends_here = async |team, class, steps| {
         let work = engine.work(team, class);
         let computing = compute(steps, Arc::default()).map(move |()| std::thread::current().id() == here);
-        (work.step(computing).await, work.stats().cpu.is_zero())
+        let is_here = work.step(computing).await;
+        // The pool charges for a slice after handing over its result. Upkeep has one thread, so this comes after that.
+        engine.work(team, Class::Upkeep).run(async {}).await;
+        (is_here, work.stats().cpu.is_zero())
     };
     assert_eq!(ends_here(1, Class::Search, 1).await, (true, false));
     assert_eq!(ends_here(1, Class::Upkeep, 1).await, (false, false));
