@@ -52,12 +52,14 @@ pub struct Tables {
     needed: Range<u64>,
     /// This only if the caches have room to spare.
     spare: Range<u64>,
+    /// Whether even the needed part gives way to segments' tables, which spare searches more rounds.
+    is_optional: bool,
 }
 
 impl From<&Segment> for Tables {
     fn from(segment: &Segment) -> Self {
         let needed = segment.hottest();
-        Self { object: segment.object, spare: segment.hot().start..needed.start, needed }
+        Self { object: segment.object, spare: segment.hot().start..needed.start, needed, is_optional: false }
     }
 }
 
@@ -65,11 +67,14 @@ impl Tables {
     /// Of a directory that this node keeps. Its words are a small part of it, and rule out the most.
     pub fn of_kept(directory: &Directory) -> Self {
         let words = directory.words_end();
-        Self { object: directory.object, needed: 0..words, spare: words..directory.object.len }
+        Self { object: directory.object, needed: 0..words, spare: words..directory.object.len, is_optional: true }
     }
 
     fn fetch(self, cx: &Context) -> Prefetching {
         let Object { id, len } = self.object;
+        if self.is_optional && !cx.engine.has_room_for(self.needed.end - self.needed.start) {
+            return Prefetching::default();
+        }
         cx.engine.prefetch(object_maker(id).0, (id, len), self.needed, self.spare)
     }
 }
@@ -229,8 +234,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn urgent_tables_go_first_and_are_not_fetched_again_at_once() {
-        let (queue, tables) =
-            (Queue::default(), |id| Tables { object: Object { id, len: 100 }, needed: 90..100, spare: 0..90 });
+        let (queue, tables) = (Queue::default(), |id| Tables {
+            object: Object { id, len: 100 },
+            needed: 90..100,
+            spare: 0..90,
+            is_optional: false,
+        });
         queue.waiting.lock().push_back(tables(1));
         [2, 3, 2].into_iter().for_each(|id| queue.hurry(tables(id)));
         sleep(2 * REMEMBERED).await;

@@ -29,6 +29,8 @@ const UNUSUAL: f64 = 0.02;
 const TRUST: f64 = 1.0;
 /// A few long traces stretch a source over hours. Most of its spans are taken to overlap with only so many others.
 const OVERLAP: usize = 8;
+/// Sources that all end at nearly the same moment do overlap. So none is taken to be stretched more than so many times.
+const MOST_STRETCH: u64 = 25;
 /// A segment that was passed need not wait for the directories of so many that come before it.
 const OVERTAKEN: usize = 64;
 
@@ -101,7 +103,10 @@ pub struct Waves {
 impl Waves {
     pub fn new(search: &Search, mut unread: Vec<Source>) -> Self {
         unread.sort_by_key(|source| source.edge);
-        (OVERLAP..unread.len()).for_each(|at| unread[at - OVERLAP].end = unread[at - OVERLAP].end.min(unread[at].edge));
+        for at in OVERLAP..unread.len() {
+            let Source { edge, end, .. } = unread[at - OVERLAP];
+            unread[at - OVERLAP].end = unread[at].edge.clamp(edge + (end - edge) / MOST_STRETCH, end);
+        }
         let is_unusual = search.filter.status == Some(Status::Error) || search.filter.min_duration_ns > 0;
         let repeats = if search.by_trace { 1.0 } else { REPEATS };
         Self {

@@ -174,6 +174,13 @@ fn segments_that_overlap_are_read_together_and_a_few_old_spans_are_no_overlap() 
 }
 
 #[test]
+fn many_small_segments_that_end_together_are_read_together() {
+    let source = |it: &Modelled| Source { edge: it.source.id.into(), end: STRETCH, column: None, ..it.source };
+    let sources = team(12, (5_000, 8 << 20), 100.0, 0.0, 1).iter().map(source).collect();
+    assert_eq!(Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources).step().unwrap().wave.len(), 12);
+}
+
+#[test]
 fn tails_that_fill_the_page_leave_the_store_alone() {
     let mut team = team(100, LARGE, 1_000.0, 0.0, 1);
     team.iter_mut().take(30).for_each(|tail| (tail.source.text, tail.source.column) = (None, None));
