@@ -39,3 +39,18 @@ down or takes over 40 ms. So a keeper needs no stand-in, and losing one costs re
 - The segment that was searched beside the directories' round is now searched only if no directory has answered at once. It cost an absent word one to three requests.
 
 [burst-live.md](burst-live.md) has the times of all these together.
+
+## Waves and small caches, on real traces
+
+`burst --real --teams 1 --caches 10%stored --rest 5 --ingest-rate 0` on 1.8 GB in 11 segments, with 9 MB of caches, on a machine with a load of 80-100.
+
+| | top-20 p99, ms |
+|---|---|
+| `751130b`, one run | 436 |
+| keepers and two copies, before the next two rows | 479, 491 |
+| a segment that has passed no longer waits for the directories of newer ones (and what else had landed by then) | 425, 411, 405 |
+| segments that end together are read together, and a keeper's words give way to tables | 375, 359 |
+
+The second row was worse than the old build, probably because kept filters pushed tables out of caches of 3 MB a node. The last row's two changes were not timed apart. Its
+first came from a trace of the slow searches: the planner took each segment to overlap with at most eight others, so of eleven that ended at one moment it read three, and
+then the rest. What is left is the one large segment, whose holders don't fit such a cache, and passages of boilerplate, which take up to ten rounds.
