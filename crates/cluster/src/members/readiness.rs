@@ -35,7 +35,8 @@ impl Members {
             }
             let ledger = self.ledger.groups.local(group);
             let mut extents = ledger.iter().flat_map(Ledger::views).flat_map(|(view, _)| view.extents.values());
-            if extents.any(|extent| extent.replicas.len() < copies) {
+            // Sealing needs the store, so the extent's own holders don't wait for it. Some voter is not among them.
+            if extents.any(|extent| extent.replicas.len() < copies && !extent.replicas.contains(&self.cx.me)) {
                 return Err(Fault::elsewhere(format!("waiting for extents of under {copies} replicas to be sealed")));
             }
         }

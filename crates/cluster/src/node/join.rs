@@ -6,7 +6,7 @@ use futures::{
     StreamExt,
     future::{ready, try_join_all},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Parts;
 use crate::{
@@ -16,6 +16,8 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(200);
+/// How long a seal is awaited before the node copies what its disk lacks, and then how long one try at that may take.
+const COPY_AFTER: Duration = Duration::from_secs(5);
 const GROUPS_AT_ONCE: usize = 4;
 const UNLISTED: &str = "joining the roster, which needs a majority of the ledger's nodes; if they are lost for good, see \
                         `tidewrack accept-loss`, and if every data folder is, `tidewrack restore`";
@@ -28,18 +30,22 @@ pub(super) async fn join(parts: Arc<Parts>) {
             .persist(|| ready(parts.members.is_listed().then_some(()).ok_or_else(|| Fault::unavailable(UNLISTED))))
             .await;
         // The disk may be old or empty, so the node may lack batches that it once confirmed. Closing those extents
-        // fixes what they hold; sealing them is the repair.
+        // fixes what they hold; sealing them is the repair, or copying them while the store takes no seals.
         let mut doubtful = parts.held_extents().await;
         for extents in doubtful.chunks(32) {
             let close = |held: &ExtentSummary| parts.ledger.tend(held.team, TeamCommand::Close { extent: held.extent });
             parts.persist(|| try_join_all(extents.iter().map(close))).await;
         }
+        let closed = Instant::now();
         while !doubtful.is_empty() {
             doubtful = left_of(&doubtful, parts.held_extents().await);
             doubtful.retain(|held| parts.replica.journal.len(stream(held.team, held.extent)) < held.batches);
             parts
                 .members
                 .note_starting(format!("waiting for {} extents that this disk lacks to be sealed", doubtful.len()));
+            if closed.elapsed() > COPY_AFTER {
+                timeout(COPY_AFTER, parts.copy(&doubtful)).await.ok();
+            }
             sleep(RETRY).await;
         }
         parts.persist(|| ready(parts.members.check_growth())).await;
@@ -64,6 +70,13 @@ impl Parts {
                 Err(fault) => self.members.note_starting(fault.to_string()),
             }
             sleep(RETRY).await;
+        }
+    }
+
+    /// Fills the journal from the extents' other holders, as far as they answer.
+    async fn copy(&self, extents: &[ExtentSummary]) {
+        for held in extents {
+            self.replica.complete(&self.cx, stream(held.team, held.extent), held.batches, &held.replicas).await.ok();
         }
     }
 

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::Upkeep;
+use super::{Upkeep, deleter::Deleter};
 use crate::{
     base::{
         fault::{Fault, Outcome},
@@ -95,14 +95,13 @@ struct Collector {
     cleared: Arc<Cleared>,
     /// For teams with deletions: their objects retired before this reading are deleted too.
     purged: BTreeMap<TeamId, u64>,
-    /// Garbage that the bucket would not delete. It is tried again each round, and holds up only its own team.
-    refused: BTreeMap<TeamId, BTreeSet<u128>>,
+    deleter: Deleter,
 }
 
 pub async fn collect(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
-    let (sweeps, purged, refused) = Default::default();
+    let ((sweeps, purged), deleter) = (Default::default(), Deleter::new(upkeep.clone()));
     let mut collector =
-        Collector { upkeep, group, collected: 0, abandoned: u64::MAX, sweeps, unswept: true, cleared, purged, refused };
+        Collector { upkeep, group, collected: 0, abandoned: u64::MAX, sweeps, unswept: true, cleared, purged, deleter };
     loop {
         sleep(ROUND).await;
         if let Err(fault) = collector.round().await {
@@ -133,8 +132,7 @@ impl Collector {
         };
         let left = ledger.retired.iter().filter(|retired| !is_before(retired, self.collected, &self.purged));
         let (ripe, waiting): (Vec<_>, Vec<_>) = left.partition(|retired| is_before(retired, through, &purged));
-        let again = self.refused.values().flatten().copied();
-        self.delete(ripe.into_iter().map(|&(_, id)| id).chain(again).collect()).await?;
+        self.deleter.delete(ripe.into_iter().map(|&(_, id)| id).collect()).await;
         purged.retain(|_, own| *own > through);
         (self.collected, self.purged) = (through, purged);
 
@@ -144,48 +142,20 @@ impl Collector {
             if ledger.has_had_teams() {
                 let listed = self.upkeep.cx.engine.store().list();
                 let orphans = listed.try_filter(|id| ready(orphan(id))).try_collect().await?;
-                self.delete(orphans).await?;
+                self.deleter.delete(orphans).await;
             }
             self.sweeps.retain(|&due| due > now);
             self.sweeps.extend(self.sweeps.is_empty().then_some(now + SWEEP_AFTER.1));
             self.unswept = false;
         }
         let finish = async |(team, (through, _))| {
-            if !self.refused.contains_key(&team) {
+            if !self.deleter.is_behind(team) {
                 self.upkeep.ledger.tend(team, TeamCommand::Purged { through }).await?;
                 self.cleared.forget(team, through);
             }
             Ok(())
         };
         join_all(due.into_iter().map(finish)).await.into_iter().collect()
-    }
-
-    /// Once this succeeds, each of the objects is gone or listed as refused.
-    async fn delete(&mut self, ids: Vec<u128>) -> Outcome<()> {
-        if ids.is_empty() {
-            return Ok(());
-        }
-        self.upkeep.bucket.check().await?;
-        let cx = &self.upkeep.cx;
-        let delete = async |ids: Vec<u128>| {
-            let deleted = cx.engine.store().delete(&ids).await;
-            deleted.map(|()| _ = cx.metrics.deleted_objects.inc_by(ids.len() as u64))
-        };
-        let mut teams = BTreeMap::<TeamId, BTreeSet<u128>>::new();
-        ids.iter().for_each(|&id| _ = teams.entry(object_maker(id).0).or_default().insert(id));
-        let all_went = delete(ids).await.is_ok();
-        for (team, ids) in teams {
-            let refused = self.refused.entry(team).or_default();
-            match if all_went { Ok(()) } else { delete(ids.iter().copied().collect()).await } {
-                Ok(()) => refused.retain(|id| !ids.contains(id)),
-                Err(cause) => {
-                    tracing::warn!(team, %cause, "the bucket did not delete a team's garbage, and will be asked again");
-                    refused.extend(ids);
-                }
-            }
-        }
-        self.refused.retain(|_, ids| !ids.is_empty());
-        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@
 mod assign;
 mod collector;
 mod damage;
+mod deleter;
 mod leader;
 mod planner;
 mod purge;

@@ -75,6 +75,8 @@ struct Weather {
     access: BTreeMap<Addr, Access>,
     /// Objects that it refuses to delete.
     locked: Vec<Path>,
+    /// Objects that it fails to delete, as if by chance.
+    jammed: Vec<Path>,
 }
 
 fn injected() -> Error {
@@ -97,6 +99,7 @@ impl Bucket {
             panic_on: None,
             access: BTreeMap::new(),
             locked: Vec::new(),
+            jammed: Vec::new(),
         };
         Self {
             objects: Arc::default(),
@@ -174,6 +177,11 @@ impl Bucket {
     /// Refuses to delete these objects, as under a legal hold, until the next call.
     pub fn lock(&self, objects: Vec<Path>) {
         self.weather.lock().locked = objects;
+    }
+
+    /// Answers every try to delete these objects with a server's error, until the next call.
+    pub fn jam(&self, objects: Vec<Path>) {
+        self.weather.lock().jammed = objects;
     }
 
     /// Fails every request for a while.
@@ -329,9 +337,12 @@ impl ObjectStore for Client {
         let delete = move |paths: Vec<Path>| {
             let client = client.clone();
             let first = paths[0].clone();
-            let allow = |path: Path| match client.bucket.weather.lock().locked.contains(&path) {
-                true => Err(Error::PermissionDenied { path: path.to_string(), source: "AccessDenied".into() }),
-                false => Ok(path),
+            let allow = |path: Path| match &*client.bucket.weather.lock() {
+                weather if weather.locked.contains(&path) => {
+                    Err(Error::PermissionDenied { path: path.to_string(), source: "AccessDenied".into() })
+                }
+                weather if weather.jammed.contains(&path) => Err(injected()),
+                _ => Ok(path),
             };
             let paths: Vec<_> = paths.into_iter().map(allow).collect();
             let delete = async |objects: Arc<InMemory>, _| {

@@ -93,6 +93,73 @@ fn an_object_that_the_bucket_will_not_delete_holds_up_only_its_own_team() {
     });
 }
 
+#[test]
+fn teams_whose_garbage_gets_server_errors_delay_no_other() {
+    play(1, calm(), async |world| {
+        let mut jammed = Vec::new();
+        for _ in 0..4 {
+            jammed.push(Visitor::arrive(world).await);
+            jammed.last().unwrap().send(&world.any(), span(1)).await.unwrap().unwrap();
+        }
+        world.flush().await;
+        world.bucket.jam(world.bucket.data().await.into_iter().map(|object| object.location).collect());
+        for visitor in &jammed {
+            visitor.delete_trace(&world.any(), 1).await.unwrap().unwrap();
+        }
+        wait(20_000).await;
+        let (other, began) = (world.visitor_with_a_deletion().await, world.sim.now());
+        world.until_purged(&other).await;
+        assert!(world.sim.now() - began < seconds(25), "it took {:?}", world.sim.now() - began);
+        for visitor in &jammed {
+            assert_eq!(world.deletions_pending(visitor).await, 1, "its trace is still in the bucket");
+        }
+
+        world.bucket.jam(Vec::new());
+        for visitor in &jammed {
+            world.until_purged(visitor).await;
+        }
+        assert_eq!(world.bucket.data().await, []);
+    });
+}
+
+#[test]
+fn a_node_that_missed_writes_copies_them_if_nothing_can_be_sealed() {
+    for nodes in [3, 5] {
+        play(nodes, calm(), async |world| {
+            let machines = world.machines();
+            world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+            world.sim.power_loss(&machines[0].addr);
+            wait(10_000).await;
+            world.save_via(&machines[1], &[span(1)]).await;
+            world.wipe(&machines[0]);
+            world.start_all().await;
+            assert_eq!(world.total("seals"), 0);
+
+            machines[1..=nodes / 2].iter().for_each(|machine| world.wipe(machine));
+            world.let_everything_pass();
+            assert_eq!(world.spans().await, [span(1)]);
+        });
+    }
+}
+
+#[test]
+fn an_old_node_that_restarts_amid_growth_does_not_wait_for_the_store() {
+    play(3, calm(), async |world| {
+        let old = world.any();
+        world.save(TEAM, &[span(1)]).await;
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        let new = [world.add_machine(), world.add_machine()];
+        new.iter().for_each(|machine| world.boot(machine));
+        wait(10_000).await;
+        world.sim.power_loss(&old.addr);
+        world.boot(&old);
+        world.until_within(seconds(20), "it is ready", async || old.ready().ok()).await;
+        assert!(new.iter().any(|machine| machine.ready().is_err()), "the extent still has three replicas");
+        world.bucket.release();
+        world.start_all().await;
+    });
+}
+
 /// Slow disks and a slow bucket stretch each step of the growth.
 #[test]
 fn any_two_of_five_may_be_wiped_the_moment_that_all_are_ready() {
