@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_index::{Segment, directory::Directory, merge_memory};
 use tidewrack_mesh::Addr;
 
-pub use self::directories::{is_keepable, live_columns};
+pub use self::directories::{forget_keepers, is_keepable, live_columns};
 pub use self::rewrites::MOST_DEAD;
 use self::{directories::directory_merges, rewrites::rewrites};
 use super::{Inputs, Sealed, View};

@@ -136,8 +136,9 @@ impl Upkeep {
     }
 
     /// `settled` remembers the states in which a team had nothing due, so that its plan is not made again.
-    async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 6]>) {
-        let caps = self.merge_caps();
+    async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 7]>) {
+        let (caps, placement) = (self.merge_caps(), self.members.placement());
+        let is_gone = |node: &Addr| !placement.roster.members.get(node).is_some_and(|member| member.takes_work());
         let state = |view: &View| {
             let (settings, jobs) = (&view.settings, view.jobs.len() as u64);
             [
@@ -145,13 +146,15 @@ impl Upkeep {
                 view.next_id,
                 jobs,
                 caps.memory as u64,
+                placement.roster.version,
                 settings.horizon + settings.compact_through,
                 settings.retain_from / 10_000_000_000 + settings.former_cutoffs.len() as u64,
             ]
         };
         let mut due = Vec::new();
-        for view in self.ledger.led_views(group) {
+        for mut view in self.ledger.led_views(group) {
             if settled.get(&view.team) != Some(&state(&view)) && view.settings.lost.is_empty() {
+                policy::forget_keepers(&mut view, is_gone);
                 let merges = policy::merges(&view, &caps);
                 if merges.is_empty() {
                     settled.insert(view.team, state(&view));

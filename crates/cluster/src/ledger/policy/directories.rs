@@ -1,8 +1,12 @@
 //! Which directories to merge.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tidewrack_index::directory::Directory;
+use tidewrack_mesh::Addr;
 
 use super::Caps;
 use crate::ledger::{Inputs, Listing, View};
@@ -18,6 +22,15 @@ const MAX_DIRECTORY_BYTES: u64 = 256 << 30;
 /// Whether a directory is small enough to have a [keeper](Listing::keeper).
 pub fn is_keepable(directory: &Directory) -> bool {
     directory.object.len <= KEPT_BYTES
+}
+
+/// Readies a copy of a view for planning. Searches read the directories of a keeper that is gone, so those count as any other.
+pub fn forget_keepers(view: &mut View, is_gone: impl Fn(&Addr) -> bool) {
+    let is_orphan = |listing: &Listing| listing.keeper.as_ref().is_some_and(&is_gone);
+    if view.directories.values().any(|listing| is_orphan(listing)) {
+        let orphans = Arc::make_mut(&mut view.directories).values_mut().filter(|listing| is_orphan(listing));
+        orphans.for_each(|listing| Arc::make_mut(listing).keeper = None);
+    }
 }
 
 /// Which directories are merged with each other.

@@ -203,3 +203,19 @@ fn a_small_merge_goes_to_the_writer_that_keeps_least_and_is_interim_if_the_team_
     assert!(is_interim(&team.view, &segments, &CAPS));
     assert!(!is_interim(&sending(8, &["a"]).view, &segments, &CAPS));
 }
+
+#[test]
+fn the_directories_of_a_keeper_that_is_gone_are_merged_like_those_without_one() {
+    let mut team = Team::new();
+    (0..30).for_each(|at| team.add(FULL / 10, at..at + 1));
+    let due = |view: &View| directory_merges(view, &CAPS, &BTreeSet::new());
+    let unkept = due(&team.view);
+    assert!(!unkept.is_empty());
+    for listing in Arc::make_mut(&mut team.view.directories).values_mut() {
+        Arc::make_mut(listing).keeper = Some("a".into());
+    }
+    forget_keepers(&mut team.view, |node| node.as_str() == "b");
+    assert_eq!(due(&team.view), []);
+    forget_keepers(&mut team.view, |node| node.as_str() == "a");
+    assert_eq!(due(&team.view), unkept);
+}
