@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,9 @@ pub struct Account {
     changes: VecDeque<Arc<Change>>,
     #[serde(skip)]
     changes_since_tick: usize,
+    /// What [`Self::dead_bytes`] has found since the segments last changed.
+    #[serde(skip)]
+    dead_bytes: OnceLock<u64>,
     /// Objects that the present command has replaced.
     #[serde(skip)]
     pub retired: Vec<u128>,
@@ -100,6 +103,9 @@ impl Account {
 
     pub fn change(&mut self, change: Change) {
         self.view.apply(&change);
+        if matches!(change, Change::Swap(_)) {
+            self.dead_bytes.take();
+        }
         if change.marks() > MARKS_KEPT.1 {
             return self.changes.clear();
         }
@@ -193,6 +199,11 @@ impl Account {
     pub fn held(&self) -> u64 {
         (self.recent.len() + self.view.marks.len()) as u64
             + self.staged.values().map(|staged| staged.spans).sum::<u64>()
+    }
+
+    /// What its segments' dead rows take in their records.
+    pub fn dead_bytes(&self) -> u64 {
+        *self.dead_bytes.get_or_init(|| self.view.segments.values().map(|it| it.segment.dead.stored() as u64).sum())
     }
 
     pub fn leap(&mut self, epoch: Epoch) {

@@ -13,11 +13,13 @@ const TEAM_BYTES: u64 = 4_096;
 const KEY_BYTES: u64 = 128;
 const SEGMENT_BYTES: u64 = 1_536;
 const DELETED_BYTES: u64 = 48;
+/// Dead rows are there so many times: in the ledger, in a snapshot and in a view.
+const DEAD_COPIES: u64 = 3;
 
 /// Bytes of each kind of record.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Records {
-    /// Teams, their keys and their segments.
+    /// Teams, their keys, and their segments with their dead rows.
     pub catalog: u64,
     pub deleted: u64,
 }
@@ -29,7 +31,10 @@ impl Account {
     fn records(&self) -> Records {
         let (keys, segments) = (self.view.settings.keys.len() + self.revoked.len(), self.view.segments.len());
         Records {
-            catalog: TEAM_BYTES + KEY_BYTES * keys as u64 + SEGMENT_BYTES * segments as u64,
+            catalog: TEAM_BYTES
+                + KEY_BYTES * keys as u64
+                + SEGMENT_BYTES * segments as u64
+                + DEAD_COPIES * self.dead_bytes(),
             deleted: DELETED_BYTES * self.deleted.len() as u64,
         }
     }
@@ -55,13 +60,16 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tidewrack_index::{Object, Segment};
     use tidewrack_mesh::raft::Machine;
     use tidewrack_spans::TraceId;
 
     use super::*;
     use crate::{
         Scope,
-        ledger::{Command, Done, Refusal, TeamCommand},
+        ledger::{Change, Command, Done, Refusal, Sealed, Swap, TeamCommand},
     };
 
     const KEY: [u8; 32] = [7; 32];
@@ -94,6 +102,20 @@ mod tests {
         ledger.apply(Command::Room(Records { catalog: ledger.records(|all| all.catalog), deleted: 0 }))?;
         assert_eq!(ledger.apply(Command::Team(teams[0], open())), Err(Refusal::Full));
         ledger.apply(Command::Team(teams[1], open())).map(drop)
+    }
+
+    #[test]
+    fn dead_rows_take_room_until_their_segment_is_rewritten() {
+        let mut account = Account::new(1, String::new());
+        let mut room_with = |rows: u32| {
+            let mut segment = Segment::placeholder(Object { id: 1, len: 1 });
+            let dead = (vec![2u8; rows as usize], rows, 0u64, false);
+            segment.dead = postcard::from_bytes(&postcard::to_allocvec(&dead).unwrap()).unwrap();
+            let sealed = Sealed { segment, marked_through: 0, purged_through: 0, damaged: false };
+            account.change(Change::Swap(Arc::new(Swap { new_segments: vec![Arc::new(sealed)], ..Swap::default() })));
+            account.records().catalog - TEAM_BYTES - SEGMENT_BYTES
+        };
+        assert_eq!([0, 4_000, 0].map(&mut room_with), [0, 12_000, 0]);
     }
 
     #[test]

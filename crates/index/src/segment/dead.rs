@@ -61,6 +61,11 @@ impl Dead {
         self.has_deleted
     }
 
+    /// The bytes that they add to their segment's record.
+    pub fn stored(&self) -> usize {
+        self.entries.len()
+    }
+
     /// The memory that they take once they are decoded.
     pub(crate) fn memory(&self) -> usize {
         self.rows as usize * size_of::<(u32, u64)>()
