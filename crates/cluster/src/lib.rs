@@ -36,7 +36,12 @@ pub use write::{Codec, Packed};
 /// The engine of the smallest node, with no threads and an empty store.
 #[cfg(test)]
 fn test_engine() -> tidewrack_engine::Engine {
+    test_engine_on(std::sync::Arc::default())
+}
+
+#[cfg(test)]
+fn test_engine_on(objects: std::sync::Arc<object_store::memory::InMemory>) -> tidewrack_engine::Engine {
     use tidewrack_engine::{Engine, Limits, Store};
     let limits = Limits { memory: 1 << 30, cores: 1, disk_cache: None, memory_cache: None, inline: true, seed: 0 };
-    Engine::new(limits, Store::new(vec![std::sync::Arc::new(object_store::memory::InMemory::new())])).unwrap()
+    Engine::new(limits, Store::new(vec![objects])).unwrap()
 }

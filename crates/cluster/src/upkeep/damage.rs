@@ -8,14 +8,14 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
-use tidewrack_engine::{StoreError, Suspect};
+use tidewrack_engine::{Store, StoreError, Suspect};
 use tidewrack_index::{Object, directory::Directory};
 use tokio::time::sleep;
 
 use super::Upkeep;
 use crate::{
     base::fault::Outcome,
-    ledger::{TeamCommand, TeamId, object_maker},
+    ledger::{TeamCommand, TeamId, View, object_maker},
 };
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -53,7 +53,8 @@ async fn look_again(upkeep: &Upkeep, suspects: &mut BTreeMap<u128, (Suspect, u32
     }
     let mut confirmed = BTreeMap::<TeamId, Vec<u128>>::new();
     for id in Vec::from_iter(suspects.extract_if(.., |_, (_, failed)| *failed >= LOOKS).map(|(id, _)| id)) {
-        if !is_bearable(upkeep, id).await? {
+        let view = upkeep.views.latest(object_maker(id).0).await?.view;
+        if !is_bearable(upkeep.cx.engine.store(), &view, id).await {
             confirmed.entry(object_maker(id).0).or_default().push(id);
         }
         tracing::error!(team = object_maker(id).0, object = format!("{id:032x}"), "an object is missing or corrupt");
@@ -71,19 +72,56 @@ async fn fails(upkeep: &Upkeep, Suspect { id, range }: &Suspect) -> Outcome<bool
     let view = upkeep.views.latest(object_maker(*id).0).await?.view;
     let known = view.segments.get(id).is_some_and(|sealed| sealed.damaged);
     let Some(object) = view.object(*id).filter(|_| !known) else { return Ok(false) };
-    Ok(is_unreadable(upkeep, object, range.clone()).await)
+    Ok(is_unreadable(upkeep.cx.engine.store(), object, range.clone()).await)
 }
 
 /// Whether it is part of a long directory, and sound for the most part.
-async fn is_bearable(upkeep: &Upkeep, id: u128) -> Outcome<bool> {
-    let view = upkeep.views.latest(object_maker(id).0).await?.view;
+async fn is_bearable(store: &Store, view: &View, id: u128) -> bool {
     let is_long = view.directory_with(id).is_some_and(Directory::outlives_damage);
-    let Some(object) = view.object(id).filter(|_| is_long) else { return Ok(false) };
+    let Some(object) = view.object(id).filter(|_| is_long) else { return false };
     let places = (0..SAMPLES).map(|sample| (object.len - 1) * sample / (SAMPLES - 1));
-    let looks = join_all(places.map(|at| is_unreadable(upkeep, object, at..at + 1))).await;
-    Ok(looks.into_iter().filter(|&fails| fails).count() < 2)
+    let looks = join_all(places.map(|at| is_unreadable(store, object, at..at + 1))).await;
+    looks.into_iter().filter(|&fails| fails).count() < 2
 }
 
-async fn is_unreadable(upkeep: &Upkeep, Object { id, len }: Object, range: Range<u64>) -> bool {
-    matches!(upkeep.cx.engine.store().check(id, len, range).await, Err(StoreError::Gone(_) | StoreError::Corrupt(_)))
+async fn is_unreadable(store: &Store, Object { id, len }: Object, range: Range<u64>) -> bool {
+    matches!(store.check(id, len, range).await, Err(StoreError::Gone(_) | StoreError::Corrupt(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
+    use tidewrack_engine::{Class, PAGE};
+
+    use super::*;
+    use crate::ledger::{Listing, scale::some_directory};
+
+    #[tokio::test]
+    async fn only_a_long_directory_is_kept_with_a_damaged_page_and_none_with_many() {
+        let (objects, part) = (Arc::new(InMemory::new()), Object { id: 1, len: 64 * PAGE as u64 });
+        let engine = crate::test_engine_on(objects.clone());
+        let mut upload = engine.work(0, Class::Upkeep).upload(part.id);
+        upload.write(vec![7; part.len as usize].into()).await.unwrap();
+        upload.finish().await.unwrap();
+        let path = objects.list(None).next().await.unwrap().unwrap().location;
+        let sound = objects.get(&path).await.unwrap().bytes().await.unwrap();
+
+        let mut directory = some_directory().await;
+        directory.object = part;
+        let mut is_kept = async |further: u64| {
+            directory.further = vec![Object { id: 2, len: further }];
+            let listing = Arc::new(Listing::new(directory.clone(), Vec::new(), None));
+            let view = View { directories: Arc::new([(part.id, listing)].into()), ..View::default() };
+            is_bearable(engine.store(), &view, part.id).await
+        };
+        for (pages, expected) in [(0..1, true), (30..31, true), (40..64, false)] {
+            let mut bytes = sound.to_vec();
+            pages.for_each(|page| bytes[page * sound.len() / 64] ^= 1);
+            objects.put(&path, bytes.into()).await.unwrap();
+            assert!(is_unreadable(engine.store(), part, 0..part.len).await);
+            assert_eq!((is_kept(1 << 30).await, is_kept(1 << 20).await), (expected, false));
+        }
+        objects.delete(&path).await.unwrap();
+        assert!(!is_kept(1 << 30).await);
+    }
 }

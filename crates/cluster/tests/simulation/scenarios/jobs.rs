@@ -1,6 +1,11 @@
 //! Seals and merges beside other work, and after they are given up.
 
-use tidewrack_cluster::Node;
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use tidewrack_cluster::{Caller, Node};
 use tidewrack_engine::Class;
 
 use super::*;
@@ -36,8 +41,8 @@ fn a_merge_that_was_given_up_stops_and_frees_its_memory() {
         world.seal_each(1..=3).await;
         world.save(TEAM, &[span(4)]).await;
         // The last seal's segment and filter get through, and the merge's upload does not.
-        let uploads = std::sync::atomic::AtomicUsize::new(0);
-        let is_merged = move || uploads.fetch_add(1, std::sync::atomic::Ordering::Relaxed) >= 2;
+        let uploads = AtomicUsize::new(0);
+        let is_merged = move || uploads.fetch_add(1, Relaxed) >= 2;
         world.bucket.hold(move |verb, path| verb == Verb::Put && path.starts_with("data") && is_merged());
         world.flush().await;
         world.until_held().await;
@@ -51,5 +56,57 @@ fn a_merge_that_was_given_up_stops_and_frees_its_memory() {
         assert_eq!((merging.metric(UPKEEP_MEMORY), merging.counter("failed_jobs")), (0, 1));
         world.bucket.release();
         world.until_segments(1).await;
+    });
+}
+
+#[test]
+fn a_merges_memory_starves_no_large_seal() {
+    play(1, calm(), async |world| {
+        let machine = world.any();
+        world.add_team().await;
+        world.seal_each(1..=3).await;
+        world.save(TEAM, &[span(4)]).await;
+        // Of all uploads only the merge's first is held, which follows the last seal's two.
+        let (uploads, merged) = (AtomicUsize::new(0), OnceLock::new());
+        world.bucket.hold(move |verb, path| {
+            let is_later = verb == Verb::Put && path.starts_with("data") && uploads.fetch_add(1, Relaxed) >= 2;
+            is_later && merged.get_or_init(|| path.to_owned()) == path
+        });
+        world.flush().await;
+        world.until_held().await;
+        // Sealing takes three times the longest name.
+        let save_with_name = async |id: u64, bytes: usize| {
+            let large = vec![span(id).span_with_long_name(&Arc::default(), bytes)];
+            let save = async |node: Node, caller: Caller, work| node.ingest(&caller, &work, large).await;
+            assert_eq!(world.request((1, &machine), Class::Ingest, save).await, Some(Ok(0)));
+        };
+        let flush = async || {
+            let began = world.sim.now();
+            world.flush().await;
+            assert!(world.sim.now() - began < seconds(5), "the seal took {:?}", world.sim.now() - began);
+        };
+
+        // One that fits sealing's own memory does not wait, though merges hold all that they may.
+        let held = machine.metric(UPKEEP_MEMORY) as usize;
+        let take_the_rest = async move |node: Node| {
+            let engine = node.engine();
+            engine.work(u32::MAX, Class::Upkeep).reserve_step(engine.shares().merging - held).await.unwrap()
+        };
+        let rest = machine.ask(take_the_rest).await.unwrap();
+        save_with_name(5, 3 << 20).await;
+        flush().await;
+        assert!(held > 0 && machine.counter("merges") == 0);
+        machine.ask(async move |_| drop(rest)).await;
+
+        // One that needs all of upkeep's memory waits for the merge, which goes on however crowded the door is.
+        save_with_name(6, 48 << 20).await;
+        drop(machine.ask(async |node| tokio::spawn(crowd_the_door(node))).await);
+        let seals = machine.counter("seals");
+        tokio::join!(flush(), async {
+            wait(2_000).await;
+            assert_eq!(machine.counter("seals"), seals);
+            world.bucket.release();
+        });
+        assert_eq!((machine.counter("merges"), machine.counter("failed_jobs")), (1, 0));
     });
 }
