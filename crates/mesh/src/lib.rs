@@ -7,6 +7,7 @@ mod net;
 pub mod raft;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod ticks;
 
 pub use blocking::before_blocking_work;
 pub use disk::{Appender, Disk, DiskFuture, FileInfo, LocalDisk};

@@ -54,7 +54,7 @@ impl Reading {
                 let (lookup, mut answers) = (Lookup::new(&query, trace), vec![None; directories.len()]);
                 let Some(lookup) = lookup else { return Ok(answers) };
                 for (directory, answer) in directories.iter().zip(&mut answers) {
-                    *answer = directory.candidates(&Cached(&io), &lookup).await.ok();
+                    *answer = directory.candidates(&OnlyCached(&io), &lookup).await.ok();
                 }
                 Ok(answers)
             }
@@ -67,9 +67,9 @@ impl Reading {
 }
 
 /// Refuses any read that would need the store.
-struct Cached<'a>(&'a Reader);
+struct OnlyCached<'a>(&'a Reader);
 
-impl Io for Cached<'_> {
+impl Io for OnlyCached<'_> {
     async fn read(&self, object: Object, ranges: &[Range<u64>], reuse: Reuse) -> index::Result<Vec<Bytes>> {
         if ranges.iter().any(|range| self.lacks(object, range)) {
             return Err(index::Error::Unavailable(String::new()));

@@ -167,7 +167,7 @@ impl Snapshot {
         }
         let has_large = ask.segments().any(|segment| is_large(&segment.hot()));
         let least = if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
-        let timing = (tried.is_empty() && is_light(&ask)).then_some((&reading.searching, least));
+        let timing = (tried.is_empty() && is_cheap_to_repeat(&ask)).then_some((&reading.searching, least));
         let asked = reading.ask(&node, &ask, &self.work).map_ok(|response| {
             let queued = response.remote.queued.saturating_sub(waited);
             (response, queued)
@@ -183,6 +183,6 @@ impl Snapshot {
 }
 
 /// Whether asking twice costs little. A tail's second holder would have to rebuild it first.
-fn is_light(ask: &Ask) -> bool {
+fn is_cheap_to_repeat(ask: &Ask) -> bool {
     ask.is_for_a_page() && ask.targets.len() <= HEDGE_TARGETS && ask.segments().count() == ask.targets.len()
 }

@@ -17,9 +17,6 @@ use crate::recipe::Owner;
 use crate::term::coalesce;
 use crate::{Error, Io, Result};
 
-/// A hit shows at most this many phrases.
-const MAX_WITNESSES: usize = 3;
-
 /// What a run says about a phrase.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Evidence {
@@ -114,7 +111,7 @@ impl<'a, I: Io> Findings<'a, I> {
             && let Some(head) = self.heads.get_mut(slot as usize)
         {
             let depth = head.checked_sub(1).map_or(0, |link| self.links[link as usize].depth);
-            if usize::from(depth) < MAX_WITNESSES && self.outgrown.is_none() {
+            if usize::from(depth) < Witness::MOST && self.outgrown.is_none() {
                 if let Err(outgrown) = self.claim.reserve(&mut self.links, 1) {
                     return self.outgrown = Some(outgrown);
                 }
@@ -142,7 +139,7 @@ impl<'a, I: Io> Findings<'a, I> {
             let link = |head: u32| head.checked_sub(1).map(|link| &self.links[link as usize]);
             let last = self.heads.get(slot as usize).and_then(|&head| link(head));
             for link in std::iter::successors(last, |later| link(later.before)) {
-                if witnesses.len() < MAX_WITNESSES && witnesses.iter().all(|known| known.phrase != link.witness.phrase)
+                if witnesses.len() < Witness::MOST && witnesses.iter().all(|known| known.phrase != link.witness.phrase)
                 {
                     witnesses.push(link.witness);
                 }

@@ -14,7 +14,7 @@ use crate::budget::{Claim, Pace};
 use crate::counts::FacetCounter;
 use crate::recipe::Owner;
 use crate::row::Row;
-use crate::{Found, Hit, Place, Result, Search};
+use crate::{Found, Hit, Result, Search};
 
 /// The most rows that are read together.
 const MAX_BATCH: usize = 4096;
@@ -214,11 +214,8 @@ impl Tally<'_> {
             after.is_none_or(|after| order.compare(&row.key, &after).is_gt())
         };
         if is_hit {
-            let Row { key, end, parent, status, size, recipe, origin, .. } = *row;
-            let place = Place { recipe, origin, witnesses: witnesses() };
-            let (name, service) = (row.name.to_owned(), row.service.to_owned());
-            self.memory += 2 * size_of::<Hit>() + name.len() + service.len();
-            self.found.hits.push(Hit { key, end, parent, name, service, status, size, place, snippets: None });
+            self.memory += 2 * size_of::<Hit>() + row.name.len() + row.service.len();
+            self.found.hits.push(Hit::of(row, witnesses()));
         }
     }
 }

@@ -25,7 +25,7 @@ impl Turns {
     /// The first tick of all watchdogs that is at least half a tick away. Each on its own would wake the node
     /// 2,000 times a second in a cluster of a hundred.
     pub fn next_tick(&self, tick: Duration) -> Instant {
-        self.started + tick.mul_f64(self.started.elapsed().div_duration_f64(tick).round() + 1.0)
+        crate::ticks::next_tick(self.started, tick, tick / 2)
     }
 
     /// The earliest time that nobody else has been given.

@@ -28,7 +28,7 @@ pub type Proposal = (Command, oneshot::Sender<Result<Bytes, Refusal>>);
 
 /// The next whole multiple of `millis` from `epoch`. All of a node's groups use one epoch, so it wakes once for them.
 pub fn next_tick(epoch: Instant, millis: u64) -> Instant {
-    epoch + Duration::from_millis((epoch.elapsed().as_millis() as u64 / millis + 1) * millis)
+    crate::ticks::next_tick(epoch, Duration::from_millis(millis), Duration::ZERO)
 }
 
 pub async fn run<M: Machine>(
