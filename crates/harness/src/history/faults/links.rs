@@ -13,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::sockets::owner;
@@ -143,7 +144,8 @@ impl Connection {
         // A caller that can't be found has closed its socket, and must not get round a partition.
         let find = || {
             let pids = self.state.lock().pids.clone();
-            owner(self.source, (PROXY_HOST, self.port).into(), &pids)
+            // It reads every file descriptor of the nodes. When many redial at once, healthy links must not wait for that.
+            block_in_place(|| owner(self.source, (PROXY_HOST, self.port).into(), &pids))
         };
         let Some(caller) = *self.caller.get_or_init(find) else { return Some(Damage::Severed) };
         let damage = &self.state.lock().damage;
