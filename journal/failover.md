@@ -21,8 +21,29 @@ A node without the bucket answers pings, so short pages are still hedged by the 
 limit. The allowance gives a hedge for twenty requests, and a search makes about a hundred reads, so every search could pay for its own hedge: when all
 calls were slow, all were sent twice. A call is now late only at twice the recent mean.
 
-On a starved machine pings go unanswered too. In one pair of runs with three times as much work as cores, a burst with a killed node took 48 CPU-seconds with these hedges and 36 without. That may
-have been noise, but hedges for quietness now stop as well while calls usually take over half a second.
+On a starved machine pings go unanswered too, so hedges for quietness also stop while calls usually take over half a second.
+
+## Measured
+
+`burst --nodes 8 --size 600MB --memory-limit 1GiB --ingest-rate 15MB --lead-in 3 --bursts 4`, with `--fault` as named. The two builds of a row ran side by side, on a shared machine with two to three
+times as much work as cores. Each cell is without and with these changes. The figures are for top 20s first sent to a live node. No answer was wrong.
+
+| Fault | p95, ms | p99, ms | Store reads | CPU-seconds | Seconds waited for a core |
+|---|---|---|---|---|---|
+| none | 182, 180 | 227, 213 | 7,194, 8,325 | 29.7, 28.3 | 63, 56 |
+| none | 216, 287 | 597, 597 | 8,086, 8,773 | 34.5, 33.2 | 32, 36 |
+| freeze | 305, 225 | 499, 494 | 16,802, 17,246 | 64.0, 65.1 | 14, 16 |
+| freeze | 711, 714 | 1,063, 1,032 | 18,644, 17,864 | 62.4, 60.3 | 207, 203 |
+| kill | 585, 791 | 1,079, 1,452 | 15,228, 17,153 | 42.8, 44.6 | 121, 126 |
+| kill, starved | 2,968, 5,944 | 3,673, 9,419 | 16,754, 21,248 | 35.5, 47.8 | 340, 676 |
+| kill, starved | 12,236, 5,379 | 13,573, 6,513 | 15,060, 19,307 | 48.7, 35.0 | 808, 507 |
+| kill, starved | 4,422, 8,080 | 5,836, 9,189 | 15,091, 21,614 | 53.1, 57.9 | 563, 633 |
+| kill, starved; hedges stop when calls are slow, and a later build | 1,352, 1,482 | 2,201, 1,919 | 17,332, 20,460 | 46.0, 45.2 | 248, 281 |
+
+Two more pairs, one with no fault and one with a freeze, took 5.6 to 8 s on both sides. Against `751130b` a freeze gave a p99 of 597 and 475 ms, and a kill 413 and 609.
+
+So the gain in p99 is not shown here. With eight groups on eight nodes the victim usually leads one, and the election probably sets the p99. The starved kills led to the rule above.
+Ordinary bursts made 8-16% more reads, probably because hot segments' pages are read by two owners. The changes were not measured one by one, nor on a quiet machine or with a zone lost.
 
 ## The warm second
 
@@ -45,3 +66,8 @@ The tests of [health](health.md) stay, since only the node itself can fail its `
 
 Balance, lag and rest, crowding, spill and the warming of stand-ins all remain. `members/fares.rs` sees only searches, and a gateway sees too few
 writes of each team to steer its writers.
+
+## A backlog that does not drain
+
+Not solved. `fleet --nodes 6 --memory-limit 1GiB --rate 45MB --teams 60 --connections 1500`, with two nodes frozen for 20 s, drained in 30 s in one run, and fell to 10-19 MB/s in another. The
+machine was starved in that one, so it proves nothing. But the ingest doors that were looked at had all narrowed to 21 places while the pools used under a third of a core, and the restraint was making ingest rest. Those two are the first to test on a quiet machine.
