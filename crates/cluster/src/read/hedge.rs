@@ -77,12 +77,12 @@ impl Reading {
         let outcome = tokio::select! {
             biased;
             outcome = &mut first => Some(outcome),
-            () = self.cx.network.until_quiet(node) => None,
+            () = self.cx.network.until_quiet(node), if !self.is_overloaded() => None,
             () = late => None,
         };
         let outcome = match outcome {
             Some(outcome) => outcome,
-            None if self.is_overloaded() || !work.may_hedge() => first.await,
+            None if !work.may_hedge() => first.await,
             None => {
                 self.cx.metrics.hedges.inc();
                 return match select(first, pin!(second())).await {
