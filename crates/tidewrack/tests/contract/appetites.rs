@@ -1,6 +1,7 @@
 //! Requests that take far more memory than they seem to. Each of these once took a node of 1 GiB past its limit.
 
 use std::{
+    sync::RwLock,
     thread,
     time::{Duration, Instant},
 };
@@ -19,8 +20,12 @@ fn assert_inside_limit(cluster: &Cluster, nodes: usize) {
     }
 }
 
+/// Floods share this. They starve the nodes of other tests, so a costly request that is sent only once waits for them.
+pub static FLOODS: RwLock<()> = RwLock::new(());
+
 /// Has each client repeat a request for some seconds. It may be refused or broken off, but not rejected.
 fn flood(clients: usize, request: impl Fn() -> reqwest::blocking::RequestBuilder + Sync) {
+    let _flooding = FLOODS.read().unwrap();
     let until = Instant::now() + Duration::from_secs(6);
     let client = || {
         while Instant::now() < until {

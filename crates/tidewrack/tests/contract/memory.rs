@@ -158,7 +158,9 @@ fn a_long_name_that_every_hit_repeats_is_refused_before_it_fills_memory() {
     let team = cluster.team();
     let spans = document(&"-".repeat(400_000), (1..=4_000).map(|number| span(1, number, "short")));
     assert_eq!(team.export("application/json", "identity", spans.to_string()).status, 200);
+    let calm = crate::appetites::FLOODS.write().unwrap();
     let reply = Reply::of(team.request(Method::POST, "/v1/search").json(&json!({"limit": 4_000})));
+    drop(calm);
     assert_eq!((reply.status, reply.text().contains("--memory-limit")), (400, true), "{}", reply.text());
     assert_eq!(team.find(json!({"limit": 2})), [4_000, 3_999]);
     assert_inside_limit(&cluster);
