@@ -267,6 +267,11 @@ impl Account {
         self.tally.lock().waited()
     }
 
+    pub fn forgive_waits(&self) {
+        let mut tally = self.tally.lock();
+        tally.forgiven = tally.queued();
+    }
+
     /// Goes on as a request that has just arrived, and has this number.
     pub fn renew(&self, number: u64) {
         self.number.store(number, Relaxed);

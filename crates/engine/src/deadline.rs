@@ -46,7 +46,7 @@ pub enum Late {
     #[error("the data or the nodes that this needs did not answer in time")]
     Stalled,
     /// It was still at work when it reached its limit, or it would be.
-    #[error("this takes longer than the limit of {} s; narrow it", .0.as_secs())]
+    #[error("this takes longer than the limit of {} s; narrow it with start and end or a rarer word, or ask for less", .0.as_secs())]
     TooLong(Duration),
     /// It held nearly all of a node's memory, and wanted more.
     #[error("this takes more memory than --memory-limit allows; narrow it")]

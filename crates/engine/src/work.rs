@@ -234,6 +234,11 @@ impl Work {
         self.account.renew(self.engine.next_number());
     }
 
+    /// Lets the next step of a long read wait as long as a new request may. Its deadline and its place in its team's order stay.
+    pub fn forgive_waits(&self) {
+        self.account.forgive_waits();
+    }
+
     /// When the request came to its first door, or was last [delivered](Self::delivered).
     pub fn arrived(&self) -> Instant {
         self.account.deadline().arrived

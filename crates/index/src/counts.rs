@@ -39,6 +39,8 @@ pub struct Counts<K> {
     /// In order and distinct, but for those that were added since it was last settled.
     entries: Vec<(K, u64)>,
     cut: Option<K>,
+    /// The sum of the counts from the cut on.
+    left_out: u64,
     room: usize,
     bytes: usize,
     settled_bytes: usize,
@@ -46,7 +48,7 @@ pub struct Counts<K> {
 
 impl<K> Default for Counts<K> {
     fn default() -> Self {
-        Counts { entries: Vec::new(), cut: None, room: usize::MAX, bytes: 0, settled_bytes: 0 }
+        Counts { entries: Vec::new(), cut: None, left_out: 0, room: usize::MAX, bytes: 0, settled_bytes: 0 }
     }
 }
 
@@ -59,12 +61,17 @@ impl<K: Key> Counts<K> {
     pub fn add(&mut self, other: Counts<K>) {
         self.room = self.room.min(other.room);
         self.cut = self.cut.take().into_iter().chain(other.cut).min();
+        self.left_out += other.left_out;
         self.extend(other.entries.into_iter());
     }
 
     fn extend(&mut self, entries: impl ExactSizeIterator<Item = (K, u64)>) {
         self.entries.reserve_exact(entries.len());
-        for (key, count) in entries.filter(|(key, _)| self.cut.as_ref().is_none_or(|cut| key < cut)) {
+        for (key, count) in entries {
+            if self.cut.as_ref().is_some_and(|cut| key >= *cut) {
+                self.left_out += count;
+                continue;
+            }
             self.bytes += weight(&key);
             self.entries.push((key, count));
         }
@@ -80,6 +87,8 @@ impl<K: Key> Counts<K> {
             kept.1 += if next.0 == kept.0 { next.1 } else { 0 };
             next.0 == kept.0
         });
+        let sum = |entries: &[(K, u64)]| entries.iter().map(|(_, count)| count).sum::<u64>();
+        let all = sum(&self.entries);
         self.entries.truncate(self.entries.partition_point(|(key, _)| self.cut.as_ref().is_none_or(|cut| key < cut)));
         let (mut kept, mut bytes) = (0, 0);
         // The first key is kept however long it is, or asking again would get no further.
@@ -91,6 +100,7 @@ impl<K: Key> Counts<K> {
         if let Some((cut, _)) = self.entries.drain(kept..).next() {
             self.cut = Some(cut);
         }
+        self.left_out += all - sum(&self.entries);
         self.entries.shrink_to_fit();
         (self.bytes, self.settled_bytes) = (bytes, bytes);
     }
@@ -98,6 +108,12 @@ impl<K: Key> Counts<K> {
     /// The memory that it holds.
     pub fn memory(&self) -> usize {
         self.bytes + self.cut.as_ref().map_or(0, Key::heap)
+    }
+
+    /// About how many pages the keys from the cut on would fill, if they are like those before it.
+    pub fn pages_left(&mut self) -> f64 {
+        self.settle();
+        self.left_out as f64 / self.entries.iter().map(|(_, count)| count).sum::<u64>().max(1) as f64
     }
 
     /// The counts in order of key, and the least key that was left out.
@@ -132,11 +148,15 @@ impl<K: Key> Counter<K> {
 
     /// The same so many times.
     #[inline]
-    fn add<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q, times: u64) -> usize
+    pub fn add<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: &Q, times: u64) -> usize
     where
         K: Borrow<Q>,
     {
-        if key < self.first.borrow() || self.counts.cut.as_ref().is_some_and(|cut| key >= cut.borrow()) {
+        if key < self.first.borrow() {
+            return 10;
+        }
+        if self.counts.cut.as_ref().is_some_and(|cut| key >= cut.borrow()) {
+            self.counts.left_out += times;
             return 10;
         }
         if let Some(count) = self.recent.get_mut(key) {

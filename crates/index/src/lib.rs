@@ -29,7 +29,7 @@ mod tail;
 mod term;
 pub mod v1;
 
-pub use counts::{Breakdown, Counts, Facets};
+pub use counts::{Breakdown, Counts, Facets, Key};
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
 pub use merge::{filter, filter_memory, merge, merge_memory, merge_memory_within};
 pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};

@@ -39,6 +39,8 @@ pub struct Config {
     pub writer_rate: Option<u64>,
     /// The size at which a ledger group's log is folded into a snapshot. Only tests change it, to get snapshots often.
     pub ledger_log_bytes: usize,
+    /// The folder for the temporary files of long counts.
+    pub scratch: std::path::PathBuf,
 }
 
 impl Config {
@@ -59,6 +61,7 @@ impl Config {
             part_spans: 4_096,
             writer_rate: None,
             ledger_log_bytes: raft::LOG_BYTES,
+            scratch: std::env::temp_dir(),
         }
     }
 }

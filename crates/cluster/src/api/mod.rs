@@ -56,11 +56,18 @@ impl From<Overloaded> for Error {
     }
 }
 
+impl Error {
+    /// Whether it can be for the memory of a page's hits, so that a page of fewer may succeed.
+    pub fn may_be_for_size(&self) -> bool {
+        *self == Self::BUSY || matches!(self, Self::Invalid(_))
+    }
+}
+
 impl From<Late> for Error {
     fn from(late: Late) -> Self {
         match late {
             Late::Overloaded(refusal) => refusal.into(),
-            Late::TooLarge => Self::Invalid(late.to_string()),
+            Late::TooLarge | Late::TooLong(tidewrack_engine::LONGEST_READ) => Self::Invalid(late.to_string()),
             Late::Stalled | Late::TooLong(_) => Self::Unavailable(late.to_string()),
         }
     }

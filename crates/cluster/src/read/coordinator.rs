@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// What a hit and its snippets usually take, while it is merged and sent.
-const HIT_MEMORY: usize = 1536;
+pub const HIT_MEMORY: usize = 1536;
 /// The most fields of one query that are looked for at once in the team's spans.
 const FIELDS_AT_ONCE: usize = 16;
 
@@ -90,19 +90,26 @@ fn by_source<T>(answers: Vec<(u32, Vec<T>)>) -> impl FnMut(u32) -> Option<T> {
 }
 
 impl Snapshot {
-    async fn reply(&self, search: &Search, request: &SearchRequest) -> Outcome<SearchReply> {
+    async fn reply(self: &Arc<Self>, search: &Search, request: &SearchRequest) -> Outcome<SearchReply> {
         let is_counted = search.count || request.count_by != CountBy::default();
-        let matches = Matches::new(self, search, is_counted).await?;
-        let hits = async {
-            let hits = matches.page().await?;
-            let values = self.values(&request.fields, &hits).await?;
+        let matches = &Matches::new(self, search, is_counted).await?;
+        let hits_in = move |snapshot: Arc<Self>| async move {
+            let hits = matches.page(&snapshot).await?;
+            let values = snapshot.values(&request.fields, &hits).await?;
             if search.snippets {
-                return Ok((self.with_snippets(&search.query, hits).await?, values));
+                return Ok((snapshot.with_snippets(&search.query, hits).await?, values));
             }
             Ok((hits.into_iter().map(|(_, hit)| (hit, Vec::new())).collect(), values))
         };
+        let hits = async {
+            match matches {
+                // Finding its traces may have taken long, and is not to be done again.
+                Matches::Parts(_) => Box::pin(self.step(hits_in)).await,
+                _ => hits_in(self.clone()).await,
+            }
+        };
         let counts = async {
-            if is_counted { self.totals(&matches, search, &request.count_by).await } else { Ok(Totals::default()) }
+            if is_counted { self.totals(matches, search, &request.count_by).await } else { Ok(Totals::default()) }
         };
         let ((hits, values), counts, unknown_fields) = futures::try_join!(hits, counts, self.unknown_fields(request))?;
         Ok(SearchReply {
@@ -139,7 +146,7 @@ impl Snapshot {
         hits.iter().map(|(source, _)| by_source(*source).ok_or_else(Fault::garbled)).collect()
     }
 
-    async fn unknown_fields(&self, request: &SearchRequest) -> Outcome<Vec<String>> {
+    async fn unknown_fields(self: &Arc<Self>, request: &SearchRequest) -> Outcome<Vec<String>> {
         let (known, team) = (&self.reading.known_fields, self.current.view.team);
         let CountBy { values, sums, .. } = &request.count_by;
         let fields = request.query.fields().into_iter().chain(&request.fields).chain(values).chain(sums);
@@ -149,8 +156,11 @@ impl Snapshot {
             if known.contains(&key) {
                 return Outcome::Ok(None);
             }
-            let search = plain_search(Query::HasField(name.into()), Filter::default(), Order::Newest, 1);
-            if Plan::new(self, search).page().await?.is_empty() {
+            let search = &plain_search(Query::HasField(name.into()), Filter::default(), Order::Newest, 1);
+            let is_unused = move |snapshot: Arc<Self>| async move {
+                Ok(Plan::new(&snapshot, search.clone()).page().await?.is_empty())
+            };
+            if self.step(is_unused).await? {
                 return Ok(Some(name.to_owned()));
             }
             known.insert(key);

@@ -12,6 +12,7 @@ use tidewrack_spans::otlp::Span;
 
 use super::{
     best::Best,
+    coordinator::HIT_MEMORY,
     searcher::{Operation, Response},
 };
 use crate::{Error, base::fault::Outcome};
@@ -34,7 +35,9 @@ pub struct Room<'a> {
 
 impl<'a> Room<'a> {
     pub fn new(engine: &Engine, work: &'a Work, hits: usize) -> Self {
-        Self { work, covered: COVERED.0 + hits * COVERED.1, most: engine.shares().search, permit: None }
+        // What the request has reserved for its page is not to be had again.
+        let most = engine.shares().search - (hits * HIT_MEMORY).min(engine.shares().search / 4);
+        Self { work, covered: COVERED.0 + hits * COVERED.1, most, permit: None }
     }
 
     /// It never waits, because more results would pile up meanwhile.
@@ -50,13 +53,11 @@ impl<'a> Room<'a> {
         if needed <= held {
             return Ok(());
         }
-        let granted = match &mut self.permit {
-            Some(permit) => permit.try_grow(needed - held),
-            none => {
-                *none = self.work.reserve(needed).now_or_never().and_then(Result::ok);
-                none.is_some()
-            }
-        };
+        if self.permit.is_none() {
+            // A small start waits its turn. Asking for all at once would be refused for what the same request holds.
+            self.permit = self.work.reserve(needed.min(COVERED.0)).now_or_never().and_then(Result::ok);
+        }
+        let granted = self.permit.as_mut().is_some_and(|permit| permit.try_ensure(needed));
         if granted { Ok(()) } else { Err(Error::BUSY.into()) }
     }
 }
@@ -84,11 +85,12 @@ impl<'a> Gathered<'a> {
         self.best.iter_mut().for_each(|best| best.add(std::mem::take(&mut one.hits)));
         self.response.add(one);
         // Sources mostly repeat each other's names, and measuring after each would take quadratic time.
-        // One span is always let through, however large its origin.
-        if self.added > self.measured / 8 + COVERED.0 / 2 && self.response.spans.len() != 1 {
+        if self.added > self.measured / 8 + COVERED.0 / 2 {
             self.measured = memory(&self.response) + self.best.as_ref().map_or(0, |best| hits_memory(best.kept()));
             self.added = 0;
-            self.room.cover(self.measured + self.measured / 8)?;
+            let whole = indivisible(&self.response);
+            self.room.work.keep_results(whole);
+            self.room.cover((self.measured - whole) / 8 * 9)?;
         }
         Ok(())
     }
@@ -115,16 +117,22 @@ fn values_memory(places: &[Values]) -> usize {
 }
 
 /// A trace's reader has reserved its spans, but could not know their origins.
-fn origins_memory(spans: &[Span]) -> usize {
+pub fn origin_sizes(spans: &[Span]) -> impl Iterator<Item = usize> {
     let mut seen = HashSet::new();
-    let origins = spans.iter().map(|span| &span.origin).filter(|origin| seen.insert(Arc::as_ptr(origin)));
-    origins.map(|origin| origin.resource.len() + origin.scope.len()).sum()
+    let origins = spans.iter().map(|span| &span.origin).filter(move |origin| seen.insert(Arc::as_ptr(origin)));
+    origins.map(|origin| origin.resource.len() + origin.scope.len())
+}
+
+/// The memory that no smaller question would spare: one origin, or a page of field names, which is long only if single names
+/// are. It is charged and never refused, so that whatever was saved can be read.
+fn indivisible(response: &Response) -> usize {
+    origin_sizes(&response.spans).max().unwrap_or(0) + response.fields.memory()
 }
 
 fn memory(response: &Response) -> usize {
     let snippets = response.snippets.iter().flat_map(|(_, places)| places).flatten();
     hits_memory(&response.hits)
-        + origins_memory(&response.spans)
+        + origin_sizes(&response.spans).sum::<usize>()
         + response.values.iter().map(|(_, places)| values_memory(places)).sum::<usize>()
         + response.facets.memory()
         + response.fields.memory()

@@ -4,8 +4,8 @@
 //! 1. Each side, the conditions and the rest of the query, is asked for its first few traces. The first side that has no
 //!    more than those is the rarest, and the others are then searched only among its traces.
 //! 2. If all are common, a page is mostly found among the first traces of the rest.
-//! 3. Otherwise the conditions are searched in full. If their traces don't fit in memory, that is done in parts, each for the
-//!    next range of trace ids.
+//! 3. Otherwise the conditions are scanned in full, once each. If their traces don't fit in memory, the search is answered
+//!    in parts, each for the next range of trace ids.
 
 use std::sync::Arc;
 
@@ -20,7 +20,9 @@ use super::{
     best::Best,
     gathered::{Room, hits_memory},
     plan::Plan,
+    scan::{Keyed, Scan},
     snapshot::Snapshot,
+    spill::{Merged, Spill},
 };
 use crate::base::fault::Outcome;
 
@@ -29,32 +31,35 @@ const FEW: [usize; 2] = [64, 4096];
 /// How many conditions are searched at once.
 const AT_ONCE: usize = 4;
 /// All copies of a part's traces take at most so many pages of keys.
-const COPIED: usize = 5;
+const COPIED: usize = 2;
+/// A part has at least so many traces, however many nodes get a copy.
+const FEWEST_TRACES: usize = 4096;
 
 type Hits = Vec<(u32, Hit)>;
 
 pub enum Matches<'a> {
     /// One search of the sources finds them all.
-    Whole(Plan<'a>),
+    Whole(&'a Arc<Snapshot>, &'a Search, Plan<'a>),
     /// Only a page was wanted, and it has been found.
     Page(Hits),
     Parts(Box<Parts<'a>>),
 }
 
-/// A search that is answered for one range of traces after another.
+/// A search that is answered for one range of traces after another. Mostly there is only one.
 pub struct Parts<'a> {
-    snapshot: &'a Snapshot,
+    snapshot: &'a Arc<Snapshot>,
     search: Search,
-    /// Mostly it is the only one.
-    first: Part<'a>,
+    /// The traces of each of its conditions.
+    traces: Vec<Spill<'a, TraceId>>,
 }
 
-struct Part<'a> {
-    /// It has the search's matches in the range, and no conditions.
-    plan: Plan<'a>,
-    /// Where the next range starts.
+/// Goes through the parts.
+struct Ranges<'a> {
+    parts: &'a Parts<'a>,
+    traces: Vec<Merged<'a, TraceId>>,
+    /// Where the next one starts.
     next: Option<TraceId>,
-    _room: Room<'a>,
+    room: Room<'a>,
 }
 
 /// What the first traces of each side showed.
@@ -67,14 +72,14 @@ enum Race {
 
 impl<'a> Matches<'a> {
     /// `is_counted` says whether [`Matches::tally`] will be called.
-    pub async fn new(snapshot: &'a Snapshot, search: &Search, is_counted: bool) -> Outcome<Self> {
+    pub async fn new(snapshot: &'a Arc<Snapshot>, search: &'a Search, is_counted: bool) -> Outcome<Self> {
         if search.query.trace_conditions().is_empty() {
-            return Ok(Self::Whole(Plan::new(snapshot, search.clone())));
+            return Ok(Self::Whole(snapshot, search, Plan::new(snapshot, search.clone())));
         }
         Box::pin(Self::across_spans(snapshot, search.clone(), is_counted)).await
     }
 
-    async fn across_spans(snapshot: &'a Snapshot, mut search: Search, is_counted: bool) -> Outcome<Self> {
+    async fn across_spans(snapshot: &'a Arc<Snapshot>, mut search: Search, is_counted: bool) -> Outcome<Self> {
         // Spans of pages before the cursor matter only to counts, and to a trace's first match.
         let mut filter = search.filter.clone();
         match (search.after.filter(|_| !is_counted && !search.by_trace), search.order) {
@@ -95,7 +100,7 @@ impl<'a> Matches<'a> {
                 return Parts::of(snapshot, search, Some(traces_of(&firsts))).await;
             }
             if !is_counted {
-                let page = Parts::of(snapshot, search.clone(), Some(traces_of(&firsts))).await?.page().await?;
+                let page = Parts::of(snapshot, search.clone(), Some(traces_of(&firsts))).await?.page(snapshot).await?;
                 // Any match of another trace comes after the last of the firsts.
                 let is_before = |(_, hit): &(u32, Hit)| search.order.compare(&hit.key, &firsts[few - 1].1.key).is_le();
                 if page.len() == search.limit && page.iter().all(is_before) {
@@ -107,65 +112,115 @@ impl<'a> Matches<'a> {
         Parts::of(snapshot, search, None).await
     }
 
-    /// The page of hits, each with its source.
-    pub async fn page(&self) -> Outcome<Hits> {
+    /// The page of hits, each with its source. Only [`Matches::Parts`] may be given a later view than they were made in.
+    pub async fn page(&self, snapshot: &Snapshot) -> Outcome<Hits> {
         match self {
-            Self::Whole(plan) => plan.page().await,
+            Self::Whole(_, search, _) if search.by_trace => Box::pin(snapshot.page((*search).clone())).await,
+            Self::Whole(.., plan) => plan.page().await,
             Self::Page(hits) => Ok(hits.clone()),
-            Self::Parts(parts) => Box::pin(parts.page()).await,
+            Self::Parts(parts) => Box::pin(parts.page(snapshot)).await,
         }
     }
 
-    /// The number of matching spans, and their facets.
-    pub async fn tally(&self, facets: Option<Breakdown>) -> Outcome<(u64, Facets)> {
+    /// The number of matching spans, and those of their facets that don't go `into` the keyed counts.
+    pub async fn tally(&self, asked: &Breakdown, into: &Keyed<'_>) -> Outcome<(u64, Facets)> {
         match self {
-            Self::Whole(plan) => plan.tally(facets).await,
+            Self::Whole(snapshot, search, plan) => Scan { snapshot, search, into }.run(Some(plan), asked).await,
             Self::Page(_) => unreachable!("a search that is counted is never cut down to its page"),
-            Self::Parts(parts) => Box::pin(parts.tally(facets)).await,
+            Self::Parts(parts) => Box::pin(parts.tally(asked, into)).await,
         }
     }
 }
 
 impl<'a> Parts<'a> {
     /// It looks only `among` some traces, if they are given.
-    async fn of(snapshot: &'a Snapshot, search: Search, among: Option<Traces>) -> Outcome<Matches<'a>> {
+    async fn of(snapshot: &'a Arc<Snapshot>, search: Search, among: Option<Traces>) -> Outcome<Matches<'a>> {
         let narrowed =
             |query: &Query| Query::And(among.iter().cloned().map(Query::InTraces).chain([query.clone()]).collect());
         let search = Search { query: narrowed(&search.query.map_conditions(&narrowed)), ..search };
-        let first = snapshot.part(&search, TraceId::default()).await?;
-        Ok(Matches::Parts(Box::new(Parts { snapshot, search, first })))
+        // Conditions on all traces may each take all the room for keys.
+        let at_once = if among.is_some() { AT_ONCE } else { 2 };
+        let (conditions, mut traces) = (search.query.trace_conditions(), Vec::new());
+        let scans = Vec::from_iter(conditions.iter().map(|condition| snapshot.satisfying(condition)));
+        let mut scans = stream::iter(scans).buffered(at_once).boxed();
+        while let Some(found) = scans.try_next().await? {
+            traces.push(found);
+            if conditions.len() > 1 {
+                snapshot.work.forgive_waits();
+            }
+        }
+        drop(scans);
+        Ok(Matches::Parts(Box::new(Parts { snapshot, search, traces })))
     }
 
-    async fn page(&self) -> Outcome<Hits> {
-        let (mut best, mut next) = (Best::new(&self.search), self.first.next.filter(|_| self.search.limit > 0));
-        let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, self.search.limit);
-        best.add(self.first.plan.page().await?);
-        while let Some(first) = next {
+    fn ranges(&self) -> Outcome<Ranges<'_>> {
+        let traces = self.traces.iter().map(Spill::merged).collect::<Outcome<_>>()?;
+        let room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, 0);
+        Ok(Ranges { parts: self, traces, next: Some(TraceId::default()), room })
+    }
+
+    async fn page(&self, snapshot: &Snapshot) -> Outcome<Hits> {
+        if self.search.limit == 0 {
+            return Ok(Vec::new());
+        }
+        let (mut best, mut ranges) = (Best::new(&self.search), self.ranges()?);
+        let mut room = Room::new(&snapshot.reading.cx.engine, &snapshot.work, self.search.limit);
+        while let Some(part) = ranges.next().await? {
             room.cover(hits_memory(best.kept()))?;
-            let part = self.snapshot.part(&self.search, first).await?;
-            best.add(part.plan.page().await?);
-            next = part.next;
+            best.add(snapshot.page(part).await?);
         }
         Ok(best.into_hits())
     }
 
-    async fn tally(&self, asked: Option<Breakdown>) -> Outcome<(u64, Facets)> {
-        let ((mut total, mut facets), mut next) = (self.first.plan.tally(asked.clone()).await?, self.first.next);
-        let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, 0);
-        while let Some(first) = next {
-            room.cover(facets.memory())?;
-            let part = self.snapshot.part(&self.search, first).await?;
-            let (spans, more) = part.plan.tally(asked.clone()).await?;
+    async fn tally(&self, asked: &Breakdown, into: &Keyed<'_>) -> Outcome<(u64, Facets)> {
+        let (mut total, mut facets, mut ranges) = (0, Facets::default(), self.ranges()?);
+        while let Some(search) = &ranges.next().await? {
+            let (spans, more) = Scan { snapshot: self.snapshot, search, into }.run(None, asked).await?;
+            total += spans;
             facets.add(more);
-            (total, next) = (total + spans, part.next);
         }
         Ok((total, facets))
     }
 }
 
+impl Ranges<'_> {
+    /// The search for the matches in the next range, without conditions.
+    async fn next(&mut self) -> Outcome<Option<Search>> {
+        let (Parts { snapshot, search, .. }, Some(first)) = (self.parts, self.next) else { return Ok(None) };
+        if first != TraceId::default() {
+            snapshot.work.forgive_waits();
+        }
+        // Each other node is sent a copy of the traces for its tails, and one for its segments.
+        let copies = 1 + 2 * snapshot.placement.roster.members.len().saturating_sub(1);
+        let most = (COPIED * snapshot.room_for_keys() / copies / size_of::<TraceId>()).max(FEWEST_TRACES);
+        let (mut found, mut count) = (vec![Vec::new(); self.traces.len()], 0);
+        loop {
+            self.next = self.traces.iter().filter_map(Merged::peek).min().copied();
+            let Some(least) = self.next.filter(|_| count < most) else { break };
+            for (traces, found) in self.traces.iter_mut().zip(&mut found) {
+                if traces.peek() == Some(&least) {
+                    traces.next().await?;
+                    found.push(least);
+                    count += 1;
+                }
+            }
+        }
+        self.room.cover(copies * count * size_of::<TraceId>())?;
+        let (conditions, found) = (search.query.trace_conditions(), Vec::from_iter(found.into_iter().map(Arc::from)));
+        let known = |condition: &Condition| {
+            Some(Traces::Among(Arc::clone(&found[conditions.iter().position(|&other| other == condition)?])))
+        };
+        let mut query = search.query.with_traces(&known);
+        if first != TraceId::default() || self.next.is_some() {
+            query = Query::And(vec![Query::InTraces(Traces::Between(first, self.next)), query]);
+        }
+        Ok(Some(Search { query, ..search.clone() }))
+    }
+}
+
 impl Snapshot {
     /// Asks the sides of a search for their first `few` traces, until one has fewer.
-    async fn race(&self, search: &Search, filter: &Filter, few: usize) -> Outcome<Race> {
+    async fn race(self: &Arc<Self>, search: &Search, filter: &Filter, few: usize) -> Outcome<Race> {
         let firsts = |side: Option<(Condition, Query)>| {
             let (condition, query, filter) = match side {
                 Some((condition, query)) => (Some(condition), query, Filter::default()),
@@ -195,31 +250,6 @@ impl Snapshot {
             }
         }
         Ok(Race::Rest(rest))
-    }
-
-    /// Finds the traces of each of a search's conditions from `first` on, as far as they fit in memory.
-    async fn part(&self, search: &Search, first: TraceId) -> Outcome<Part<'_>> {
-        let conditions = search.query.trace_conditions();
-        let (mut room, keys) = (Room::new(&self.reading.cx.engine, &self.work, 0), self.room_for_keys());
-        // Each other node is sent a copy of the traces for its tails, and one for its segments.
-        let copies = 1 + 2 * self.placement.roster.members.len().saturating_sub(1);
-        let keys = keys.min(COPIED * keys / copies);
-        let each = keys / conditions.len().max(1);
-        let searches = Vec::from_iter(conditions.iter().map(|condition| self.satisfying(condition, first, each)));
-        let (mut searches, mut found, mut next) = (stream::iter(searches).buffered(AT_ONCE).boxed(), Vec::new(), None);
-        while let Some((traces, cut)) = searches.try_next().await? {
-            found.push(Arc::<[TraceId]>::from(traces));
-            room.cover(found.iter().map(|traces| copies * size_of_val(&traces[..])).sum())?;
-            next = next.into_iter().chain(cut).min();
-        }
-        let known = |condition: &Condition| {
-            Some(Traces::Among(found[conditions.iter().position(|&other| other == condition)?].clone()))
-        };
-        let mut query = search.query.with_traces(&known);
-        if first != TraceId::default() || next.is_some() {
-            query = Query::And(vec![Query::InTraces(Traces::Between(first, next)), query]);
-        }
-        Ok(Part { plan: Plan::new(self, Search { query, ..search.clone() }), next, _room: room })
     }
 }
 

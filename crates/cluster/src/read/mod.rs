@@ -3,6 +3,7 @@
 
 mod best;
 mod bounded_set;
+mod by_trace;
 mod coordinator;
 mod cursor;
 mod directories;
@@ -14,11 +15,13 @@ mod matches;
 mod pace;
 mod plan;
 mod route;
+mod scan;
 mod scatter;
 mod searcher;
 mod sequence;
 mod shared_traces;
 mod snapshot;
+mod spill;
 mod tails_page;
 mod target;
 mod totals;

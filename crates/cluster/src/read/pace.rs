@@ -8,14 +8,18 @@ use std::{
     time::Duration,
 };
 
-use tidewrack_engine::{LONGEST_READ, Late, Work};
+use tidewrack_engine::{Class, Engine, LONGEST_READ, Late, Work};
 use tokio::time::{Instant, sleep};
+
+use crate::{Error, base::fault::Fault};
 
 /// A store that is silent has failed the scan before this, with a better message.
 const FIRST_LOOK: Duration = Duration::from_millis(3_500);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Cold caches and the first rounds of reads may take this long, in which no source finishes.
 const WARM_UP: Duration = Duration::from_millis(1_500);
+/// A busy node is crowded if it spends so many times what one request does. That leaves room for its other steps there.
+const CROWDED: u32 = 6;
 /// What any source counts for, beside its bytes.
 const OVERHEAD: u64 = 16 << 20;
 
@@ -38,14 +42,22 @@ impl Pace {
         self.done.fetch_add(size + OVERHEAD, Relaxed);
     }
 
-    /// Ends once even a hopeful estimate is past the request's limit.
-    pub async fn too_slow(&self, work: &Work) -> Late {
-        sleep(FIRST_LOOK).await;
+    /// Ends once even a hopeful estimate is past the request's limit. Trying again can help only if other requests have
+    /// had most of the node meanwhile.
+    pub async fn too_slow(&self, engine: &Engine, work: &Work) -> Fault {
+        // Most reads end before this, and so never pay for measuring.
+        sleep(WARM_UP).await;
+        let spent = || (work.stats().cpu, engine.cpu_spent(Class::Search) + engine.cpu_spent(Class::Ingest));
+        let before = spent();
+        sleep(FIRST_LOOK - WARM_UP).await;
         loop {
             let done = self.done.load(Relaxed);
             let left = (self.began.elapsed() - WARM_UP).mul_f64(self.all.saturating_sub(done) as f64 / done as f64);
             if work.arrived().elapsed() + left > LONGEST_READ {
-                return Late::TooLong(LONGEST_READ);
+                let (own, all) = spent();
+                let (own, all) = (own - before.0, all.saturating_sub(before.1));
+                let is_crowded = all > (CROWDED * own).max(self.began.elapsed() / 4);
+                return if is_crowded { Error::BUSY.into() } else { Late::TooLong(LONGEST_READ).into() };
             }
             sleep(LOOK_EVERY).await;
         }

@@ -52,24 +52,9 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// The page of hits, each with its source.
+    /// The page of hits, each with its source. By trace, only the first page can be had here; [`Snapshot::page`] has the others.
     pub async fn page(&self) -> Outcome<Vec<(u32, Hit)>> {
-        let mut search = Search { count: false, facets: None, ..*self.search.clone() };
-        let (order, limit) = (search.order, search.limit);
-        let Some(after) = search.after.take_if(|_| search.by_trace) else { return self.first_hits(search).await };
-        // A trace's first match decides its page, so a later page is found by listing those before it again.
-        search.limit = limit.saturating_mul(8);
-        loop {
-            let hits = self.first_hits(search.clone()).await?;
-            let passed = hits.partition_point(|(_, hit)| order.compare(&hit.key, &after).is_le());
-            if hits.len() < search.limit || passed + limit <= hits.len() {
-                return Ok(hits.into_iter().skip(passed).take(limit).collect());
-            }
-            search.limit = if passed < hits.len() { passed + limit } else { 2 * search.limit };
-        }
-    }
-
-    async fn first_hits(&self, search: Search) -> Outcome<Vec<(u32, Hit)>> {
+        let search = Search { count: false, facets: None, ..*self.search.clone() };
         let sources = self.extents.iter().chain(&self.segments).filter_map(|&id| self.source(id, &search));
         let (mut waves, mut best) = (Waves::new(&search, sources.collect()), Best::new(&search));
         let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, self.search.limit);

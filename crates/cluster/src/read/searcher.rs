@@ -212,7 +212,12 @@ impl Reading {
         }
         let work = &if ask.is_for_a_page() { work.urgent() } else { work.clone() };
         let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.cx.config.cores);
-        let each = stream::iter(&ask.targets).map(|target| {
+        // Small sources are the next to be merged away, so a long count takes them while they are still there.
+        let mut targets = Vec::from_iter(&ask.targets);
+        if matches!(&ask.question.operation, Operation::Search(search) if search.count) {
+            targets.sort_by_key(|target| target.stored_bytes());
+        }
+        let each = stream::iter(targets).map(|target| {
             self.answer_one(&ask.question, target, work).inspect_ok(|_| pace.finished(target.stored_bytes()))
         });
         let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();
@@ -230,7 +235,7 @@ impl Reading {
         tokio::select! {
             biased;
             response = all => response,
-            late = pace.too_slow(work) => Err(late.into()),
+            fault = pace.too_slow(&self.cx.engine, work) => Err(fault),
         }
     }
 

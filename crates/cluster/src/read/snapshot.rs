@@ -1,6 +1,6 @@
 //! One request's snapshot, and the extents and segments that hold it.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use super::{
     MARKS, Reading,
     searcher::{Operation, Question},
+    spill::Scratch,
     target::{Batches, Stored, Target},
 };
 use crate::{
@@ -43,7 +44,11 @@ pub struct Snapshot {
     /// The segments that were searched.
     pub read: Mutex<BTreeSet<u32>>,
     /// What other nodes have spent.
-    pub remote: Mutex<Stats>,
+    pub remote: Arc<Mutex<Stats>>,
+    /// For what its scans can't hold in memory.
+    pub scratch: Scratch,
+    /// The same spans in a later view, once a [step](Self::step) has found that they have moved.
+    newer: Mutex<Option<Arc<Snapshot>>>,
 }
 
 impl Snapshot {
@@ -66,7 +71,9 @@ impl Snapshot {
             extents: view.extents.iter().map(|(&id, extent)| (id, extent.clone(), extent.bounds())).collect(),
             caller: *caller,
             read: Mutex::default(),
-            remote: Mutex::default(),
+            remote: Arc::default(),
+            scratch: Scratch::new(&reading.cx.config.scratch),
+            newer: Mutex::default(),
             placement,
             current,
         })
@@ -90,6 +97,36 @@ impl Snapshot {
         unreachable!("replanning gives up")
     }
 
+    /// Takes one step of a long read. If data has moved, only this step is taken again, and later ones start from the new view.
+    /// So what it returns must not name sources.
+    pub async fn step<T, F: Future<Output = Outcome<T>>>(
+        self: &Arc<Self>,
+        step: impl Fn(Arc<Self>) -> F,
+    ) -> Outcome<T> {
+        for replans in 0.. {
+            let latest = self.newer.lock().clone().unwrap_or_else(|| self.clone());
+            let fault = match step(latest.clone()).await {
+                Err(fault) => fault,
+                done => return done,
+            };
+            let newer = latest.replan(fault.clone(), replans).await?;
+            // The earlier steps have counted spans that are now gone, so the whole read has to start again.
+            if !newer.has_all_of(self) {
+                return Err(fault);
+            }
+            *self.newer.lock() = Some(Arc::new(newer));
+        }
+        unreachable!("replanning gives up")
+    }
+
+    /// Whether no span has been deleted or has expired since an earlier view.
+    fn has_all_of(&self, earlier: &Self) -> bool {
+        let (new, old) = (&self.current.view, &earlier.current.view);
+        new.deletions == old.deletions
+            && new.settings.retain_from == old.settings.retain_from
+            && new.settings.cutoff_for(self.sequence) == old.settings.cutoff_for(self.sequence)
+    }
+
     /// Called with the fault of a read. If the data may only have moved, it returns the same snapshot in a newer view.
     pub async fn replan(&self, fault: Fault, replans: usize) -> Outcome<Self> {
         if !matches!(fault, Fault::Moved(_)) || replans >= REPLANS {
@@ -103,7 +140,7 @@ impl Snapshot {
             }
             sleep(Duration::from_millis(100)).await;
         }
-        Ok(newer)
+        Ok(Self { remote: self.remote.clone(), ..newer })
     }
 
     /// The team's searchers, of which the fit ones may be asked.
@@ -143,6 +180,19 @@ impl Snapshot {
         let catalog = self.current.catalog();
         segments.retain(|at| relevant(at) && catalog.segments[*at as usize].segment.may_start_within(&times));
         ((self.segments()..).take(self.extents.len()).filter(relevant).collect(), segments)
+    }
+
+    /// Start times that take in those of all the [sources](Self::sources).
+    pub fn starts(&self, filter: &Filter) -> RangeInclusive<u64> {
+        let (extents, segments) = self.sources(filter);
+        let each = extents.into_iter().chain(segments).map(|source| self.bounds(source).starts);
+        let (first, last) = each.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap_or_default();
+        first..=last
+    }
+
+    /// The memory for one page of keys. A search holds a few at a time, and so does each searcher for it.
+    pub fn room_for_keys(&self) -> usize {
+        self.reading.cx.engine.shares().search / 10
     }
 
     pub fn question(&self, operation: Operation) -> Arc<Question> {
@@ -204,9 +254,9 @@ impl Snapshot {
         self.current.view.marks.starting_at(&(*key, 0)).next().is_some_and(|((marked, _), _)| marked == key)
     }
 
-    /// What the request has cost on all nodes.
+    /// What the request has cost on all nodes. Of a scan's waits, it has the longest that one step had.
     pub fn stats(&self) -> Stats {
-        let mut stats = self.work.stats();
+        let mut stats = Stats { queued: self.work.past().waited, ..self.work.stats() };
         stats.add(*self.remote.lock());
         stats
     }

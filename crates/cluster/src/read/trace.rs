@@ -8,13 +8,20 @@ use tidewrack_index::{Filter, Hit, Order, Search};
 use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Reading, coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
+use super::{
+    Reading,
+    coordinator::plain_search,
+    gathered::{hits_memory, origin_sizes},
+    plan::Plan,
+    searcher::Operation,
+    snapshot::Snapshot,
+};
 use crate::{
     Caller, Result, TraceChunk,
     base::fault::{Fault, Outcome},
 };
 
-/// Spans that are located at a time.
+/// Spans that are located at a time, unless their names are too long for that.
 const PAGE: usize = 8_192;
 /// A chunk is no larger, unless one span is.
 const CHUNK_BYTES: u64 = 4 << 20;
@@ -32,6 +39,8 @@ pub struct TraceReader {
     more: Option<Option<SpanKey>>,
     fetching: VecDeque<AbortOnDropHandle<Outcome<TraceChunk>>>,
     delivered: Option<SpanKey>,
+    /// The size of the origins of the last chunk, once there has been one. Each chunk has its own copy of them.
+    origins: Option<usize>,
 }
 
 impl Reading {
@@ -51,11 +60,23 @@ impl Reading {
             more: Some(None),
             fetching: VecDeque::new(),
             delivered: None,
+            origins: None,
         })
     }
 }
 
 impl TraceReader {
+    /// Reads only the last of the spans, or the last that starts at a time.
+    pub async fn last(mut self, start: Option<u64>) -> Result<Option<TraceChunk>> {
+        let filter = Filter {
+            start: start.unwrap_or(0),
+            end: start.and_then(|start| start.checked_add(1)),
+            ..self.search.filter
+        };
+        self.search = plain_search(Query::And(Vec::new()), filter, Order::Newest, 1);
+        self.next().await
+    }
+
     /// The next spans, or `None` at the end of the trace.
     pub async fn next(&mut self) -> Result<Option<TraceChunk>> {
         if self.delivered.is_some() {
@@ -71,6 +92,7 @@ impl TraceReader {
                 Ok(chunk) => {
                     self.delivered =
                         chunk.iter().filter_map(|chunk| Some(chunk.spans.last()?.key)).next().or(self.delivered);
+                    self.origins = chunk.as_ref().map(|chunk| origin_sizes(&chunk.spans).sum());
                     self.snapshot.work.delivered();
                     return Ok(chunk);
                 }
@@ -92,11 +114,21 @@ impl TraceReader {
     }
 
     async fn fetch_next(&mut self) -> Outcome<Option<TraceChunk>> {
-        while self.fetching.len() < AHEAD {
+        let ahead = if self.origins.is_some_and(|bytes| bytes as u64 <= CHUNK_BYTES) { AHEAD } else { 1 };
+        while self.fetching.len() < ahead {
             if self.located.is_empty() {
                 let Some(after) = self.more else { break };
-                let hits = Plan::new(&self.snapshot, Search { after, ..self.search.clone() }).page().await?;
-                self.more = hits.last().filter(|_| hits.len() == PAGE).map(|(_, hit)| Some(hit.key));
+                let hits = match Plan::new(&self.snapshot, Search { after, ..self.search.clone() }).page().await {
+                    Err(Fault::Final(error)) if error.may_be_for_size() && self.search.limit > 1 => {
+                        self.search.limit = self.search.limit.div_ceil(8);
+                        continue;
+                    }
+                    hits => hits?,
+                };
+                self.more = hits.last().filter(|_| hits.len() == self.search.limit).map(|(_, hit)| Some(hit.key));
+                if hits_memory(&hits) < CHUNK_BYTES as usize {
+                    self.search.limit = PAGE.min(2 * self.search.limit);
+                }
                 self.located = hits.into();
                 continue;
             }

@@ -15,7 +15,7 @@ use super::groups::next_group;
 use super::selection::{Selection, Selections};
 use super::whole::Whole;
 use super::{NumberTerms, PieceText, Reader};
-use crate::budget::{Claim, Pace, sort};
+use crate::budget::{Claim, Pace, sort, sort_by};
 use crate::codec::utf8;
 use crate::counts::Counter;
 use crate::form::{Joiner, Role};
@@ -25,7 +25,7 @@ use crate::row::Row;
 use crate::sightings::Sighter;
 use crate::{Breakdown, Dimension, Facets, Io, Result, Sum, scalar};
 
-/// So many matches have their values read together.
+/// So many matches, times the columns, have their values read together.
 const BATCH: usize = 16 << 10;
 /// A value takes about as much memory as so many more tokens.
 const VALUE_TOKENS: usize = 64;
@@ -104,7 +104,7 @@ impl<'a> FieldTally<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.waiting.len() >= BATCH
+        self.waiting.len() * self.columns.len() >= BATCH
     }
 
     pub fn memory(&self) -> usize {
@@ -136,7 +136,7 @@ impl<'a> FieldTally<'a> {
             let mixed = self.columns.iter().filter_map(|column| column.fields.mixed_fields());
             self.mixed = mixed.map(|fields| selections.of(&fields)).collect();
         }
-        let (matches, mut claim) = (std::mem::take(&mut self.waiting), Claim::empty(reader.io()));
+        let (mut matches, mut claim) = (std::mem::take(&mut self.waiting), Claim::empty(reader.io()));
         claim.grow(64 * matches.len())?;
         let mut owners = Vec::from_iter(matches.iter().flat_map(|(pair, _)| *pair));
         owners.sort_unstable();
@@ -145,38 +145,62 @@ impl<'a> FieldTally<'a> {
         self.read_whole(reader, (&owners, &untold), (&mut uses, &mut shares), &mut claim).await?;
         sort(&mut uses).await;
 
-        let (mut keys, mut pace, mut counted) = (Vec::<&str>::new(), Pace::default(), Claim::empty(reader.io()));
-        let mut growth = 0;
-        for (pair, trace) in matches {
-            let pair = pair.map(|owner| owners.partition_point(|other| *other < owner) as u32);
+        let (mut own, mut inherited) = (Vec::<&str>::new(), Vec::<&str>::new());
+        let (mut pace, mut counted, mut growth) = (Pace::default(), Claim::empty(reader.io()), 0);
+        let given = |owner: Owner, index: u32| {
+            let owner = owners.partition_point(|other| *other < owner) as u32;
+            let from = &uses[uses.partition_point(|&(by, of, _)| (by, of) < (owner, index))..];
+            let found = &from[..from.partition_point(|&(by, of, _)| (by, of) == (owner, index))];
+            Vec::from_iter(found.iter().map(|&(_, _, share)| &shares[share as usize]))
+        };
+        // An origin may have thousands of values, so they are taken once for all of its spans.
+        sort_by(&mut matches, |a, b| (a.0[1], a.1).cmp(&(b.0[1], b.1))).await;
+        for spans in matches.chunk_by(|a, b| a.0[1] == b.0[1]) {
             for (index, column) in (0..).zip(&mut self.columns) {
-                let [own, of_origin] = pair.map(|owner| {
-                    let from = &uses[uses.partition_point(|&(by, of, _)| (by, of) < (owner, index))..];
-                    &from[..from.partition_point(|&(by, of, _)| (by, of) == (owner, index))]
-                });
-                let given = own.iter().chain(of_origin).map(|&(_, _, share)| &shares[share as usize]);
-                pace.spent(200 + 30 * given.clone().count()).await;
+                let of_origin = given(spans[0].0[1], index);
+                pace.spent(200 + 30 * of_origin.len()).await;
                 if let Goal::Sum(sum) = &mut column.goal {
-                    given.for_each(|share| sum.add(&share.sum));
+                    let mut each = Sum::default();
+                    of_origin.iter().for_each(|share| each.add(&share.sum));
+                    for ([span, _], _) in spans {
+                        let of_span = given(*span, index);
+                        pace.spent(200 + 30 * of_span.len()).await;
+                        of_span.iter().map(|share| &share.sum).chain([&each]).for_each(|more| sum.add(more));
+                    }
                     continue;
                 }
-                keys.clear();
-                claim.reserve(&mut keys, 1 + given.clone().map(|share| share.keys.len() as usize).sum::<usize>())?;
-                keys.extend(given.flat_map(|share| share.keys.iter()));
-                keys.extend((own.is_empty() && column.fields.name() == STATUS_MESSAGE).then_some(""));
-                sort(&mut keys).await;
-                keys.dedup();
-                for key in &keys {
+                let has_default = column.fields.name() == STATUS_MESSAGE;
+                let mut count = |key: &str, spans: &[([Owner; 2], TraceId)]| {
                     let (before, nanos, after) = match (&mut column.goal, &mut self.sighter) {
-                        (Goal::Count(counter), _) => (counter.memory(), counter.count(*key), counter.memory()),
-                        (Goal::Sight(of), Some(sighter)) => {
-                            (sighter.memory(), sighter.add_value(trace, of, key), sighter.memory())
+                        (Goal::Count(counter), _) => {
+                            (counter.memory(), counter.add(key, spans.len() as u64), counter.memory())
                         }
-                        _ => break,
+                        (Goal::Sight(of), Some(sighter)) => {
+                            let traces = spans.chunk_by(|a, b| a.1 == b.1).map(|same| same[0].1);
+                            (
+                                sighter.memory(),
+                                traces.map(|trace| sighter.add_value(trace, of, key)).sum(),
+                                sighter.memory(),
+                            )
+                        }
+                        _ => (0, 0, 0),
                     };
-                    pace.spent(nanos).await;
                     growth = (growth + after).saturating_sub(before);
-                    counted.cover(growth)?;
+                    counted.cover(growth).map(|()| nanos)
+                };
+                distinct_keys(&of_origin, &mut inherited, &mut claim).await?;
+                for key in &inherited {
+                    pace.spent(count(key, spans)?).await;
+                }
+                for span in spans.chunks(1) {
+                    let of_span = given(span[0].0[0], index);
+                    pace.spent(200 + 30 * of_span.len()).await;
+                    distinct_keys(&of_span, &mut own, &mut claim).await?;
+                    own.extend((of_span.is_empty() && has_default).then_some(""));
+                    own.retain(|key| inherited.binary_search(key).is_err());
+                    for key in &own {
+                        pace.spent(count(key, span)?).await;
+                    }
                 }
             }
         }
@@ -274,6 +298,20 @@ impl<'a> FieldTally<'a> {
         };
         whole.visit(reader, &self.fields(), add).await
     }
+}
+
+/// Fills `keys` with those of some shares, in order and each once.
+async fn distinct_keys<'a>(
+    shares: &[&'a Share],
+    keys: &mut Vec<&'a str>,
+    claim: &mut Claim<'_, impl Io>,
+) -> Result<()> {
+    keys.clear();
+    claim.reserve(keys, 1 + shares.iter().map(|share| share.keys.len() as usize).sum::<usize>())?;
+    keys.extend(shares.iter().flat_map(|share| share.keys.iter()));
+    sort(keys).await;
+    keys.dedup();
+    Ok(())
 }
 
 impl Share {

@@ -7,6 +7,7 @@ use tidewrack_spans::otlp::STATUS_MESSAGE;
 use tidewrack_spans::query::Equality;
 use tidewrack_spans::text::{Mode, Tokenizer};
 
+use super::groups::Stride;
 use super::selection::Selection;
 use super::{Pieces, Reader};
 use crate::budget::Pace;
@@ -14,9 +15,6 @@ use crate::form::{Joiner, Role};
 use crate::recipe::{Run, values_of};
 use crate::term::coalesce;
 use crate::{Io, Result};
-
-/// How many values have their text in memory together.
-const GROUP: usize = 256;
 
 /// A text, and the fields of one source in which a value may equal it.
 #[derive(Debug, Clone)]
@@ -107,10 +105,12 @@ impl Suspects {
             values.into_iter().partition(|(extents, _)| extents.iter().any(|extent| reader.is_bulky(extent)));
         let (mut equal, mut pace) = (vec![false; self.numbers.len()], Pace::default());
         let mut tokenizer = Tokenizer::new();
-        for group in usual.chunks(GROUP).chain(bulky.chunks(1)) {
+        let (mut stride, mut usual, mut bulky) = (Stride::new(), &usual[..], bulky.chunks(1));
+        while let Some(group) = stride.next(&mut usual).or_else(|| bulky.next()) {
             let mut ranges = group.iter().flat_map(|(extents, _)| extents.iter().cloned()).collect();
             coalesce(&mut ranges, 0);
             let pieces = reader.pieces(&ranges).await?;
+            stride.had(&pieces);
             for &(extents, &number) in group {
                 equal[number] = plan.is_made_of(extents, &pieces, &mut tokenizer)?;
                 pace.spent(5000 + plan.text.len()).await;

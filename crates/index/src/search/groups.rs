@@ -2,12 +2,38 @@
 
 use std::ops::Range;
 
+use super::Pieces;
 use crate::budget::{Claim, Pace};
 use crate::term::coalesce;
 use crate::{Io, Result};
 
 /// About how many tokens of text are in memory together.
 const GROUP_TOKENS: usize = 2 << 20;
+
+/// Sizes groups of items whose text is of unknown length. Each group costs a round of reads, so they grow while they are light.
+pub(super) struct Stride(usize);
+
+impl Stride {
+    const FIRST: usize = 256;
+    const LONGEST: usize = 8 << 10;
+    /// The text that a group should come to.
+    const BYTES: usize = 2 << 20;
+
+    pub fn new() -> Self {
+        Stride(Self::FIRST)
+    }
+
+    /// Takes the next group off the front of `items`.
+    pub fn next<'a, T>(&self, items: &mut &'a [T]) -> Option<&'a [T]> {
+        items.split_off(..self.0.min(items.len())).filter(|group| !group.is_empty())
+    }
+
+    /// Learns from the text of the last group.
+    pub fn had(&mut self, pieces: &Pieces<impl Io>) {
+        let bytes = pieces.list.iter().map(|piece| size_of_val(piece) + piece.text.len()).sum::<usize>();
+        self.0 = (self.0 * Self::BYTES / bytes.max(1)).clamp(Self::FIRST, (4 * self.0).min(Self::LONGEST));
+    }
+}
 
 /// How many of the first values make a group, at least one, and the positions of their text, which `claim` grows to cover.
 ///

@@ -9,14 +9,12 @@ use std::sync::Arc;
 
 use tidewrack_spans::text::Tokenizer;
 
+use super::groups::Stride;
 use super::{Blocks, Check, List, Reader};
 use crate::Result;
 use crate::budget::{Claim, Pace, sort};
 use crate::codec::utf8;
 use crate::term::{Term, TermRange};
-
-/// How many unsure positions have their text in memory together.
-const GROUP: usize = 512;
 
 #[derive(Debug, Default)]
 pub(crate) struct Union {
@@ -37,9 +35,11 @@ pub(super) async fn list<'a, R: Reader>(
     let mut union = reader.union(range, &mut claim).await?;
     let (mut unsure, mut tokenizer, mut pace) = (std::mem::take(&mut union.unsure), Tokenizer::new(), Pace::default());
     sort(&mut unsure).await;
-    for unsure in unsure.chunks(GROUP) {
+    let (mut stride, mut rest) = (Stride::new(), &unsure[..]);
+    while let Some(unsure) = stride.next(&mut rest) {
         claim.reserve(&mut union.positions, unsure.len())?;
         let pieces = reader.pieces(&Vec::from_iter(unsure.iter().map(|&position| position..position + 1))).await?;
+        stride.had(&pieces);
         for piece in pieces.list.iter().filter(|piece| piece.form.is_searched()) {
             let mut position = piece.extent.start;
             tokenizer.tokens(utf8(&piece.text)?, piece.form.mode(), |token| {

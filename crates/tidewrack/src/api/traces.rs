@@ -98,7 +98,7 @@ async fn delete_trace(State(api): State<Api>, headers: HeaderMap, trace: Result<
     Ok(Json(Done {}))
 }
 
-/// One page of a trace's outline.
+/// One page of a trace's outline. It is shorter than `limit` if its names are very long.
 pub async fn outline(
     team: &Team,
     work: &Work,
@@ -114,7 +114,12 @@ pub async fn outline(
         Search { limit: Some(limit), order: Some(Order::Oldest), snippets: Some(false), cursor, ..Search::default() };
     let mut request = search::request(&search)?;
     request.filter.trace = Some(trace);
-    let reply = team.node().search(&team.caller, work, request).await?;
+    let reply = loop {
+        match team.node().search(&team.caller, work, request.clone()).await {
+            Err(error) if error.may_be_for_size() && request.limit > 1 => request.limit = request.limit.div_ceil(8),
+            reply => break reply?,
+        }
+    };
     if first && reply.hits.is_empty() {
         return Err(Error::not_found("there is no such trace"));
     }
@@ -143,7 +148,7 @@ async fn whole_outline(team: Team, work: Work, trace: TraceId, mut page: Outline
 }
 
 /// Starts reading a trace or span, and gets its first chunk.
-pub async fn open(team: &Team, work: &Work, trace: TraceId, span: Option<SpanId>) -> Result<(TraceReader, TraceChunk)> {
+async fn open(team: &Team, work: &Work, trace: TraceId, span: Option<SpanId>) -> Result<(TraceReader, TraceChunk)> {
     let mut reader = team.node().read_trace(&team.caller, work, trace, span).await?;
     let missing = || Error::not_found(if span.is_some() { "there is no such span" } else { "there is no such trace" });
     let first = reader.next().await?.ok_or_else(missing)?;

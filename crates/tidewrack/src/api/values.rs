@@ -16,7 +16,7 @@ use super::{
     Api,
     error::{Error, Result},
     extract::{InPath, InUrl, Team, parse},
-    reply, traces,
+    reply,
     types::{ValueList, ValueListOptions, ValueOptions, ValuePart, ValueSummary},
 };
 
@@ -69,8 +69,8 @@ pub async fn list(team: &Team, ids: &Ids, options: ValueListOptions) -> Result<(
     if !(1..=1000).contains(&limit) {
         return Err(Error::invalid("limit is from 1 to 1,000"));
     }
-    let (work, chunk, at) = load(team, ids, options.start_time_unix_nano.as_deref()).await?;
-    let list = work.run(async move { page(&{ chunk }.spans[at], skip, limit) }).await;
+    let (work, chunk) = load(team, ids, options.start_time_unix_nano.as_deref()).await?;
+    let list = work.run(async move { page(&{ chunk }.spans[0], skip, limit) }).await;
     Ok((work, list))
 }
 
@@ -79,11 +79,11 @@ pub async fn read(team: &Team, ids: &Ids, options: ValueOptions) -> Result<(Work
     if !(MIN_LENGTH..=MAX_LENGTH).contains(&length) {
         return Err(Error::invalid("length is from 4 to 1,048,576"));
     }
-    let (work, chunk, at) = load(team, ids, options.start_time_unix_nano.as_deref()).await?;
+    let (work, chunk) = load(team, ids, options.start_time_unix_nano.as_deref()).await?;
     let read = async move {
         // The whole chunk moves here, since its permit covers the decoded copy.
         let chunk = chunk;
-        let value = find(&chunk.spans[at], &options.field, options.index.unwrap_or(0))?;
+        let value = find(&chunk.spans[0], &options.field, options.index.unwrap_or(0))?;
         let value = if options.decode == Some(true) { decode(&value).await.into() } else { value };
         range(&value, options.offset.unwrap_or(0), length, options.find.as_deref())
     };
@@ -91,20 +91,13 @@ pub async fn read(team: &Team, ids: &Ids, options: ValueOptions) -> Result<(Work
     Ok((work, part))
 }
 
-/// Passes the door, and returns the chunk that holds the span, with its place there.
-async fn load(team: &Team, (trace, span): &Ids, start: Option<&str>) -> Result<(Work, TraceChunk, usize)> {
+/// Passes the door, and returns a chunk of just the span.
+async fn load(team: &Team, (trace, span): &Ids, start: Option<&str>) -> Result<(Work, TraceChunk)> {
     let (trace, span, start) = (parse(trace)?, parse(span)?, start.map(parse::<u64>).transpose()?);
     let work = team.admit_read(false).await?;
-    let (mut reader, first) = traces::open(team, &work, trace, Some(span)).await?;
-    let (mut next, mut chosen) = (Some(first), None);
-    while let Some(chunk) = next {
-        if let Some(at) = chunk.spans.iter().rposition(|span| start.is_none_or(|start| start == span.key.start)) {
-            chosen = Some((chunk, at));
-        }
-        next = reader.next().await?;
-    }
-    let (chunk, at) = chosen.ok_or_else(|| Error::not_found("no span with that id starts at that time"))?;
-    Ok((work, chunk, at))
+    let chunk = team.node().read_trace(&team.caller, &work, trace, Some(span)).await?.last(start).await?;
+    let missing = if start.is_some() { "no span with that id starts at that time" } else { "there is no such span" };
+    Ok((work, chunk.ok_or_else(|| Error::not_found(missing))?))
 }
 
 fn page(span: &Span, skip: usize, limit: usize) -> ValueList {

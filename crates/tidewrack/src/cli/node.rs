@@ -224,6 +224,7 @@ impl Args {
             segment_max_spans: self.tuning.segment_max_spans.map_or(usual.segment_max_spans, Into::into),
             seal_after: self.tuning.seal_after.unwrap_or(usual.seal_after),
             replace_after: self.tuning.replace_after.unwrap_or(usual.replace_after),
+            scratch: self.data_dir.clone(),
             ..usual
         }
     }

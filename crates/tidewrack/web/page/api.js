@@ -52,8 +52,6 @@ const UNREACHABLE = "The node that served this page can't be reached.";
 const FROZEN = "The node that served this page does not answer.";
 const UNAVAILABLE = "The cluster is unavailable just now.";
 const OVERLOADED = "The cluster is busy just now.";
-/** The refusal of a search that would fail again. */
-const TOO_LONG = /takes longer than the limit/;
 
 /** The snapshot that a cursor leads to is gone. */
 export class Expired extends Error {}
@@ -100,7 +98,7 @@ export async function call(path, signal, body) {
       const { message = `The request failed (HTTP ${response?.status}).`, retry_after_ms = 0 } = reply?.error ?? {};
       if (response?.status === 401) apiEvents.dispatchEvent(new CustomEvent("refused", { detail: message }));
       if (response?.status === 410) throw new Expired(message);
-      if (!reason || TOO_LONG.test(message)) throw new Error(message);
+      if (!reason) throw new Error(message);
       report(request, reason);
       await pause(Math.max(wait, retry_after_ms), signal);
     }

@@ -212,7 +212,7 @@ pageTest("a busy cluster is asked again, and a search that is too long is not", 
   await page.unroute("**/v1/search");
   await page.locator(".facet h2").first().waitFor();
   const message = "this takes longer than the limit of 60 s; narrow it";
-  await refuse(page, 503, { code: "unavailable", message, retry_after_ms: 500 });
+  await refuse(page, 400, { code: "invalid_request", message });
   await page.getByRole("button", { name: "Search" }).click();
   assert.deepEqual(await texts(page, ".summary .error"), [message]);
   assert.equal(await page.locator("#trouble").textContent(), "");

@@ -88,7 +88,7 @@ fn a_scan_that_cannot_finish_within_its_limit_is_refused_on_its_estimate() {
     play_with_many_segments(SEGMENTS, async |world| {
         let _taken = world.take_step_memory(256 << 10).await;
         let (total, took) = world.count_via(&world.any()).await;
-        let names_the_limit = matches!(&total, Err(Error::Unavailable(why)) if why.contains("60 s"));
+        let names_the_limit = matches!(&total, Err(Error::Invalid(why)) if why.contains("60 s"));
         assert!(names_the_limit && took < seconds(5), "{total:?} after {took:?}");
     });
 }

@@ -1,0 +1,194 @@
+//! Counts all matches of a search by any keys, in steps of bounded size. Every long count goes through here.
+//!
+//! The first step asks for everything, and is mostly the only one. If its keys don't fit, the rest are asked for in windows
+//! of start times, a few at once, which are cut so that each is likely to fit. A window means the same wherever its spans
+//! are stored, so data that moves costs only the steps under way. The steps' keys are added up in a [`Spill`].
+//! See `journal/scans.md`.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Serialize, de::DeserializeOwned};
+use tidewrack_index::{Breakdown, Counts, Facets, Filter, Key, Search, Sighting, Sightings};
+use tidewrack_spans::{TraceId, query::Fields};
+
+use super::{
+    pace::Pace,
+    plan::Plan,
+    snapshot::Snapshot,
+    spill::{Scratch, Spill},
+};
+use crate::base::fault::Outcome;
+
+/// Windows that are under way at once. Each has its share of the room.
+const AT_ONCE: usize = 4;
+/// If so many more pages of keys would finish a window, it is cheaper to read it again for each than to cut it up.
+const FEW_PAGES: f64 = 2.0;
+/// The most windows that one is cut into, and how finely its matches are surveyed for that.
+const MOST_WINDOWS: u64 = 256;
+const BUCKETS: u64 = 4_096;
+
+/// The start times of a step.
+type Window = RangeInclusive<u64>;
+
+/// The counts by those keys of which there can be any number.
+pub struct Keyed<'a> {
+    pub service: Spill<'a, String>,
+    pub name: Spill<'a, String>,
+    pub trace: Spill<'a, TraceId>,
+    pub sightings: Spill<'a, Sighting>,
+    pub values: BTreeMap<Fields, Spill<'a, String>>,
+}
+
+/// What a step left to do.
+struct Rest {
+    window: Window,
+    /// The spans that match there.
+    spans: u64,
+    asked: Breakdown,
+    /// About how many more steps of the same room it would take.
+    pages: f64,
+}
+
+impl<'a> Keyed<'a> {
+    pub fn new(scratch: &'a Scratch, asked: &Breakdown) -> Self {
+        Self {
+            service: Spill::new(scratch),
+            name: Spill::new(scratch),
+            trace: Spill::new(scratch),
+            sightings: Spill::new(scratch),
+            values: asked.values.keys().map(|fields| (fields.clone(), Spill::new(scratch))).collect(),
+        }
+    }
+
+    /// Takes these counts out of the answer to a step, and returns what is still to be asked of its window.
+    async fn take(&self, window: Window, asked: &Breakdown, spans: u64, facets: &mut Facets) -> Outcome<Option<Rest>> {
+        let (mut rest, mut pages) = (Breakdown::default(), 0.0);
+        rest.service = take_page(&self.service, &mut facets.service, &mut pages).await?;
+        rest.name = take_page(&self.name, &mut facets.name, &mut pages).await?;
+        rest.trace = take_page(&self.trace, &mut facets.trace, &mut pages).await?;
+        let first = take_page(&self.sightings, &mut facets.sightings, &mut pages).await?;
+        rest.sightings = first.zip(asked.sightings.clone()).map(|(first, asked)| Sightings { first, ..asked });
+        for (fields, spill) in &self.values {
+            let mut counts = facets.values.remove(fields).unwrap_or_default();
+            let first = take_page(spill, &mut counts, &mut pages).await?;
+            rest.values.extend(first.map(|first| (fields.clone(), first)));
+        }
+        Ok((rest != Breakdown::default()).then_some(Rest { window, spans, asked: rest, pages }))
+    }
+}
+
+/// Returns the first key that was left out, and raises `pages` to what the rest would take.
+async fn take_page<K>(spill: &Spill<'_, K>, counts: &mut Counts<K>, pages: &mut f64) -> Outcome<Option<K>>
+where
+    K: Key + Serialize + DeserializeOwned,
+{
+    *pages = pages.max(counts.pages_left());
+    let (page, cut) = std::mem::take(counts).into_page();
+    spill.add(page).await?;
+    Ok(cut)
+}
+
+/// One scan of a search that has no `TRACE(...)`.
+pub struct Scan<'a> {
+    pub snapshot: &'a Arc<Snapshot>,
+    pub search: &'a Search,
+    pub into: &'a Keyed<'a>,
+}
+
+impl Scan<'_> {
+    /// Returns the number of matches, and the facets that are not [`Keyed`]. The first step uses a `plan` that has been made
+    /// already, unless its data has moved.
+    pub async fn run(&self, plan: Option<&Plan<'_>>, asked: &Breakdown) -> Outcome<(u64, Facets)> {
+        let first = move |snapshot: Arc<Snapshot>| async move {
+            match plan.filter(|_| Arc::ptr_eq(&snapshot, self.snapshot)) {
+                Some(plan) => plan.tally(self.with_room(asked, 1)).await,
+                None => Box::pin(Plan::new(&snapshot, self.search.clone()).tally(self.with_room(asked, 1))).await,
+            }
+        };
+        let (spans, mut facets) = self.snapshot.step(first).await?;
+        if let Some(rest) = self.into.take(0..=u64::MAX, asked, spans, &mut facets).await? {
+            Box::pin(self.finish(rest)).await?;
+        }
+        Ok((spans, facets))
+    }
+
+    async fn finish(&self, rest: Rest) -> Outcome<()> {
+        let Snapshot { reading, work, .. } = &**self.snapshot;
+        let window = self.snapshot.starts(&self.search.filter);
+        let windows =
+            self.cut(&Rest { window, asked: Breakdown::default(), pages: rest.pages, ..rest }, AT_ONCE).await?;
+        let (ways, pace) = (windows.len().min(AT_ONCE), Pace::new(windows.iter().map(|_| 0), AT_ONCE));
+        let each = Vec::from_iter(windows.into_iter().map(|window| self.drain(window, &rest.asked, ways, &pace)));
+        tokio::select! {
+            biased;
+            done = stream::iter(each).buffer_unordered(AT_ONCE).boxed().try_collect::<()>() => done,
+            fault = pace.too_slow(&reading.cx.engine, work) => Err(fault),
+        }
+    }
+
+    /// Takes all the keys of a window, with one of so many `ways` of the room.
+    async fn drain(&self, window: Window, asked: &Breakdown, ways: usize, pace: &Pace) -> Outcome<()> {
+        let mut steps = vec![(window, asked.clone())];
+        while let Some((window, asked)) = steps.pop() {
+            let (spans, mut facets) = self.step(&window, self.with_room(&asked, ways)).await?;
+            // Its own steps wait for each other, and those waits must not add up to a refusal.
+            self.snapshot.work.forgive_waits();
+            if let Some(rest) = self.into.take(window, &asked, spans, &mut facets).await? {
+                steps.extend(self.cut(&rest, 1).await?.into_iter().map(|window| (window, rest.asked.clone())));
+            }
+        }
+        pace.finished(0);
+        Ok(())
+    }
+
+    /// Cuts a window into those whose keys are likely to fit in one of so many `ways` of the room that it had.
+    async fn cut(&self, rest: &Rest, ways: usize) -> Outcome<Vec<Window>> {
+        if rest.pages <= FEW_PAGES {
+            return Ok(vec![rest.window.clone()]);
+        }
+        let count = ((1.5 * rest.pages) as u64).saturating_mul(ways as u64).min(MOST_WINDOWS);
+        let most = rest.spans.div_ceil(count);
+        let (mut crowded, mut stretches) = (vec![rest.window.clone()], Vec::new());
+        while let Some(window) = crowded.pop() {
+            let interval = (window.end() - window.start()) / BUCKETS + 1;
+            let asked = Breakdown { interval: Some(interval), room: usize::MAX, ..Breakdown::default() };
+            for (start, spans) in self.step(&window, Some(asked)).await?.1.time.into_page().0 {
+                let stretch = start.max(*window.start())..=start.saturating_add(interval - 1).min(*window.end());
+                if spans > most && interval > 1 { crowded.push(stretch) } else { stretches.push((stretch, spans)) }
+            }
+        }
+        Ok(join_stretches(stretches, most))
+    }
+
+    async fn step(&self, window: &Window, asked: Option<Breakdown>) -> Outcome<(u64, Facets)> {
+        let (whole, asked) = (&self.search.filter, &asked);
+        let end = whole.end.into_iter().chain(window.end().checked_add(1)).min();
+        let filter = &Filter { start: whole.start.max(*window.start()), end, ..whole.clone() };
+        let tally = move |snapshot: Arc<Snapshot>| async move {
+            Plan::new(&snapshot, Search { filter: filter.clone(), ..self.search.clone() }).tally(asked.clone()).await
+        };
+        self.snapshot.step(tally).await
+    }
+
+    /// `None` if only the number of matches is wanted.
+    fn with_room(&self, asked: &Breakdown, ways: usize) -> Option<Breakdown> {
+        let lists = [asked.service.is_some(), asked.name.is_some(), asked.trace.is_some(), asked.sightings.is_some()];
+        let lists = lists.into_iter().filter(|&is_asked| is_asked).count() + asked.values.len();
+        let room = self.snapshot.room_for_keys() / lists.max(1) / ways;
+        (*asked != Breakdown::default()).then(|| Breakdown { room, ..asked.clone() })
+    }
+}
+
+/// Joins neighbours into windows of no more than `most` spans, unless one stretch has more.
+fn join_stretches(mut stretches: Vec<(Window, u64)>, most: u64) -> Vec<Window> {
+    stretches.sort_unstable_by_key(|(stretch, _)| *stretch.start());
+    stretches.dedup_by(|(next, more), (window, spans)| {
+        let fits = *spans + *more <= most;
+        if fits {
+            (*window, *spans) = (*window.start()..=*next.end(), *spans + *more);
+        }
+        fits
+    });
+    stretches.into_iter().map(|(window, _)| window).collect()
+}

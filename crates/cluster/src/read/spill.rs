@@ -1,0 +1,188 @@
+//! Counts by key that may be too many for memory. They are written as sorted runs, and merged as they are read back.
+
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    io::{self, Read, Seek, SeekFrom, Write},
+    path::Path,
+};
+
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tempfile::SpooledTempFile;
+use tidewrack_index::pause;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Error,
+    base::fault::{Fault, Outcome},
+};
+
+/// A search that keeps no more than this touches no disk.
+const IN_MEMORY: usize = 1 << 20;
+/// The most that one search may write, since the journal is on the same disk.
+const MOST: u64 = 2 << 30;
+/// A merge holds one block of each run.
+const BLOCK: usize = 8 << 10;
+/// So many blocks take about a millisecond to write or to merge.
+const BLOCKS_A_SLICE: usize = 16;
+
+/// One search's temporary file. It has no name, so it is gone with the search or the process.
+pub struct Scratch(Mutex<SpooledTempFile>);
+
+#[derive(Clone, Copy)]
+struct Block {
+    at: u64,
+    len: usize,
+    checksum: u64,
+}
+
+fn disk_fault(cause: io::Error) -> Fault {
+    Fault::elsewhere(format!("a search's temporary file failed: {cause}"))
+}
+
+impl Scratch {
+    pub fn new(folder: &Path) -> Self {
+        Self(Mutex::new(tempfile::spooled_tempfile_in(IN_MEMORY, folder)))
+    }
+
+    fn write(&self, bytes: &[u8]) -> Outcome<Block> {
+        let mut file = self.0.lock();
+        let at = file.seek(SeekFrom::End(0)).map_err(disk_fault)?;
+        if at > MOST {
+            let cause = "the values or traces to count take over 2 GiB; narrow the query, or set start and end";
+            return Err(Error::Invalid(cause.into()).into());
+        }
+        file.write_all(bytes).map_err(disk_fault)?;
+        Ok(Block { at, len: bytes.len(), checksum: xxh3_64(bytes) })
+    }
+
+    fn read(&self, block: Block) -> Outcome<Vec<u8>> {
+        let (mut file, mut bytes) = (self.0.lock(), vec![0; block.len]);
+        file.seek(SeekFrom::Start(block.at)).and_then(|_| file.read_exact(&mut bytes)).map_err(disk_fault)?;
+        if xxh3_64(&bytes) == block.checksum { Ok(bytes) } else { Err(disk_fault(io::ErrorKind::InvalidData.into())) }
+    }
+}
+
+/// The sum of any number of pages of counts.
+pub struct Spill<'a, K> {
+    scratch: &'a Scratch,
+    runs: Mutex<Vec<Vec<Block>>>,
+    key: std::marker::PhantomData<fn(K) -> K>,
+}
+
+impl<'a, K: Ord + Serialize + DeserializeOwned> Spill<'a, K> {
+    pub fn new(scratch: &'a Scratch) -> Self {
+        Self { scratch, runs: Mutex::default(), key: Default::default() }
+    }
+
+    /// Adds counts that are in order of key.
+    pub async fn add(&self, page: Vec<(K, u64)>) -> Outcome<()> {
+        let (mut run, mut block, last) = (Vec::new(), Vec::new(), page.len());
+        for (number, entry) in (1..).zip(page) {
+            block = postcard::to_extend(&entry, block).expect("keys are plain data");
+            if block.len() >= BLOCK || number == last {
+                run.push(self.scratch.write(&block)?);
+                block.clear();
+                if run.len() % BLOCKS_A_SLICE == 0 {
+                    pause().await;
+                }
+            }
+        }
+        self.runs.lock().push(run);
+        Ok(())
+    }
+
+    /// Reads all that has been added, from the least key on.
+    pub fn merged(&self) -> Outcome<Merged<'a, K>> {
+        let run = |blocks: &Vec<Block>| Run { blocks: blocks.clone().into_iter(), bytes: Vec::new(), read: 0 };
+        let runs = Vec::from_iter(self.runs.lock().iter().map(run));
+        let mut merged = Merged { scratch: self.scratch, runs, heads: BinaryHeap::new(), unpaused: 0 };
+        (0..merged.runs.len()).try_for_each(|run| merged.advance(run))?;
+        Ok(merged)
+    }
+}
+
+struct Run {
+    blocks: std::vec::IntoIter<Block>,
+    /// The current block, and how much of it has been read.
+    bytes: Vec<u8>,
+    read: usize,
+}
+
+/// Each key once and in order, with the sum of its counts.
+pub struct Merged<'a, K> {
+    scratch: &'a Scratch,
+    runs: Vec<Run>,
+    /// The next key of each run, with its count and the run's index.
+    heads: BinaryHeap<Reverse<(K, u64, usize)>>,
+    /// The blocks that were read since the last pause.
+    unpaused: usize,
+}
+
+impl<K: Ord + DeserializeOwned> Merged<'_, K> {
+    /// The key that comes next.
+    pub fn peek(&self) -> Option<&K> {
+        self.heads.peek().map(|Reverse((key, ..))| key)
+    }
+
+    pub async fn next(&mut self) -> Outcome<Option<(K, u64)>> {
+        if self.unpaused >= BLOCKS_A_SLICE {
+            self.unpaused = 0;
+            pause().await;
+        }
+        let Some((key, mut sum)) = self.pop()? else { return Ok(None) };
+        while self.peek() == Some(&key) {
+            sum += self.pop()?.map_or(0, |(_, count)| count);
+        }
+        Ok(Some((key, sum)))
+    }
+
+    fn pop(&mut self) -> Outcome<Option<(K, u64)>> {
+        let Some(Reverse((key, count, run))) = self.heads.pop() else { return Ok(None) };
+        self.advance(run)?;
+        Ok(Some((key, count)))
+    }
+
+    fn advance(&mut self, index: usize) -> Outcome<()> {
+        let run = &mut self.runs[index];
+        if run.read == run.bytes.len() {
+            (run.bytes, run.read) = (Vec::new(), 0);
+            let Some(block) = run.blocks.next() else { return Ok(()) };
+            run.bytes = self.scratch.read(block)?;
+            self.unpaused += 1;
+        }
+        let ((key, count), rest) = postcard::take_from_bytes(&run.bytes[run.read..]).map_err(Fault::elsewhere)?;
+        run.read = run.bytes.len() - rest.len();
+        self.heads.push(Reverse((key, count, index)));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn runs_on_disk_add_up_and_damage_is_noticed() {
+        let scratch = Scratch::new(&std::env::temp_dir());
+        let (spill, mut expected) = (Spill::new(&scratch), BTreeMap::<String, u64>::new());
+        for step in 1..=7 {
+            let page = Vec::from_iter((0..(step - 1) * 5_000).map(|at| (format!("{:020}", at * step), step)));
+            page.iter().for_each(|(key, count)| *expected.entry(key.clone()).or_default() += count);
+            spill.add(page).await.unwrap();
+        }
+        assert!(scratch.0.lock().is_rolled());
+        let (mut merged, mut found) = (spill.merged().unwrap(), Vec::new());
+        while let Some(entry) = merged.next().await.unwrap() {
+            found.push(entry);
+        }
+        assert_eq!(found, Vec::from_iter(expected));
+
+        scratch.0.lock().rewind().unwrap();
+        scratch.0.lock().write_all(b"\x14x").unwrap();
+        assert!(spill.merged().is_err());
+    }
+}
