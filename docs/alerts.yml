@@ -17,6 +17,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} nodes don't answer. Requests may be refused, or will be after one more failure."
+      - alert: TidewrackBucketUnreachable
+        expr: max by (job) (tidewrack_bucket_reachable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node reaches the bucket. Searches that need it fail, and writes will once the nodes are full."
       - alert: TidewrackDamagedObjects
         expr: sum by (job) (tidewrack_damaged_objects) > 0
         labels: {severity: critical}

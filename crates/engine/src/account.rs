@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Charge,
+    Charge, Meter,
     deadline::{Deadline, WAIT_LIMIT, earned_by},
     fair::{Class, Flow},
     shortage::Holding,
@@ -137,6 +137,8 @@ pub(crate) struct Account {
     /// For the largest results that it has put together.
     pub results: Mutex<Option<Charge>>,
     pub holding: Holding,
+    /// Its team's, if it is a search.
+    pub meter: OnceLock<Arc<Meter>>,
 }
 
 impl Account {
@@ -153,6 +155,7 @@ impl Account {
             delayed: Notify::new(),
             results: Mutex::default(),
             holding: Holding::default(),
+            meter: OnceLock::new(),
         })
     }
 
@@ -188,6 +191,7 @@ impl Account {
     /// Records a slice that held a thread for `wall`. On a starved machine that is far more than its CPU time.
     pub fn spend_cpu(&self, cpu: Duration, wall: Duration) {
         self.attain(cpu);
+        self.meter.get().inspect(|meter| meter.spent(cpu));
         let mut tally = self.tally.lock();
         tally.local.cpu += cpu;
         tally.deadline.earn(earned_by(cpu, 0, 0).max(2 * wall), Instant::now());

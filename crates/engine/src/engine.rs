@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
-    Charge, Class, Overloaded, Share, Shares, Store, Suspect, Work,
+    Charge, Class, Meters, Overloaded, Share, Shares, Store, Suspect, Work,
     account::Account,
     cache::{DiskCache, MemoryCache},
     door::{CHEAP_REFUSAL, Door, Shape},
@@ -61,6 +61,7 @@ pub(crate) struct Parts {
     prefetch: Arc<Prefetch>,
     runtime: Handle,
     works: AtomicU64,
+    meters: Meters,
 }
 
 impl Engine {
@@ -97,6 +98,7 @@ impl Engine {
             reader,
             runtime,
             works: AtomicU64::new(0),
+            meters: Meters::default(),
         })))
     }
 
@@ -164,7 +166,16 @@ impl Engine {
     }
 
     fn account(&self, team: u32, class: Class) -> Arc<Account> {
-        Account::new(class, team, self.next_number())
+        let account = Account::new(class, team, self.next_number());
+        if class == Class::Search {
+            account.meter.get_or_init(|| self.0.meters.of(team));
+        }
+        account
+    }
+
+    /// What each team's reads have asked of this node.
+    pub fn meters(&self) -> &Meters {
+        &self.0.meters
     }
 
     fn refused(&self) {

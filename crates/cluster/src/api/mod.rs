@@ -221,6 +221,10 @@ pub struct TraceChunk {
 /// A team, as operators see it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TeamStatus {
+    /// The number that its keys and the audit lines have.
+    pub number: u32,
+    /// What its reads have asked of the nodes that answered, since each of them started.
+    pub demand: tidewrack_engine::Demand,
     /// Its name.
     pub name: String,
     /// Saved spans. Deleted and expired ones count until they have left storage.
@@ -291,4 +295,6 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// Its teams, by name.
     pub teams: Vec<TeamStatus>,
+    /// Whether any node has reached the bucket lately.
+    pub bucket_reachable: bool,
 }

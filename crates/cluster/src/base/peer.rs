@@ -48,6 +48,7 @@ pub enum Service {
     Test,
     Records,
     Sift,
+    Census,
 }
 
 impl Service {

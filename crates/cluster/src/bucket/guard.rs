@@ -17,6 +17,8 @@ use super::{
 use crate::base::fault::{Fault, Outcome};
 
 const BUCKET_CHECK: Duration = Duration::from_secs(10);
+/// A bucket that has answered none of the looks at it for this long is out of reach.
+const SILENT: Duration = Duration::from_secs(10);
 const BETWEEN_PROBES: Duration = Duration::from_millis(500);
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -66,11 +68,13 @@ pub struct Bucket {
     /// When it was last seen to be this cluster's.
     checked: Mutex<Option<Instant>>,
     loss: parking_lot::Mutex<Option<Loss>>,
+    /// When a look at it last got an answer.
+    answered: parking_lot::Mutex<Instant>,
 }
 
 impl Bucket {
     pub fn new(charter: Charter, store: Store) -> Self {
-        Self { charter, store, checked: Mutex::default(), loss: Default::default() }
+        Self { charter, store, checked: Mutex::default(), loss: Default::default(), answered: Instant::now().into() }
     }
 
     /// Keeps a node from changing a bucket that is not its cluster's, or no longer is after a restore.
@@ -99,6 +103,11 @@ impl Bucket {
         *self.loss.lock()
     }
 
+    /// Whether the bucket has answered lately.
+    pub fn answers(&self) -> bool {
+        self.answered.lock().elapsed() < SILENT
+    }
+
     /// Fails if the cluster is known to have lost its bucket, since nothing that it saved could ever be sealed.
     pub fn is_kept(&self) -> Outcome<()> {
         let refusal = |_| Err(Fault::unavailable("this cluster has lost its bucket; `/readyz` says what to do"));
@@ -124,6 +133,7 @@ impl Bucket {
 
     async fn look(&self) -> Result<(), StoreError> {
         let loss = Loss::of(&self.charter, &self.store).await?;
+        *self.answered.lock() = Instant::now();
         match (std::mem::replace(&mut *self.loss.lock(), loss), loss) {
             (before, Some(cause)) if before != loss => tracing::error!(%cause, "this node saves nothing more"),
             (Some(_), None) => tracing::info!("the bucket is this cluster's again"),

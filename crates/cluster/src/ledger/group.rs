@@ -346,6 +346,8 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
     let merging = view.jobs.values().filter(|job| !matches!(job.inputs, super::Inputs::Extent(_))).count();
     let damaged = view.segments.values().filter(|sealed| sealed.damaged);
     TeamStatus {
+        number: view.team,
+        demand: Default::default(),
         name: view.settings.name.clone(),
         spans: copies.saturating_sub(view.marks.len() as u64),
         segments: view.segments.len() as u64,

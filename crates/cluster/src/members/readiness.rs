@@ -1,10 +1,18 @@
 //! Whether a node counts as a working member, and if not, why.
 
-use super::Members;
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::{Members, health::Echo};
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::Ledger,
 };
+
+/// How long a voter has to answer. Probes of `/readyz` often give up after a second.
+const PATIENCE: Duration = Duration::from_millis(400);
 
 impl Members {
     pub fn note_started(&self) {
@@ -43,12 +51,33 @@ impl Members {
         Ok(())
     }
 
+    fn ledger_waits_for(&self) -> Option<String> {
+        self.ledger.root.waiting_for().or_else(|| self.ledger.groups.waiting_for())
+    }
+
+    /// What an operator can do while a ledger group lacks its majority. The roster can't say who is down then, so this asks.
+    pub async fn advice(&self) -> Option<String> {
+        self.ledger_waits_for()?;
+        let placement = self.placement();
+        let mut voters = BTreeSet::from_iter(placement.roster.voters.iter().flatten());
+        if voters.is_empty() {
+            voters.extend(&self.cx.config.seeds);
+        }
+        voters.remove(&self.cx.me);
+        let answers = join_all(voters.iter().map(|voter| timeout(PATIENCE, self.cx.call(voter, &Echo)))).await;
+        let silent = voters.into_iter().zip(answers).filter(|(_, answer)| !matches!(answer, Ok(Ok(()))));
+        Some(match Vec::from_iter(silent.map(|(voter, _)| voter.as_str())).join(", ") {
+            none if none.is_empty() => "if a majority has lost its data for good, see `tidewrack accept-loss`".into(),
+            silent => format!("start or reconnect {silent}. If that can't be done, docs/failures.md says how to go on"),
+        })
+    }
+
     pub fn readiness(&self) -> Result<(), String> {
         if let Some(cause) = self.health.sickness() {
             return Err(cause);
         }
-        if let Some(cause) = self.ledger.root.waiting_for().or_else(|| self.ledger.groups.waiting_for()) {
-            return Err(format!("{cause}; if a majority is lost for good, see `tidewrack accept-loss`"));
+        if let Some(cause) = self.ledger_waits_for() {
+            return Err(cause);
         }
         if let Some(step) = self.starting.lock().clone() {
             return Err(step);

@@ -173,6 +173,8 @@ impl Node {
             teams.extend(more);
         }
         teams.sort_by(|a, b| a.name.cmp(&b.name));
+        let figures = parts.census(&roster).await;
+        teams.iter_mut().for_each(|team| team.demand = figures.teams.get(&team.number).copied().unwrap_or_default());
         let members = roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
         let nodes = members.map(|(address, member)| NodeStatus {
             url: member.profile.url.clone(),
@@ -183,7 +185,7 @@ impl Node {
             sick: member.up && member.profile.sick,
             draining: member.standing == Standing::Draining,
         });
-        Ok(ClusterStatus { nodes: nodes.collect(), teams })
+        Ok(ClusterStatus { nodes: nodes.collect(), teams, bucket_reachable: figures.has_bucket })
     }
 
     /// Returns once everything saved before the call is sealed, and can be restored from the bucket alone.

@@ -1,6 +1,7 @@
 //! A node: the parts that it is made of, and its start and stop.
 
 mod admin;
+mod census;
 mod join;
 mod requests;
 mod rescue;
@@ -85,6 +86,8 @@ impl Node {
         let parts = Arc::new(Parts { cx, bucket, ledger, members, views, replica, writing, reading, upkeep, rescuing });
 
         parts.cx.serve::<rescue::AcceptLoss>(&parts);
+        parts.cx.serve::<census::Census>(&parts);
+        parts.cx.tasks.keep_running(census::watch_bucket(parts.clone()));
         parts.cx.serve::<Records>(&parts.replica);
         let writing = parts.writing.clone();
         parts.members.start(join::join(parts.clone()), move || _ = writing.retire_open());
@@ -116,6 +119,11 @@ impl Node {
             return Err(loss.to_string());
         }
         self.0.cx.tasks.failure().map_or_else(|| self.0.members.readiness(), Err)
+    }
+
+    /// What an operator can do, if the node is not ready for want of a majority.
+    pub async fn advice(&self) -> Option<String> {
+        self.0.members.advice().await
     }
 
     /// Returns, with the cause, once a background loop has panicked. The node must then be stopped, since it would

@@ -19,7 +19,9 @@ impl Node {
 
     /// Passes the door for reads; if `scan`, the one for reads that can't stop early.
     pub async fn admit_read(&self, caller: &Caller, scan: bool) -> Result<Work, Overloaded> {
-        self.0.cx.admit_read(caller, scan).await
+        let meter = self.engine().meters().of(caller.team);
+        meter.searched();
+        self.0.cx.admit_read(caller, scan).await.inspect_err(|_| meter.refused())
     }
 
     /// Refuses a mass of spans while the ledgers are past their share. Parsing it would take as much memory again.

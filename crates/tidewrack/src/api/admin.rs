@@ -162,6 +162,7 @@ async fn status(Admin(node): Admin) -> Result<Json<ClusterReport>> {
     let status = node.status().await?;
     Ok(Json(ClusterReport {
         nodes: status.nodes.into_iter().map(node_report).collect(),
+        bucket_reachable: status.bucket_reachable,
         unsealed_bytes: status.teams.iter().map(|team| team.unsealed_bytes).sum(),
         compactions_pending: status.teams.iter().map(|team| team.compactions_pending).sum(),
         upgrade_pending_bytes: status.teams.iter().map(|team| team.upgrade_pending_bytes).sum(),
@@ -227,6 +228,9 @@ fn team_report(team: TeamStatus) -> TeamReport {
         compactions_pending: team.compactions_pending,
         upgrade_pending_bytes: team.upgrade_pending_bytes,
         deletions_pending: team.deletions_pending,
+        searches: team.demand.searches,
+        refusals: team.demand.refusals,
+        search_cpu_ms: team.demand.cpu.as_millis() as u64,
         damaged_objects: team.damaged_objects,
         retention_seconds: team.retention.map(|retention| retention.as_secs()),
     }

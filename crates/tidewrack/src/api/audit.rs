@@ -1,9 +1,14 @@
-//! One log line for each administrative change and deletion, on the node that took the request.
+//! One log line for each administrative change, deletion and export, on the node that took the request.
 //!
 //! Callers write users' text with `{:?}`, which escapes it, and never a key's secret.
 
 use scopeguard::{ScopeGuard, guard};
-use tidewrack_cluster::{Error, Result};
+use tidewrack_cluster::{Caller, Error, Result};
+
+/// The query is left out, since it may quote text that is later deleted.
+pub fn export(caller: &Caller) {
+    tracing::info!(target: "audit", outcome = "started", "export of team number {}, by key {}", caller.team, caller.key_id());
+}
 
 /// Makes a change, and logs what came of it.
 pub async fn logged<T>(action: String, change: impl Future<Output = Result<T>>) -> Result<T> {

@@ -24,7 +24,9 @@ impl Bouncer {
     pub fn refuse(&self, bytes: &[u8]) -> Option<(Vec<u8>, Duration)> {
         let ((team, scan), start) = (self.identify(bytes)?, Instant::now());
         let (refusal, linger) = self.node.engine().refusal(team, scan)?;
-        let error = Error::from(refusal);
+        let (error, meter) = (Error::from(refusal), self.node.engine().meters().of(team));
+        meter.searched();
+        meter.refused();
         self.timings.observe(search::PATH.into(), error.status, start);
         let (status, seconds, body) =
             (error.status, error.retry_seconds()?, serde_json::to_string(&error.body()).ok()?);

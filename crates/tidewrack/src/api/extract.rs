@@ -73,6 +73,17 @@ impl FromRequestParts<Api> for Team {
     }
 }
 
+/// Whether `tidewrack export` says that the request is its own.
+pub struct IsExport(pub bool);
+
+impl FromRequestParts<Api> for IsExport {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<IsExport> {
+        Ok(IsExport(parts.headers.contains_key(super::EXPORT_HEADER)))
+    }
+}
+
 /// The node, for the holder of the admin token.
 pub struct Admin(pub Node);
 

@@ -36,7 +36,8 @@ pub async fn alive() -> &'static str {
 /// Answers 200 once the node has caught up and serves, and otherwise says what it is waiting for.
 #[utoipa::path(get, path = "/readyz", responses((status = OK, body = String)))]
 async fn ready(State(api): State<Api>) -> Result<&'static str> {
-    api.node.ready().map(|()| "ready\n").map_err(Error::unavailable)
+    let Err(cause) = api.node.ready() else { return Ok("ready\n") };
+    Err(Error::unavailable(api.node.advice().await.map_or(cause.clone(), |advice| format!("{cause}; {advice}"))))
 }
 
 /// The node's metrics, for Prometheus.
@@ -58,7 +59,7 @@ struct Labels {
 #[derive(Clone)]
 pub struct Timings(Family<Labels, Histogram>);
 
-/// The HTTP status that stands for the outcome of a gRPC call, whose own is always 200.
+/// The HTTP status that stands for the outcome of a gRPC or MCP call, whose own is always 200.
 #[derive(Clone, Copy)]
 pub struct Outcome(pub StatusCode);
 

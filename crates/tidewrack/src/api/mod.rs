@@ -35,6 +35,9 @@ pub(crate) use ingest::ExportResponse;
 pub use server::Tls;
 pub use starting::refuse_while_starting;
 
+/// Marks the searches of an export, so that the node logs it.
+pub(crate) const EXPORT_HEADER: &str = "tidewrack-export";
+
 /// How a node meets its clients.
 pub struct Config {
     /// Each of them serves everything, over HTTP/1 and HTTP/2.

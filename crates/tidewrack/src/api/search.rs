@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Instant};
 
-use axum::response::Response;
+use axum::{http::StatusCode, response::Response};
 use serde_json::{Value, value::RawValue};
 use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequest, Totals};
 use tidewrack_engine::Work;
@@ -14,9 +14,9 @@ use tidewrack_spans::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    Api,
+    Api, audit,
     error::{Error, Result},
-    extract::{JsonBody, Team, parse},
+    extract::{IsExport, JsonBody, Team, parse},
     hints::Answered,
     reply::{self, JSON, Parts},
     types::{Bucket, Count, Counts, Dimension, FieldList, Hit, Search, SearchResults, SearchStats, Snippet},
@@ -38,7 +38,10 @@ pub fn routes() -> OpenApiRouter<Api> {
 
 /// Searches the team's spans.
 #[utoipa::path(post, path = PATH, request_body = Search, responses((status = OK, body = SearchResults)))]
-async fn search(team: Team, JsonBody(search): JsonBody<Search>) -> Result<Response> {
+async fn search(team: Team, IsExport(is_export): IsExport, JsonBody(search): JsonBody<Search>) -> Result<Response> {
+    if is_export && search.cursor.is_none() {
+        audit::export(&team.caller);
+    }
     let (work, results) = run(&team, search).await?;
     let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 64);
     let buckets = results.histogram.as_ref().map_or(0, Vec::len);
@@ -94,6 +97,7 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     let to_hint = (search.hint == Some(true) && search.cursor.is_none()).then(|| request.clone());
     request.query = with_filters(request.query, &request.filter);
     // Planning and merging are most of a cheap search, so they too are charged to the team, and the door sees them.
+    let (node, number) = (team.node(), team.caller.team);
     let (team, inner, is_light) = (team.clone(), work.clone(), request.is_light());
     let answer = async move {
         let mut results = results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived);
@@ -105,8 +109,11 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     };
     // The search's own check would need a turn on the pool first.
     let answer = async { if is_light { work.step(answer).await } else { work.run(answer).await } };
-    let results = work.within(answer).await.map_err(tidewrack_cluster::Error::from)??;
-    Ok((work, results))
+    let results = work.within(answer).await.unwrap_or_else(|late| Err(tidewrack_cluster::Error::from(late).into()));
+    if results.as_ref().is_err_and(|error| error.status == StatusCode::TOO_MANY_REQUESTS) {
+        node.engine().meters().of(number).refused();
+    }
+    Ok((work, results?))
 }
 
 /// All of a search but its query.

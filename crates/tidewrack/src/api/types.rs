@@ -432,6 +432,12 @@ pub struct TeamReport {
     pub upgrade_pending_bytes: u64,
     /// Deleted traces that have not yet left its segments.
     pub deletions_pending: u64,
+    /// Its searches and reads of traces, refused ones included, since each running node started.
+    pub searches: u64,
+    /// Those that were refused for overload.
+    pub refusals: u64,
+    /// The CPU time of them all, on all nodes.
+    pub search_cpu_ms: u64,
     /// Its objects that are missing or corrupt.
     pub damaged_objects: Vec<String>,
     /// How long after its start a span is kept. Null is for ever.
@@ -492,6 +498,8 @@ pub struct KeyList {
 pub struct ClusterReport {
     /// Its members.
     pub nodes: Vec<NodeReport>,
+    /// Whether any node has reached the bucket in the last 10 s.
+    pub bucket_reachable: bool,
     /// Saved protobuf that is not yet on object storage.
     pub unsealed_bytes: u64,
     /// Merges that are running or due.

@@ -229,6 +229,12 @@ fn status(report: &ClusterReport) -> Result<()> {
         ByteSize(report.unsealed_bytes),
         count(report.compactions_pending, "compaction"),
     ))?;
+    if !report.bucket_reachable {
+        print(
+            &terminal::Style::Bad
+                .paint("No node reaches the bucket. Nothing is sealed, and searches that need it fail.\n"),
+        )?;
+    }
     if report.upgrade_pending_bytes > 0 {
         print(&format!("Upgrading: {} left to rewrite\n", ByteSize(report.upgrade_pending_bytes)))?;
     }
@@ -265,10 +271,25 @@ fn teams(teams: &[TeamReport]) -> Result<()> {
             ByteSize(team.unsealed_bytes).to_string(),
             team.deletions_pending.to_string(),
             kept_for(team.retention_seconds),
+            team.searches.to_string(),
+            team.refusals.to_string(),
+            format!("{:.1}s", team.search_cpu_ms as f64 / 1e3),
         ]
     };
     table(
-        ["TEAM", "SPANS", "SEGMENTS", "INGESTED", "STORED", "UNSEALED", "DELETING", "RETENTION"],
+        [
+            "TEAM",
+            "SPANS",
+            "SEGMENTS",
+            "INGESTED",
+            "STORED",
+            "UNSEALED",
+            "DELETING",
+            "RETENTION",
+            "SEARCHES",
+            "REFUSED",
+            "CPU",
+        ],
         teams.iter().map(row),
     )?;
     for team in teams.iter().filter(|team| !team.damaged_objects.is_empty()) {

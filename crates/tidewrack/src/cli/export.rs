@@ -11,11 +11,14 @@ use reqwest::{Method, StatusCode};
 use tempfile::SpooledTempFile;
 
 use super::{
-    client::{AsTeam, Client, status_of},
+    client::{AsTeam, Client, json, status_of},
     search::{Filters, PAGE},
     terminal::{self, count, note},
 };
-use crate::api::types::{GroupBy, Search, SearchResults};
+use crate::api::{
+    EXPORT_HEADER,
+    types::{GroupBy, Search, SearchResults},
+};
 
 /// A larger trace waits for its turn in a temporary file.
 const IN_MEMORY: usize = 16 << 20;
@@ -59,7 +62,8 @@ async fn matching_traces(client: &Client, filters: Search, limit: usize) -> Resu
     let mut ids = Vec::new();
     loop {
         search.limit = Some(PAGE.min(limit - ids.len()));
-        let page: SearchResults = client.post(&["search"], &search).await?;
+        let reply = client.send(Method::POST, &["search"], |request| request.header(EXPORT_HEADER, "1").json(&search));
+        let page: SearchResults = json(reply.await?).await?;
         ids.extend(page.hits.iter().map(|hit| hit.trace_id.clone()));
         if ids.len() >= limit || page.next_cursor.is_none() {
             super::search::note_unknown_fields(&page);

@@ -58,6 +58,7 @@ fn a_team_is_deleted_only_when_confirmed_and_every_change_is_logged() {
     let key = cluster.json(&["key", "create", "default"]);
     let (id, secret) = (key["id"].as_str().unwrap(), key["api_key"].as_str().unwrap());
     assert!(fails(cluster.run(&["team", "delete", "default"])).contains("its 1 span"));
+    succeeds(cluster.run(&["export", "first", "--key", secret]));
     succeeds(cluster.run(&["delete-trace", TRACE, "--yes", "--key", secret]));
     succeeds(cluster.run(&["team", "retention", "default", "1d"]));
     assert!(fails(cluster.run(&["team", "delete", "de\tfault", "--yes"])).contains("control characters"));
@@ -75,6 +76,7 @@ fn a_team_is_deleted_only_when_confirmed_and_every_change_is_logged() {
         &format!("audit: delete trace {TRACE} of team number "),
         &format!(r#", by key {id} outcome="done""#),
         r#"audit: set retention of team "default" to 86400 s outcome="done""#,
+        "audit: export of team number ",
         r#"audit: delete team "default" outcome="done""#,
         r#"audit: delete team "a\"\u{2028}b" outcome="refused""#,
     ] {

@@ -22,6 +22,7 @@ mod memory;
 mod outage;
 mod questions;
 mod release;
+mod scans;
 mod search;
 mod spans;
 mod tools;

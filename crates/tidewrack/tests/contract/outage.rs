@@ -5,11 +5,12 @@ use std::io::BufRead;
 use opentelemetry_proto::tonic::common::v1::any_value::Value::BytesValue;
 use prost::Message;
 use reqwest::Method;
+use serde_json::{Value, json};
 
 use crate::{
     client::*,
     cluster::{Cluster, eventually, signal},
-    grpc,
+    grpc, mcp,
 };
 
 #[test]
@@ -73,4 +74,47 @@ fn a_cluster_that_has_lost_every_disk_names_the_way_out() {
     eventually("advice", || {
         http().get(&url).send().ok()?.text().ok().filter(|text| text.contains("tidewrack restore"))
     });
+}
+
+#[test]
+fn status_and_metrics_show_who_searches_and_that_the_bucket_is_down() {
+    let cluster = Cluster::start(&[]);
+    let (team, _idle) = (cluster.team(), cluster.team());
+    team.save((1..=2_000).map(|number| span(number, number, "hello")));
+    cluster.flush();
+    let status = || cluster.admin().get("/v1/admin/status").ok();
+    (0..3).for_each(|node| drop(team.on(node).search(json!({"q": "TRACE(hello)", "limit": 2_000}))));
+    let before = status();
+    let figures = |team: &Value| ["searches", "search_cpu_ms"].map(|name| team[name].as_u64().unwrap());
+    let teams = Vec::from_iter(before["teams"].as_object().unwrap().values());
+    let (busy, idle): (Vec<&Value>, Vec<_>) = teams.into_iter().partition(|team| team["spans"] == 2_000);
+    let ([searches, cpu], refusals) = (figures(busy[0]), busy[0]["refusals"].as_u64().unwrap());
+    assert!(searches >= 3 + refusals && cpu > 0 && idle.iter().all(|team| figures(team) == [0, 0]), "{before}");
+    assert_eq!((&before["bucket_reachable"], cluster.metric("tidewrack_bucket_reachable")), (&json!(true), 1.0));
+
+    signal("KILL", &cluster.file["store"]["pid"]);
+    eventually("the status", || (status()["bucket_reachable"] == false).then_some(()));
+    eventually("the metric", || (cluster.metric("tidewrack_bucket_reachable") == 0.0).then_some(()));
+}
+
+#[test]
+fn without_a_majority_readyz_names_the_node_to_start_and_mcp_counts_its_refusals() {
+    let cluster = Cluster::start(&[]);
+    let team = cluster.team().on(0);
+    team.count("anything");
+    let nodes = cluster.admin().get("/v1/admin/status").ok()["nodes"].take();
+    let last = nodes.as_array().unwrap().iter().find(|node| node["url"] == cluster.node(2)["url"]).unwrap();
+    let advice = format!("start or reconnect {}.", last["address"].as_str().unwrap());
+    cluster.kill(1);
+    cluster.kill(2);
+    assert!(mcp::call_once(&team, "list_fields", &json!({}))["error"].is_object());
+    assert_eq!(cluster.metric(r#"tidewrack_http_request_seconds_count{route="/mcp",status="503"}"#), 1.0);
+
+    let _back = cluster.revive(1, &[]);
+    for node in [0, 1] {
+        let url = format!("{}/readyz", cluster.node(node)["url"].as_str().unwrap());
+        let said =
+            eventually("advice", || http().get(&url).send().ok()?.text().ok().filter(|text| text.contains(&advice)));
+        assert!(!said.contains("accept-loss"), "{said}");
+    }
 }

@@ -132,7 +132,7 @@ fn an_old_or_empty_disk_does_not_make_a_majority() {
                 assert_eq!(world.spans_via(machine).await, None);
                 assert!(!world.write(TEAM, machine, &[finished(span(1))]).await);
             }
-            assert!(forgetful.ready().is_err_and(|why| why.contains("accept-loss")));
+            assert!(forgetful.ready().is_err_and(|why| why.contains("there is no answer from")));
             world.sim.heal();
             assert!(world.spans().await.contains(&span(2)));
         });

@@ -3,7 +3,7 @@
 mod catalog;
 mod tools;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use axum::{Router, body::Body, extract::Request, http::request::Parts, response::Response, routing::post};
 use rmcp::{
@@ -22,9 +22,14 @@ use super::{
     Api,
     error::Result,
     extract::{Team, small_body},
+    health::Outcome,
 };
 
 static TOOLS: LazyLock<Vec<Tool>> = LazyLock::new(catalog::tools);
+
+/// Where a tool that is refused says so, for the metrics. Its reply is a 200 all the same.
+#[derive(Clone, Default)]
+struct Refusal(Arc<OnceLock<Outcome>>);
 
 pub fn routes() -> Router<Api> {
     // Checking `Host` guards servers that need no key against DNS rebinding. Here every call needs one. The protocol
@@ -37,9 +42,14 @@ pub fn routes() -> Router<Api> {
     let service = StreamableHttpService::new(|| Ok(Server), Arc::new(NeverSessionManager::default()), config);
     let handler = async move |team: Team, request: Request| -> Result<Response> {
         let (mut parts, body) = request.into_parts();
-        parts.extensions.insert(team);
+        let refusal = Refusal::default();
+        parts.extensions.insert((team, refusal.clone()));
         let request = Request::from_parts(parts, Body::from(small_body(body).await?));
-        Ok(service.handle(request).await.map(Body::new))
+        let mut response = service.handle(request).await.map(Body::new);
+        if let Some(&outcome) = refusal.0.get() {
+            response.extensions_mut().insert(outcome);
+        }
+        Ok(response)
     };
     Router::new().route("/mcp", post(handler))
 }
@@ -71,13 +81,16 @@ impl ServerHandler for Server {
         context: RequestContext<RoleServer>,
     ) -> std::result::Result<CallToolResponse, ErrorData> {
         let tool = self.get_tool(&call.name).ok_or_else(|| ErrorData::invalid_params("there is no such tool", None))?;
-        let team = context.extensions.get::<Parts>().and_then(|parts| parts.extensions.get::<Team>());
-        let team = team.ok_or_else(|| ErrorData::internal_error("the call has no team", None))?;
+        let team = context.extensions.get::<Parts>().and_then(|parts| parts.extensions.get::<(Team, Refusal)>());
+        let (team, refusal) = team.ok_or_else(|| ErrorData::internal_error("the call has no team", None))?;
         let answer = context.ct.run_until_cancelled(tools::call(team, &tool, call.arguments.unwrap_or_default()));
         // A refusal is a tool's result, not a protocol error, so that the model sees its cause and its retry hint.
         Ok(match answer.await.ok_or_else(|| ErrorData::internal_error("the caller has left", None))? {
             Ok(text) => CallToolResult::success(vec![ContentBlock::text(text)]).into(),
-            Err(error) => CallToolResult::error(vec![ContentBlock::text(tools::refusal(&error))]).into(),
+            Err(error) => {
+                refusal.0.get_or_init(|| Outcome(error.status));
+                CallToolResult::error(vec![ContentBlock::text(tools::refusal(&error))]).into()
+            }
         })
     }
 }

@@ -1,0 +1,80 @@
+//! What each team's reads have asked of this node since it started, so that a flood can be traced to its team.
+
+use std::{
+    ops::AddAssign,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::Map;
+
+/// One team's figures.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// Searches and reads of traces that its clients sent, refused ones included.
+    pub searches: u64,
+    /// Those that were refused for overload.
+    pub refusals: u64,
+    /// The CPU time of its reads, and of their parts that other nodes asked for.
+    pub cpu: Duration,
+}
+
+impl AddAssign for Demand {
+    fn add_assign(&mut self, more: Self) {
+        self.searches += more.searches;
+        self.refusals += more.refusals;
+        self.cpu += more.cpu;
+    }
+}
+
+/// Adds up one team's [`Demand`].
+#[derive(Default)]
+pub struct Meter {
+    searches: AtomicU64,
+    refusals: AtomicU64,
+    cpu_nanos: AtomicU64,
+}
+
+impl Meter {
+    /// Counts a read that a client has sent.
+    pub fn searched(&self) {
+        self.searches.fetch_add(1, Relaxed);
+    }
+
+    /// Counts its refusal for overload.
+    pub fn refused(&self) {
+        self.refusals.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn spent(&self, cpu: Duration) {
+        self.cpu_nanos.fetch_add(cpu.as_nanos() as u64, Relaxed);
+    }
+}
+
+/// The meters of all teams.
+#[derive(Default)]
+pub struct Meters(RwLock<Map<u32, Arc<Meter>>>);
+
+impl Meters {
+    /// That of one team.
+    pub fn of(&self, team: u32) -> Arc<Meter> {
+        let known = self.0.read().get(&team).cloned();
+        known.unwrap_or_else(|| self.0.write().entry(team).or_default().clone())
+    }
+
+    /// The figures of each team that has read anything here.
+    pub fn read(&self) -> Vec<(u32, Demand)> {
+        let read = |meter: &Meter| Demand {
+            searches: meter.searches.load(Relaxed),
+            refusals: meter.refusals.load(Relaxed),
+            cpu: Duration::from_nanos(meter.cpu_nanos.load(Relaxed)),
+        };
+        self.0.read().iter().map(|(&team, meter)| (team, read(meter))).collect()
+    }
+}
