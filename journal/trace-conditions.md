@@ -27,7 +27,7 @@ The 1,266 ms are those of a page whose matches are all old, for which the shortc
   those traces' first matches.
 - **Sets that don't fit are made in parts**, by ranges of trace ids, with the pages of keys that counts by trace already had. A part
   holds about 600,000 traces at 2 GiB. Of the million, a condition that half meet takes one part and 1,128 ms, and one that all meet takes two
-  and 1,975 ms. Each part searches both sides again, so with many parts the cost grows faster than the data. Each other node is sent a copy, so parts are smaller in larger clusters.
+  and 1,975 ms. Each part then searched both sides again; [scans.md](scans.md) has how they are found now. Each other node is sent a copy, so parts are smaller in larger clusters.
 
 Not built: a filter of traces in place of the set, which is not exact, and is wrong under `NOT`; and shuffling matches among nodes by
 trace, which would keep the last case linear but needs searchers to hold state.

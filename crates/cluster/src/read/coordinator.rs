@@ -109,7 +109,11 @@ impl Snapshot {
             }
         };
         let counts = async {
-            if is_counted { self.totals(matches, search, &request.count_by).await } else { Ok(Totals::default()) }
+            if is_counted {
+                Box::pin(self.totals(matches, search, &request.count_by)).await
+            } else {
+                Ok(Totals::default())
+            }
         };
         let ((hits, values), counts, unknown_fields) = futures::try_join!(hits, counts, self.unknown_fields(request))?;
         Ok(SearchReply {

@@ -25,7 +25,7 @@ use crate::row::Row;
 use crate::sightings::Sighter;
 use crate::{Breakdown, Dimension, Facets, Io, Result, Sum, scalar};
 
-/// So many matches, times the columns, have their values read together.
+/// So many matches have their values read together, or fewer for more than four columns.
 const BATCH: usize = 16 << 10;
 /// A value takes about as much memory as so many more tokens.
 const VALUE_TOKENS: usize = 64;
@@ -104,7 +104,7 @@ impl<'a> FieldTally<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.waiting.len() * self.columns.len() >= BATCH
+        self.waiting.len() * self.columns.len().max(4) >= 4 * BATCH
     }
 
     pub fn memory(&self) -> usize {

@@ -14,7 +14,7 @@ use crate::term::TermRange;
 use crate::{Error, Io, Result};
 
 /// How many ranges of terms are read in one round.
-const RANGES: usize = 8;
+const RANGES: usize = 64;
 /// How many rows are read in one round.
 const ROWS: usize = 1 << 15;
 
