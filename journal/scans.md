@@ -57,4 +57,3 @@ parts are smaller and each visits every row. The largest peak was 603 MiB, with 
 - A first step is not cut up ahead of time. If a segment is merged away before a long one reaches it, that step is taken again. Searchers
   count their smallest sources first to make this rare. A deletion or an expiry together with a move starts the whole request again.
 - The pace that refuses a scan early is judged for each step and for each set of windows, not over all the scans of one request.
-- The bound on temporary files is for each search, and not for the node.

@@ -51,6 +51,8 @@ pub struct Reading {
     /// Hashes of fields that a team is known to have sent.
     known_fields: BoundedSet<(TeamId, u64)>,
     routes: route::Routes,
+    /// The bytes in the temporary files of searches.
+    spilled: Arc<std::sync::atomic::AtomicU64>,
     /// How long short searches take at their coordinators, and their calls for segments.
     coordinating: hedge::Usual,
     searching: hedge::Usual,
@@ -67,6 +69,7 @@ impl Reading {
 
             known_fields: BoundedSet::new(KNOWN_FIELDS, Duration::MAX),
             routes: route::Routes::default(),
+            spilled: Arc::default(),
             coordinating: hedge::Usual::default(),
             searching: hedge::Usual::default(),
             warming: warm::Queue::default(),

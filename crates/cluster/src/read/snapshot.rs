@@ -72,7 +72,7 @@ impl Snapshot {
             caller: *caller,
             read: Mutex::default(),
             remote: Arc::default(),
-            scratch: Scratch::new(&reading.cx.config.scratch),
+            scratch: Scratch::new(&reading.cx.config.scratch, &reading.spilled),
             newer: Mutex::default(),
             placement,
             current,

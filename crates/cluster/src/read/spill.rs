@@ -5,6 +5,10 @@ use std::{
     collections::BinaryHeap,
     io::{self, Read, Seek, SeekFrom, Write},
     path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -20,15 +24,27 @@ use crate::{
 
 /// A search that keeps no more than this touches no disk.
 const IN_MEMORY: usize = 1 << 20;
-/// The most that one search may write, since the journal is on the same disk.
+/// The most that one search may write, and all of a node's searches together, since the journal is on the same disk.
 const MOST: u64 = 2 << 30;
+const MOST_OF_ALL: u64 = 2 * MOST;
 /// A merge holds one block of each run.
 const BLOCK: usize = 8 << 10;
 /// So many blocks take about a millisecond to write or to merge.
 const BLOCKS_A_SLICE: usize = 16;
 
 /// One search's temporary file. It has no name, so it is gone with the search or the process.
-pub struct Scratch(Mutex<SpooledTempFile>);
+pub struct Scratch {
+    file: Mutex<SpooledTempFile>,
+    /// The length of this file, and that of all the node's.
+    len: AtomicU64,
+    all: Arc<AtomicU64>,
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        self.all.fetch_sub(*self.len.get_mut(), Relaxed);
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Block {
@@ -42,23 +58,27 @@ fn disk_fault(cause: io::Error) -> Fault {
 }
 
 impl Scratch {
-    pub fn new(folder: &Path) -> Self {
-        Self(Mutex::new(tempfile::spooled_tempfile_in(IN_MEMORY, folder)))
+    pub fn new(folder: &Path, all: &Arc<AtomicU64>) -> Self {
+        Self { file: Mutex::new(tempfile::spooled_tempfile_in(IN_MEMORY, folder)), len: 0.into(), all: all.clone() }
     }
 
     fn write(&self, bytes: &[u8]) -> Outcome<Block> {
-        let mut file = self.0.lock();
+        let mut file = self.file.lock();
         let at = file.seek(SeekFrom::End(0)).map_err(disk_fault)?;
         if at > MOST {
             let cause = "the values or traces to count take over 2 GiB; narrow the query, or set start and end";
             return Err(Error::Invalid(cause.into()).into());
+        }
+        self.len.fetch_add(bytes.len() as u64, Relaxed);
+        if self.all.fetch_add(bytes.len() as u64, Relaxed) > MOST_OF_ALL && at > IN_MEMORY as u64 {
+            return Err(Error::BUSY.into());
         }
         file.write_all(bytes).map_err(disk_fault)?;
         Ok(Block { at, len: bytes.len(), checksum: xxh3_64(bytes) })
     }
 
     fn read(&self, block: Block) -> Outcome<Vec<u8>> {
-        let (mut file, mut bytes) = (self.0.lock(), vec![0; block.len]);
+        let (mut file, mut bytes) = (self.file.lock(), vec![0; block.len]);
         file.seek(SeekFrom::Start(block.at)).and_then(|_| file.read_exact(&mut bytes)).map_err(disk_fault)?;
         if xxh3_64(&bytes) == block.checksum { Ok(bytes) } else { Err(disk_fault(io::ErrorKind::InvalidData.into())) }
     }
@@ -165,24 +185,34 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_node_whose_files_are_full_refuses_only_large_ones() {
+        let all = Arc::new(AtomicU64::new(MOST_OF_ALL));
+        let scratch = Scratch::new(&std::env::temp_dir(), &all);
+        assert!(scratch.write(&vec![0; IN_MEMORY + 1]).is_ok());
+        assert_eq!(scratch.write(&[0]).err(), Some(Error::BUSY.into()));
+        drop(scratch);
+        assert_eq!(all.load(Relaxed), MOST_OF_ALL);
+    }
+
     #[tokio::test]
     async fn runs_on_disk_add_up_and_damage_is_noticed() {
-        let scratch = Scratch::new(&std::env::temp_dir());
+        let scratch = Scratch::new(&std::env::temp_dir(), &Arc::default());
         let (spill, mut expected) = (Spill::new(&scratch), BTreeMap::<String, u64>::new());
         for step in 1..=7 {
             let page = Vec::from_iter((0..(step - 1) * 5_000).map(|at| (format!("{:020}", at * step), step)));
             page.iter().for_each(|(key, count)| *expected.entry(key.clone()).or_default() += count);
             spill.add(page).await.unwrap();
         }
-        assert!(scratch.0.lock().is_rolled());
+        assert!(scratch.file.lock().is_rolled());
         let (mut merged, mut found) = (spill.merged().unwrap(), Vec::new());
         while let Some(entry) = merged.next().await.unwrap() {
             found.push(entry);
         }
         assert_eq!(found, Vec::from_iter(expected));
 
-        scratch.0.lock().rewind().unwrap();
-        scratch.0.lock().write_all(b"\x14x").unwrap();
+        scratch.file.lock().rewind().unwrap();
+        scratch.file.lock().write_all(b"\x14x").unwrap();
         assert!(spill.merged().is_err());
     }
 }

@@ -37,7 +37,7 @@ impl<'a, I: Io> Lookups<'a, I> {
             let range = match leaf {
                 Query::Phrase(phrase) if phrase.fields.as_ref().is_none_or(is_here) => TermRange::of_prefix(phrase),
                 Query::Compares(comparison) if is_here(&comparison.fields) => Some(selections.terms_of(comparison)),
-                Query::InTraces(traces) if lookups.rows(traces).is_none() => {
+                Query::InTraces(traces) if lookups.known(traces).is_none() => {
                     lookups.claims.push(Claim::new(reader.io(), reader.rows() as usize / 8)?);
                     lookups.rows.push((traces, Arc::new(Box::pin(rows_of(reader, gate, traces)).await?)));
                     None
@@ -65,8 +65,16 @@ impl<'a, I: Io> Lookups<'a, I> {
 
     /// The rows of a set of the query, unless there are none in the search's scope.
     pub fn rows(&self, traces: &Traces) -> Option<Arc<Bits>> {
-        let (_, rows) = self.rows.iter().find(|(known, _)| std::ptr::eq(*known, traces))?;
-        (rows.count() > 0).then(|| rows.clone())
+        self.known(traces).filter(|rows| rows.count() > 0).cloned()
+    }
+
+    /// A condition that stands many times shares its list of traces, and is looked up once.
+    fn known(&self, traces: &Traces) -> Option<&Arc<Bits>> {
+        let is_same = |known: &Traces| match (known, traces) {
+            (Traces::Among(known), Traces::Among(traces)) => Arc::ptr_eq(known, traces),
+            _ => known == traces,
+        };
+        self.rows.iter().find(|(known, _)| is_same(known)).map(|(_, rows)| rows)
     }
 }
 
