@@ -26,7 +26,6 @@ pub struct Metrics {
     pub nodes_up: Gauge,
     pub damaged_objects: Gauge,
     pub sick: Gauge,
-    pub bucket_reachable: Gauge,
     pub tail_bytes: Gauge,
     pub journal_bytes: Gauge,
     pub fingerprint_bytes: Gauge,
@@ -64,8 +63,6 @@ impl Metrics {
         registry.register("damaged_objects", about, self.damaged_objects.clone());
         let about = "1 while this node lacks the bucket, large packets, its disk or CPU time, though others don't";
         registry.register("sick", about, self.sick.clone());
-        let about = "0 once the bucket has not answered this node for 10 s";
-        registry.register("bucket_reachable", about, self.bucket_reachable.clone());
         registry.register("tail_bytes", "Memory of unsealed extents", self.tail_bytes.clone());
         registry.register("journal_bytes", "Disk used by unsealed extents", self.journal_bytes.clone());
         registry.register("fingerprint_bytes", "Memory for recognizing resent spans", self.fingerprint_bytes.clone());

@@ -1,12 +1,22 @@
 //! What the status report needs from every node, because the ledger doesn't have it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric},
+    metrics::gauge::ConstGauge,
+};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Demand;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Parts;
 use crate::{
@@ -14,12 +24,12 @@ use crate::{
         fault::Outcome,
         peer::{Call, Service},
     },
+    bucket::Bucket,
     ledger::{TeamId, root::Roster},
 };
 
 /// A node that takes longer is left out.
 const PATIENCE: Duration = Duration::from_millis(500);
-const GAUGE_EVERY: Duration = Duration::from_secs(2);
 
 /// Asks a node for its [`Figures`].
 #[derive(Serialize, Deserialize)]
@@ -61,10 +71,14 @@ impl Parts {
     }
 }
 
-/// Keeps the metric of the bucket current.
-pub(super) async fn watch_bucket(parts: Arc<Parts>) {
-    loop {
-        parts.cx.metrics.bucket_reachable.set(parts.bucket.answers().into());
-        sleep(GAUGE_EVERY).await;
+/// The metric that says whether the bucket answers this node.
+#[derive(Debug)]
+pub(super) struct BucketGauge(pub Weak<Bucket>);
+
+impl Collector for BucketGauge {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let gauge = ConstGauge::new(i64::from(self.0.upgrade().is_some_and(|bucket| bucket.answers())));
+        let about = "0 once the bucket has not answered this node for 10 s.";
+        gauge.encode(encoder.encode_descriptor("bucket_reachable", about, None, gauge.metric_type())?)
     }
 }

@@ -87,7 +87,6 @@ impl Node {
 
         parts.cx.serve::<rescue::AcceptLoss>(&parts);
         parts.cx.serve::<census::Census>(&parts);
-        parts.cx.tasks.keep_running(census::watch_bucket(parts.clone()));
         parts.cx.serve::<Records>(&parts.replica);
         let writing = parts.writing.clone();
         parts.members.start(join::join(parts.clone()), move || _ = writing.retire_open());
@@ -108,6 +107,9 @@ impl Node {
     pub fn register(&self, registry: &mut Registry) {
         self.0.cx.metrics.register(registry);
         self.0.cx.engine.register(registry);
+        registry
+            .sub_registry_with_prefix("tidewrack")
+            .register_collector(Box::new(census::BucketGauge(Arc::downgrade(&self.0.bucket))));
     }
 
     /// Whether the node is caught up and whatever its disk lost is safe elsewhere again; if not, why.
