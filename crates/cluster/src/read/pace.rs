@@ -43,7 +43,7 @@ impl Pace {
     }
 
     /// Ends once even a hopeful estimate is past the request's limit. Trying again can help only if other requests have
-    /// had most of the node meanwhile.
+    /// had most of the node meanwhile, or the store is limiting reads.
     pub async fn too_slow(&self, engine: &Engine, work: &Work) -> Fault {
         // Most reads end before this, and so never pay for measuring.
         sleep(WARM_UP).await;
@@ -56,7 +56,8 @@ impl Pace {
             if work.arrived().elapsed() + left > LONGEST_READ {
                 let (own, all) = spent();
                 let (own, all) = (own - before.0, all.saturating_sub(before.1));
-                let is_crowded = all > (CROWDED * own).max(self.began.elapsed() / 4);
+                let is_crowded =
+                    all > (CROWDED * own).max(self.began.elapsed() / 4) || engine.store().is_pushing_back();
                 return if is_crowded { Error::BUSY.into() } else { Late::TooLong(LONGEST_READ).into() };
             }
             sleep(LOOK_EVERY).await;

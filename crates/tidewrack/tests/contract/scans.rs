@@ -97,8 +97,9 @@ fn a_resources_array_counts_once_for_each_span() {
 fn conditions_on_more_traces_than_one_part_holds() {
     let cluster = Cluster::start(&[]);
     let (team, traces) = (cluster.team(), 1..=30_000_u64);
-    let words =
-        |at: u64| Vec::from_iter((7..17).filter(|&step| at % step != 0).map(|step| format!("w{step}"))).join(" ");
+    let words = |at: u64| {
+        Vec::from_iter((7..17).filter(|&step| !at.is_multiple_of(step)).map(|step| format!("w{step}"))).join(" ")
+    };
     let trace = |at: u64| {
         [protobuf_text(scrambled(at), 2 * at, &words(at)), protobuf_text(scrambled(at), 2 * at + 1 - at % 2 * 2, "end")]
     };
