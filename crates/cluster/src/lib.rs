@@ -6,9 +6,6 @@
 //!
 //! Time comes from Tokio's clock and everything else from [`Host`], so the whole crate runs in a seeded simulation.
 
-// The compiler follows a search's nested futures to their ends to see that they are `Send`.
-#![recursion_limit = "256"]
-
 mod api;
 mod base;
 mod bucket;

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Hit, Order, Search, Snippet, Values};
 use tidewrack_spans::query::{Fields, Query};
@@ -104,13 +104,13 @@ impl Snapshot {
         let hits = async {
             match matches {
                 // Finding its traces may have taken long, and is not to be done again.
-                Matches::Parts(_) => Box::pin(self.step(hits_in)).await,
+                Matches::Parts(_) => self.step(hits_in).boxed().await,
                 _ => hits_in(self.clone()).await,
             }
         };
         let counts = async {
             if is_counted {
-                Box::pin(self.totals(matches, search, &request.count_by)).await
+                self.totals(matches, search, &request.count_by).boxed().await
             } else {
                 Ok(Totals::default())
             }

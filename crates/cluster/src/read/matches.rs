@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use tidewrack_index::{Breakdown, Facets, Filter, Hit, Order, Search};
 use tidewrack_spans::{
     TraceId,
@@ -76,7 +76,7 @@ impl<'a> Matches<'a> {
         if search.query.trace_conditions().is_empty() {
             return Ok(Self::Whole(snapshot, search, Plan::new(snapshot, search.clone())));
         }
-        Box::pin(Self::across_spans(snapshot, search.clone(), is_counted)).await
+        Self::across_spans(snapshot, search.clone(), is_counted).boxed().await
     }
 
     async fn across_spans(snapshot: &'a Arc<Snapshot>, mut search: Search, is_counted: bool) -> Outcome<Self> {
@@ -115,10 +115,10 @@ impl<'a> Matches<'a> {
     /// The page of hits, each with its source. Only [`Matches::Parts`] may be given a later view than they were made in.
     pub async fn page(&self, snapshot: &Snapshot) -> Outcome<Hits> {
         match self {
-            Self::Whole(_, search, _) if search.by_trace => Box::pin(snapshot.page((*search).clone())).await,
+            Self::Whole(_, search, _) if search.by_trace => snapshot.page((*search).clone()).boxed().await,
             Self::Whole(.., plan) => plan.page().await,
             Self::Page(hits) => Ok(hits.clone()),
-            Self::Parts(parts) => Box::pin(parts.page(snapshot)).await,
+            Self::Parts(parts) => parts.page(snapshot).boxed().await,
         }
     }
 

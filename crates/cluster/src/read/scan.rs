@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_index::{Breakdown, Counts, Facets, Filter, Key, Search, Sighting, Sightings};
 use tidewrack_spans::{TraceId, query::Fields};
@@ -108,7 +108,7 @@ impl Scan<'_> {
         };
         let (spans, mut facets) = self.snapshot.step(first).await?;
         if let Some(rest) = self.into.take(0..=u64::MAX, asked, spans, &mut facets).await? {
-            Box::pin(self.finish(rest)).await?;
+            self.finish(rest).boxed().await?;
         }
         Ok((spans, facets))
     }
