@@ -94,6 +94,8 @@ pub struct Search {
     pub sum: Option<Vec<String>>,
     /// Adds the values of these fields to each hit. Their names have no `@`.
     pub fields: Option<Vec<String>>,
+    // It is off because a program has no use for it, and would wait up to 2 s. Turn it on where a person or a model
+    // wrote the query. See `journal/switches.md`.
     /// Whether to look for the search that was probably meant, which can take a second one.
     pub hint: Option<bool>,
 }
