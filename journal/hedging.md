@@ -51,6 +51,6 @@ idle team of 60 GB, with everything else equal, a prototype measured:
 | always two copies | 151 | 312-327 | 36 |
 
 Only the last can meet 300 ms, so it was built. It applies to reads of up to 256 KB for a page of up to 64 hits, and never to counts. The slower copy is left to
-land, since dropping it would close its connection. Copies take only free slots, and stop while the team waits for the CPU, while the store pushes back, and once
+land, since dropping it would close its connection. Copies take only free slots, and stop while the team waits for the CPU, while the store pushes back or is slower than usual, and once
 half of the saved hedges are spent. A core earns 1,000 a second and saves ten seconds of them, so a burst has its copies and a steady flood does not double its reads.
 Hedges of calls between nodes are paid from the same allowance as those of reads, in place of a semaphore of their own.

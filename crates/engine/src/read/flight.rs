@@ -43,7 +43,7 @@ const LONGEST_COPIED: usize = 256 << 10;
 const STALLED: Duration = Duration::from_secs(1);
 /// The most suspects that are remembered. Another read will find any other again.
 const MOST_SUSPECTS: usize = 4096;
-/// Dropping a request closes its connection, so one that nobody awaits gets this long to land.
+/// Dropping a request closes its connection, so a flight that nobody awaits gets this long to land.
 const GRACE: Duration = Duration::from_millis(200);
 
 /// Verified pages as stored, and the number of the first.
@@ -161,11 +161,14 @@ impl Flights {
                 outcome = flights.race(&run, &mut copies, attempt, for_copy.is_some()) => {
                     flights.airborne.lock().remove(&key);
                     sender.send_replace(Some(outcome.map(|stored| (run.pages.start, stored))));
-                    timeout(GRACE, copies.count()).await.ok();
+                    // The copies that lost land too, since a new connection costs a slow store more than an answer.
+                    let _slots = for_copy.into_iter().chain([slots]).next();
+                    // While the store limits reads, they may still be waiting for a turn that others need.
+                    let patience = if flights.store.is_pushing_back() { GRACE } else { Duration::MAX };
+                    timeout(patience, copies.count()).await.ok();
                 }
                 () = flights.abandoned(key, &sender) => {}
             }
-            drop((slots, for_copy));
         });
         receiver
     }
@@ -173,7 +176,7 @@ impl Flights {
     /// A round of reads ends with its slowest, and the faster of two copies is seldom slow (`journal/hedging.md`). A copy
     /// takes only slots that are free.
     fn slots_for_copy(&self, account: &Arc<Account>, run: &Run, first: &Permit) -> Option<Permit> {
-        if run.stored_len() > LONGEST_COPIED || self.store.is_pushing_back() {
+        if run.stored_len() > LONGEST_COPIED || self.store.is_pushing_back() || self.hedging.lock().is_queuing() {
             return None;
         }
         let slots = self.slots.try_acquire(account, first.bytes()).filter(|_| self.allowance.lock().copy())?;

@@ -1,7 +1,8 @@
 //! When to send a slow read again.
 //!
 //! A wide round of reads takes as long as its slowest, and some read in it always stalls. So a read that has outlasted
-//! nearly all recent ones is sent a second time.
+//! nearly all recent ones is sent a second time. A store that has become slower than usual has a queue, or the way to it
+//! has, and then more requests only lengthen it.
 
 use std::time::Duration;
 
@@ -11,17 +12,29 @@ const FIRST_DELAY: Duration = Duration::from_millis(150);
 const LEAST_DELAY: Duration = Duration::from_millis(20);
 /// A read is also allowed the time to transfer at this many bytes a second.
 const SLOW_TRANSFER: f64 = 25e6;
+/// Reads queue somewhere once their median is this many times the usual one, and at least so much longer.
+const QUEUING: (f64, Duration) = (1.3, Duration::from_millis(10));
+/// The usual median follows a shorter one at once, and a longer one by this share of the gap at each review.
+const RISE: f64 = 0.001;
 
 pub(super) struct Hedging {
     latencies: Vec<Duration>,
     observed: usize,
     /// How long nearly all reads take.
     delay: Duration,
+    median: Duration,
+    usual_median: Option<Duration>,
 }
 
 impl Hedging {
     pub fn new() -> Self {
-        Self { latencies: Vec::with_capacity(SAMPLES), observed: 0, delay: FIRST_DELAY }
+        let latencies = Vec::with_capacity(SAMPLES);
+        Self { latencies, observed: 0, delay: FIRST_DELAY, median: Duration::ZERO, usual_median: None }
+    }
+
+    /// Whether reads have lately taken clearly longer than they usually do.
+    pub fn is_queuing(&self) -> bool {
+        self.usual_median.is_some_and(|usual| self.median > usual.mul_f64(QUEUING.0).max(usual + QUEUING.1))
     }
 
     /// How long to wait for a read.
@@ -43,10 +56,31 @@ impl Hedging {
             let mut sorted = self.latencies.clone();
             let (_, p95, _) = sorted.select_nth_unstable(self.latencies.len() * 95 / 100);
             self.delay = p95.mul_f64(1.08).max(LEAST_DELAY);
+            self.median = *sorted.select_nth_unstable(self.latencies.len() / 2).1;
+            let usual = self.usual_median.map_or(self.median, |usual| usual.min(self.median));
+            self.usual_median = Some(usual + (self.median - usual).mul_f64(RISE));
         }
     }
 }
 
 pub(super) fn transfer(bytes: usize) -> Duration {
     Duration::from_secs_f64(bytes as f64 / SLOW_TRANSFER)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_queues_while_it_is_slower_than_usual_unless_it_stays_so_for_good() {
+        let mut hedging = Hedging::new();
+        let mut queues_after = |reads: u64, least_ms: u64| {
+            (0..reads).for_each(|read| hedging.observe(4096, Duration::from_millis(least_ms + read * 37 % 70)));
+            hedging.is_queuing()
+        };
+        assert!(!queues_after(5_000, 30) && !queues_after(500, 40));
+        assert!(queues_after(200, 80) && queues_after(20_000, 80));
+        assert!(!queues_after(200, 30));
+        assert!(!queues_after(200_000, 80));
+    }
 }

@@ -150,6 +150,34 @@ async fn an_urgent_read_is_sent_twice_and_the_slower_copy_is_left_to_land() {
     assert_eq!(work.stats().store_copies, 1, "a long read is sent once");
 }
 
+/// Dropping it would close its connection, and a slow store would get a new one for nearly every read.
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_loses_by_far_lands_too() {
+    let (_engine, store, work) = start(limits()).await;
+    store.next.lock().extend([Fate::Take(20 * LATENCY), Fate::Take(LATENCY)]);
+    read(&work.urgent(), &[0], Reuse::Never).await.unwrap();
+    let first = work.stats().store_bytes;
+    sleep(20 * LATENCY).await;
+    assert_eq!(work.stats().store_bytes, 2 * first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_are_sent_once_while_the_store_is_slower_than_usual() {
+    let (_engine, store, work) = start(limits()).await;
+    let copies_after = async |latency| {
+        *store.always.lock() = Some(Fate::Take(latency));
+        for _ in 0..300 {
+            read(&work, &[0], Reuse::Never).await.unwrap();
+        }
+        let before = work.stats().store_copies;
+        read(&work.urgent(), &[0], Reuse::Never).await.unwrap();
+        work.stats().store_copies - before
+    };
+    assert_eq!(copies_after(LATENCY).await, 1);
+    assert_eq!(copies_after(2 * LATENCY).await, 0);
+    assert_eq!(copies_after(LATENCY).await, 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn hedges_add_little_load_when_the_whole_store_slows_down() {
     let (_engine, store, work) = start(limits()).await;
