@@ -123,7 +123,6 @@ fn a_quiet_node_is_waited_for_while_all_calls_are_slow() {
 
         // One that answers pings, and is far later than even these, is not.
         let (late, before) = (others[0].addr.clone(), via[0].counter(HEDGES));
-        world.bucket.set_weather(30..40, 0.0);
         world.sim.intercept(move |message| only_if(message.to == late && is(message, Service::Ask), Verdict::Hold));
         world.time(&via[0], false).await;
         assert!(via[0].counter(HEDGES) > before);
