@@ -128,7 +128,7 @@ impl<'a> Plan<'a> {
         if let Some(extent) = self.snapshot.extent(id) {
             let (first, last) = self.snapshot.bounds(id).starts;
             let (edge, end) = ranks(search, first..=last)?;
-            return Some(Source { id, edge, end, spans: extent.content.spans, text: None, column: None });
+            return Some(Source { id, edge, end, bulk: 0, spans: extent.content.spans, text: None, column: None });
         }
         let segment = &self.snapshot.current.catalog().segments[id as usize].segment;
         let (edge, end) =
@@ -137,6 +137,7 @@ impl<'a> Plan<'a> {
             id,
             edge,
             end,
+            bulk: segment.bulk_length(),
             spans: segment.spans.into(),
             text: Some(segment.text_bytes),
             column: self.column(id),

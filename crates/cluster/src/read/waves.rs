@@ -41,6 +41,8 @@ pub struct Source {
     /// The least and the greatest rank that a hit in it can have. A rank is a start time, counted in the order of results.
     pub edge: u64,
     pub end: u64,
+    /// How far apart the start times of the bulk of its spans lie. One wild time can put `end` decades further off.
+    pub bulk: u64,
     pub spans: u64,
     /// The length of a segment's distinct text. A tail has none.
     pub text: Option<u64>,
@@ -104,8 +106,8 @@ impl Waves {
     pub fn new(search: &Search, mut unread: Vec<Source>) -> Self {
         unread.sort_by_key(|source| source.edge);
         for at in OVERLAP..unread.len() {
-            let Source { edge, end, .. } = unread[at - OVERLAP];
-            unread[at - OVERLAP].end = unread[at].edge.clamp(edge + (end - edge) / MOST_STRETCH, end);
+            let Source { edge, end, bulk, .. } = unread[at - OVERLAP];
+            unread[at - OVERLAP].end = unread[at].edge.clamp(edge + bulk.min(end - edge) / MOST_STRETCH, end);
         }
         let is_unusual = search.filter.status == Some(Status::Error) || search.filter.min_duration_ns > 0;
         let repeats = if search.by_trace { 1.0 } else { REPEATS };

@@ -54,6 +54,12 @@ impl Segment {
         self.stretches.iter().map(|stretch| stretch.first..=stretch.last).chain(whole)
     }
 
+    /// The length of the range that has the most spans, which wild times don't widen.
+    pub fn bulk_length(&self) -> u64 {
+        let fullest = self.stretches.iter().max_by_key(|stretch| stretch.keys);
+        fullest.map_or(self.last_start.saturating_sub(self.first_start), |stretch| stretch.last - stretch.first)
+    }
+
     /// False only if none of its spans starts within these times.
     pub fn may_start_within(&self, times: &RangeInclusive<u64>) -> bool {
         self.starts().any(|own| own.start().max(times.start()) <= own.end().min(times.end()))

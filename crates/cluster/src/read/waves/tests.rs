@@ -52,6 +52,7 @@ fn team(count: u32, (spans, text): (u64, u64), density: f64, vain: f64, seed: u6
             id,
             edge,
             end: edge + STRETCH,
+            bulk: STRETCH,
             spans,
             text: Some(text),
             column: Some((id / COLUMNS, id % COLUMNS)),
