@@ -32,6 +32,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [burst](burst.md) | Search in waves, with hedges; what first made the burst slow |
 | [planner](planner.md) | One cost model sizes the waves |
 | [kept-directories](kept-directories.md) | The node that made a small directory answers for it |
+| [burst-live](burst-live.md) | What the changes for a live team gained together, and what is left |
 | [passages](passages.md) | Spread a passage's keys over it, and learn guards from the rows that fail |
 | [trace-conditions](trace-conditions.md) | The coordinator replaces `TRACE(...)` by its traces |
 | [inspections](inspections.md) | For patterns and mixed fields, let phrases narrow the spans down and read those |
