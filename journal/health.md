@@ -38,7 +38,7 @@ for the whole fault: the default key share makes the first message of TLS larger
 **A starved CPU** was expected to be like that, and was not. With a node running one tick in 40, the slowest request took 1.05 to 3.8 s, depending on which node it was. So a test
 of how late naps end joined the other two, and that became 440-450 ms. Such a node refuses nothing, since its peers may be the next to be busy.
 
-[docs/testing.md](../docs/testing.md#sick-nodes) has the figures from real processes.
+[history-check.md](history-check.md#sick-nodes) has the figures from real processes.
 
 ## What `/readyz` says
 

@@ -226,3 +226,160 @@ hardly caused a rest. The last two rows ran one after the other, and are the fai
 | | 400 MB/s | 165 MB/s | behind schedule | 11.5 s | 3.5 ms |
 | `2cfa1d1` | 135 MB/s | 98 MB/s | 3.8 s, 8.3 s | 22.4 s | 3.5 ms |
 | `308bc62` | 135 MB/s | 135 MB/s | 21 ms, 300 ms | 10.0 s | 3.7 ms |
+
+## Direct writes, shared pages and the upgrade to format 3
+
+**Power cuts.** Three runs on separate machines had 21 power cuts to all, 11 of them with a minority's disks lost, and 1.37 million
+acknowledged spans. None was lost. The first two (five nodes, seed 9301; three nodes, seed 9302) reported 254 and 213 violations, all of the
+snippet rule below. The third (`ac4f73b`, seed 9303) had the new rule and none. The nodes' open files showed `O_DIRECT`. These machines keep
+a direct write without a sync, so the runs test the zeros, the files' lengths and recovery, and not the sync itself.
+
+**The snippet rule asked for more than is promised.** It wanted the word `tidemark`, which stands beside the chapter's word but is not in
+the query. Once a common word beside a rare one got no snippet of its own, right answers failed. Now a hit needs one to three snippets, and each
+must hold a term of that hit, where one of them used to be enough.
+
+**An outage that was the proxy's.** With two of five nodes split off for large packets (seed 9311, at a load of 105), every node lost every
+other for 5.5 s, and none had called itself sick. The proxy looked up each new connection's caller on its own two threads. With the check
+held to a third of a core, one victim then stopped the others for 6.7 s at the median. With the lookups moved off those threads it was 1.6-1.9 s,
+as on a free core. Two victims still starve a proxy that has so little. That run and one on three nodes (seed 9312) had 64 faults and no violation.
+
+**The load does not reach shared pages.** Tails share a page only with three open extents, and a writer takes 5 MB/s for each core. So a
+separate client with a plain model sent 40 MB/s of filler beside spans that it replaced, and had four or five writers in nearly every round. With a bug
+planted, so that a tail which gave a replaced span was not asked again, 67 of 200 answers were wrong. The real code had none in 892. Giving
+`history` such a load is still to do.
+
+**Floods could not be judged on that machine**, whose host took up to half of the CPU. Side by side, a flood of cheap searches took the others' median to
+32, 21 and 21 ms with `751130b`, and to 708, 235 and 28 ms with the new code; unloaded medians ranged from 5 to 470 ms. `unavailable` had a refusal
+after 5.56 s at a load of over 100. No node of 1 GiB passed 901 MiB.
+
+`distinct-words` ended in a 503 in all five runs of the `quick` profile. Its client gives up after 30 s, and on that machine even `751130b` took 22 s to find and read
+the four spans that it had acknowledged. Another optimised build of the new code took 25 s, so the likely cause is a slower build and a thin margin.
+
+## Earlier runs
+
+These are of `751130b` and the builds before it.
+
+### Faults on real processes
+
+Eleven runs of `history` with every kind of fault, on a shared machine with up to four times as much work as cores: **537 faults,
+5.7 million acknowledged spans and 345,000 checked answers, with no violation.** No refusal took over 4.70 s. In each of the first four,
+searches took **1.5-2.05 s** to resume after a node's links began to drop large packets (goal 1.5 s).
+
+| Commit | `--nodes` | `--seed` | `--seconds` | Other options |
+|---|---|---|---|---|
+| `d754fcd` and `e4e4104`, each | 5 | 9471 | 300 | `--memory-limit 1GiB` |
+| | 3 | 9472 | 300 | Those for large segments |
+| `0b2d717` | 5 | 9211 | 300 | `--memory-limit 1GiB` |
+| | 3 | 9212 | 300 | Those for [large segments](../docs/testing.md#exact-answers-on-large-segments) |
+| `7b86e05` | 5 | 91507 | 330 | |
+| | 3 | 91308 | 330 | `--memory-limit 1GiB --rate 4000 --up-arg=--seal-after=20s` |
+| | 3 | 91309 | 330 | Those for large segments |
+| `d6b5241` | 5 | 91501 | 400 | `--memory-limit 1GiB` |
+| | 3 | 91302 | 330 | `--memory-limit 1GiB --teams 1 --rate 3000 --segment-max-spans 10000000 --memory-cache 8MiB` |
+
+Each of three planted bugs failed a run of at most a minute: one second reading in 500 left out (100 violations), one position left out
+of each set of rows, in a build that makes sets for small segments too (95), and uploads that were not read back (4).
+
+### How soon service resumes
+
+These figures are from release 0.1.0. Ten runs of `history`, each on three or four cores of a shared AMD EPYC machine, with data in RAM: **521 faults,
+6.9 million acknowledged spans, 3,414 deletions and 392,000 checked answers, with no violation.** None was lost, stale or doubled.
+
+| Commit | `--nodes` | `--seed` | `--seconds` | Other options |
+|---|---|---|---|---|
+| `308bc62` | 5 | 80410 | 330 | |
+| | 3 | 80409 | 330 | `--memory-limit 1GiB --rate 4000 --up-arg=--seal-after=20s` |
+| `2cfa1d1` | 5 | 80408 | 330 | |
+| | 3 | 80407 | 330 | `--memory-limit 1GiB --rate 4000 --up-arg=--seal-after=20s` |
+| `2e816ba` | 3, 7 | 80401, 80403 | 330 | |
+| | 5 | 80402 | 330 | `--memory-limit 1GiB` |
+| | 3 | 80404 | 330 | `--memory-limit 1GiB --rate 4000 --up-arg=--seal-after=20s` |
+| | 3 | 80405 | 300 | `--memory-limit 1GiB --rate 2000 --up-arg=--seal-after=20s` † |
+| | 5 | 80406 | 270 | `--memory-limit 1GiB --up-arg=--seal-after=20s` † |
+
+† With the share of requests that have thousands of spans raised from 0.2% to 3%, in the harness's `history/load/writes.rs`.
+The three commits differ only in how a flood is restrained.
+
+Probes stay with one node and one team. They rest 100 ms after a success, so a gap can be that much longer than shown, and
+retry 50 ms after a failure. A fault's figure is the longest wait of any probe on any node that it spared. Another probe exports
+with the retry policy of the OpenTelemetry SDK for Python 1.46.
+
+| One node fails | Faults | Searches resume: median, worst | Writes resume: median, worst |
+|---|---|---|---|
+| Goal | | 1.5 s | 3 s |
+| With 3 nodes | 164 | 0.49 s, **1.67 s** | 0.49 s, 1.72 s |
+| With 5 nodes | 75 | 0.47 s, **1.82 s** | 0.46 s, 1.30 s |
+| With 7 nodes | 23 | 0.52 s, 1.45 s | 0.50 s, 1.37 s |
+
+- Three faults missed the goal for searches. All were `lag-and-wipe`, where the wait includes up to 1.5 s in which the node's links
+  are slow but alive. No other kind passed 1.23 s.
+- With two nodes failed (57 faults), the worst waits were 1.59 s for a search and 1.71 s for a write.
+- **A store outage can stop a team's writes for as long as it lasts,** because the check for resends may need the bucket. That passed
+  3 s in none of 28 outages, and in 7 of 26 with a wiped disk as well. The longest was 4.6 s here, and 9.1 s in the runs of commit `1b93b7a`.
+  Searches waited up to 3.3 s.
+- In a rolling restart, a client that stays with one node waits for that node: 2.1 s at the median, and 4.6 s at worst.
+- On the nodes that a fault spared, the SDK's policy dropped none of 10,604 batches during single failures, and none of 2,547 during
+  store outages. It dropped none of 2,857 during rolling restarts. With more than a minority failed it dropped 107 of 1,600.
+- Without a majority, all of 10,680 requests were refused or overtaken by the repair within 4.70 s. Of 559,000 requests to nodes
+  that a fault spared, none took over 4.51 s. Uploads of over 200 spans or 1 MiB are not timed.
+- Every node was ready within 5.9 s of a fault's end. After a kill of all nodes the median was 1.8 s.
+
+With a bug planted in the ledger's filters, so that some resends went unrecognised, 200 s of the run with seed 80404 found 47,712
+violations.
+
+### Sick nodes
+
+Two runs of an unoptimized build on a shared machine with twice as much work as cores: three nodes with `--seed 1`, and five with `--seed 2
+--up-arg=--peer-tls`. Each kind struck eight times, of which two hit two nodes at once.
+
+```sh
+tidewrack-harness history --faults lose-bucket,expire-keys,drop-large-packets,slow-disk,starve-cpu --max-faults 20 --seconds 400 \
+  --rate 300 --memory-limit 1GiB --up-arg=--memory-cache=1MiB --up-arg=--disk-cache=0
+```
+
+| Fault | `/readyz` failed within | Refused by other nodes in the first 3 s | Refused later | p99 later |
+|---|---|---|---|---|
+| `lose-bucket` | 2.21 s | 0 | 0 of 7,972 | 0.43 s |
+| `expire-keys` | 2.22 s | 0 | 0 of 8,217 | 0.40 s |
+| `drop-large-packets` | 1.46 s | 0 | 0 of 6,771 | 0.38 s |
+| `slow-disk` | stays ready | 0 | 0 of 8,335 | 0.38 s |
+| `starve-cpu` | 3.66 s | 7 | 0 of 6,673 | 0.99 s |
+
+Until a starved node had stood aside, writes through the others waited up to 4.0 s, and 7.3 s with two starved.
+
+### Exact answers on large segments
+
+As of commit `0b2d717`, all 2,464 answers of `exact` with seed 91514 were exact, as were those on 3.3 GB of real traces. With `d754fcd` the real traces also
+passed with `--seed 9214`, whose [count by whole conversations](../docs/api.md) is refused once or twice before it is answered.
+
+### The simulation
+
+As of commit `1b93b7a`, seeds 6,031,000 to 6,031,399 and 6,032,000 to 6,033,199 all passed: 27,800 faults, 328,000 acknowledged
+requests and 132,000 judged reads.
+
+### Separate machines
+
+Three runs of `history --urls` on commit `8547c37`: 439 s with 5 nodes, 397 s with 3, and 142 s of power cuts with 3. **1.08 million
+acknowledged spans, 1,102 deletions and 144,000 checked answers, with no violation.** No node died by itself. The table below is of those runs.
+
+One run of `bca0e02` on five nodes had ten faults, among them partitions, lost disks and power cuts to all: 297,471 spans and 42,783 checked
+answers, with no violation. The nodes that a fault spared resumed within 0.61 s.
+
+Each node has its own two-core AMD EPYC virtual machine, with `--memory-limit 2GiB` and the short extents and small segments of the
+local check. The store and the clients have a machine each. Traffic goes through tunnels, and the machines' speeds vary. A power cut
+discards what was not fsynced, and a partition drops packets. Faults are made from outside, and matched with the record by their times.
+
+| Fault | On the nodes that it spared |
+|---|---|
+| One node loses power, with or without its disk; is paused; is cut off, both ways or one; has a full disk; is destroyed and replaced. Two of five lose power, with or without their disks, or are cut off | Searches and writes resumed within 0.63 s. The SDK's policy dropped nothing |
+| One link cut | No wait over 0.59 s. A node at either end may fail `/readyz` until the link is back, though it serves |
+| Links with a round trip of 20 ms that lose 5% of packets, reorder 5% and double 2%; one disk at 20 operations a second | No wait over 0.47 s |
+| Clocks an hour ahead and an hour behind, also through power cuts | No effect |
+| The store cut off for 10 s | Every refusal came within 3.2 s. Searches waited up to 3.1 s, and writes up to 6.3 s |
+| No majority, by partition or power cut | None of 896 requests got a 200, and every refusal came within 4.8 s. A node that was paused for 6 s refused what it held on waking |
+| A majority's disks full for 9 s | Searches were refused as well as writes, within 4.4 s. All nodes were ready about 2 s after space was freed |
+| A power cut to all, 12 times: 8 with disks at 40-300 operations a second, and 5 with a minority's disks lost | Searches resumed within 1.8 s of the restart, writes within 3 s, and all nodes were ready within 5 s. The SDK's policy dropped 28 batches, all with slow disks |
+
+Those batches were on a machine when it lost power. It closes no connection, so [only the client can end that wait](../docs/failures.md#what-a-client-must-do).
+
+With the nodes' `fsync` made to do nothing, one power cut that discarded 2 s of writes gave 2,716 violations.
