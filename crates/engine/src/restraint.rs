@@ -108,9 +108,12 @@ impl Restraint {
     /// Notes a slice that kept a thread for `wall`, and used `cpu`. Returns whether to [probe](Self::probed) the runtime.
     pub fn served(&mut self, class: Class, team: u32, (wall, cpu): (Duration, Duration), now: Instant) -> bool {
         let source = Source::of(class, team);
-        // A merge alone is no flood.
-        if class != Class::Upkeep || self.kept.contains_key(&source) {
-            *self.kept.entry(source).or_default() += wall;
+        // A steady team's seal fills the pool for seconds, and on a busy machine its writes wait for a core. Neither
+        // makes it a flood.
+        match class {
+            Class::Search => *self.kept.entry(source).or_default() += wall,
+            Class::Ingest => *self.kept.entry(source).or_default() += cpu,
+            Class::Upkeep => {}
         }
         if now - self.window_start >= WINDOW {
             self.end_window(now);
@@ -281,6 +284,18 @@ mod tests {
         let mut bench = Bench { refusals: false, ..Bench::new() };
         bench.run(&[INGEST], SECOND);
         assert_eq!([INGEST, SEARCHES].map(|(class, team)| bench.restraint.is_flood(class, team)), [true, false]);
+    }
+
+    #[test]
+    fn a_steady_team_is_no_flood_while_it_is_sealed_or_its_machine_is_busy() {
+        let mut bench = Bench::new();
+        let sealing: Vec<_> = [INGEST].into_iter().chain([(Class::Upkeep, 1); 19]).collect();
+        assert_eq!(bench.run(&sealing, 5 * SECOND), 1.0);
+        for _ in 0..5_000 {
+            bench.now += SLICE;
+            bench.restraint.served(Class::Ingest, 1, (SLICE, SLICE / 20), bench.now);
+        }
+        assert!(!bench.restraint.is_flood(Class::Ingest, 1));
     }
 
     #[test]
