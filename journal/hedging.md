@@ -54,3 +54,19 @@ Only the last can meet 300 ms, so it was built. It applies to reads of up to 256
 land, since dropping it would close its connection. Copies take only free slots, and stop while the team waits for the CPU, while the store pushes back or is slower than usual, and once
 half of the saved hedges are spent. A core earns 1,000 a second and saves ten seconds of them, so a burst has its copies and a steady flood does not double its reads.
 Hedges of calls between nodes are paid from the same allowance as those of reads, in place of a semaphore of their own.
+
+## Copies against a slow store
+
+On thirty machines, with `8dfad0a`, test stores ran out of their 20,000 open files in two runs. Two things fed that. The losing copy had 200 ms to land, so against a slow
+store nearly every read closed a connection and opened another. And copies were to stop once hedges were being used up, but the hedging delay follows the store's p95, so a store
+that is slow for everyone uses none up.
+
+Now a loser lands, within its own timeout, and keeps its slots meanwhile. Copies stop while the median read takes 1.3 times its usual time. The two were measured only together, once each:
+
+| one team at 200 MB/s on thirty nodes | `8dfad0a` | with both |
+|---|---|---|
+| top-20 p99 of the bursts at 15 GB, ms | 677, 336, 425 | 355, 340, 329 |
+| at 55 GB | 1,490, 717, 736, 1,619, 933 | 564, 441, 812, 901, 645 |
+
+I had guessed that this also caused the collapse with 900 teams. It did not: that came back with both changes in ([restraint.md](restraint.md#a-steady-team-taken-for-a-flood)).
+One slow partition among twelve does not move the median, so it still gets copies.

@@ -141,3 +141,24 @@ measure, but only their coordinator knows them, and a flood inflates them.
 
 The same run showed rests with nobody to spare. Any work of the search class had counted as another team's search, including a writer's
 reads of fingerprints, and it was dated to the end of its window, which an idle pool can put off for ever. Searches now announce themselves.
+
+## A steady team taken for a flood
+
+With 900 teams on thirty two-core nodes, ingest fell behind for good once bursts began, which `751130b` on the same network did not. The nodes were not out of CPU. Their metrics showed
+rests of 14-121 s in six minutes, mostly over 60, against 4-28 s with `751130b`. Resting writes held the door's places, the door refused, and refusals allow the longest rests.
+
+A team's seals counted towards its being a flood, by the time that they kept a thread. Probably that did little harm while seals paused for bursts, and they [no longer do](upkeep-priority.md). Three cures ran side by side, once each,
+on `86b1011`. The row for the rule as it was is of `895a78d` with the change of `c933315`, ten minutes earlier, beside `751130b`.
+
+| what makes ingest a flood | acknowledgments' p99 in each 10 s of the ten bursts, ms | writes refused in them | after a burst of 1,080 | others' median beside a flood of tiny spans; of repeated text |
+|---|---|---|---|---|
+| `751130b` | 144-2,000 | 1 | keeps its rate | |
+| as it was: the time of writes and seals | 1,300-16,000 | 8,259 | falls behind | 1.05-1.08x; 0.6-1.6x |
+| the time of writes | 450-2,150 | 90 | falls behind | 1.02-1.10x; 1.0-1.7x, and once 5.0x |
+| **the CPU of writes** | 300-2,300 | 155 | keeps its rate | 1.01-1.30x; 0.8-1.7x |
+| nothing | 193-1,700 | 0 | keeps its rate | 1.14x; not run |
+
+The floods ran on one machine of eight cores, twice each. The last row is best here, and would let ingest's part of the restraint go. It was not kept, since repeated text is what that part exists for, and it
+was not run against that.
+
+Every build, `751130b` too, had searches fail in the burst of 1,080, with a p99 of 30 s, but for one run that took 16 s. Single bursts of 600 took 6 s with the last two rows, and 30 s with the time of writes. Neither was diagnosed.
