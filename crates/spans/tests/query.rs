@@ -1,7 +1,8 @@
 //! The query language: what it accepts, what it refuses, and that no input breaks it.
 
+use tidewrack_spans::otlp::Value;
 use tidewrack_spans::query::{Fields, Query, QueryError, Test};
-use tidewrack_spans::text::Number;
+use tidewrack_spans::text::{Number, Tokenizer};
 
 fn understood(text: &str) -> String {
     Query::parse(text).map_or_else(|error| format!("error: {error}"), |query| query.to_string())
@@ -240,4 +241,22 @@ fn a_wide_or_of_an_alias_reads_each_span_once() {
     let words = (0..500).flat_map(|number| [format!("@tool:w{number}"), format!("@tool:=w{number}")]);
     let query = Query::parse(&Vec::from_iter(words).join(" OR ")).unwrap().with_mixed_fields();
     assert_eq!(query.leaves().filter(|leaf| matches!(leaf, Query::Inspects(_))).count(), 2);
+}
+
+#[test]
+fn phrases_that_are_joined_accept_just_what_one_of_them_does() {
+    let phrases = ["failed", "ailed", "mfail*", "\"in 3 s\"", "é"].map(|text| match Query::parse(text).unwrap() {
+        Query::Phrase(phrase) => phrase,
+        other => panic!("{other} is no phrase"),
+    });
+    let parts = ["\x1b[", "\x1b[3", "\x1b[31m", "\\u001b[", "\\n", "\\", "failed", " in 3 s", " ", "e\u{301}"];
+    let (mut rng, mut tokenizer) = (fastrand::Rng::with_seed(1), Tokenizer::new());
+    for _ in 0..5000 {
+        let text = String::from_iter((0..rng.usize(..6)).map(|_| parts[rng.usize(..parts.len())]));
+        let mut accepts =
+            |test: Test| test.accepts(Value::Text { text: &text, at: 0 }, &mut tokenizer, &mut String::new());
+        let some = Vec::from_iter(phrases.iter().filter(|_| rng.bool()).cloned());
+        let apart = some.iter().any(|phrase| accepts(Test::Phrase(phrase.clone())));
+        assert_eq!(accepts(Test::AnyPhrase(some.clone())), apart, "{some:?} in {text:?}");
+    }
 }

@@ -1,16 +1,12 @@
 //! Conditions that an index of words can't decide. It only narrows the spans down, and their values are then read.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    fmt,
-    ops::Range,
-};
+use std::{collections::BTreeMap, fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Equality, Fields, Pattern, Phrase, Query};
 use crate::otlp::{STATUS_MESSAGE, Value};
-use crate::text::{Key, Mode, Reading, Tokenizer, around, first_match, snippet};
+use crate::text::{Key, Mode, Reading, Tokenizer, around, first_match, match_of_any, snippet};
 
 /// An `OR` of more inspections of the same fields than this becomes one, so that a span is read once for them all.
 const MOST_APART: usize = 8;
@@ -77,12 +73,7 @@ impl Test {
     pub fn first_match(&self, decoded: &str) -> Option<Range<usize>> {
         match self {
             Test::Phrase(phrase) => first_match(decoded, phrase),
-            Test::AnyPhrase(phrases) => {
-                let words = HashSet::<_>::from_iter(Tokenizer::new().words(decoded, Mode::PLAIN));
-                let mut likely =
-                    phrases.iter().filter(|phrase| phrase.whole_tokens().iter().all(|it| words.contains(it)));
-                likely.find_map(|phrase| first_match(decoded, phrase))
-            }
+            Test::AnyPhrase(phrases) => match_of_any(decoded, phrases),
             Test::Pattern(pattern) => Some(pattern.regex().find(decoded)?.range()),
             _ => None,
         }
