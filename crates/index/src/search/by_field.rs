@@ -103,6 +103,11 @@ impl<'a> FieldTally<'a> {
         self.columns.iter().map(|column| column.fields).collect()
     }
 
+    /// How many matches have not been taken in.
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.waiting.len() * self.columns.len().max(4) >= 4 * BATCH
     }

@@ -206,7 +206,8 @@ impl<'a, I: Io> Findings<'a, I> {
         scope: &[Range<u32>],
         (effort, page): (Effort, Option<Page>),
     ) -> Result<Self> {
-        let mut findings = Findings::unsettled(reader, plan, gate, scope, (effort, page)).await?;
+        let rows = scope.first().zip(scope.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        let mut findings = Findings::unsettled(reader, plan, gate, (scope, rows), (effort, page)).await?;
         for (leaf, phrase) in plan.phrases().filter(|_| effort == Effort::Exhaustive) {
             // If the candidates are few, or many owners hang on them, their text spares a count the owners' recipes.
             let (owners, whole) = (&findings.leaves[leaf], findings.leaves[leaf].candidates.whole.len());
@@ -223,10 +224,9 @@ impl<'a, I: Io> Findings<'a, I> {
         reader: &'a R,
         plan: &Plan,
         gate: &Gate<'_>,
-        scope: &[Range<u32>],
+        (scope, rows): (&[Range<u32>], Range<u32>),
         (effort, page): (Effort, Option<Page>),
     ) -> Result<Self> {
-        let rows = scope.first().zip(scope.last()).map_or(0..0, |(first, last)| first.start..last.end);
         let slots = (rows.len() as u32).saturating_add(reader.origins());
         let claim = Claim::new(reader.io(), slots as usize / 2)?;
         let mut findings = Findings {

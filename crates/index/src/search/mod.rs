@@ -144,7 +144,7 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         let guess = size.saturating_mul(8).saturating_mul(missing.div_ceil(count.max(1)));
         size = if count > 0 && std::mem::take(&mut is_first) { guess } else { u64::MAX };
     }
-    Ok(walk.finish())
+    walk.finish()
 }
 
 /// What a wave is for, which decides what is worth reading.

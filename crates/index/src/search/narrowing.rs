@@ -101,8 +101,8 @@ impl<'a, I: Io> Findings<'a, I> {
         if guards.is_empty() {
             return Ok(());
         }
-        let found =
-            Findings::unsettled(reader, &Plan::of_phrases(guards), gate, &self.scope, (Effort::Lazy, None)).await?;
+        let (guards, wave) = (Plan::of_phrases(guards), (&self.scope[..], self.rows.clone()));
+        let found = Findings::unsettled(reader, &guards, gate, wave, (Effort::Lazy, None)).await?;
         for (&(leaf, _), guard) in guarded.iter().zip(&found.leaves) {
             let words = self.leaves[leaf].maybe.0.iter_mut().enumerate();
             words.for_each(|(at, maybe)| *maybe &= guard.truth(at).possible);

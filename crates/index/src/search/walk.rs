@@ -14,7 +14,7 @@ use crate::budget::{Claim, Pace};
 use crate::counts::FacetCounter;
 use crate::recipe::Owner;
 use crate::row::Row;
-use crate::{Found, Hit, Result, Search};
+use crate::{Error, Found, Hit, Result, Search};
 
 /// The most rows that are read together.
 const MAX_BATCH: usize = 4096;
@@ -31,6 +31,8 @@ pub(super) struct Walk<'a, R: Reader> {
     gate: &'a Gate<'a>,
     plan: &'a Plan,
     tally: Tally<'a>,
+    /// How many rows that may match its waves have left.
+    untaken: usize,
     claim: Claim<'a, R::Io>,
     selections: Claim<'a, R::Io>,
 }
@@ -55,7 +57,8 @@ impl<'a, R: Reader> Walk<'a, R> {
         let (found, traces) = Default::default();
         let by_field = search.facets.as_ref().and_then(FieldTally::new);
         let tally = Tally { search, found, limit, traces, facets, by_field, memory: 0, nanos: 0 };
-        Walk { reader, gate, plan, tally, claim: Claim::empty(reader.io()), selections: Claim::empty(reader.io()) }
+        let (claim, selections) = (Claim::empty(reader.io()), Claim::empty(reader.io()));
+        Walk { reader, gate, plan, tally, untaken: 0, claim, selections }
     }
 
     pub fn needs_every_row(&self) -> bool {
@@ -71,10 +74,16 @@ impl<'a, R: Reader> Walk<'a, R> {
         self.tally.missing()
     }
 
-    pub fn finish(self) -> Found {
+    /// Fails rather than answer without a row that it needs or a match that it has found.
+    pub fn finish(self) -> Result<Found> {
+        let waiting = self.tally.by_field.as_ref().map_or(0, FieldTally::waiting)
+            + if self.wants_more() { self.untaken } else { 0 };
+        if waiting > 0 {
+            return Err(Error::Unavailable(format!("a search ended while {waiting} rows were waiting")));
+        }
         let mut facets = self.tally.facets.map(FacetCounter::finish).unwrap_or_default();
         self.tally.by_field.into_iter().for_each(|by_field| by_field.finish(&mut facets));
-        Found { facets, ..self.tally.found }
+        Ok(Found { facets, ..self.tally.found })
     }
 
     /// Takes rows in growing batches, until it has enough.
@@ -136,15 +145,22 @@ impl<'a, R: Reader> Walk<'a, R> {
             };
             self.reader.visit_rows(&rows, visit).await?;
             covered?;
-            if let Some(by_field) =
-                self.tally.by_field.as_mut().filter(|tally| tally.is_full() || possible.count() == 0)
-            {
-                Box::pin(by_field.settle(self.reader, &mut self.selections)).await?;
+            if self.tally.by_field.as_ref().is_some_and(FieldTally::is_full) {
+                self.settle_fields().await?;
             }
             self.claim.cover(self.tally.memory())?;
             pace.spent(100 * rows.len() + std::mem::take(&mut self.tally.nanos)).await;
         }
-        Ok(())
+        self.untaken += rows_left.count();
+        self.settle_fields().await
+    }
+
+    /// Takes in the matches that wait for their fields' values.
+    async fn settle_fields(&mut self) -> Result<()> {
+        if let Some(by_field) = &mut self.tally.by_field {
+            Box::pin(by_field.settle(self.reader, &mut self.selections)).await?;
+        }
+        self.claim.cover(self.tally.memory())
     }
 
     /// Rules unsure rows out together, if at least `worth.start` are left. No more than `worth.end` would be settled.

@@ -10,6 +10,7 @@ mod exact;
 mod fingerprints;
 mod grams;
 mod heritage;
+mod narrowing;
 mod oracle;
 mod rewrite;
 mod rounds;

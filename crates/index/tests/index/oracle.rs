@@ -223,6 +223,12 @@ impl Copy {
 
 /// Checks all that a source says in answer to a search, given the copies that it holds. Returns the matches.
 pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, visible: &Visible) -> usize {
+    shelf.cache_only(None);
+    check_as_cached(shelf, source, copies, search, visible)
+}
+
+/// The same, with whatever the shelf has cached.
+pub fn check_as_cached(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, visible: &Visible) -> usize {
     let mut matches: Vec<&Copy> = copies
         .iter()
         .filter(|copy| copy.is_visible(visible) && copy.passes(search) && copy.matches(&search.query))
@@ -231,7 +237,6 @@ pub fn check(shelf: &Shelf, source: Source, copies: &[Copy], search: &Search, vi
     if search.order == Order::Newest {
         matches.reverse();
     }
-    shelf.cache_only(None);
     let found = shelf.run(source.search(shelf, search, visible)).unwrap();
     assert_eq!(found.total, if search.count { matches.len() as u64 } else { 0 }, "{search:?}");
     check_facets(found.facets, &matches, &search.facets.clone().unwrap_or_default());
