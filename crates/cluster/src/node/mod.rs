@@ -2,6 +2,7 @@
 
 mod admin;
 mod census;
+mod flush;
 mod join;
 mod requests;
 mod rescue;
