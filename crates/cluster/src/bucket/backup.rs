@@ -58,6 +58,8 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
              Put those objects back, or add --without-damaged to replace it with one that lacks them."
         )));
     }
+    // A later run would take a damaged copy for whole once a checkpoint lists it.
+    to.delete(&Vec::from_iter(&needed - &copier.present)).await?;
     crate::bucket::epochs::carry_over(from, to).await?;
     for (group, (checkpoint, earlier)) in (0..).zip(checkpoints.iter().flatten().zip(&earlier)) {
         commit(to, &own, group, earlier.number + 1, checkpoint).await?;
@@ -218,7 +220,7 @@ impl Copier<'_> {
         objects.sort_unstable_by_key(|object| object.len);
         let (from, to, listed) = (self.from, self.to, &self.listed);
         let copy = async |Object { id, len }| {
-            let is_kept = listed.contains(&id) && to.keep_if_whole(id, len).await?;
+            let is_kept = listed.contains(&id) && to.has_whole(id, len).await?;
             if is_kept { Ok(None) } else { from.copy_to(to, id, len).await.map(|()| Some(len)) }
         };
         let copy = |object: Object| copy(object).map(move |outcome| (object.id, outcome));

@@ -8,6 +8,7 @@
 //! A write returns only once its object is known to be whole. Each carries a checksum, and if the store does not say
 //! that it has checked that, the object is read back. See `journal/upload-integrity.md`.
 
+mod absence;
 mod contact;
 mod copy;
 mod credentials;
@@ -29,7 +30,9 @@ use contact::Contact;
 pub use contact::Unanswered;
 pub use credentials::Credentials;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, multipart::MultipartStore, path::Path};
+use object_store::{
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, multipart::MultipartStore, path::Path,
+};
 use parking_lot::Mutex;
 use retry::{Backoff, Timeout};
 pub use s3::StoreConfig;
@@ -72,6 +75,10 @@ impl StoreError {
         Self::Unavailable("the node is stopping".into())
     }
 
+    fn silent() -> Self {
+        Self::Unavailable("the object store did not answer in time".into())
+    }
+
     fn damaged_upload(path: &Path) -> Self {
         Self::Unavailable(format!("{path} was damaged on its way to the object store, which does not check checksums"))
     }
@@ -105,8 +112,13 @@ enum Put {
     Checked,
     /// The store took the bytes on trust.
     Unchecked,
-    /// It has such an object, or is getting one, which may yet fail.
+    /// The put's condition does not hold, or a rival's put is under way, which may yet fail.
     Refused,
+}
+
+/// The condition under which a put replaces this version of an object and no other, however late it lands.
+fn replacing(version: ObjectMeta) -> PutMode {
+    PutMode::Update(UpdateVersion { e_tag: version.e_tag, version: version.version })
 }
 
 #[derive(Clone)]
@@ -147,11 +159,12 @@ impl Endpoint {
     }
 
     async fn put(&self, path: &Path, payload: &PutPayload, mode: PutMode) -> Result<Put, StoreError> {
+        use object_store::Error::{AlreadyExists, Precondition};
         let put = || async {
             match self.objects.put_opts(path, payload.clone(), mode.clone().into()).await {
                 Ok(result) if result.extensions.get::<ChecksumMatched>().is_some() => Ok(Put::Checked),
                 Ok(_) => Ok(Put::Unchecked),
-                Err(object_store::Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(Put::Refused),
+                Err(AlreadyExists { .. } | Precondition { .. }) if mode != PutMode::Overwrite => Ok(Put::Refused),
                 Err(error) => Err(error),
             }
         };

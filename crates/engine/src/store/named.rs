@@ -2,15 +2,21 @@
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::{ObjectStoreExt, PutMode, PutPayload, path::Path};
-use tokio::time::{Instant, sleep};
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode, PutPayload, path::Path};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    Endpoint, MOST_DAMAGED, Put, Store, StoreError,
-    retry::{PATIENCE, Timeout},
+    Endpoint, MOST_DAMAGED, Put, Store, StoreError, replacing,
+    retry::{FIRST_TIMEOUT, PATIENCE, Timeout},
 };
 use crate::page::checksum;
+
+enum Found {
+    Whole(Bytes),
+    Damaged(ObjectMeta),
+    Nothing,
+}
 
 impl Store {
     pub(super) fn locate_named(&self, name: &str) -> (&Endpoint, Path) {
@@ -32,24 +38,28 @@ impl Store {
         Err(StoreError::damaged_upload(&path))
     }
 
-    /// Writes a named object unless there is a whole one, and says whether it now holds these bytes.
+    /// Writes a named object unless there is a whole one, and says whether it now holds these bytes. No try of it can
+    /// replace a whole one, however late it lands.
     pub async fn create_named(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
         let ((endpoint, path), payload) = (self.locate_named(name), with_checksum(name, bytes.clone()));
-        let (start, mut failures) = (Instant::now(), 0);
-        while endpoint.put(&path, &payload, PutMode::Create).await? != Put::Checked {
+        let (start, mut failures, mut damaged, mut mode) = (Instant::now(), 0, 0, PutMode::Create);
+        while endpoint.put(&path, &payload, mode).await? != Put::Checked {
             // What exists may be our own earlier try, which succeeded and reported failure. The read is retried by
             // itself, since MinIO closes the connection of a refused write without saying so.
-            match self.get_named(name).await {
-                Ok(Some(stored)) => return Ok(stored == bytes),
+            mode = match self.find(name).await? {
+                Found::Whole(stored) => return Ok(stored == bytes),
+                Found::Damaged(_) if damaged == MOST_DAMAGED => return Err(StoreError::damaged_upload(&path)),
                 // Nobody can have acted on it, if it arrived like this.
-                Err(StoreError::Corrupt(_)) => self.put_named(name, bytes.clone()).await?,
-                Err(error) => return Err(error),
+                Found::Damaged(version) => {
+                    damaged += 1;
+                    replacing(version)
+                }
                 // S3 also refuses while a rival's write is under way, and that may yet fail.
-                Ok(None) => {}
-            }
-            if start.elapsed() > PATIENCE {
-                return Err(StoreError::Unavailable(format!("the object store neither takes {path} nor has it")));
-            }
+                Found::Nothing if start.elapsed() <= PATIENCE => PutMode::Create,
+                Found::Nothing => {
+                    return Err(StoreError::Unavailable(format!("the object store neither takes {path} nor has it")));
+                }
+            };
             failures += 1;
             sleep(endpoint.backoff.after(failures)).await;
         }
@@ -58,22 +68,25 @@ impl Store {
 
     /// Reads a named object, if there is one.
     pub async fn get_named(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        let (endpoint, path) = self.locate_named(name);
-        let get = || async {
-            match endpoint.objects.get(&path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                found => found?.bytes().await.map(Some),
-            }
-        };
+        match self.find(name).await? {
+            Found::Whole(bytes) => Ok(Some(bytes)),
+            Found::Damaged(version) => Err(StoreError::Corrupt(format!("object {} is damaged", version.location))),
+            Found::Nothing => Ok(None),
+        }
+    }
+
+    async fn find(&self, name: &str) -> Result<Found, StoreError> {
+        let ((endpoint, path), mut found) = (self.locate_named(name), Found::Nothing);
         for _ in 0..MOST_DAMAGED {
-            let Some(stored) = endpoint.backoff.persist(Timeout::moving(0), get).await? else { return Ok(None) };
+            let Some((version, stored)) = endpoint.read_whole(&path).await? else { return Ok(Found::Nothing) };
             if let Some((bytes, sum)) = stored.split_last_chunk()
                 && *sum == named_checksum(name, bytes)
             {
-                return Ok(Some(stored.slice_ref(bytes)));
+                return Ok(Found::Whole(stored.slice_ref(bytes)));
             }
+            found = Found::Damaged(version);
         }
-        Err(StoreError::Corrupt(format!("object {path} is damaged")))
+        Ok(found)
     }
 
     /// The names that start with `prefix`, sorted.
@@ -91,6 +104,39 @@ impl Store {
     pub async fn delete_named(&self, name: &str) -> Result<(), StoreError> {
         let (endpoint, path) = self.locate_named(name);
         endpoint.delete(&[path]).await
+    }
+}
+
+impl Endpoint {
+    /// The length is not known beforehand, so a reply may take any time, and is given up only when it falls silent.
+    async fn read_whole(&self, path: &Path) -> Result<Option<(ObjectMeta, Bytes)>, StoreError> {
+        let open = || async {
+            match self.objects.get(path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            }
+        };
+        let (mut silence, mut failures, mut failing_since) = (FIRST_TIMEOUT, 0, None);
+        while let Some(reply) = self.backoff.persist(Timeout::moving(0), open).await? {
+            let (version, mut chunks, mut body) = (reply.meta.clone(), reply.into_stream(), Vec::new());
+            let failure = loop {
+                match timeout(silence, chunks.try_next()).await {
+                    Ok(Ok(Some(chunk))) => body.extend_from_slice(&chunk),
+                    Ok(Ok(None)) => return Ok(Some((version, body.into()))),
+                    Ok(Err(error)) => break StoreError::failed(error),
+                    Err(_) => {
+                        silence *= 2;
+                        break StoreError::silent();
+                    }
+                }
+            };
+            if failing_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
+                return Err(failure);
+            }
+            failures += 1;
+            sleep(self.backoff.after(failures)).await;
+        }
+        Ok(None)
     }
 }
 

@@ -14,7 +14,7 @@ use super::StoreError;
 /// How long a request that keeps failing is tried for, reads of pages apart.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// The time allowed for a first try, beyond moving its bytes at [`SLOW_TRANSFER`] a second.
-const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_TRANSFER: f64 = 8e6;
 /// From this many bytes on, a request's time depends on how much of the link it gets.
 const LARGE: u64 = 256 << 10;
@@ -124,6 +124,8 @@ impl Backoff {
                             PermissionDenied { .. } | Unauthenticated { .. } => Duration::ZERO,
                             // A multipart upload that the store has lost won't come back. Its job had better start again.
                             NotFound { .. } => timeout.patience / 10,
+                            // Nor will a mistyped bucket.
+                            _ if error.to_string().contains("NoSuchBucket") => timeout.patience / 10,
                             _ => timeout.patience,
                         };
                         if failing_since.get_or_insert_with(Instant::now).elapsed() >= patience {
@@ -143,7 +145,7 @@ impl Backoff {
                         }
                         unanswered += 1;
                         if timeout.awaited.map_or(unanswered >= MOST_UNANSWERED, |longest| start.elapsed() > longest) {
-                            return Err(StoreError::Unavailable("the object store did not answer in time".into()));
+                            return Err(StoreError::silent());
                         }
                         if timeout.awaited.is_none() {
                             tries.clear();

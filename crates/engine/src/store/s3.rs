@@ -21,7 +21,7 @@ use object_store::{
 };
 use reqwest::Url;
 
-use super::{ChecksumMatched, Credentials, Endpoint, Store, StoreError, ranged, retry::Backoff};
+use super::{ChecksumMatched, Credentials, Endpoint, Store, StoreError, absence::Subject, ranged, retry::Backoff};
 
 /// A store that has compared a body with this header repeats it in its reply.
 const CHECKSUM: &str = "x-amz-checksum-crc64nvme";
@@ -39,15 +39,16 @@ pub struct StoreConfig {
 }
 
 impl StoreConfig {
-    /// An Amazon endpoint's name has its region after `s3`, and it refuses requests that are signed for another.
+    /// An Amazon endpoint's name has its region after `s3.` or `s3-`, and it refuses requests signed for another.
     fn region_of(&self, url: &str) -> String {
         let named = || {
             let url = Url::parse(url).ok()?;
             let host = url.host_str()?;
             let labels = host.strip_suffix(".cn").unwrap_or(host).strip_suffix(".amazonaws.com")?.split('.');
-            let mut labels = labels.skip_while(|label| !["s3", "s3-fips"].contains(label));
-            labels.next()?;
-            Some(labels.find(|label| *label != "dualstack").unwrap_or("us-east-1").to_owned())
+            let mut labels = labels.skip_while(|label| *label != "s3" && !label.starts_with("s3-"));
+            let dashed = labels.next()?.trim_start_matches("s3-").trim_start_matches("fips-");
+            let region = std::iter::once(dashed).chain(labels).find(|label| label.matches('-').count() >= 2);
+            Some(region.unwrap_or("us-east-1").to_owned())
         };
         named().unwrap_or_else(|| self.region.clone())
     }
@@ -105,8 +106,10 @@ impl HttpService for Observed {
             request.headers_mut().insert(AUTHORIZATION, token.clone());
         }
         let (sent, is_get) = (request.headers().get(CHECKSUM).cloned(), request.method() == Method::GET);
-        let mut reply = self.client.call(request).await?;
+        let subject = Subject::of(&request);
+        let reply = self.client.call(request).await?;
         self.backoff.observe(reply.status().as_u16());
+        let mut reply = subject.vet(reply).await?;
         if sent.is_some() && reply.headers().get(CHECKSUM) == sent.as_ref() {
             reply.extensions_mut().insert(ChecksumMatched);
         } else {
@@ -258,6 +261,10 @@ mod tests {
             ("bucket.vpce-1a2b.s3.ap-south-1.vpce.amazonaws.com", "ap-south-1"),
             ("s3.cn-north-1.amazonaws.com.cn", "cn-north-1"),
             ("s3.amazonaws.com", "us-east-1"),
+            ("s3-eu-central-1.amazonaws.com", "eu-central-1"),
+            ("s3-fips-us-gov-west-1.amazonaws.com", "us-gov-west-1"),
+            ("s3-fips.us-east-2.amazonaws.com", "us-east-2"),
+            ("s3-external-1.amazonaws.com", "us-east-1"),
             ("s3.example.com", "eu-west-1"),
         ];
         let store = open(regions.map(|(host, _)| format!("http://{host}/bucket")).into()).unwrap();

@@ -39,6 +39,8 @@ pub struct Upload {
     /// Whole pages as stored, then the payload so far of the next.
     buffer: Vec<u8>,
     multipart: Option<Multipart>,
+    /// The condition of a single put.
+    mode: PutMode,
 }
 
 impl Upload {
@@ -55,10 +57,14 @@ impl Upload {
         Self { part: part_for(len), ..self }
     }
 
+    pub(super) fn in_mode(self, mode: PutMode) -> Self {
+        Self { mode, ..self }
+    }
+
     pub(crate) fn new(store: &Store, id: u128) -> Self {
         let (index, path) = store.locate(id);
-        let (endpoint, store) = (store.endpoints[index].clone(), store.clone());
-        Self { store, endpoint, path, id, len: 0, part: PART, buffer: Vec::new(), multipart: None }
+        let (endpoint, store, mode) = (store.endpoints[index].clone(), store.clone(), PutMode::Create);
+        Self { store, endpoint, path, id, len: 0, part: PART, buffer: Vec::new(), multipart: None, mode }
     }
 
     /// Appends bytes, waiting while the store is behind. After an error the upload can only be dropped.
@@ -111,9 +117,9 @@ impl Upload {
         on_runtime(self.store_whole()).await
     }
 
-    /// An object is never written over, or a try that was given up could land damaged after the one that was checked.
+    /// No put is without a condition, or a try that was given up could land damaged after the one that was checked.
     async fn store_whole(self) -> Result<u64, StoreError> {
-        let Self { store, endpoint, path, id, len, buffer, multipart, .. } = self;
+        let Self { store, endpoint, path, id, len, buffer, multipart, mode, .. } = self;
         let failed = |error| match error {
             StoreError::Corrupt(_) => StoreError::damaged_upload(&path),
             StoreError::Gone(_) => StoreError::Unavailable(format!("the object store did not keep {path}")),
@@ -128,7 +134,7 @@ impl Upload {
         }
         let (payload, start) = (PutPayload::from(buffer), Instant::now());
         for refusals in 1.. {
-            let put = endpoint.put(&path, &payload, PutMode::Create).await?;
+            let put = endpoint.put(&path, &payload, mode.clone()).await?;
             match if put == Put::Checked { Ok(()) } else { store.check(id, len, 0..len).await } {
                 Ok(()) => break,
                 // S3 answers 409 while another write is under way, such as an earlier try, and asks for a retry.

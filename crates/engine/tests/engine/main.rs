@@ -8,6 +8,7 @@ mod door;
 mod memory;
 mod pool;
 mod reads;
+mod replies;
 mod scripted;
 mod store;
 mod throttling;

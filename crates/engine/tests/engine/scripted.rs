@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::BoxStream};
+use futures::{FutureExt, StreamExt, stream::BoxStream};
 use object_store::{
     CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
@@ -19,6 +19,8 @@ pub enum Fate {
     Fail,
     Take(Duration),
     Damage,
+    /// Each byte of a read takes so long.
+    Trickle(Duration),
     /// A write is refused with a 409, and takes no effect.
     Conflict,
     /// A read is refused after so long, as by a store that is asked too often.
@@ -83,6 +85,11 @@ impl ObjectStore for Scripted {
             (Fate::Damage, GetResultPayload::Stream(chunks)) => {
                 let damage = |chunk: Result<bytes::Bytes>| Ok(chunk?.iter().map(|byte| byte ^ 1).collect());
                 result.payload = GetResultPayload::Stream(chunks.map(damage).boxed());
+            }
+            (Fate::Trickle(gap), GetResultPayload::Stream(chunks)) => {
+                let bytes = chunks.flat_map(|chunk| futures::stream::iter(chunk.unwrap()));
+                let trickle = bytes.then(move |byte| sleep(gap).map(move |()| Ok(vec![byte].into())));
+                result.payload = GetResultPayload::Stream(trickle.boxed());
             }
             (_, payload) => result.payload = payload,
         }
