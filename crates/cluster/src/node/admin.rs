@@ -86,6 +86,7 @@ impl Node {
 
     /// Deletes a team for good. Its keys stop at once, and the collector then removes its objects.
     pub async fn delete_team(&self, name: &str) -> Result<()> {
+        self.0.bucket.is_kept()?;
         let team = self.0.find_team(name).await?;
         let deleted = self.0.ledger.groups.propose(self.0.ledger.group_of(team), Command::DeleteTeam(team)).await;
         deleted.map_err(Fault::from)?.map_err(Fault::from)?;
@@ -96,6 +97,7 @@ impl Node {
     pub async fn set_retention(&self, team: &str, retention: Option<Duration>) -> Result<()> {
         let team = self.0.find_team(team).await?;
         let now = if retention.is_some() {
+            self.0.bucket.is_kept()?;
             self.0.members.agreed_now().await?
         } else {
             Now { earliest: 0, latest: u64::MAX }

@@ -23,6 +23,7 @@ impl Node {
     /// Returns once everything saved before the call is sealed, and can be restored from the bucket alone.
     pub async fn flush(&self) -> Result<()> {
         let parts = &self.0;
+        parts.bucket.is_kept()?;
         parts.bucket.while_reachable(parts.seal_all(None)).await?;
         let checkpoints = try_join_all((0..parts.ledger.group_count).map(|group| parts.wait_for_checkpoint(group)));
         parts.bucket.while_reachable(checkpoints).await?;
@@ -32,6 +33,7 @@ impl Node {
     /// Flushes, and starts merging each team's segments into as few as the caps allow.
     pub async fn compact(&self) -> Result<()> {
         let parts = &self.0;
+        parts.bucket.is_kept()?;
         parts.bucket.while_reachable(parts.seal_all(None)).await?;
         let start = (0..parts.ledger.group_count).map(|group| parts.ledger.groups.propose(group, Command::Compact));
         try_join_all(start).await.map_err(Fault::from)?;
