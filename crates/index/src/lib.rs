@@ -43,4 +43,4 @@ pub use sum::Sum;
 pub use tail::{Draft, Prepared, Tail};
 
 /// The format of the segments and log records that this build writes. It also reads the earlier ones.
-pub const FORMAT: u8 = 3;
+pub const FORMAT: u8 = 4;

@@ -14,20 +14,29 @@ pub fn in_format<T>(format: u8, code: impl FnOnce() -> T) -> T {
     code()
 }
 
-/// For a field that format 2 lacks.
-pub mod since_3 {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+macro_rules! since {
+    ($name:ident, $first:literal) => {
+        #[doc = concat!("For a field that formats before ", $first, " lack.")]
+        pub mod $name {
+            use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    /// Writes the field, if the format has it.
-    pub fn serialize<S: Serializer>(field: &impl Serialize, out: S) -> Result<S::Ok, S::Error> {
-        if super::FORMAT.get() < 3 { out.serialize_unit() } else { field.serialize(out) }
-    }
+            /// Writes the field, if the format has it.
+            pub fn serialize<S: Serializer>(field: &impl Serialize, out: S) -> Result<S::Ok, S::Error> {
+                if super::FORMAT.get() < $first { out.serialize_unit() } else { field.serialize(out) }
+            }
 
-    /// Reads the field, if the format has it.
-    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
-        if super::FORMAT.get() < 3 { Ok(T::default()) } else { T::deserialize(from) }
-    }
+            /// Reads the field, if the format has it.
+            pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+                from: D,
+            ) -> Result<T, D::Error> {
+                if super::FORMAT.get() < $first { Ok(T::default()) } else { T::deserialize(from) }
+            }
+        }
+    };
 }
+
+since!(since_3, 3);
+since!(since_4, 4);
 
 #[cfg(test)]
 mod tests {

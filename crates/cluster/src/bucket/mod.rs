@@ -14,7 +14,7 @@
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
 //!
-//! Each record is a format version byte, now 3, and postcard. A node's data folder has a copy of `charter`, followed
+//! Each record is a format version byte, now 4, and postcard. A node's data folder has a copy of `charter`, followed
 //! by its XXH3-64.
 //!
 //! The charter's version stands for the whole cluster's. A node refuses to start on a later one, and a running node
@@ -322,7 +322,7 @@ mod tests {
         let (store, charter) = (Store::new(vec![Arc::new(InMemory::new())]), Charter::new(1, 8, None, "secret"));
         store.put_named(CHARTER, [&[FORMAT + 1], &encode(&charter)[1..]].concat().into()).await.unwrap();
         assert!(matches!(charter.owns(&store).await, Err(StoreError::UnknownFormat(_))));
-        assert!(charter.confirm(&store).await.unwrap_err().to_string().contains("format 4"));
+        assert!(charter.confirm(&store).await.unwrap_err().to_string().contains("format 5"));
     }
 
     #[tokio::test]

@@ -24,6 +24,7 @@ use crate::{
 
 const FORMAT_1: &[u8] = include_bytes!("../samples/simulation-v1");
 const FORMAT_2: &[u8] = include_bytes!("../samples/simulation-v2");
+const FORMAT_3: &[u8] = include_bytes!("../samples/simulation-v3");
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -150,6 +151,11 @@ fn the_second_release_is_upgraded_through_faults() {
     upgrade_through_faults(FORMAT_2);
 }
 
+#[test]
+fn the_third_release_is_upgraded_through_faults() {
+    upgrade_through_faults(FORMAT_3);
+}
+
 fn upgrade_through_faults(format: &[u8]) {
     crate::show_logs();
     for seed in 0..4 {
@@ -174,7 +180,7 @@ fn upgrade_through_faults(format: &[u8]) {
 
 #[test]
 fn a_bucket_of_each_release_is_restored_and_rewritten() {
-    [FORMAT_1, FORMAT_2].into_iter().for_each(restore_and_rewrite);
+    [FORMAT_1, FORMAT_2, FORMAT_3].into_iter().for_each(restore_and_rewrite);
 }
 
 fn restore_and_rewrite(format: &[u8]) {

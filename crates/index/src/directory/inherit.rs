@@ -42,7 +42,7 @@ impl Directory {
             }
             _ => false,
         };
-        self.version == VERSION
+        (3..=VERSION).contains(&self.version)
             && self.check().is_ok()
             && self.sections.iter().zip(RARITY).skip(1).all(serves)
             && self.sections[COMMON_WORDS].slot_bits == [0]

@@ -82,9 +82,10 @@ fn check_answers(shelf: &Shelf, source: Source, copies: &[Copy], snapshot: u64, 
 }
 
 #[test]
-fn records_of_versions_1_and_2_replay() {
+fn records_of_each_release_replay() {
     check_replay(RECORDS);
     check_replay([include_bytes!("../samples/v2-record-0"), include_bytes!("../samples/v2-record-1")]);
+    check_replay([include_bytes!("../samples/v3-record-0"), include_bytes!("../samples/v3-record-1")]);
 }
 
 fn check_replay(records: [&[u8]; 2]) {
@@ -138,7 +139,7 @@ fn a_later_version_is_refused_and_not_taken_for_damage() {
     shelf.cache_only(None);
     let read = shelf.run(Source::Segment(&segment).rewrite(&shelf, &Keep::default(), usize::MAX, &mut shelf.output()));
     for error in [read.err(), shelf.run(Tail::new().replay(&later(RECORDS[0], 0))).err()] {
-        assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 4")), "{error:?}");
+        assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 5")), "{error:?}");
     }
 }
 
@@ -170,24 +171,32 @@ fn large_batches() -> [Vec<Span>; 2] {
     [spans((1..400).map(span).collect()), spans((390..500).map(span).collect())]
 }
 
-/// A small and a large segment of version 2, and their directory.
-fn version_2(shelf: &Shelf) -> ([Segment; 2], Directory) {
-    fn decode<T: serde::de::DeserializeOwned>(record: &[u8]) -> T {
-        stored::in_format(2, || postcard::from_bytes(record)).unwrap()
-    }
-    let small: Segment = decode(include_bytes!("../samples/v2-segment-record"));
-    let large: Segment = decode(include_bytes!("../samples/v2-large-record"));
-    let directory: Directory = decode(include_bytes!("../samples/v2-directory-record"));
-    shelf.put(small.object.id, Bytes::from_static(include_bytes!("../samples/v2-segment")));
-    shelf.put(large.object.id, Bytes::from_static(include_bytes!("../samples/v2-large")));
-    shelf.put(directory.object.id, Bytes::from_static(include_bytes!("../samples/v2-directory")));
-    ([small, large], directory)
+/// Puts the small and the large segment of a format on a shelf, with their directory.
+macro_rules! shelved {
+    ($format:literal) => {{
+        let shelf = Shelf::default();
+        let [small, large] = [shelved!(shelf, $format, "segment", Segment), shelved!(shelf, $format, "large", Segment)];
+        let directory = shelved!(shelf, $format, "directory", Directory);
+        (shelf, [small, large], directory)
+    }};
+    ($shelf:ident, $format:literal, $name:literal, $kind:ty) => {{
+        let record = include_bytes!(concat!("../samples/v", $format, "-", $name, "-record"));
+        let record: $kind = stored::in_format($format, || postcard::from_bytes(record)).unwrap();
+        $shelf.put(record.object.id, Bytes::from_static(include_bytes!(concat!("../samples/v", $format, "-", $name))));
+        record
+    }};
 }
 
 #[test]
-fn segments_of_version_2_are_searched_and_merged() {
-    let (shelf, batches, large_batches) = (Shelf::default(), batches(), large_batches());
-    let ([small, large], _) = version_2(&shelf);
+fn segments_and_directories_of_later_releases_are_searched_and_merged() {
+    for (shelf, segments, directory) in [shelved!(2), shelved!(3)] {
+        check_directory(&shelf, &directory);
+        check_segments(shelf, segments);
+    }
+}
+
+fn check_segments(shelf: Shelf, [small, large]: [Segment; 2]) {
+    let (batches, large_batches) = (batches(), large_batches());
     let merged = |inputs: &[Segment]| {
         let keep = Keep { gram_bytes: Some(1 << 20), ..Keep::default() };
         shelf.run(merge(&shelf, inputs, &keep, &mut shelf.output())).unwrap().segments.remove(0).0
@@ -217,10 +226,7 @@ fn segments_of_version_2_are_searched_and_merged() {
     }
 }
 
-#[test]
-fn a_directory_of_version_2_is_searched() {
-    let shelf = Shelf::default();
-    let (_, directory) = version_2(&shelf);
+fn check_directory(shelf: &Shelf, directory: &Directory) {
     let copy = Copy::new(&large_batches()[0][7], 3);
     let note = copy.values.iter().find(|value| value.field == "note").unwrap();
     let passage = format!("\"{}\"", note.spaced);
@@ -232,7 +238,7 @@ fn a_directory_of_version_2_is_searched() {
     ] {
         let query = Query::parse(query).unwrap();
         assert_eq!(
-            shelf.run(directory.candidates(&shelf, &Lookup::new(&query, None).unwrap())).unwrap(),
+            shelf.run(directory.candidates(shelf, &Lookup::new(&query, None).unwrap())).unwrap(),
             columns,
             "{query:?}"
         );

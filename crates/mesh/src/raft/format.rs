@@ -7,7 +7,7 @@
 //! <group>.removed   frame(version, last log id and membership)
 //! ```
 //!
-//! The version is 3. Version 2 differs only in the machine's own fields. In version 1 a command did not end with its
+//! The version is 4. Versions 2 and 3 differ only in the machine's own fields. In version 1 a command did not end with its
 //! format, and the machine was the former one.
 //!
 //! A record is a [`Record`]. Each frame of the log is written by one group commit and synced before
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::log::Log;
 use super::types::{Command, Entry, LogId, Meta, Vote};
 
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 pub const FORMER: u8 = 1;
 const HEADER: usize = 12;
 

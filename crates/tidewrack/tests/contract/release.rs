@@ -74,7 +74,7 @@ fn a_cluster_of_each_release_resumes() {
         make(&sample);
         resume(&sample);
     }
-    (1..=2).for_each(|format| resume(&committed_sample(format)));
+    (1..=3).for_each(|format| resume(&committed_sample(format)));
 }
 
 fn resume(sample: &Path) {
@@ -103,11 +103,11 @@ fn resume(sample: &Path) {
 fn the_folder_of_a_later_release_is_refused_and_left_alone() {
     let mut charter = fs::read(committed_sample(1).join("node-0/charter")).unwrap();
     charter.truncate(charter.len() - 8);
-    charter[0] = 4;
+    charter[0] = 5;
     charter.extend(xxhash_rust::xxh3::xxh3_64(&charter).to_le_bytes());
     let founding =
         fs::read_to_string(committed_sample(1).join("founding.json")).unwrap().replace('{', r#"{"later": 1,"#);
-    for (file, content, cause) in [("node-0/charter", charter, "format 4"), ("founding.json", founding.into(), "later")]
+    for (file, content, cause) in [("node-0/charter", charter, "format 5"), ("founding.json", founding.into(), "later")]
     {
         let (dir, ports) = (copy_of(&committed_sample(1)), Ports::claim_within(BASE_PORT..BASE_PORT + 1));
         fs::write(dir.path().join(file), &content).unwrap();
@@ -136,6 +136,6 @@ fn a_node_does_not_start_beside_a_seed_of_the_first_release() {
         let node = Command::new("timeout").arg("90").args(&argv).envs(&env).output().unwrap();
         let said = String::from_utf8(node.stderr).unwrap();
         assert_eq!(node.status.code(), Some(1), "{said}");
-        said.contains("protocol 1, not 3; stop every node").then_some(())
+        said.contains("protocol 1, not 4; stop every node").then_some(())
     });
 }
