@@ -27,6 +27,7 @@ pub mod stored;
 mod sum;
 mod tail;
 mod term;
+mod threshold;
 pub mod v1;
 
 pub use counts::{Breakdown, Counts, Facets, Key};
@@ -41,6 +42,7 @@ pub use sightings::{Dimension, Sighting, Sightings, Sought};
 pub use source::Source;
 pub use sum::Sum;
 pub use tail::{Draft, Prepared, Tail};
+pub use threshold::with_shrunk_thresholds;
 
 /// The format of the segments and log records that this build writes. It also reads the earlier ones.
 pub const FORMAT: u8 = 4;

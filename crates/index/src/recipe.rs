@@ -27,13 +27,14 @@ use std::ops::Range;
 use crate::budget::{Claim, Pace};
 use crate::codec::{Cursor, after_step, corrupt, put_len, put_varint, step};
 use crate::term::MAX_POSITIONS;
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// The field of the runs that hold a skeleton. They come last in a recipe.
 pub(crate) const SKELETON: u32 = u32::MAX;
 
 /// A part of a recipe ends with the first value that takes it to so many runs.
-const PART_RUNS: usize = 4096;
+const PART_RUNS: Threshold = Threshold::new(4096, 2);
 
 /// Pieces that follow each other both in a value and in the stream, with no lead between them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -108,7 +109,8 @@ pub(crate) fn parts_of(runs: &[Run]) -> impl Iterator<Item = (&[Run], bool)> {
     let mut rest = Some(runs);
     std::iter::from_fn(move || {
         let runs = rest?;
-        let (part, later) = runs.split_at((PART_RUNS..runs.len()).find(|&at| runs[at].opens).unwrap_or(runs.len()));
+        let (part, later) =
+            runs.split_at((PART_RUNS.get()..runs.len()).find(|&at| runs[at].opens).unwrap_or(runs.len()));
         rest = Some(later).filter(|later| !later.is_empty());
         Some((part, rest.is_none()))
     })
@@ -153,7 +155,7 @@ pub(crate) fn read_parts(
     runs.clear();
     for run in read_recipe(bytes) {
         let run = run?;
-        if run.opens && runs.len() >= PART_RUNS {
+        if run.opens && runs.len() >= PART_RUNS.get() {
             each(runs)?;
             runs.clear();
         }

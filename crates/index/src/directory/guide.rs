@@ -10,10 +10,11 @@
 
 use std::ops::Range;
 
+use crate::threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
 /// About how many frames a cell has. Its line is off by the root of that.
-const CELL_FRAMES: u64 = 64;
+const CELL_FRAMES: Threshold<u64> = Threshold::new(64, 1);
 const CELL: usize = 6;
 
 /// Where a section's guide is.
@@ -69,13 +70,13 @@ pub struct GuideWriter {
 impl GuideWriter {
     /// For positions below `end` in about so many frames.
     pub fn new(end: u64, frames: u64) -> GuideWriter {
-        let stride = end.div_ceil(frames.div_ceil(CELL_FRAMES).max(1)).max(1);
+        let stride = end.div_ceil(frames.div_ceil(CELL_FRAMES.get()).max(1)).max(1);
         GuideWriter { cells: Vec::new(), stride, end, before: 0, starts: Vec::new() }
     }
 
     /// The memory that it takes for so many frames.
     pub fn memory(frames: u64) -> usize {
-        2 * CELL * (frames / CELL_FRAMES) as usize
+        2 * CELL * (frames / CELL_FRAMES.get()) as usize
     }
 
     /// Takes the first position of the next frame.

@@ -17,17 +17,18 @@ use super::{
     parts::Parts,
     section::{self, MAX_WIDTH, Reader, Section, WRITE_BYTES, Writer},
 };
+use crate::threshold::Threshold;
 use crate::{Error, Io, Output, Result, Reuse, pause, term::coalesce};
 
 const ROWS: u64 = 1 << ROW_BITS;
 /// About how much is read at once, from all inputs together.
-const WINDOW_BYTES: u64 = 8 << 20;
+const WINDOW_BYTES: Threshold<u64> = Threshold::new(8 << 20, 4 << 10);
 /// A damaged window is halved until it has so few rows, and those are lost.
 const LEAST_LOST: u64 = ROWS >> 14;
 /// About how many positions one step handles.
-const STEP_POSITIONS: u64 = 32 << 10;
+const STEP_POSITIONS: Threshold<u64> = Threshold::new(32 << 10, 100);
 /// What a step's buffers and the writer take, with room for steps of twice the usual size.
-const STEP_MEMORY: usize = 64 * STEP_POSITIONS as usize + 3 * WRITE_BYTES;
+const STEP_MEMORY: usize = 64 * STEP_POSITIONS.usual as usize + 3 * WRITE_BYTES;
 /// A frame decodes to at most a position a bit.
 const READER_MEMORY: usize = 8 * 8 * FRAME;
 
@@ -42,12 +43,14 @@ pub(super) struct Lengths {
     pub outlives_damage: fn(&Directory) -> bool,
 }
 
-const LENGTHS: Lengths = Lengths { part: 1 << 30, guided: 512 << 20, outlives_damage: Directory::outlives_damage };
+const PART: Threshold<u64> = Threshold::new(1 << 30, 50);
+const GUIDED: Threshold<u64> = Threshold::new(512 << 20, 0);
 
 impl Directory {
     /// Writes a new directory that has the inputs' columns that are marked true, in order.
     pub async fn merge(io: &impl Io, inputs: &[(Directory, Vec<bool>)], out: &mut impl Output) -> Result<Directory> {
-        Directory::merge_with(io, inputs, LENGTHS, out).await
+        let lengths = Lengths { part: PART.get(), guided: GUIDED.get(), outlives_damage: Directory::outlives_damage };
+        Directory::merge_with(io, inputs, lengths, out).await
     }
 
     pub(super) async fn merge_with(
@@ -81,7 +84,7 @@ impl Directory {
         let stored = inputs.iter().map(|(directory, _)| directory.stored()).fold(0, u64::saturating_add);
         // Each read is wider than its rows by the spline's reach, which grows with the root of the length.
         let margins: u64 = inputs.iter().map(|(directory, _)| 4 * directory.stored().isqrt()).sum();
-        let windows = stored.min(2 * WINDOW_BYTES + WINDOW_BYTES / 2) + margins;
+        let windows = stored.min(2 * WINDOW_BYTES.get() + WINDOW_BYTES.get() / 2) + margins;
         windows as usize + GuideWriter::memory(stored / FRAME as u64) + inputs.len() * READER_MEMORY + STEP_MEMORY
     }
 }
@@ -138,8 +141,8 @@ impl<'a> Merge<'a> {
         }
         let total = |size: fn(&Section) -> u64| self.inputs.iter().map(|input| size(input.section)).sum::<u64>();
         let positions = total(|section| section.positions);
-        let window_rows = ROWS.div_ceil(total(Section::len).div_ceil(WINDOW_BYTES).max(1));
-        let step_rows = ROWS.div_ceil(positions.div_ceil(STEP_POSITIONS).max(1));
+        let window_rows = ROWS.div_ceil(total(Section::len).div_ceil(WINDOW_BYTES.get()).max(1));
+        let step_rows = ROWS.div_ceil(positions.div_ceil(STEP_POSITIONS.get()).max(1));
         let mut writer = Writer::new(offset, positions);
         let frames = total(Section::len) / FRAME as u64;
         writer.guide = (total(Section::len) >= self.lengths.guided).then(|| GuideWriter::new(ROWS * width, frames));

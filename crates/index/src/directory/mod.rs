@@ -54,6 +54,7 @@ pub use self::{
     keys::{Detail, Keys},
     plan::Lookup,
 };
+use crate::threshold::Threshold;
 use crate::{Error, Object, Result, codec::check_version};
 
 const VERSION: u8 = crate::FORMAT;
@@ -72,7 +73,7 @@ const COMMON_WORDS: usize = LONG_RUNS + 1;
 const SECTIONS: usize = COMMON_WORDS + 1;
 
 /// A shorter directory is soon made again, and a page is more than a thousandth of a section of it.
-const OUTLIVES_DAMAGE: u64 = 256 << 20;
+const OUTLIVES_DAMAGE: Threshold<u64> = Threshold::new(256 << 20, 0);
 const MOST_LOST_ROWS: u64 = 1 << (ROW_BITS - 7);
 
 /// About the most keys that are looked up in one round of reads.
@@ -109,7 +110,7 @@ impl Directory {
     /// Whether it is long enough that a damaged page is better left alone. The keys there then rule nothing out, in it
     /// and in what it is merged into.
     pub fn outlives_damage(&self) -> bool {
-        self.stored() >= OUTLIVES_DAMAGE
+        self.stored() >= OUTLIVES_DAMAGE.get()
     }
 
     /// Whether so many of its keys were lost to damage that it should be made again.

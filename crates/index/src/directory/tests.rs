@@ -26,7 +26,7 @@ use super::{
     plan::Plan,
     spline::Fitter,
 };
-use crate::{Error, Io, Object, Output, Result, Reuse};
+use crate::{Error, Io, Object, Output, Result, Reuse, with_shrunk_thresholds};
 
 const DETAILS: [Detail; 3] = [Detail::Triples, Detail::Full, Detail::Words];
 
@@ -371,6 +371,43 @@ fn a_damaged_page_costs_only_its_own_keys_even_after_merges() {
         let absent = (0..1000).map(|index| Key { section: 2, hash: random(5, index) });
         assert!(absent.filter(|&key| shelf.holders(&directory, key)[0]).count() < 30);
     }
+}
+
+#[test]
+fn no_match_is_pruned_by_directories_that_pass_for_long_and_are_damaged_before_each_merge() {
+    let segments: Vec<_> = (0..6).map(|number| prose(number, 3_000 * u64::from(number))).collect();
+    let (mut cut, mut guided, mut lost) = (0, 0, 0);
+    for seed in 0..24 {
+        let mut shelf = Shelf { is_cached: seed % 2 == 0, ..Shelf::default() };
+        with_shrunk_thresholds(seed, || {
+            let (mut directory, mut listed) = (shelf.directory(&segments[..2]), Vec::from_iter(&segments[..2]));
+            for (segment, round) in segments[2..].iter().zip(0..) {
+                let objects = Vec::from_iter(directory.objects());
+                let (object, at) = (objects[random(seed, round) as usize % objects.len()], random(!seed, round));
+                shelf.damaged = directory.outlives_damage().then_some((object.id, at % object.len.max(1)));
+                let keep = Vec::from_iter((0..listed.len()).map(|column| (at >> (2 * column)) % 4 > 0));
+                let inputs = [(directory.clone(), keep.clone()), (shelf.filter(segment), vec![true])];
+                let merged = shelf.merge(&inputs).unwrap();
+                let kept = listed.iter().zip(keep).filter_map(|(segment, keep)| keep.then_some(*segment));
+                let kept = Vec::from_iter(kept.chain([segment]));
+                for (directory, listed) in [(&directory, &listed), (&merged, &kept)] {
+                    for (column, segment) in listed.iter().enumerate() {
+                        for (index, tokens) in segment.values[0].chunks_exact(8).take(100).enumerate() {
+                            let lookup = Lookup::new(&phrase(&tokens[..1 + index % 8]), None).unwrap();
+                            let passes = block_on(directory.candidates(&shelf, &lookup)).unwrap();
+                            assert!(block_on(directory.look_again(&shelf, &lookup, &passes, 1e4)).unwrap()[column]);
+                        }
+                        assert!(block_on(directory.with_traces(&shelf, &[trace(segment.number)])).unwrap()[column]);
+                    }
+                }
+                (directory, listed) = (merged, kept);
+            }
+            cut += usize::from(!directory.further.is_empty());
+            guided += usize::from(directory.sections[0].guide.is_some());
+            lost += usize::from(directory.sections.iter().any(|section| section.lost_rows() > 0));
+        });
+    }
+    assert!(cut.min(guided).min(lost) >= 10, "{cut} in parts, {guided} with guides, {lost} with lost rows");
 }
 
 #[test]

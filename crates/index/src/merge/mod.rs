@@ -39,15 +39,16 @@ use crate::directory::{Detail, Inheritance, Keys};
 use crate::keep::Keeper;
 use crate::segment::{Fingerprint, HolderWriter, RowWriter, SegmentReader, SegmentWriter, Tables};
 use crate::term::{CONTEXT, MAX_POSITIONS};
+use crate::threshold::Threshold;
 use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 
 /// An input up to this long is read whole, in one request.
-const SMALL_INPUT: u64 = 512 << 10;
+const SMALL_INPUT: Threshold<u64> = Threshold::new(512 << 10, 0);
 /// The filter of an interim segment with up to so much distinct text. The more it has, the more a vain search costs.
 const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (64 << 20, Detail::Triples)];
 /// With more text than this it has nearly every triple of common words, and so gets a full filter sooner. Not so if its text
 /// hardly repeats: that would double the cost of sealing what is the dearest input already.
-const CROWDED_TEXT: u64 = 16 << 20;
+const CROWDED_TEXT: Threshold<u64> = Threshold::new(16 << 20, 10_000);
 /// A merge that needs more for its filter is a top merge, which mostly inherits its runs. It asks only for the least.
 const AMPLE_KEYS: usize = 320 << 20;
 /// The least and the most that a pass reads ahead. Less than the most makes a merge wait for the store.
@@ -78,7 +79,7 @@ pub(crate) fn filter_detail(parts: &[Segment], keep: &Keep) -> Detail {
     let is_interim = sum(|part| part.spans.into()) <= u64::from(keep.max_spans / 2)
         && merge_memory(&[parts, parts].concat()) <= keep.memory;
     let text = sum(|part| part.text_bytes);
-    if text > CROWDED_TEXT && 2 * text <= sum(|part| part.input_bytes) {
+    if text > CROWDED_TEXT.get() && 2 * text <= sum(|part| part.input_bytes) {
         return Detail::Full;
     }
     INTERIM_DETAIL.into_iter().find(|&(most, _)| is_interim && text <= most).map_or(Detail::Full, |(_, detail)| detail)
@@ -158,7 +159,7 @@ fn held_len(inputs: &[Segment]) -> usize {
 }
 
 fn read_at_once(input: &Segment) -> u64 {
-    if input.object.len <= SMALL_INPUT { input.object.len } else { 0 }
+    if input.object.len <= SMALL_INPUT.get() { input.object.len } else { 0 }
 }
 
 /// Writes what `keep` keeps of some segments as one. That may have more than `keep.max_spans`.

@@ -122,7 +122,7 @@ impl RowMap {
         while let Some(group) = groups.next() {
             block.push(group);
             len += group.1.len();
-            if groups.peek().is_none_or(|(_, next)| len + next.len() > BLOCK) {
+            if groups.peek().is_none_or(|(_, next)| len + next.len() > BLOCK.get()) {
                 writer.tables.add_groups(&block);
                 block.clear();
                 writer.spent(std::mem::take(&mut len)).await?;

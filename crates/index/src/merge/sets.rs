@@ -11,6 +11,7 @@ use crate::prefetch::prefetch;
 use crate::segment::SegmentWriter;
 use crate::segment::row_map::GROUP_CELLS;
 use crate::term::Term;
+use crate::threshold::Threshold;
 use crate::{Output, Result};
 
 const LANES: usize = 4;
@@ -24,6 +25,8 @@ const MOST_SETS: usize = 1 << 18;
 /// The search for a position's cell starts from that of every so many positions.
 const STRIDE: u32 = 256;
 const LEVEL: i32 = 1;
+/// In the map of more strides than this, each step misses the CPU's cache.
+const LARGE_MAP: Threshold = Threshold::new(1 << 18, 0);
 
 /// The memory for the map of a stream, and for the marks of a batch.
 #[derive(Clone, Copy)]
@@ -37,7 +40,7 @@ pub(super) struct Room {
 impl Room {
     /// The map is usually shorter than the holders. Distinct short values make it three times as long, and long runs add a few cells.
     pub fn new(positions: u64, holders_len: usize) -> Room {
-        let map = 4 * holders_len + positions as usize / 128 + (64 << 10);
+        let map = Threshold::new(4 * holders_len + positions as usize / 128 + (64 << 10), 4 * holders_len / 16).get();
         Room { positions, map, both: map + map / 2 }
     }
 
@@ -205,8 +208,8 @@ impl<'a> SetBuilder<'a> {
 fn mark(map: &RowMap, first_cells: &[u32], positions: &[u32], marks: &mut [u64]) {
     // So many ends are compared at once, which mostly leaves no branch to mispredict.
     const NEAR: usize = 4;
-    // In the map of over 64 million positions each step misses the CPU's cache, so many are fetched before any is used.
-    let (batch, is_large) = (64, first_cells.len() > 1 << 18);
+    // In a large map, many are fetched before any is used.
+    let (batch, is_large) = (64, first_cells.len() > LARGE_MAP.get());
     for positions in positions.chunks(batch) {
         if is_large {
             positions.iter().for_each(|&position| prefetch(first_cells, (position / STRIDE) as usize));

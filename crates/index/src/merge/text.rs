@@ -16,11 +16,12 @@ use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
 use crate::segment::{NewPiece, SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
 use crate::term::{CONTEXT, Context, Lead, MAX_POSITIONS, Term};
+use crate::threshold::Threshold;
 use crate::{Io, Output, Result};
 
 /// One generation of [`Seen`] holds at least so many pieces, and one for every so many bytes of the inputs' text. Pieces
 /// of conversations are a little over half as long, so none of them is forgotten in two generations.
-const GENERATION: (usize, u64) = (450_000, 1 << 10);
+const GENERATION: (Threshold, u64) = (Threshold::new(450_000, 8), 1 << 10);
 
 /// A block stays whole if no more than one part in so many of it is repeats. Dropping them would compress it again.
 const TOLERATED: usize = 24;
@@ -32,7 +33,7 @@ fn slots(entries: usize) -> usize {
 
 /// How many pieces one generation holds: all that its table has room for.
 fn generation(text_bytes: u64) -> usize {
-    slots(GENERATION.0.max((text_bytes / GENERATION.1) as usize)) / 8 * 7
+    slots(GENERATION.0.get().max((text_bytes / GENERATION.1) as usize)) / 8 * 7
 }
 
 /// The memory that the pass takes for so many pieces, of this length together.

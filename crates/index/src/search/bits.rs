@@ -60,12 +60,10 @@ impl Bits {
         Bits(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
     }
 
-    /// The numbers of `ranges` that lie in `within`, counted from its start.
-    pub fn of_ranges(ranges: &[Range<u32>], within: &Range<u32>) -> Bits {
-        let mut bits = Bits::with_size(within.len() as u32);
-        for range in ranges {
-            bits.fill(range.start.saturating_sub(within.start)..range.end.min(within.end).saturating_sub(within.start));
-        }
+    /// The numbers of some ranges that are below `size`.
+    pub fn of_ranges(ranges: &[Range<u32>], size: u32) -> Bits {
+        let mut bits = Bits::with_size(size);
+        ranges.iter().for_each(|range| bits.fill(range.start..range.end.min(size)));
         bits
     }
 
@@ -83,21 +81,6 @@ impl Bits {
                 [] => {}
             }
         }
-    }
-
-    /// Its numbers that lie in a range, counted from the start of that.
-    pub fn within(&self, range: &Range<u32>) -> Bits {
-        let mut bits = Bits::with_size(range.len() as u32);
-        bits.add(self, range);
-        bits
-    }
-
-    /// Its numbers, each greater by so much.
-    pub fn raised(&self, by: u32) -> Bits {
-        let (mut words, shift) = (vec![0; by as usize / 64], by % 64);
-        let below = |index: usize| self.word(index.wrapping_sub(1)).unbounded_shr(64 - shift);
-        words.extend((0..=self.0.len()).map(|index| self.word(index) << shift | below(index)));
-        Bits(words)
     }
 
     /// The words that overlap a range, each without the numbers outside it, and after its first number.
@@ -149,31 +132,9 @@ impl Bits {
         self.0.chunks(4 * WIDE).all(|words| words.iter().fold(0, |any, word| any | word) == 0)
     }
 
-    /// Adds the numbers of another set that lie in `within`, counted from its start.
-    pub fn add(&mut self, other: &Bits, within: &Range<u32>) {
-        let (first, shift) = (within.start as usize / 64, within.start % 64);
-        // A count has all the rows, so its words line up.
-        let aligned = if shift == 0 { within.len() / 64 } else { 0 };
-        self.0.iter_mut().zip(other.0.iter().skip(first)).take(aligned).for_each(|(word, other)| *word |= other);
-        for (index, word) in self.0.iter_mut().enumerate().take(within.len().div_ceil(64)).skip(aligned) {
-            let bits = other.word(first + index) >> shift | other.word(first + index + 1).unbounded_shl(64 - shift);
-            *word |= bits & !u64::MAX.unbounded_shl((within.len() - 64 * index).min(64) as u32);
-        }
-    }
-
     #[inline]
     pub fn word(&self, index: usize) -> u64 {
         self.0.get(index).map_or(0, |&word| word)
-    }
-
-    /// The [`WIDE`] words with this index.
-    #[inline]
-    pub(super) fn wide(&self, index: usize) -> Wide {
-        match self.0.as_chunks().0.get(index) {
-            Some(words) => Wide(*words),
-            None if self.0.len() <= WIDE * index => Wide::default(),
-            None => Wide(std::array::from_fn(|at| self.word(WIDE * index + at))),
-        }
     }
 
     #[inline]

@@ -23,10 +23,11 @@ use crate::names::NameList;
 use crate::recipe::{Owner, Run, values_of};
 use crate::row::Row;
 use crate::sightings::Sighter;
+use crate::threshold::Threshold;
 use crate::{Breakdown, Dimension, Facets, Io, Result, Sum, scalar};
 
 /// So many matches have their values read together, or fewer for more than four columns.
-const BATCH: usize = 16 << 10;
+const BATCH: Threshold = Threshold::new(16 << 10, 5);
 /// A value takes about as much memory as so many more tokens.
 const VALUE_TOKENS: usize = 64;
 
@@ -109,7 +110,7 @@ impl<'a> FieldTally<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.waiting.len() * self.columns.len().max(4) >= 4 * BATCH
+        self.waiting.len() * self.columns.len().max(4) >= 4 * BATCH.get()
     }
 
     pub fn memory(&self) -> usize {

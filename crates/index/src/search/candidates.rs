@@ -13,12 +13,17 @@ use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::Run;
 use crate::term::{coalesce, groups};
+use crate::threshold::Threshold;
 use crate::{Result, pause};
 
 /// Once candidates take this much memory, their holders are looked up before more are found.
-const KEPT_BYTES: usize = 8 << 20;
+const KEPT_BYTES: Threshold = Threshold::new(8 << 20, 100);
+/// The text of so many takes few reads.
+const CHEAP: Threshold = Threshold::new(128, 1);
+/// Anchors that are less far apart have the lists that were put off read together.
+const NEIGHBOURS: Threshold<u32> = Threshold::new(4096, 2);
 /// Candidates handled in one step.
-const STEP: usize = 1 << 16;
+const STEP: Threshold = Threshold::new(1 << 16, 9);
 
 /// A match of the window near which another token disagrees.
 #[derive(Debug, Clone, Copy)]
@@ -56,7 +61,7 @@ impl Candidates {
 
     /// Whether checking them for any number of owners takes few reads.
     pub fn are_cheap_to_settle(&self) -> bool {
-        self.proof == Proof::Postings || self.whole.len() + self.partial.len() / 16 <= 128
+        self.proof == Proof::Postings || self.whole.len() + self.partial.len() / 16 <= CHEAP.get()
     }
 
     /// Whether the lists at hand can settle them.
@@ -142,6 +147,12 @@ impl<'a> Judge<'a> {
         self.passing(run).next().map(|anchor| Evidence::Maybe { anchor })
     }
 
+    /// About how many nanoseconds it takes to judge a run, whose edges may have many partial matches.
+    #[inline]
+    pub fn nanos_of(&self, run: &Run) -> usize {
+        20 + self.partial.len().min(run.len as usize).min(2 * self.phrase.terms.len())
+    }
+
     /// The anchors in a run that nothing known to be in its value rules out.
     pub(super) fn passing(&self, run: &Run) -> impl Iterator<Item = u32> + use<'a> {
         let (phrase, run) = (self.phrase, *run);
@@ -212,7 +223,7 @@ pub(super) async fn load_early<'a, R: Reader>(
     let early = probes.filter(|(_, early)| **early);
     let wanted: Vec<_> = early.map(|(probe, _)| (&probe.list, shifted(ranges, probe.shift))).collect();
     let mut blocks = Blocks::new(reader.io());
-    union::load(reader, wanted, &mut blocks).await?;
+    union::load(reader, &wanted, &mut blocks).await?;
     Ok(blocks)
 }
 
@@ -228,7 +239,7 @@ pub(super) async fn find<R: Reader>(
     let mut sieves: Vec<_> =
         phrases.iter().zip(&schedule.early).map(|(phrase, early)| Sieve::new(phrase, early)).collect();
     let (mut pace, mut kept) = (Pace::default(), 0);
-    while kept < KEPT_BYTES
+    while kept < KEPT_BYTES.get()
         && let Some(part) = parts.next()
     {
         for (sieve, early) in sieves.iter_mut().zip(&schedule.early) {
@@ -256,7 +267,7 @@ pub(super) async fn find<R: Reader>(
             wanted.extend(sieve.unread.iter().map(|probe| (&probe.list, shifted(&near, probe.shift))));
         }
         let mut blocks = blocks.share(reader.io());
-        union::load(reader, wanted, &mut blocks).await?;
+        union::load(reader, &wanted, &mut blocks).await?;
         for sieve in &mut late {
             for probe in std::mem::take(&mut sieve.unread) {
                 sieve.probe(reader, &blocks, probe, &mut pace).await?;
@@ -294,12 +305,12 @@ impl<'a> Sieve<'a> {
         let Sieve { phrase, anchors, .. } = self;
         let lead = &phrase.probes[0];
         // Each step decodes about `STEP` positions.
-        let stride =
-            (STEP as u64 * u64::from(reader.positions()) / u64::from(lead.list.count)).clamp(STEP as u64, 1 << 31);
+        let stride = (STEP.get() as u64 * u64::from(reader.positions()) / u64::from(lead.list.count))
+            .clamp(STEP.get() as u64, 1 << 31);
         let window = phrase.probes.iter().filter(|probe| probe.in_window).map(|probe| (probe.shift, &probe.list));
         for ranges in groups(shifted(&reader.narrow(window, ranges), lead.shift), stride as u32) {
             let known = anchors.len();
-            lead.list.decode(reader, blocks, &ranges, anchors, claim)?;
+            lead.list.decode(reader, blocks, &ranges, (anchors, claim), pace).await?;
             claim.grow((candidate_bytes(phrase) - size_of::<u32>()) * (anchors.len() - known))?;
             pace.spent(2000 * ranges.len() + 4 * (anchors.len() - known)).await;
         }
@@ -318,10 +329,10 @@ impl<'a> Sieve<'a> {
         let mut done = 0;
         while done < found.len() {
             // A step is bounded both in candidates and in how much of the list lies between them.
-            let rest = &self.anchors[done..found.len().min(done + STEP)];
-            let reach = 4 * STEP as u64 * u64::from(reader.positions()) / u64::from(probe.list.count);
+            let rest = &self.anchors[done..found.len().min(done + STEP.get())];
+            let reach = 4 * STEP.get() as u64 * u64::from(reader.positions()) / u64::from(probe.list.count);
             let step = &rest[..rest.partition_point(|&anchor| u64::from(anchor - rest[0]) <= reach)];
-            probe.list.probe(reader, blocks, step, probe.shift, &mut found[done..done + step.len()])?;
+            probe.list.probe(reader, blocks, (step, probe.shift), &mut found[done..done + step.len()], pace).await?;
             done += step.len();
             pace.spent(2000 + 5 * step.len()).await;
             if done < found.len() {
@@ -354,11 +365,11 @@ impl<'a> Sieve<'a> {
         let odds = |&(before, after): &(u16, u16)| RUN.min(usize::from(before.min(after)) + 1);
         let odds: usize =
             if self.agreeing.is_empty() { RUN * self.anchors.len() } else { self.agreeing.iter().map(odds).sum() };
-        odds <= RUN * FEW_CANDIDATES as usize
+        odds <= RUN * FEW_CANDIDATES.get() as usize
     }
 
     fn neighbourhoods(&self) -> Vec<Range<u32>> {
-        let near = self.anchors.chunk_by(|a, b| b - a < 4096);
+        let near = self.anchors.chunk_by(|a, b| b - a < NEIGHBOURS.get());
         let mut ranges = near.map(|anchors| anchors[0]..anchors[anchors.len() - 1].saturating_add(1)).collect();
         coalesce(&mut ranges, 0);
         ranges

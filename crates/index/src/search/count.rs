@@ -2,14 +2,15 @@
 
 use super::findings::Possible;
 use super::plan::Plan;
-use super::{Bits, Findings, Gate, Reader, verify};
+use super::{Bits, Findings, Gate, Reader, Slot, verify};
 use crate::budget::Claim;
 use crate::counts::FacetCounter;
 use crate::recipe::Owner;
+use crate::threshold::Threshold;
 use crate::{Found, Order, Result, Search};
 
 /// The most unsure rows that are settled together.
-const BATCH: usize = 16 << 10;
+const BATCH: Threshold = Threshold::new(16 << 10, 2);
 
 /// What a source knows, without reading rows, of those that a gate admits. Rows in neither set are shut out.
 #[derive(Debug, Default)]
@@ -35,7 +36,7 @@ pub(super) async fn unread<R: Reader>(
     reader: &R,
     (plan, gate): (&Plan, &Gate<'_>),
     findings: &mut Findings<'_, R::Io>,
-    Possible { first, all: possible, sure }: &mut Possible,
+    Possible { all: possible, sure }: &mut Possible,
     facets: Option<&mut FacetCounter>,
 ) -> Result<u64> {
     if possible.is_empty() {
@@ -43,29 +44,26 @@ pub(super) async fn unread<R: Reader>(
     }
     let _claim = Claim::new(reader.io(), reader.rows() as usize)?;
     let Some(Sifted { admitted, unknown }) = reader.sift(gate).await? else { return Ok(0) };
-    let mut matches = admitted.within(&findings.rows);
-    matches.keep(possible);
-    possible.keep(&unknown.within(&findings.rows));
+    let mut matches = possible.clone();
+    matches.keep(|word| admitted.word(word));
+    possible.keep(|word| unknown.word(word));
 
     let mut unsure = matches.clone();
-    unsure.subtract(sure);
+    unsure.keep(|word| !sure.word(word));
     while !unsure.is_empty() {
-        let slots = unsure.take(BATCH, Order::Oldest);
-        let _claim = Claim::new(reader.io(), 64 * slots.len())?;
-        let recipes = reader.recipes_of(&Vec::from_iter(slots.iter().map(|slot| *first + slot))).await?;
-        let owners: Vec<_> = slots.iter().copied().zip(recipes.into_iter().map(Owner::Span)).collect();
+        let rows = unsure.take(BATCH.get(), Order::Oldest);
+        let _claim = Claim::new(reader.io(), 64 * rows.len())?;
+        let recipes = reader.recipes_of(&rows).await?.into_iter().map(Owner::Span);
+        let owners = Vec::from_iter(rows.iter().copied().map(Slot::Row).zip(recipes));
         Box::pin(verify::settle(reader, plan, findings, &owners)).await?;
-        for slots in slots.chunk_by(|a, b| a / 64 == b / 64) {
-            let index = slots[0] as usize / 64;
-            sure.0[index] |= findings.truth(plan, index).sure & matches.word(index);
-        }
+        findings.matching(plan, &rows).await?.into_iter().for_each(|row| _ = sure.insert(row));
     }
-    matches.keep(sure);
+    matches.keep(|word| sure.word(word));
 
     if let Some(facets) = facets {
-        let left = Box::pin(reader.count_facets(*first, &matches, facets)).await?;
-        matches.subtract(&left);
-        possible.unite(&left);
+        let left = Box::pin(reader.count_facets(matches.to_source(), facets)).await?;
+        matches.keep(|word| !left.word(word));
+        possible.unite(|word| left.word(word));
     }
     Ok(matches.count() as u64)
 }

@@ -12,7 +12,7 @@ use super::selection::Selection;
 use super::{Pieces, Reader};
 use crate::budget::Pace;
 use crate::form::{Joiner, Role};
-use crate::recipe::{Run, values_of};
+use crate::recipe::Run;
 use crate::term::coalesce;
 use crate::{Io, Result};
 
@@ -36,18 +36,16 @@ impl TextPlan {
         (is_default || !fields.is_empty()).then(|| TextPlan { text: text.clone(), tokens, fields, is_default })
     }
 
-    /// The values in a part of a recipe that may equal the text.
-    pub fn values_among<'a>(&self, runs: &'a [Run]) -> impl Iterator<Item = &'a [Run]> {
-        values_of(runs).filter(|value| {
-            // In a pack, one string has a token before it, and several have a blank piece.
-            let may_be_pack = matches!(value, [blank, _] if blank.len == 0)
-                || matches!(value, [one] if u64::from(one.len) == self.tokens + 1);
-            // Each run adds a byte at least, unless it is all of an empty value.
-            self.allows(&value[0])
-                && (may_be_pack
-                    || value.len() <= self.text.len().max(1)
-                        && value.iter().map(|run| u64::from(run.len)).sum::<u64>() == self.tokens)
-        })
+    /// Whether a value with these runs may equal the text.
+    pub fn may_be(&self, value: &[Run]) -> bool {
+        // In a pack, one string has a token before it, and several have a blank piece.
+        let may_be_pack = matches!(value, [blank, _] if blank.len == 0)
+            || matches!(value, [one] if u64::from(one.len) == self.tokens + 1);
+        // Each run adds a byte at least, unless it is all of an empty value.
+        self.allows(&value[0])
+            && (may_be_pack
+                || value.len() <= self.text.len().max(1)
+                    && value.iter().map(|run| u64::from(run.len)).sum::<u64>() == self.tokens)
     }
 
     pub fn allows(&self, run: &Run) -> bool {

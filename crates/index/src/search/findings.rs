@@ -2,20 +2,25 @@
 
 use std::ops::Range;
 
-use super::bits::{Bits, WIDE};
+use super::bits::WIDE;
 use super::candidates::{self, Candidates, Proof};
 use super::first_rows::Page;
 use super::narrowing::Clues;
 use super::plan::{Leaf, PhrasePlan, Plan, Truth};
 use super::reach::reach;
 use super::schedule::{FEW_CANDIDATES, Schedule};
+use super::slots::{BySlot, RowSet, Slot, Slots, stretch_of};
 use super::snippets::surroundings;
-use super::{Blocks, Effort, Gate, Reader, verify};
+use super::{Bits, Blocks, Effort, Gate, Reader, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
 use crate::term::coalesce;
+use crate::threshold::Threshold;
 use crate::{Error, Io, Result};
+
+/// A count reads the text of so many candidates at once, however few owners hang on them.
+const CONFIRMED: Threshold = Threshold::new(64, 1);
 
 /// What a run says about a phrase.
 #[derive(Debug, Clone, Copy)]
@@ -26,16 +31,18 @@ pub(crate) enum Evidence {
     Maybe { anchor: u32 },
 }
 
-/// One leaf's owners, by slot.
+/// One leaf's owners.
 #[derive(Debug, Default)]
 pub(super) struct Owners {
-    pub sure: Bits,
-    pub maybe: Bits,
+    pub sure: Slots,
+    pub maybe: Slots,
+    /// Those two get room only when there is something to note.
+    has_room: bool,
     /// Kept for checking the maybes.
     pub candidates: Candidates,
     shown: Option<u32>,
     /// If snippets are wanted, slots with their likely anchors, whose text can be read before their recipes are known.
-    anchors: Vec<(u32, u32)>,
+    anchors: Vec<(Slot, u32)>,
     pub clues: Clues,
 }
 
@@ -47,16 +54,16 @@ struct Link {
     depth: u8,
 }
 
-/// Each row of the wave has a *slot*, and after them each origin has one.
+/// It has room for the rows of the wave, and for all origins.
 pub(crate) struct Findings<'a, I: Io> {
     /// The rows that matter. Nothing is known of those between them, or of those that the gate shuts out.
     pub scope: Vec<Range<u32>>,
-    /// From the first of them to the last.
+    /// The rows that it has room for.
     pub rows: Range<u32>,
-    slots: u32,
+    origins: u32,
     pub(super) leaves: Vec<Owners>,
     /// One more than the index of each slot's last link, or 0.
-    heads: Vec<u32>,
+    heads: BySlot,
     links: Vec<Link>,
     /// Set once there was no memory for a link.
     outgrown: Option<Error>,
@@ -66,14 +73,18 @@ pub(crate) struct Findings<'a, I: Io> {
 }
 
 impl<'a, I: Io> Findings<'a, I> {
-    #[inline]
-    pub fn origin_slot(&self, origin: u32) -> u32 {
-        (self.rows.end - self.rows.start).saturating_add(origin)
+    /// An empty set with room for all its slots.
+    pub fn no_slots(&self) -> Slots {
+        Slots::empty(&self.rows, self.origins)
     }
 
-    /// Notes what a run says for the slots of its owners. It ignores slots that don't exist.
+    pub fn slots(&self) -> usize {
+        self.rows.len() + self.origins as usize
+    }
+
+    /// Notes what a run says for the slots of its owners. It ignores slots that it has no room for.
     #[inline]
-    pub fn note(&mut self, leaf: usize, slots: impl IntoIterator<Item = u32>, evidence: Evidence) {
+    pub fn note(&mut self, leaf: usize, slots: impl IntoIterator<Item = Slot>, evidence: Evidence) {
         let (slots, owners) = (slots.into_iter(), &mut self.leaves[leaf]);
         match evidence {
             Evidence::Sure { last } if owners.shown.is_some() => {
@@ -90,7 +101,7 @@ impl<'a, I: Io> Findings<'a, I> {
 
     /// Notes where a leaf would be anchored in a slot's owner, if there is memory to spare for that.
     #[inline]
-    pub(super) fn expect_text(&mut self, leaf: usize, slot: u32, anchor: u32) {
+    pub(super) fn expect_text(&mut self, leaf: usize, slot: Slot, anchor: u32) {
         let owners = &mut self.leaves[leaf];
         if owners.shown.is_some() && self.claim.reserve(&mut owners.anchors, 1).is_ok() {
             owners.anchors.push((slot, anchor));
@@ -98,24 +109,24 @@ impl<'a, I: Io> Findings<'a, I> {
     }
 
     /// Notes that some slots' owners match a leaf that is not shown.
-    pub fn note_all(&mut self, leaf: usize, slots: &Bits) {
+    pub fn note_all(&mut self, leaf: usize, slots: &Slots) {
         self.leaves[leaf].sure.unite(slots);
     }
 
     /// Notes that a slot's owner matches a leaf, and where.
     #[inline]
-    pub(super) fn prove(&mut self, leaf: usize, slot: u32, last: u32, run: Option<u32>) {
+    pub(super) fn prove(&mut self, leaf: usize, slot: Slot, last: u32, run: Option<u32>) {
         let owners = &mut self.leaves[leaf];
         if owners.sure.insert(slot)
             && let Some(phrase) = owners.shown
-            && let Some(head) = self.heads.get_mut(slot as usize)
+            && let Some(head) = self.heads.get_mut(slot)
         {
             let depth = head.checked_sub(1).map_or(0, |link| self.links[link as usize].depth);
             if usize::from(depth) < Witness::MOST && self.outgrown.is_none() {
                 if let Err(outgrown) = self.claim.reserve(&mut self.links, 1) {
                     return self.outgrown = Some(outgrown);
                 }
-                let witness = Witness { phrase, in_origin: slot >= self.rows.end - self.rows.start, last, run };
+                let witness = Witness { phrase, in_origin: matches!(slot, Slot::Origin(_)), last, run };
                 self.links.push(Link { witness, before: *head, depth: depth + 1 });
                 *head = self.links.len() as u32;
             }
@@ -132,12 +143,12 @@ impl<'a, I: Io> Findings<'a, I> {
         self.outgrown.clone().map_or(Ok(()), Err)
     }
 
-    /// Where the phrases matched in the row of a slot, or else in its origin.
-    pub(super) fn witnesses(&self, slot: u32, origin: u32) -> Vec<Witness> {
+    /// Where the phrases matched in a row, or else in its origin.
+    pub(super) fn witnesses(&self, row: u32, origin: Option<u32>) -> Vec<Witness> {
         let mut witnesses: Vec<Witness> = Vec::new();
-        for slot in [slot, self.origin_slot(origin)] {
+        for slot in std::iter::once(Slot::Row(row)).chain(origin.map(Slot::Origin)) {
             let link = |head: u32| head.checked_sub(1).map(|link| &self.links[link as usize]);
-            let last = self.heads.get(slot as usize).and_then(|&head| link(head));
+            let last = self.heads.get(slot).and_then(link);
             for link in std::iter::successors(last, |later| link(later.before)) {
                 if witnesses.len() < Witness::MOST && witnesses.iter().all(|known| known.phrase != link.witness.phrase)
                 {
@@ -149,17 +160,18 @@ impl<'a, I: Io> Findings<'a, I> {
         witnesses
     }
 
-    /// The text that settling some slots is likely to need, and the snippets of the first `hits` of them.
-    pub(super) fn likely_text(&self, plan: &Plan, slots: &[u32], hits: usize) -> Vec<Range<u32>> {
-        let witnesses: Vec<_> = slots.iter().take(hits).flat_map(|&slot| self.witnesses(slot, u32::MAX)).collect();
-        let (mut ranges, mut batch) = (Vec::new(), Bits::with_size(self.slots));
-        slots.iter().for_each(|&slot| _ = batch.insert(slot));
+    /// The text that settling some rows is likely to need, and the snippets of the first `hits` of them.
+    pub(super) fn likely_text(&self, plan: &Plan, rows: &[u32], hits: usize) -> Vec<Range<u32>> {
+        let witnesses: Vec<_> = rows.iter().take(hits).flat_map(|&row| self.witnesses(row, None)).collect();
+        let (mut ranges, mut batch) = (Vec::new(), self.no_slots());
+        rows.iter().for_each(|&row| _ = batch.insert(Slot::Row(row)));
         for (leaf, phrase) in plan.phrases() {
             let (owners, around) = (&self.leaves[leaf], |last| surroundings(last, phrase.terms.len()));
             let shown = witnesses.iter().filter(|witness| Some(witness.phrase) == phrase.shown);
             ranges.extend(shown.map(|witness| around(witness.last)));
             let Candidates { whole, .. } = &owners.candidates;
-            if whole.len() <= FEW_CANDIDATES as usize && slots.iter().any(|&slot| owners.is_unsure(slot)) {
+            if whole.len() <= FEW_CANDIDATES.get() as usize && rows.iter().any(|&row| owners.is_unsure(Slot::Row(row)))
+            {
                 ranges.extend(whole.iter().map(|anchor| around(anchor.saturating_add(phrase.after))));
             }
             let anchors = if owners.candidates.need_no_text() { &[] } else { &owners.anchors[..] };
@@ -170,31 +182,43 @@ impl<'a, I: Io> Findings<'a, I> {
         ranges
     }
 
-    /// The truth of the query for the slots of one word.
-    #[inline]
-    pub(super) fn truth(&self, plan: &Plan, word: usize) -> Truth {
-        plan.evaluate(&|leaf| self.leaves[leaf].truth(word))
+    /// Those of some rows that match. It fails if one of them has been left unsure.
+    pub(super) async fn matching(&self, plan: &Plan, rows: &[u32]) -> Result<Vec<u32>> {
+        let (mut matching, mut pace) = (Vec::with_capacity(rows.len()), Pace::default());
+        for rows in rows.chunk_by(|a, b| a / 64 == b / 64) {
+            let truth = plan.evaluate(&|leaf| self.leaves[leaf].truth(rows[0] as usize / 64));
+            for &row in rows {
+                match truth.of(row) {
+                    Truth { sure: true, .. } => matching.push(row),
+                    Truth { possible: false, .. } => {}
+                    _ => return Err(Error::Unavailable(format!("a search left row {row} unsettled"))),
+                }
+            }
+            pace.spent(10 * (rows.len() + self.leaves.len())).await;
+        }
+        Ok(matching)
     }
 
     /// The rows in scope that may match.
     pub(super) async fn possible(&self, plan: &Plan) -> Possible {
-        let mut all = Bits::of_ranges(&self.scope, &self.rows);
-        let mut sure = all.clone();
-        let mut pace = Pace::default();
-        for (at, (all, sure)) in all.0.chunks_mut(WIDE).zip(sure.0.chunks_mut(WIDE)).enumerate() {
+        let mut all = RowSet::of_ranges(&self.scope);
+        let (mut sure, mut pace) = (all.clone(), Pace::default());
+        for first in all.words().step_by(WIDE) {
             let truth = plan.evaluate(&|leaf| {
-                let [sure, maybe] = [&self.leaves[leaf].sure, &self.leaves[leaf].maybe].map(|bits| bits.wide(at));
+                let [sure, maybe] = [&self.leaves[leaf].sure, &self.leaves[leaf].maybe].map(|it| it.rows.wide(first));
                 Truth { sure, possible: sure | maybe }
             });
-            all.iter_mut().zip(truth.possible.0).for_each(|(word, possible)| *word &= possible);
-            sure.iter_mut().zip(truth.sure.0).for_each(|(word, is_sure)| *word &= is_sure);
+            for at in 0..WIDE {
+                all.keep_in(first + at, truth.possible.0[at]);
+                sure.keep_in(first + at, truth.sure.0[at]);
+            }
             pace.spent(WIDE * self.leaves.len()).await;
         }
-        Possible { first: self.rows.start, all, sure }
+        Possible { all, sure }
     }
 
     /// Whether any leaf is unsure of a slot.
-    pub(super) fn is_unsure(&self, slot: u32) -> bool {
+    pub(super) fn is_unsure(&self, slot: Slot) -> bool {
         self.leaves.iter().any(|owners| owners.is_unsure(slot))
     }
 
@@ -206,12 +230,11 @@ impl<'a, I: Io> Findings<'a, I> {
         scope: &[Range<u32>],
         (effort, page): (Effort, Option<Page>),
     ) -> Result<Self> {
-        let rows = scope.first().zip(scope.last()).map_or(0..0, |(first, last)| first.start..last.end);
-        let mut findings = Findings::unsettled(reader, plan, gate, (scope, rows), (effort, page)).await?;
+        let mut findings = Findings::unsettled(reader, plan, gate, scope, (effort, page)).await?;
         for (leaf, phrase) in plan.phrases().filter(|_| effort == Effort::Exhaustive) {
             // If the candidates are few, or many owners hang on them, their text spares a count the owners' recipes.
             let (owners, whole) = (&findings.leaves[leaf], findings.leaves[leaf].candidates.whole.len());
-            if owners.unsure() >= if whole <= 64 { 1 } else { 64 + 2 * whole } {
+            if owners.unsure() >= if whole <= CONFIRMED.get() { 1 } else { CONFIRMED.get() + 2 * whole } {
                 Box::pin(findings.confirm(reader, leaf, phrase)).await?;
             }
         }
@@ -224,35 +247,39 @@ impl<'a, I: Io> Findings<'a, I> {
         reader: &'a R,
         plan: &Plan,
         gate: &Gate<'_>,
-        (scope, rows): (&[Range<u32>], Range<u32>),
+        scope: &[Range<u32>],
         (effort, page): (Effort, Option<Page>),
     ) -> Result<Self> {
-        let slots = (rows.len() as u32).saturating_add(reader.origins());
-        let claim = Claim::new(reader.io(), slots as usize / 2)?;
+        let (rows, origins) = (stretch_of(scope), reader.origins());
+        let claim = Claim::new(reader.io(), (rows.len() + origins as usize) / 2)?;
         let mut findings = Findings {
             scope: scope.to_vec(),
             rows,
-            slots,
+            origins,
             leaves: Vec::new(),
-            heads: Vec::new(),
+            heads: BySlot::default(),
             links: Vec::new(),
             outgrown: None,
             postings: Blocks::new(reader.io()),
             claim,
         };
+        let mut pace = Pace::default();
         for (index, leaf) in plan.leaves.iter().enumerate() {
+            pace.spent(findings.slots() / 32).await;
             findings.leaves.push(Owners::default());
             match leaf {
                 Leaf::Phrase(phrase) => findings.leaves[index].shown = phrase.shown,
                 Leaf::Set(_) => findings.make_room(index)?,
                 Leaf::Rows(rows) => {
                     findings.make_room(index)?;
-                    findings.leaves[index].sure.add(rows, &findings.rows);
+                    findings.leaves[index].sure.rows.unite(|word| rows.word(word));
                 }
                 Leaf::Text(_) | Leaf::Number(_) | Leaf::Inspect(..) | Leaf::Field(_) => {
                     findings.leaves[index].shown = if let Leaf::Inspect(plan, _) = leaf { plan.shown } else { None };
                     findings.make_room(index)?;
-                    findings.leaves[index].maybe = Bits::of_ranges(std::slice::from_ref(&(0..slots)), &(0..slots));
+                    let maybe = &mut findings.leaves[index].maybe;
+                    maybe.rows.unite(|_| u64::MAX);
+                    maybe.origins.fill(0..origins);
                 }
             }
         }
@@ -283,7 +310,9 @@ impl<'a, I: Io> Findings<'a, I> {
             Ok((candidates::load_early(reader, &phrases, &schedule, first).await?, schedule, windows))
         };
         let (sets, (first, schedule, windows)) = futures::try_join!(reader.sets(&sets, &mut claim), first_window)?;
-        of_sets.into_iter().zip(sets).for_each(|(leaf, set)| self.leaves[leaf].sure.add(&set, &self.rows));
+        for (leaf, set) in of_sets.into_iter().zip(sets) {
+            self.leaves[leaf].sure.rows.unite(|word| set.word(word));
+        }
         drop(claim);
 
         let (mut first, mut page) = (Some(first), page.filter(|_| windows.len() == 1));
@@ -311,15 +340,14 @@ impl<'a, I: Io> Findings<'a, I> {
     }
 
     fn make_room(&mut self, leaf: usize) -> Result<()> {
-        let slots = self.slots as usize;
-        let owners = &mut self.leaves[leaf];
-        if owners.sure.0.is_empty() {
-            self.claim.grow(slots / 4)?;
-            (owners.sure, owners.maybe) = (Bits::with_size(self.slots), Bits::with_size(self.slots));
+        if !self.leaves[leaf].has_room {
+            self.claim.grow(self.slots() / 4)?;
+            let (none, owners) = (self.no_slots(), &mut self.leaves[leaf]);
+            (owners.sure, owners.maybe, owners.has_room) = (none.clone(), none, true);
         }
-        if owners.shown.is_some() && self.heads.is_empty() {
-            self.claim.grow(4 * slots)?;
-            self.heads = vec![0; slots];
+        if self.leaves[leaf].shown.is_some() && !self.heads.has_room() {
+            self.claim.grow(4 * self.slots())?;
+            self.heads = BySlot::new(&self.rows, self.origins);
         }
         Ok(())
     }
@@ -355,39 +383,36 @@ impl<'a, I: Io> Findings<'a, I> {
 
     /// Settles the origins, and gives their matches to their rows.
     async fn hand_down<R: Reader<Io = I>>(&mut self, reader: &R, plan: &Plan) -> Result<()> {
-        let first = self.origin_slot(0);
-        let mut unsure: Vec<u32> = self.leaves.iter().flat_map(|owners| owners.maybe.from(first)).collect();
-        unsure.sort_unstable();
-        unsure.dedup();
-        let unsure: Vec<_> = unsure.into_iter().map(|slot| (slot, Owner::Origin(slot - first))).collect();
+        let mut unsure = Bits::with_size(self.origins);
+        self.leaves.iter().for_each(|owners| unsure.unite(&owners.maybe.origins));
+        let _claim = Claim::new(reader.io(), 80 * unsure.count())?;
+        let unsure = Vec::from_iter(unsure.from(0).map(|origin| (Slot::Origin(origin), Owner::Origin(origin))));
         if !unsure.is_empty() {
             Box::pin(verify::settle(reader, plan, self, &unsure)).await?;
         }
 
-        let mut matched: Vec<_> =
-            self.leaves.iter_mut().filter(|owners| owners.sure.from(first).next().is_some()).collect();
+        let mut matched: Vec<_> = self.leaves.iter_mut().filter(|owners| !owners.sure.origins.is_empty()).collect();
         if !matched.is_empty() {
             let _claim = Claim::new(reader.io(), 4 * self.rows.len())?;
             let origins = reader.origins_of(self.rows.clone()).await?;
             let mut pace = Pace::default();
             for Owners { sure, .. } in &mut matched {
-                for (word, origins) in origins.chunks(64).enumerate() {
-                    let bits = origins.iter().rev().map(|&origin| u64::from(sure.has(first.saturating_add(origin))));
-                    sure.0[word] |= bits.fold(0, |word, bit| word << 1 | bit);
+                for (row, &origin) in self.rows.clone().zip(&origins) {
+                    if sure.origins.has(origin) {
+                        sure.rows.insert(row);
+                    }
                 }
-                pace.spent(origins.len()).await;
+                pace.spent(2 * origins.len()).await;
             }
         }
         Ok(())
     }
 }
 
-/// The slots of the rows that may match, and of those that do.
+/// The rows that may match, and those that do.
 pub(super) struct Possible {
-    /// The row of slot 0.
-    pub first: u32,
-    pub all: Bits,
-    pub sure: Bits,
+    pub all: RowSet,
+    pub sure: RowSet,
 }
 
 impl Possible {
@@ -397,33 +422,29 @@ impl Possible {
 
     /// How many of them do match.
     pub fn sure_count(&self) -> usize {
-        self.all.0.iter().zip(&self.sure.0).map(|(all, sure)| (all & sure).count_ones() as usize).sum()
-    }
-
-    pub fn ranges(&self) -> Vec<Range<u32>> {
-        let mut ranges: Vec<Range<u32>> = Vec::new();
-        for row in self.all.from(0).map(|slot| self.first + slot) {
-            match ranges.last_mut() {
-                Some(last) if last.end == row => last.end += 1,
-                _ => ranges.push(row..row + 1),
-            }
-        }
-        ranges
+        self.all.count_among(|word| self.sure.word(word))
     }
 }
 
 impl Owners {
+    /// That of the rows of one word.
     #[inline]
     pub fn truth(&self, word: usize) -> Truth {
-        Truth { sure: self.sure.word(word), possible: self.sure.word(word) | self.maybe.word(word) }
+        let sure = self.sure.rows.word(word);
+        Truth { sure, possible: sure | self.maybe.rows.word(word) }
     }
 
     #[inline]
-    pub fn is_unsure(&self, slot: u32) -> bool {
+    pub fn is_unsure(&self, slot: Slot) -> bool {
         self.maybe.has(slot) && !self.sure.has(slot)
     }
 
+    /// How many of some rows it is unsure of.
+    pub fn unsure_among(&self, rows: &RowSet) -> usize {
+        rows.count_among(|word| self.maybe.rows.word(word) & !self.sure.rows.word(word))
+    }
+
     fn unsure(&self) -> usize {
-        self.maybe.0.iter().zip(&self.sure.0).map(|(maybe, sure)| (maybe & !sure).count_ones() as usize).sum()
+        self.maybe.count_outside(&self.sure)
     }
 }

@@ -5,22 +5,23 @@ use std::ops::Range;
 use super::Pieces;
 use crate::budget::{Claim, Pace};
 use crate::term::coalesce;
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// About how many tokens of text are in memory together.
-const GROUP_TOKENS: usize = 2 << 20;
+const GROUP_TOKENS: Threshold = Threshold::new(2 << 20, 20);
 
 /// Sizes groups of items whose text is of unknown length. Each group costs a round of reads, so they grow while they are light.
 pub(super) struct Stride(usize);
 
 impl Stride {
-    const FIRST: usize = 256;
+    const FIRST: Threshold = Threshold::new(256, 1);
     const LONGEST: usize = 8 << 10;
     /// The text that a group should come to.
     const BYTES: usize = 2 << 20;
 
     pub fn new() -> Self {
-        Stride(Self::FIRST)
+        Stride(Self::FIRST.get())
     }
 
     /// Takes the next group off the front of `items`.
@@ -31,7 +32,7 @@ impl Stride {
     /// Learns from the text of the last group.
     pub fn had(&mut self, pieces: &Pieces<impl Io>) {
         let bytes = pieces.list.iter().map(|piece| size_of_val(piece) + piece.text.len()).sum::<usize>();
-        self.0 = (self.0 * Self::BYTES / bytes.max(1)).clamp(Self::FIRST, (4 * self.0).min(Self::LONGEST));
+        self.0 = (self.0 * Self::BYTES / bytes.max(1)).clamp(Self::FIRST.get(), (4 * self.0).min(Self::LONGEST));
     }
 }
 
@@ -48,12 +49,12 @@ pub(super) async fn next_group<'a>(
     let (mut count, mut ranges, mut tokens, mut pace) = (0, Vec::new(), 0, Pace::default());
     for extents in values {
         let more = extra + len(extents);
-        if count > 0 && tokens + more > GROUP_TOKENS {
+        if count > 0 && tokens + more > GROUP_TOKENS.get() {
             pace.spent(30 * ranges.len()).await;
             coalesce(&mut ranges, 0);
             tokens = count * extra + len(&ranges);
             // The last of the room isn't worth sorting again for.
-            if tokens + more > GROUP_TOKENS / 8 * 7 {
+            if tokens + more > GROUP_TOKENS.get() / 8 * 7 {
                 break;
             }
         }

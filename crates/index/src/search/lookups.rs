@@ -11,12 +11,13 @@ use super::{Bits, Gate, List, Reader, union};
 use crate::budget::{Claim, Pace};
 use crate::row::Row;
 use crate::term::TermRange;
+use crate::threshold::Threshold;
 use crate::{Error, Io, Result};
 
 /// How many ranges of terms are read in one round.
-const RANGES: usize = 64;
+const RANGES: Threshold = Threshold::new(64, 1);
 /// How many rows are read in one round.
-const ROWS: usize = 1 << 15;
+const ROWS: Threshold = Threshold::new(1 << 15, 10);
 
 pub(super) struct Lookups<'a, I: Io> {
     unions: Vec<(TermRange, Option<List>)>,
@@ -47,7 +48,7 @@ impl<'a, I: Io> Lookups<'a, I> {
             };
             ranges.extend(range.filter(|range| !ranges.contains(range)));
         }
-        for ranges in ranges.chunks(RANGES) {
+        for ranges in ranges.chunks(RANGES.get()) {
             let numbered = ranges.iter().zip(lookups.unions.len() as u32..);
             let lists = Vec::from_iter(numbered.map(|(range, number)| union::list(reader, range, number)));
             for (range, (list, claim)) in ranges.iter().zip(try_join_all(lists).await?) {
@@ -80,15 +81,15 @@ impl<'a, I: Io> Lookups<'a, I> {
 
 async fn rows_of(reader: &impl Reader, gate: &Gate<'_>, traces: &Traces) -> Result<Bits> {
     let all: Range<u32> = 0..reader.rows();
-    let mut wanted = Bits::of_ranges(&reader.scope(gate).await?, &all);
+    let mut wanted = Bits::of_ranges(&reader.scope(gate).await?, all.end);
     if let Traces::Among(traces) = traces
         && let Some(near) = reader.rows_near(traces).await?
     {
-        wanted.0.iter_mut().zip(Bits::of_ranges(&near, &all).0).for_each(|(wanted, near)| *wanted &= near);
+        wanted.keep(&Bits::of_ranges(&near, all.end));
     }
-    let _claim = Claim::new(reader.io(), all.len() / 4 + 8 * ROWS.min(all.len()))?;
+    let _claim = Claim::new(reader.io(), all.len() / 4 + 8 * ROWS.get().min(all.len()))?;
     let (mut wanted, mut found, mut pace) = (wanted.from(0), Bits::with_size(all.end), Pace::default());
-    while let rows = Vec::from_iter(wanted.by_ref().take(ROWS))
+    while let rows = Vec::from_iter(wanted.by_ref().take(ROWS.get()))
         && !rows.is_empty()
     {
         let note = |number, row: &Row| _ = traces.contains(&row.key.trace) && found.insert(number);

@@ -31,8 +31,11 @@ mod plan;
 mod probes;
 mod reach;
 mod reader;
+mod recipes;
+mod round;
 mod schedule;
 mod selection;
+mod slots;
 mod snippets;
 mod union;
 mod unlisted;
@@ -57,6 +60,7 @@ use self::plan::Plan;
 pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader, recipes_in_rows};
 use self::schedule::Schedule;
 use self::selection::Selections;
+pub(crate) use self::slots::Slot;
 pub(crate) use self::snippets::{MARGIN, snippets};
 pub(crate) use self::union::Union;
 pub(crate) use self::values::values;
@@ -91,22 +95,22 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     if let Some(found) = count::stored(reader, search, gate, plan).await? {
         return Ok(found);
     }
-    let mut scope = plan.narrow(reader.scope(gate).await?, reader.rows());
+    let mut scope = plan.narrow(reader.scope(gate).await?);
     let mut walk = Walk::new(reader, search, gate, plan);
     let every_row = walk.needs_every_row();
     let mut size = if every_row { u64::MAX } else { first_wave(reader, search, plan, &scope) };
     // A wave costs its rounds again, which pays only if it spares most of the work.
     let (rows, mut most) = (u64::from(reader.rows()), u64::from(reader.rows() / 4));
     let listed = if size > most { plan.positions() } else { (plan.positions() / rows.max(1)).saturating_mul(size) };
-    if let Some(rare) = (listed > 16 * R::WAVE && !scope.is_empty()).then(|| plan.rare_part()).flatten() {
+    if let Some(rare) = (listed > 16 * reader.wave() && !scope.is_empty()).then(|| plan.rare_part()).flatten() {
         // The long lists are then read only where the rows are that the rare part leaves.
         let findings = Box::pin(Findings::gather(reader, &rare, gate, &scope, (Effort::Lazy, None))).await?;
         let possible = findings.possible(&rare).await;
         size = if every_row { u64::MAX } else { (search.limit as u64).saturating_mul(12) };
-        (scope, most) = (possible.ranges(), possible.count() as u64 / 2);
+        (scope, most) = (possible.all.ranges(), possible.count() as u64 / 2);
     }
 
-    if size <= most && plan.positions() < 8 * R::WAVE {
+    if size <= most && plan.positions() < 8 * reader.wave() {
         // Short lists are brought into the cache at once. Waves then only spare looking up holders, and cost no round.
         let (phrases, zones): (Vec<_>, _) = (plan.phrases().map(|(_, phrase)| phrase).collect(), reader.zones(&scope));
         let schedule = Schedule::new(&phrases, &zones, reader.positions(), Effort::Lazy);
@@ -161,7 +165,7 @@ enum Effort {
 /// How many rows are likely to give enough hits.
 fn first_wave<R: Reader>(reader: &R, search: &Search, plan: &Plan, scope: &[Range<u32>]) -> u64 {
     let pages = (search.limit as u64 / 20).clamp(1, 1 << 10).isqrt();
-    let mut size = u64::from(reader.rows()) * R::WAVE * pages / plan.plenty().max(1);
+    let mut size = u64::from(reader.rows()) * reader.wave() * pages / plan.plenty().max(1);
     if plan.phrases().any(|(_, phrase)| phrase.terms.len() > 2) {
         // The lengths of its lists say little about such a phrase.
         size = size.max(u64::from(search.spacing).saturating_mul(search.limit as u64));
@@ -169,7 +173,7 @@ fn first_wave<R: Reader>(reader: &R, search: &Search, plan: &Plan, scope: &[Rang
     let is_newest = search.order == Order::Newest && scope.last().is_some_and(|rows| rows.end == reader.rows());
     if !is_newest && size <= u64::from(reader.rows() / 4) {
         // The stream is laid out for the newest rows. The text of others must be found through their recipes.
-        size = size.min(reach::MAX_ROWS as u64);
+        size = size.min(reach::MAX_ROWS.get() as u64);
     }
     size.max((search.limit as u64).saturating_mul(4))
 }

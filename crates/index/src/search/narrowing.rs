@@ -10,16 +10,18 @@ use super::candidates::{Candidates, Partial, Proof};
 use super::plan::{PhrasePlan, Plan};
 use super::probes::{PASSAGE_WINDOW, rarest_window};
 use super::schedule::FEW_CANDIDATES;
-use super::{Bits, Check, Effort, Findings, Gate, Reader, union};
-use crate::budget::Claim;
+use super::slots::RowSet;
+use super::{Check, Effort, Findings, Gate, Reader, Slot, union};
+use crate::budget::{Claim, Pace};
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// How many failed checks of a phrase are kept, and how many guards it gets at once.
 const MOST_FAILURES: usize = 16;
-const MOST_GUARDS: usize = 8;
+const MOST_GUARDS: Threshold = Threshold::new(8, 1);
 /// A disagreement is located to within so many tokens, or more if that would take over `MOST_CHECKS`.
 const GRAIN: u32 = 2;
-const MOST_CHECKS: usize = 4096;
+const MOST_CHECKS: Threshold = Threshold::new(4096, 4);
 /// One request costs as much as reading so many positions, as finding the holders of so many, and as settling so many rows.
 const READ_POSITIONS: u64 = 16 << 10;
 const HELD_POSITIONS: u64 = 256;
@@ -61,28 +63,28 @@ impl Clues {
 }
 
 impl<'a, I: Io> Findings<'a, I> {
-    /// Rules out what it can of the slots that are `left`, of which so many `rows` would otherwise be settled. It takes at
+    /// Rules out what it can of the rows that are `left`, of which so many `rows` would otherwise be settled. It takes at
     /// most about one round.
     pub(super) async fn narrow<R: Reader<Io = I>>(
         &mut self,
         reader: &'a R,
         (plan, gate): (&Plan, &Gate<'_>),
-        left: &Bits,
+        left: &RowSet,
         rows: usize,
     ) -> Result<()> {
         let (mut guards, mut guarded) = (Vec::new(), Vec::new());
         for (leaf, phrase) in plan.phrases().filter(|(_, phrase)| !phrase.is_one_window()) {
-            let unsure = |findings: &Self| left.from(0).filter(|&slot| findings.leaves[leaf].is_unsure(slot)).count();
+            let unsure = |findings: &Self| findings.leaves[leaf].unsure_among(left);
             if self.leaves[leaf].candidates.proof == Proof::Postings || unsure(self) == 0 {
                 continue;
             }
             self.locate_failures(reader, leaf, phrase).await?;
             // The text of so few was read with the first batch.
-            if self.leaves[leaf].candidates.whole.len() <= FEW_CANDIDATES as usize {
+            if self.leaves[leaf].candidates.whole.len() <= FEW_CANDIDATES.get() as usize {
                 self.confirm(reader, leaf, phrase).await?;
             }
             let mut budget = unsure(self).min(rows) as u64 / SETTLED_ROWS;
-            let (clues, most) = (&mut self.leaves[leaf].clues, guards.len() + MOST_GUARDS);
+            let (clues, most) = (&mut self.leaves[leaf].clues, guards.len() + MOST_GUARDS.get());
             let disputed = clues.disputed.len();
             for (tokens, is_disputed) in clues.guards(phrase).into_iter().zip((0..).map(|at| at < disputed)) {
                 let Some(guard) = PhrasePlan::new(&phrase.lists[tokens.clone()], phrase.context) else { continue };
@@ -101,20 +103,21 @@ impl<'a, I: Io> Findings<'a, I> {
         if guards.is_empty() {
             return Ok(());
         }
-        let (guards, wave) = (Plan::of_phrases(guards), (&self.scope[..], self.rows.clone()));
-        let found = Findings::unsettled(reader, &guards, gate, wave, (Effort::Lazy, None)).await?;
+        let found =
+            Findings::unsettled(reader, &Plan::of_phrases(guards), gate, &self.scope, (Effort::Lazy, None)).await?;
         for (&(leaf, _), guard) in guarded.iter().zip(&found.leaves) {
-            let words = self.leaves[leaf].maybe.0.iter_mut().enumerate();
-            words.for_each(|(at, maybe)| *maybe &= guard.truth(at).possible);
+            self.leaves[leaf].maybe.rows.keep(|word| guard.truth(word).possible);
         }
         // Where a row holds the disputed words, its text is likely to be needed, and may be far from its anchor's.
-        for slot in left.from(0) {
-            for witness in found.witnesses(slot, u32::MAX) {
+        let mut pace = Pace::default();
+        for row in left.iter() {
+            for witness in found.witnesses(row, None) {
                 let (leaf, to_anchor) = guarded[witness.phrase as usize];
-                if self.leaves[leaf].is_unsure(slot) {
-                    self.expect_text(leaf, slot, witness.last.saturating_add_signed(to_anchor));
+                if self.leaves[leaf].is_unsure(Slot::Row(row)) {
+                    self.expect_text(leaf, Slot::Row(row), witness.last.saturating_add_signed(to_anchor));
                 }
             }
+            pace.spent(50).await;
         }
         Ok(())
     }
@@ -157,12 +160,14 @@ impl<'a, I: Io> Findings<'a, I> {
                 split(Check { offset: positions.start + phrase.before - anchor, positions }, grain)
             })
         };
-        let _claim = Claim::new(reader.io(), 32 * (2 * whole.len() + MOST_CHECKS))?;
+        let _claim = Claim::new(reader.io(), 32 * (2 * whole.len() + MOST_CHECKS.get()))?;
         let checks: Vec<_> = whole.iter().flat_map(around).collect();
         let mut spelled = union::spells(reader, &phrase.terms, phrase.last.as_ref(), &checks).await?.into_iter();
 
         let mut candidates = Candidates { whole: Vec::new(), partial, proof: Proof::Whole };
+        let mut pace = Pace::default();
         for anchor in whole {
+            pace.spent(50 + 10 * phrase.terms.len() / grain as usize).await;
             let (mut before, mut after) = (None, None);
             for (part, _) in around(&anchor).zip(&mut spelled).filter(|(_, spelled)| !spelled) {
                 if part.offset < phrase.before {
@@ -187,8 +192,8 @@ impl<'a, I: Io> Findings<'a, I> {
         }
         candidates.partial.sort_by_key(|partial| partial.anchor);
         // What was settled or ruled out stays so.
-        let fresh = Bits(vec![0; owners.maybe.0.len()]);
-        let open = std::mem::replace(&mut owners.maybe, fresh);
+        let fresh = self.no_slots();
+        let open = std::mem::replace(&mut self.leaves[leaf].maybe, fresh);
         self.add(reader, vec![((leaf, phrase), candidates)]).await?;
         self.leaves[leaf].maybe.keep(&open);
         Ok(())
@@ -197,7 +202,7 @@ impl<'a, I: Io> Findings<'a, I> {
 
 /// How many tokens each part gets, if so many stretches as long as the phrase are checked in parts.
 fn grain(stretches: usize, phrase: &PhrasePlan) -> u32 {
-    ((stretches * phrase.terms.len()).div_ceil(MOST_CHECKS) as u32).max(GRAIN)
+    ((stretches * phrase.terms.len()).div_ceil(MOST_CHECKS.get()) as u32).max(GRAIN)
 }
 
 fn split(Check { positions, offset }: Check, grain: u32) -> impl Iterator<Item = Check> {

@@ -8,20 +8,23 @@ use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Q
 
 use super::bits::Word;
 use super::equality::TextPlan;
-use super::findings::Possible;
 use super::inspect::InspectPlan;
 use super::lookups::Lookups;
 use super::probes::{self, Lists, Probe, SHORT_PHRASE, rarest_window};
 use super::selection::{Selection, Selections};
+use super::slots::RowSet;
 use super::unlisted::NumberPlan;
 use super::{Bits, Effort, List, Reader, schedule};
 use crate::Search;
 use crate::term::{Term, TermRange};
+use crate::threshold::Threshold;
 
 /// A phrase gets a snippet if that costs at most so many times what the cheapest snippet does.
 const SHOWN_COST: u64 = 4;
+/// A phrase is rare if it has no more than one in so many of the positions of all.
+const RARE: Threshold<u64> = Threshold::new(256, 2);
 /// The most positions that a word of a guard has, if it is read with the passage's window.
-const CHEAP_GUARD: u32 = 32 << 10;
+const CHEAP_GUARD: Threshold<u32> = Threshold::new(32 << 10, 10);
 
 #[derive(Debug)]
 pub(super) struct Plan {
@@ -115,6 +118,13 @@ pub(super) struct Truth<W = u64> {
     pub possible: W,
 }
 
+impl Truth {
+    /// That of one of the word's rows.
+    pub fn of(self, row: u32) -> Truth<bool> {
+        Truth { sure: self.sure >> (row % 64) & 1 == 1, possible: self.possible >> (row % 64) & 1 == 1 }
+    }
+}
+
 struct Planner<'a, 'l, R: Reader> {
     reader: &'a R,
     fields: &'a Selections<'a>,
@@ -141,7 +151,7 @@ impl Plan {
         let root = planner.node(&search.query);
         let mut plan = Plan { root, leaves: planner.leaves };
         if let Some(least) = plan.cost_of_snippet(&plan.root) {
-            plan.show_only(least.saturating_mul(SHOWN_COST).max(R::WAVE / 16));
+            plan.show_only(least.saturating_mul(SHOWN_COST).max(reader.wave() / 16));
         }
         plan
     }
@@ -221,7 +231,7 @@ impl Plan {
     /// A query of its cheap phrases alone that every match satisfies, if there is one.
     pub fn rare_part(&self) -> Option<Plan> {
         let mut leaves = Vec::new();
-        let root = self.cheap_part(&self.root, self.positions() / 256, &mut leaves)?;
+        let root = self.cheap_part(&self.root, self.positions() / RARE.get(), &mut leaves)?;
         Some(Plan { root, leaves })
     }
 
@@ -275,20 +285,20 @@ impl Plan {
         }
     }
 
-    /// The part of a scope that its sets of traces leave, in a source of so many rows.
-    pub fn narrow(&self, scope: Vec<Range<u32>>, rows: u32) -> Vec<Range<u32>> {
+    /// The part of a scope that its sets of traces leave.
+    pub fn narrow(&self, scope: Vec<Range<u32>>) -> Vec<Range<u32>> {
         if !self.leaves.iter().any(|leaf| matches!(leaf, Leaf::Rows(_))) {
             return scope;
         }
-        let mut all = Bits::of_ranges(&scope, &(0..rows));
-        for (index, word) in all.0.iter_mut().enumerate() {
+        let mut all = RowSet::of_ranges(&scope);
+        all.keep(|word| {
             let truth = self.evaluate(&|leaf| match &self.leaves[leaf] {
-                Leaf::Rows(rows) => Truth { sure: rows.word(index), possible: rows.word(index) },
+                Leaf::Rows(rows) => Truth { sure: rows.word(word), possible: rows.word(word) },
                 _ => Truth { sure: 0, possible: u64::MAX },
             });
-            *word &= truth.possible;
-        }
-        Possible { first: 0, all, sure: Bits::default() }.ranges()
+            truth.possible
+        });
+        all.ranges()
     }
 
     /// The truth of the query, from that of its leaves.
@@ -422,7 +432,7 @@ impl<R: Reader> Planner<'_, '_, R> {
         let (mut parts, third) = (vec![whole], lists.len() / 3);
         for end in [0..third, lists.len() - third..lists.len()].into_iter().filter(|end| !end.contains(&anchor)) {
             let guard = PhrasePlan::new(&lists[end.clone()][rarest_window(&lists[end], 2)?], context)?;
-            if guard.probes.iter().all(|probe| probe.list.count <= CHEAP_GUARD) {
+            if guard.probes.iter().all(|probe| probe.list.count <= CHEAP_GUARD.get()) {
                 parts.push(self.leaf(Leaf::Phrase(guard)));
             }
         }

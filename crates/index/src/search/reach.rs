@@ -8,11 +8,12 @@ use crate::budget::Claim;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
 use crate::term::coalesce;
+use crate::threshold::Threshold;
 
 /// The most rows whose recipes are read for it.
-pub(super) const MAX_ROWS: usize = 2048;
+pub(super) const MAX_ROWS: Threshold = Threshold::new(2048, 8);
 /// The most runs that are worth sorting for it.
-const MAX_RUNS: usize = 1 << 15;
+const MAX_RUNS: Threshold = Threshold::new(1 << 15, 16);
 
 /// `listed` is about how many positions the search's lists have in all.
 pub(super) async fn reach<R: Reader>(
@@ -25,24 +26,24 @@ pub(super) async fn reach<R: Reader>(
     let zones = reader.zones(rows);
     let listed_there = listed * total(&zones) as u64 / u64::from(reader.positions().max(1));
     // Recipes cost a cold node two rounds. They pay much sooner for the few rows of one trace or rare term.
-    let worth = if gate.filter.trace.is_some() || total(rows) <= 32 { R::WAVE } else { 5 * R::WAVE };
-    if listed_there < worth || total(rows) > MAX_ROWS.min(reader.rows() as usize / 4) {
+    let worth = if gate.filter.trace.is_some() || total(rows) <= 32 { reader.wave() } else { 5 * reader.wave() };
+    if listed_there < worth || total(rows) > MAX_ROWS.get().min(reader.rows() as usize / 4) {
         return Ok(zones);
     }
 
     let owners = Box::pin(admitted_owners(reader, gate, &rows.iter().cloned().flatten().collect::<Vec<_>>())).await?;
-    let _claim = Claim::new(reader.io(), 2 * MAX_RUNS * size_of::<Range<u32>>())?;
+    let _claim = Claim::new(reader.io(), 2 * MAX_RUNS.get() * size_of::<Range<u32>>())?;
     let (mut ranges, mut is_whole) = (Vec::new(), true);
     let add = |_, _, runs: &[Run]| {
-        if is_whole && ranges.len() + runs.len() > MAX_RUNS {
-            coalesce(&mut ranges, R::HOLE);
-            is_whole = ranges.len() + runs.len() <= MAX_RUNS / 2;
+        if is_whole && ranges.len() + runs.len() > MAX_RUNS.get() {
+            coalesce(&mut ranges, reader.hole());
+            is_whole = ranges.len() + runs.len() <= MAX_RUNS.get() / 2;
         }
         ranges.extend(runs.iter().filter(|_| is_whole).map(|run| run.start..run.end()));
         Ok(())
     };
     Box::pin(reader.visit_recipes(&owners, add)).await?;
-    coalesce(&mut ranges, R::HOLE);
+    coalesce(&mut ranges, reader.hole());
     Ok(if is_whole { ranges } else { zones })
 }
 

@@ -17,6 +17,7 @@ use crate::form::Form;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
 use crate::term::{CONTEXT, Term, TermRange};
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// The positions of one term, not yet read.
@@ -114,6 +115,14 @@ pub(crate) trait Reader: Sync {
     /// Skipping fewer positions than this saves nothing.
     const HOLE: u32;
 
+    fn wave(&self) -> u64 {
+        Threshold::new(Self::WAVE, 1).get()
+    }
+
+    fn hole(&self) -> u32 {
+        Threshold::new(Self::HOLE, 0).get()
+    }
+
     fn io(&self) -> &Self::Io;
 
     fn rows(&self) -> u32;
@@ -162,14 +171,9 @@ pub(crate) trait Reader: Sync {
         async { Ok(None) }
     }
 
-    /// Counts the facets of some rows, which are numbered from `first`, and returns those that would have to be read for it.
-    fn count_facets(
-        &self,
-        _first: u32,
-        rows: &Bits,
-        _facets: &mut FacetCounter,
-    ) -> impl Future<Output = Result<Bits>> + Send {
-        async { Ok(rows.clone()) }
+    /// Counts the facets of some rows, and returns those that would have to be read for it.
+    fn count_facets(&self, rows: Bits, _facets: &mut FacetCounter) -> impl Future<Output = Result<Bits>> + Send {
+        async { Ok(rows) }
     }
 
     /// Positions among which are all that these rows and their origins hold, as far as that is known without a read.
@@ -210,7 +214,7 @@ pub(crate) trait Reader: Sync {
     /// Reads, in one round, what lists have in some ranges of positions.
     fn load(
         &self,
-        wanted: &[(&List, Vec<Range<u32>>)],
+        wanted: &[(&List, &[Range<u32>])],
         blocks: &mut Blocks<'_, Self::Io>,
     ) -> impl Future<Output = Result<()>> + Send;
 

@@ -9,13 +9,14 @@ use std::ops::Range;
 use super::Effort;
 use super::plan::PhrasePlan;
 use crate::term::groups;
+use crate::threshold::Threshold;
 
 /// With no more candidates than this, their text is read in place of the lists that were put off. Snippets need it anyway.
-pub(super) const FEW_CANDIDATES: u64 = 24;
+pub(super) const FEW_CANDIDATES: Threshold<u64> = Threshold::new(24, 0);
 /// A list with no more positions than this is read at once: a round costs more than reading it.
-const SHORT_LIST: u64 = 384 << 10;
+const SHORT_LIST: Threshold<u64> = Threshold::new(384 << 10, 4);
 /// The same for a count, which reads so many sources that bytes matter more, and for a passage, whose text is read anyway.
-const TINY_LIST: u64 = 32 << 10;
+const TINY_LIST: Threshold<u64> = Threshold::new(32 << 10, 2);
 /// With a candidate for every so many of a list's positions, reading it near them is reading nearly all of it.
 const SPARSE: u64 = 32 << 10;
 /// A word is taken to leave one candidate in so many. Words that are searched for together are far from independent.
@@ -23,8 +24,10 @@ const SIFTING: u64 = 4;
 /// The same for a passage, whose window is chosen for its rare words.
 const PASSAGE_SIFTING: u64 = 64;
 /// About how much memory the lists take that are read in one round, and the candidates that are sifted together.
-const LIST_BYTES: u64 = 24 << 20;
-const CANDIDATE_BYTES: u64 = 2 << 20;
+const LIST_BYTES: Threshold<u64> = Threshold::new(24 << 20, 500);
+const CANDIDATE_BYTES: Threshold<u64> = Threshold::new(2 << 20, 200);
+/// The fewest positions of a window or a part.
+const SHORTEST: Threshold<u64> = Threshold::new(1 << 16, 300);
 
 pub(super) struct Schedule {
     /// For each phrase, whether each of its probes is read at once.
@@ -56,23 +59,24 @@ impl Schedule {
 
     /// Splits ranges into windows, each of which has its early lists read in one round.
     pub fn windows(&self, ranges: Vec<Range<u32>>) -> Vec<Vec<Range<u32>>> {
-        groups(ranges, self.stretch(LIST_BYTES, self.list_bytes))
+        groups(ranges, self.stretch(LIST_BYTES.get(), self.list_bytes))
     }
 
     /// Splits a window into parts, each of which has its candidates in memory together.
     pub fn parts(&self, window: Vec<Range<u32>>) -> Vec<Vec<Range<u32>>> {
-        groups(window, self.stretch(CANDIDATE_BYTES, self.candidate_bytes))
+        groups(window, self.stretch(CANDIDATE_BYTES.get(), self.candidate_bytes))
     }
 
     /// How many positions of the stream have `most` of `all` bytes.
     fn stretch(&self, most: u64, all: u64) -> u32 {
-        (most * u64::from(self.length) / all.max(1)).clamp(1 << 16, u32::MAX.into()) as u32
+        (most * u64::from(self.length) / all.max(1)).clamp(SHORTEST.get(), u32::MAX.into()) as u32
     }
 }
 
 /// Whether each of a phrase's lists is best read at once, given how many of a list's positions are in reach.
 pub(super) fn early(phrase: &PhrasePlan, effort: Effort, share: impl Fn(u32) -> u64) -> impl Iterator<Item = bool> {
-    let short = if phrase.is_probed_whole() && effort != Effort::Exhaustive { SHORT_LIST } else { TINY_LIST };
+    let short =
+        if phrase.is_probed_whole() && effort != Effort::Exhaustive { SHORT_LIST.get() } else { TINY_LIST.get() };
     let (sifting, mut candidates) = (if phrase.is_probed_whole() { SIFTING } else { PASSAGE_SIFTING }, None);
     // A word that comes again costs no further read.
     let mut read = Vec::new();
@@ -80,7 +84,7 @@ pub(super) fn early(phrase: &PhrasePlan, effort: Effort, share: impl Fn(u32) -> 
         let own = share(probe.list.count);
         let is_early = own <= short
             || read.contains(&probe.list.at)
-            || candidates.is_none_or(|left| left > FEW_CANDIDATES.max(own / SPARSE));
+            || candidates.is_none_or(|left| left > FEW_CANDIDATES.get().max(own / SPARSE));
         if is_early {
             read.push(probe.list.at);
             candidates = Some(candidates.map_or(own, |left| left / sifting));
@@ -131,7 +135,7 @@ mod tests {
         assert_eq!(windows.len(), 3);
         let parts: Vec<_> = windows.into_iter().flat_map(|window| schedule.parts(window)).collect();
         let lens: Vec<u64> = parts.iter().map(|part| part.iter().map(|range| range.len() as u64).sum()).collect();
-        assert!(lens.iter().all(|len| 6 * 10_000_000 * len / u64::from(LENGTH) <= CANDIDATE_BYTES));
+        assert!(lens.iter().all(|len| 6 * 10_000_000 * len / u64::from(LENGTH) <= CANDIDATE_BYTES.get()));
         assert_eq!(lens.iter().sum::<u64>(), u64::from(LENGTH));
     }
 }

@@ -16,6 +16,9 @@ use crate::budget::{Claim, Pace, sort};
 use crate::codec::utf8;
 use crate::term::{Term, TermRange};
 
+/// About how long a chunk of a long list takes to decode.
+const CHUNK_NANOS: usize = 10_000;
+
 #[derive(Debug, Default)]
 pub(crate) struct Union {
     /// Those of the short lists.
@@ -41,14 +44,14 @@ pub(super) async fn list<'a, R: Reader>(
         let pieces = reader.pieces(&Vec::from_iter(unsure.iter().map(|&position| position..position + 1))).await?;
         stride.had(&pieces);
         for piece in pieces.list.iter().filter(|piece| piece.form.is_searched()) {
-            let mut position = piece.extent.start;
+            let (mut position, _copies) = (piece.extent.start, Claim::new(reader.io(), 2 * piece.text.len())?);
             tokenizer.tokens(utf8(&piece.text)?, piece.form.mode(), |token| {
                 if range.has_token(token) && unsure.binary_search(&position).is_ok() {
                     union.positions.push(position);
                 }
                 position += 1;
             });
-            pace.spent(100 + 8 * piece.text.len()).await;
+            pace.spent(100 + 20 * piece.text.len()).await;
         }
     }
     sort(&mut union.positions).await;
@@ -60,28 +63,27 @@ pub(super) async fn list<'a, R: Reader>(
 /// [`Reader::load`], also for unions.
 pub(super) async fn load<R: Reader>(
     reader: &R,
-    mut wanted: Vec<(&List, Vec<Range<u32>>)>,
+    wanted: &[(&List, Vec<Range<u32>>)],
     blocks: &mut Blocks<'_, R::Io>,
 ) -> Result<()> {
-    for (list, ranges) in Vec::from_iter(wanted.extract_if(.., |(list, _)| list.union.is_some())) {
-        for long in list.union.iter().flat_map(|union| &union.long) {
-            blocks.claim.grow(size_of_val(&ranges[..]))?;
-            wanted.push((long, ranges.clone()));
-        }
+    let mut plain = Vec::new();
+    for (list, ranges) in wanted {
+        let lists = list.union.as_ref().map_or(std::slice::from_ref(*list), |union| &union.long);
+        blocks.claim.reserve(&mut plain, lists.len())?;
+        plain.extend(lists.iter().map(|list| (list, &ranges[..])));
     }
-    reader.load(&wanted, blocks).await
+    reader.load(&plain, blocks).await
 }
 
 impl List {
     /// [`Reader::decode`], also for a union.
-    #[inline]
-    pub(super) fn decode<R: Reader>(
+    pub(super) async fn decode<R: Reader>(
         &self,
         reader: &R,
-        blocks: &Blocks<R::Io>,
+        blocks: &Blocks<'_, R::Io>,
         ranges: &[Range<u32>],
-        out: &mut Vec<u32>,
-        claim: &mut Claim<R::Io>,
+        (out, claim): (&mut Vec<u32>, &mut Claim<'_, R::Io>),
+        pace: &mut Pace,
     ) -> Result<()> {
         let Some(union) = &self.union else { return reader.decode(blocks, self, ranges, out, claim) };
         let known = out.len();
@@ -91,20 +93,22 @@ impl List {
             claim.reserve(out, within.len())?;
             out.extend_from_slice(within);
         }
-        union.long.iter().try_for_each(|list| reader.decode(blocks, list, ranges, out, claim))?;
-        out[known..].sort_unstable();
+        for list in &union.long {
+            reader.decode(blocks, list, ranges, out, claim)?;
+            pace.spent(CHUNK_NANOS + 100 * ranges.len()).await;
+        }
+        sort(&mut out[known..]).await;
         Ok(())
     }
 
     /// [`Reader::probe`], also for a union.
-    #[inline]
-    pub(super) fn probe<R: Reader>(
+    pub(super) async fn probe<R: Reader>(
         &self,
         reader: &R,
-        blocks: &Blocks<R::Io>,
-        anchors: &[u32],
-        shift: i32,
+        blocks: &Blocks<'_, R::Io>,
+        (anchors, shift): (&[u32], i32),
         found: &mut [bool],
+        pace: &mut Pace,
     ) -> Result<()> {
         let Some(union) = &self.union else { return reader.probe(blocks, self, anchors, shift, found) };
         for (anchor, found) in anchors.iter().zip(&mut *found) {
@@ -114,6 +118,7 @@ impl List {
             let mut here = vec![false; found.len()];
             reader.probe(blocks, list, anchors, shift, &mut here)?;
             found.iter_mut().zip(here).for_each(|(found, here)| *found |= here);
+            pace.spent(5 * anchors.len() + (CHUNK_NANOS * anchors.len()).min(list.count as usize)).await;
         }
         Ok(())
     }

@@ -1,131 +1,43 @@
-//! Settles unsure owners: follows each candidate through the owner's recipe, and checks the tokens on that path.
-
-use std::cmp::Ordering;
-
-use foldhash::HashMap;
+//! Settles unsure owners: tries their candidates in [`Round`]s of checks, until one matches or none is left.
+//!
+//! Each candidate is tried at most once, and each pass gives the owners that are still unsure more tries than the last. So the
+//! work is linear in the candidates, and an owner with an early match costs little.
 
 use super::candidates::Proof;
-use super::equality::{Suspects, TextPlan};
-use super::plan::{Leaf, PhrasePlan, Plan};
-use super::whole::Whole;
-use super::{Blocks, Check, Findings, Judge, List, Reader, union};
+use super::plan::{Leaf, Plan};
+use super::recipes::Recipes;
+use super::round::{Place, Round, Spending, Tried};
+use super::slots::Slot;
+use super::{Blocks, Check, Findings, List, Reader, union};
 use crate::Result;
-use crate::budget::{Claim, Pace};
-use crate::recipe::{Owner, Path, Run, SKELETON};
+use crate::budget::{Claim, Pace, sort};
+use crate::recipe::Owner;
 use crate::term::coalesce;
+use crate::threshold::Threshold;
 
-/// How many of an owner's candidates the first round tries, if there are many and each may cost a read. The first one
+/// How many of an owner's candidates the first pass tries, if there are many and each may cost a read. The first one
 /// is nearly always a match.
-const FIRST_TRIES: usize = 4;
+const FIRST_TRIES: Threshold = Threshold::new(4, 1);
 /// Otherwise it tries this many times more, to spare a second round.
-const CHEAP_TRIES: usize = 16;
-/// How many a later round tries, over all owners.
-const MAX_TRIES: usize = 1 << 13;
+const CHEAP_TRIES: Threshold = Threshold::new(16, 1);
+/// The fewest that a later pass tries, over all owners.
+const LATER_TRIES: Threshold = Threshold::new(1 << 13, 1);
 
-/// A match, if all its checks hold.
-struct Attempt {
+/// An owner, by its place in its group, that one leaf is unsure of.
+#[derive(Clone, Copy)]
+struct Task {
     owner: usize,
-    checks: Vec<usize>,
-    last: u32,
-    run: u32,
+    leaf: usize,
+    place: Place,
 }
 
-/// One leaf's work in a round. Owners that share text share the checks.
-#[derive(Default)]
-struct Round {
-    checks: Vec<Check>,
-    known: HashMap<Check, usize>,
-    /// For a leaf that compares whole values, these are the checks.
-    values: Suspects,
-    /// And these for an inspection, or for one that looks for a number without a term.
-    whole: Whole,
-    attempts: Vec<Attempt>,
-    /// Owners that have no candidates beyond these attempts.
-    exhausted: Vec<usize>,
-    /// How many candidates the owner in hand has had, and whether it has had the leaf's field.
-    seen: usize,
-    has_field: bool,
-}
-
-impl Round {
-    /// Starts on the next owner's recipe.
-    fn begin(&mut self, owner: usize) {
-        (self.seen, self.has_field) = (0, false);
-        self.exhausted.push(owner);
-    }
-
-    /// Whether the owner's next candidate is for an earlier round, for this one or for a later one.
-    fn turn(&mut self, owner: usize, (tried, to_try): (usize, usize)) -> Ordering {
-        self.seen += 1;
-        if self.seen > tried + to_try {
-            self.exhausted.pop_if(|last| *last == owner);
-            return Ordering::Greater;
-        }
-        if self.seen > tried { Ordering::Equal } else { Ordering::Less }
-    }
-
-    fn try_phrase(
-        &mut self,
-        owner: usize,
-        (first, runs): (usize, &[Run]),
-        phrase: &PhrasePlan,
-        judge: &Judge,
-        tries: (usize, usize),
-    ) {
-        let anchors = runs.iter().enumerate().flat_map(|(index, run)| judge.passing(run).map(move |at| (index, at)));
-        for (run, anchor) in anchors {
-            match self.turn(owner, tries) {
-                Ordering::Less => continue,
-                Ordering::Equal => {}
-                Ordering::Greater => break,
-            }
-            let path = Path::around(runs, run, anchor, phrase.before, phrase.after);
-            let (mut checks, mut offset, mut last) = (Vec::new(), 0, 0);
-            for positions in path.parts.into_iter().filter(|_| path.whole) {
-                last = positions.end.saturating_sub(1);
-                let check = Check { offset, positions };
-                offset += check.positions.len() as u32;
-                checks.push(*self.known.entry(check).or_insert_with_key(|check| {
-                    self.checks.push(check.clone());
-                    self.checks.len() - 1
-                }));
-            }
-            if path.whole {
-                self.attempts.push(Attempt { owner, checks, last, run: (first + path.last_run) as u32 });
-            }
-        }
-    }
-
-    fn try_text(&mut self, index: usize, owner: Owner, runs: &[Run], text: &TextPlan, tries: (usize, usize)) {
-        self.has_field |= runs.iter().any(|run| text.allows(run));
-        let is_last_part = runs.last().is_some_and(|run| run.field == SKELETON);
-        let by_default = text.is_default && is_last_part && !self.has_field && matches!(owner, Owner::Span(_));
-        let attempt = |checks| Attempt { owner: index, checks, last: 0, run: 0 };
-        self.attempts.extend(by_default.then(Vec::new).map(attempt));
-        for value in text.values_among(runs) {
-            match self.turn(index, tries) {
-                Ordering::Less => {}
-                Ordering::Equal => self.attempts.push(attempt(vec![self.values.add(value)])),
-                Ordering::Greater => break,
-            }
-        }
-    }
-
-    fn try_whole(&mut self, index: usize, owner: Owner, first: usize, runs: &[Run]) {
-        let checks = vec![self.whole.add(owner, first == 0, runs)];
-        self.attempts.extend((first == 0).then_some(Attempt { owner: index, checks, last: 0, run: 0 }));
-    }
-
-    fn try_field(&mut self, owner: usize, runs: &[Run], field: u32) {
-        if !self.has_field && runs.iter().any(|run| run.field == field) {
-            self.has_field = true;
-            self.attempts.push(Attempt { owner, checks: Vec::new(), last: 0, run: 0 });
-        }
-    }
-
-    fn memory(&self) -> usize {
-        48 * self.checks.len() + self.values.memory() + 96 * self.attempts.len() + 16 * self.exhausted.len()
-    }
+struct Settling<'a, 'f, R: Reader> {
+    reader: &'a R,
+    plan: &'a Plan,
+    findings: &'a mut Findings<'f, R::Io>,
+    /// One for each leaf.
+    rounds: Vec<Round>,
+    spending: Spending<'a, R::Io>,
 }
 
 /// Leaves no leaf unsure of these slots.
@@ -133,80 +45,116 @@ pub(super) async fn settle<R: Reader>(
     reader: &R,
     plan: &Plan,
     findings: &mut Findings<'_, R::Io>,
-    unsure: &[(u32, Owner)],
+    unsure: &[(Slot, Owner)],
 ) -> Result<()> {
-    // How many of each owner's candidates were tried, and how many to try now.
-    let mut tries = (0, FIRST_TRIES);
-    loop {
-        let (slots, owners): (Vec<u32>, Vec<Owner>) =
-            unsure.iter().filter(|(slot, _)| findings.is_unsure(*slot)).copied().unzip();
-        if slots.is_empty() {
-            return findings.is_whole();
+    let (mut slots, mut owners, mut spending) = (Vec::new(), Vec::new(), Spending::new(reader.io()));
+    for &(slot, owner) in unsure {
+        if findings.is_unsure(slot) {
+            slots.push(slot);
+            owners.push(owner);
         }
-        let mut rounds: Vec<Round> = plan.leaves.iter().map(|_| Round::default()).collect();
-        let mut claim = Claim::empty(reader.io());
-        let leaves = &findings.leaves;
-        let recipes = reader.visit_recipes(&owners, |owner, first, runs| {
-            for (index, round) in rounds.iter_mut().enumerate().filter(|(at, _)| leaves[*at].is_unsure(slots[owner])) {
-                let memory = round.memory();
-                if first == 0 {
-                    round.begin(owner);
-                }
-                match &plan.leaves[index] {
-                    Leaf::Field(field) => round.try_field(owner, runs, *field),
-                    Leaf::Text(text) => {
-                        round.try_text(owner, owners[owner], runs, text, (CHEAP_TRIES * tries.0, CHEAP_TRIES * tries.1))
-                    }
-                    Leaf::Set(_) | Leaf::Rows(_) => {}
-                    Leaf::Number(number) => {
-                        let marked = &leaves[number.marker];
-                        if marked.sure.has(slots[owner]) || marked.maybe.has(slots[owner]) {
-                            round.try_whole(owner, owners[owner], first, runs);
-                        }
-                    }
-                    Leaf::Inspect(_, guard) => {
-                        let slot = slots[owner] as usize;
-                        let is_possible =
-                            guard.evaluate(&|leaf| leaves[leaf].truth(slot / 64)).possible >> (slot % 64) & 1;
-                        // A set of rows says nothing of an origin.
-                        if is_possible == 1 || matches!(owners[owner], Owner::Origin(_)) {
-                            round.try_whole(owner, owners[owner], first, runs);
-                        }
-                    }
-                    Leaf::Phrase(phrase) => {
-                        let candidates = &leaves[index].candidates;
-                        let is_cheap = candidates.are_cheap_to_settle();
-                        let times = if is_cheap { CHEAP_TRIES } else { 1 };
-                        round.try_phrase(
-                            owner,
-                            (first, runs),
-                            phrase,
-                            &candidates.judge(index, phrase),
-                            (times * tries.0, times * tries.1),
-                        );
-                    }
-                }
-                claim.grow(round.memory() - memory)?;
-            }
-            Ok(())
-        });
-        recipes.await?;
+        spending.pace.spent(5 * plan.leaves.len()).await;
+    }
+    let rounds = plan.leaves.iter().map(|_| Round::default()).collect();
+    let (mut settling, mut recipes) = (Settling { reader, plan, findings, rounds, spending }, Recipes::new(&owners));
+    while let Some(group) = recipes.next(reader).await? {
+        let tried = group.recipes.iter().map(|(at, runs)| Tried { slot: slots[*at], owner: owners[*at], runs });
+        settling.group(&Vec::from_iter(tried)).await?;
+    }
+    settling.findings.is_whole()
+}
 
-        let answers = plan.leaves.iter().zip(leaves).zip(&rounds);
-        let answers = answers
-            .map(|((leaf, owners), round)| answer(reader, &findings.postings, leaf, owners.candidates.proof, round));
-        let answers = futures::future::try_join_all(answers.collect::<Vec<_>>()).await?;
-        for (leaf, (round, spelled)) in rounds.iter().zip(answers).enumerate() {
-            for attempt in round.attempts.iter().filter(|attempt| attempt.checks.iter().all(|&check| spelled[check])) {
-                findings.prove(leaf, slots[attempt.owner], attempt.last, Some(attempt.run));
+impl<R: Reader> Settling<'_, '_, R> {
+    async fn group(&mut self, owners: &[Tried<'_>]) -> Result<()> {
+        let (mut open, mut claim, mut tries) = (Vec::new(), Claim::empty(self.reader.io()), FIRST_TRIES.get());
+        for (owner, &tried) in owners.iter().enumerate() {
+            for leaf in 0..self.plan.leaves.len() {
+                if self.findings.leaves[leaf].is_unsure(tried.slot)
+                    && let Some(place) = self.try_some(tried, leaf, (Place::default(), tries)).await?
+                {
+                    claim.reserve(&mut open, 1)?;
+                    open.push(Task { owner, leaf, place });
+                }
             }
-            if matches!(plan.leaves[leaf], Leaf::Phrase(_)) {
-                let failed = round.checks.iter().zip(&spelled).filter(|(_, spelled)| !**spelled);
-                failed.for_each(|(check, _)| findings.leaves[leaf].clues.note_failure(check));
-            }
-            round.exhausted.iter().for_each(|&owner| findings.leaves[leaf].maybe.remove(slots[owner]));
+            self.spending.pace.spent(5 * self.plan.leaves.len()).await;
         }
-        tries = (tries.0 + tries.1, (MAX_TRIES / slots.len()).max(FIRST_TRIES));
+        loop {
+            self.end_round().await?;
+            open.retain(|task| self.findings.leaves[task.leaf].is_unsure(owners[task.owner].slot));
+            if open.is_empty() {
+                return Ok(());
+            }
+            tries = tries.saturating_mul(4).max(LATER_TRIES.get() / open.len());
+            // A task that has no candidates left is settled with its round.
+            for task in &mut open {
+                let place = self.try_some(owners[task.owner], task.leaf, (task.place, tries)).await?;
+                task.place = place.unwrap_or(task.place);
+            }
+        }
+    }
+
+    /// Adds some of an owner's candidates to a leaf's round. Returns where it stopped, unless it has no more.
+    async fn try_some(
+        &mut self,
+        tried: Tried<'_>,
+        leaf: usize,
+        (place, tries): (Place, usize),
+    ) -> Result<Option<Place>> {
+        if self.spending.is_full() {
+            Box::pin(self.end_round()).await?;
+        }
+        let (round, spending, leaves) = (&mut self.rounds[leaf], &mut self.spending, &self.findings.leaves);
+        let cheaply = (place, tries.saturating_mul(CHEAP_TRIES.get()));
+        let mut next = None;
+        match &self.plan.leaves[leaf] {
+            Leaf::Phrase(phrase) => {
+                let candidates = &leaves[leaf].candidates;
+                let turn = if candidates.are_cheap_to_settle() { cheaply } else { (place, tries) };
+                next = round.try_phrase(tried, (phrase, candidates.judge(leaf, phrase)), turn, spending).await?;
+            }
+            Leaf::Text(text) => next = round.try_text(tried, text, cheaply, spending).await?,
+            Leaf::Field(field) => round.try_field(tried, *field, spending).await?,
+            Leaf::Set(_) | Leaf::Rows(_) => {}
+            Leaf::Number(number) => {
+                if leaves[number.marker].sure.has(tried.slot) || leaves[number.marker].maybe.has(tried.slot) {
+                    round.try_whole(tried, spending).await?;
+                }
+            }
+            Leaf::Inspect(_, guard) => {
+                let is_possible = match tried.slot {
+                    Slot::Row(row) => guard.evaluate(&|leaf| leaves[leaf].truth(row as usize / 64)).of(row).possible,
+                    // A set of rows says nothing of an origin.
+                    Slot::Origin(_) => true,
+                };
+                if is_possible {
+                    round.try_whole(tried, spending).await?;
+                }
+            }
+        }
+        if next.is_none() {
+            round.exhaust(tried.slot, spending).await?;
+        }
+        Ok(next)
+    }
+
+    /// Makes the checks of all leaves together, and notes what they show.
+    async fn end_round(&mut self) -> Result<()> {
+        let Settling { reader, plan, findings, rounds, spending } = self;
+        let answers = plan.leaves.iter().zip(&findings.leaves).zip(&*rounds);
+        let answers = answers
+            .map(|((leaf, owners), round)| answer(*reader, &findings.postings, leaf, owners.candidates.proof, round));
+        let answers = futures::future::try_join_all(answers.collect::<Vec<_>>()).await?;
+        for (leaf, (round, holds)) in rounds.iter_mut().map(std::mem::take).zip(answers).enumerate() {
+            for attempt in round.matches(&holds) {
+                findings.prove(leaf, attempt.slot, attempt.last, Some(attempt.run));
+            }
+            let failed = round.checks.iter().zip(&holds).filter(|(_, holds)| !**holds);
+            failed.for_each(|(check, _)| findings.leaves[leaf].clues.note_failure(check));
+            round.exhausted.iter().for_each(|&slot| findings.leaves[leaf].maybe.remove(slot));
+            spending.pace.spent(200 + 20 * (holds.len() + round.exhausted.len())).await;
+        }
+        spending.start_again();
+        Ok(())
     }
 }
 
@@ -240,25 +188,28 @@ pub(super) async fn probe<R: Reader>(
     lists: Vec<(&List, u32)>,
     checks: &[Check],
 ) -> Result<Vec<bool>> {
-    let (mut wanted, mut asked) = (Vec::new(), Vec::new());
-    for &(list, token) in &lists {
+    let (mut ranges, mut asked, mut pace) = (Vec::new(), Vec::new(), Pace::default());
+    let _claim = Claim::new(reader.io(), 48 * lists.len() * checks.len())?;
+    for &(_, token) in &lists {
         let mut places: Vec<(u32, usize)> =
             checks.iter().zip(0..).filter_map(|(check, at)| Some((check.position_of(token)?, at))).collect();
-        places.sort_unstable();
-        let mut ranges = places.iter().map(|&(position, _)| position..position + 1).collect();
-        coalesce(&mut ranges, 0);
-        wanted.push((list, ranges));
+        sort(&mut places).await;
+        let mut around = places.iter().map(|&(position, _)| position..position + 1).collect();
+        coalesce(&mut around, 0);
+        ranges.push(around);
         asked.push(places);
+        pace.spent(40 * checks.len()).await;
     }
+    let wanted = Vec::from_iter(lists.iter().map(|&(list, _)| list).zip(ranges));
     let mut blocks = postings.share(reader.io());
-    union::load(reader, wanted, &mut blocks).await?;
-    let (mut spelled, mut pace) = (vec![true; checks.len()], Pace::default());
+    union::load(reader, &wanted, &mut blocks).await?;
+    let mut spelled = vec![true; checks.len()];
     for ((list, _), places) in lists.into_iter().zip(asked) {
         // Each position may need a chunk of its own decoded.
         for places in places.chunks(128) {
             let positions: Vec<u32> = places.iter().map(|&(position, _)| position).collect();
             let mut found = vec![false; places.len()];
-            list.probe(reader, &blocks, &positions, 0, &mut found)?;
+            list.probe(reader, &blocks, (&positions, 0), &mut found, &mut pace).await?;
             places.iter().zip(found).for_each(|(&(_, check), found)| spelled[check] &= found);
             pace.spent(2000 * places.len()).await;
         }

@@ -5,24 +5,25 @@ use std::ops::Range;
 use foldhash::HashSet;
 use tidewrack_spans::TraceId;
 
-use super::bits::Bits;
 use super::by_field::FieldTally;
 use super::findings::Possible;
 use super::plan::Plan;
-use super::{Findings, Gate, Reader, count, verify};
+use super::slots::RowSet;
+use super::{Findings, Gate, Reader, Slot, count, verify};
 use crate::budget::{Claim, Pace};
 use crate::counts::FacetCounter;
 use crate::recipe::Owner;
 use crate::row::Row;
+use crate::threshold::Threshold;
 use crate::{Error, Found, Hit, Result, Search};
 
 /// The most rows that are read together.
-const MAX_BATCH: usize = 4096;
+const MAX_BATCH: Threshold = Threshold::new(4096, 3);
 /// The most rows that are read ahead, and so kept until the search ends.
-const MOST_AHEAD: usize = 1024;
+const MOST_AHEAD: Threshold = Threshold::new(1024, 2);
 /// Narrowing takes a round, which is worth settling so many unsure rows for a page. A count needs only their recipes.
-const LEAST_SETTLED: usize = 64;
-const LEAST_COUNTED: usize = 512;
+const LEAST_SETTLED: Threshold = Threshold::new(64, 0);
+const LEAST_COUNTED: Threshold = Threshold::new(512, 0);
 /// A batch of hits whose names are shorter takes little memory before it is claimed.
 const LONG_NAMES: usize = 256;
 
@@ -94,11 +95,11 @@ impl<'a, R: Reader> Walk<'a, R> {
         while self.wants_more() {
             let hits = self.tally.found.hits.len() - known;
             if self.tally.missing() == 0 && !counted_unread {
-                self.narrow(&mut findings, &mut rows_left, LEAST_COUNTED..usize::MAX).await?;
+                self.narrow(&mut findings, &mut rows_left, LEAST_COUNTED.get()..usize::MAX).await?;
             } else if tried > 0 {
                 // So many rows should fill the page, at the rate so far.
                 let needed = self.tally.missing().saturating_mul(2 * tried + 1) / (2 * hits + 1);
-                self.narrow(&mut findings, &mut rows_left, LEAST_SETTLED..needed).await?;
+                self.narrow(&mut findings, &mut rows_left, LEAST_SETTLED.get()..needed).await?;
             }
             let missing = self.tally.missing();
             if missing == 0 && self.tally.by_field.is_none() && !std::mem::replace(&mut counted_unread, true) {
@@ -107,27 +108,27 @@ impl<'a, R: Reader> Walk<'a, R> {
                 self.tally.found.total += if self.tally.search.count { count } else { 0 };
                 self.claim.cover(self.tally.memory())?;
             }
-            let (first, Possible { all: possible, sure, .. }) = (rows_left.first, &mut rows_left);
-            let wanted = if missing == 0 { MAX_BATCH } else { missing.saturating_add(spare).min(MAX_BATCH) };
-            spare = (32 * spare).min(MAX_BATCH);
-            let mut slots = possible.take(wanted, self.tally.search.order);
+            let Possible { all: possible, sure } = &mut rows_left;
+            let wanted =
+                if missing == 0 { MAX_BATCH.get() } else { missing.saturating_add(spare).min(MAX_BATCH.get()) };
+            spare = (32 * spare).min(MAX_BATCH.get());
+            let mut rows = possible.take(wanted, self.tally.search.order);
             // Unsure rows may fail, and settling a second batch would cost a round.
-            let unsure = slots.iter().filter(|&&slot| missing > 0 && !sure.has(slot)).count();
+            let unsure = rows.iter().filter(|&&row| missing > 0 && !sure.has(row)).count();
             let is_cheap = findings.leaves.iter().all(|owners| owners.candidates.need_no_text());
-            let more = unsure.min(MAX_BATCH / 8) * if is_cheap { 8 } else { 2 };
-            let is_last = unsure > 0 && possible.count() <= (4 * more).min(MOST_AHEAD / 4);
-            slots.extend(possible.take(if is_last { usize::MAX } else { more }, self.tally.search.order));
-            if slots.is_empty() {
+            let more = unsure.min(MAX_BATCH.get() / 8) * if is_cheap { 8 } else { 2 };
+            let is_last = unsure > 0 && possible.count() <= (4 * more).min(MOST_AHEAD.get() / 4);
+            rows.extend(possible.take(if is_last { usize::MAX } else { more }, self.tally.search.order));
+            if rows.is_empty() {
                 break;
             }
-            tried += slots.len();
-            let mut rows: Vec<u32> = slots.iter().map(|slot| first + slot).collect();
-            if self.tally.search.snippets && missing > 0 && rows.len() <= MOST_AHEAD {
-                Box::pin(self.reader.read_ahead(&rows, &findings.likely_text(self.plan, &slots, missing))).await?;
+            tried += rows.len();
+            if self.tally.search.snippets && missing > 0 && rows.len() <= MOST_AHEAD.get() {
+                Box::pin(self.reader.read_ahead(&rows, &findings.likely_text(self.plan, &rows, missing))).await?;
             }
             // A hit that is sure through a NOT still needs the phrases that it may hold, for its snippets.
-            let is_open = |slot: u32| !sure.has(slot) || (missing > 0 && findings.is_unsure(slot));
-            if slots.iter().any(|&slot| is_open(slot)) {
+            let is_open = |&row: &u32| !sure.has(row) || (missing > 0 && findings.is_unsure(Slot::Row(row)));
+            if rows.iter().any(is_open) {
                 rows = Box::pin(self.settle(&rows, sure, &mut findings)).await?;
             }
             let (gate, tally, claim, mut covered) = (self.gate, &mut self.tally, &mut self.claim, Ok(()));
@@ -139,7 +140,7 @@ impl<'a, R: Reader> Walk<'a, R> {
                         covered = claim.cover(tally.memory() + copies * (row.name.len() + row.service.len()));
                     }
                     if covered.is_ok() {
-                        tally.add(row, || findings.witnesses(number - first, row.origin));
+                        tally.add(row, || findings.witnesses(number, Some(row.origin)));
                     }
                 }
             };
@@ -169,33 +170,27 @@ impl<'a, R: Reader> Walk<'a, R> {
         if stake > worth.start {
             Box::pin(findings.narrow(self.reader, (self.plan, self.gate), &left.all, stake)).await?;
             let possible = findings.possible(self.plan).await;
-            left.all.keep(&possible.all);
+            left.all.keep(|word| possible.all.word(word));
             left.sure = possible.sure;
         }
         Ok(())
     }
 
     /// The rows that pass the gate and match.
-    async fn settle(&self, rows: &[u32], sure: &Bits, findings: &mut Findings<'_, R::Io>) -> Result<Vec<u32>> {
-        let first = findings.rows.start;
+    async fn settle(&self, rows: &[u32], sure: &RowSet, findings: &mut Findings<'_, R::Io>) -> Result<Vec<u32>> {
         let (mut admitted, mut unsure) = (Vec::new(), Vec::new());
         let shows = self.tally.missing() > 0;
         let visit = |number: u32, row: &Row| {
             if self.gate.admits(row) {
-                let slot = number - first;
                 admitted.push(number);
-                if !sure.has(slot) || (shows && findings.witnesses(slot, row.origin).is_empty()) {
-                    unsure.push((slot, Owner::Span(row.recipe)));
+                if !sure.has(number) || (shows && findings.witnesses(number, Some(row.origin)).is_empty()) {
+                    unsure.push((Slot::Row(number), Owner::Span(row.recipe)));
                 }
             }
         };
         self.reader.visit_rows(rows, visit).await?;
         verify::settle(self.reader, self.plan, findings, &unsure).await?;
-        admitted.retain(|number| {
-            let slot = number - first;
-            sure.has(slot) || findings.truth(self.plan, slot as usize / 64).sure >> (slot % 64) & 1 == 1
-        });
-        Ok(admitted)
+        findings.matching(self.plan, &admitted).await
     }
 }
 

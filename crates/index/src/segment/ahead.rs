@@ -13,20 +13,21 @@ use super::{SegmentReader, Table};
 use crate::budget::Claim;
 use crate::search::Reader;
 use crate::term::coalesce;
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// Longer blocks are left until they are known to be needed.
-pub(super) const BULKY_BLOCK: u64 = 256 << 10;
+pub(super) const BULKY_BLOCK: Threshold<u64> = Threshold::new(256 << 10, 500);
 
 /// A wave has few segments with this much text. So theirs is read ahead even if the rows are cached: some of it will miss
 /// the page, but the rest need not wait for the wave's slowest segment and then take a round of its own.
-const LARGE_TEXT: u64 = 64 << 20;
+const LARGE_TEXT: Threshold<u64> = Threshold::new(64 << 20, 0);
 
 /// More blocks of row origins than this are not read on a guess.
 const MOST_ORIGIN_BLOCKS: usize = 64;
 
 /// With so many blocks at hand, text that is checked is no longer kept.
-const MOST_BLOCKS: usize = 1024;
+const MOST_BLOCKS: Threshold = Threshold::new(1024, 3);
 
 /// The blocks that were read ahead, and the memory that is claimed for them.
 #[derive(Default)]
@@ -66,7 +67,7 @@ impl<I: Io> SegmentReader<'_, I> {
         let lacks_rows = self.lacks(Table::Rows, &row_blocks)?
             || self.lacks(Table::RowOrigins, &holding(Table::RowOrigins, &rows))?;
         let text = self.footer.index(Table::Text).covering(text);
-        let lacks_text = self.segment.text_bytes >= LARGE_TEXT && self.lacks(Table::Text, &text)?;
+        let lacks_text = self.segment.text_bytes >= LARGE_TEXT.get() && self.lacks(Table::Text, &text)?;
         if lacks_rows || lacks_text || self.lacks(Table::Recipes, &recipes().await?)? {
             let recipes = async { self.keep(Table::Recipes, recipes().await?).await };
             futures::try_join!(self.keep(Table::Rows, row_blocks), recipes, self.keep(Table::Text, text))?;
@@ -77,7 +78,7 @@ impl<I: Io> SegmentReader<'_, I> {
     /// If some blocks of holders must come from the store, reads with them the row origins of those of `rows` that they
     /// reach. A cache that has lost the one has lost the other, and the hits' recipes would wait a round more for it.
     pub(super) async fn read_with_row_origins(&self, holders: &[u32], rows: &Range<u32>) -> Result<()> {
-        if holders.len() > MOST_BLOCKS || !self.lacks(Table::Holders, holders)? {
+        if holders.len() > MOST_BLOCKS.get() || !self.lacks(Table::Holders, holders)? {
             return Ok(());
         }
         let index = self.footer.index(Table::Holders);
@@ -103,7 +104,7 @@ impl<I: Io> SegmentReader<'_, I> {
         let blocks = self.footer.index(Table::Text).covering(text);
         let is_kept = {
             let ahead = self.ahead.lock();
-            ahead.keeps_text && ahead.blocks.len() + blocks.len() <= MOST_BLOCKS
+            ahead.keeps_text && ahead.blocks.len() + blocks.len() <= MOST_BLOCKS.get()
         };
         if is_kept { self.keep(Table::Text, blocks).await } else { Ok(()) }
     }
@@ -121,7 +122,7 @@ impl<I: Io> SegmentReader<'_, I> {
     async fn keep(&self, table: Table, mut blocks: Vec<u32>) -> Result<()> {
         let index = self.footer.index(table);
         blocks.retain(|&block| {
-            matches!(table, Table::Rows | Table::RowOrigins) || index.first_extra(block) <= BULKY_BLOCK
+            matches!(table, Table::Rows | Table::RowOrigins) || index.first_extra(block) <= BULKY_BLOCK.get()
         });
         let mut claim = Claim::empty(self.io);
         let read = self.blocks(table, &blocks, &mut claim).await?;

@@ -24,10 +24,11 @@ use crate::counts::FacetCounter;
 use crate::names::{NameList, Names};
 use crate::row::{Row, status_code, status_of};
 use crate::search::{Bits, Gate, Reader, Sifted};
+use crate::threshold::Threshold;
 use crate::{Io, Output, Result};
 
-const BLOCK_STARTS: usize = 1 << 10;
-const BLOCK_LABELS: usize = 8 << 10;
+const BLOCK_STARTS: Threshold = Threshold::new(1 << 10, 5);
+const BLOCK_LABELS: Threshold = Threshold::new(8 << 10, 9);
 /// Every count by label reads the whole legend, so it has at most so many labels, and so many bytes of names.
 const LEGEND: (usize, usize) = (4_000, 48 << 10);
 /// A longer name is unlikely to recur, and is not given room there.
@@ -51,7 +52,7 @@ impl ColumnWriter {
     }
 
     fn label(&mut self, row: &Row) -> Option<u16> {
-        let has_room = self.legend.len() < LEGEND.0 && self.names.list.bytes() < LEGEND.1;
+        let has_room = self.legend.len() < Threshold::new(LEGEND.0, 1).get() && self.names.list.bytes() < LEGEND.1;
         let mut number = |name: &str| match name.len() {
             ..=LONGEST_NAME if has_room => Some(self.names.id(name)),
             ..=LONGEST_NAME => self.names.find(name),
@@ -67,7 +68,7 @@ impl ColumnWriter {
     }
 
     pub async fn write_starts(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
-        for (starts, first) in self.starts.chunks(BLOCK_STARTS).zip((0..).step_by(BLOCK_STARTS)) {
+        for (starts, first) in self.starts.chunks(BLOCK_STARTS.get()).zip((0..).step_by(BLOCK_STARTS.get())) {
             let extremes = [starts[0], starts[starts.len() - 1]];
             writer.tables.add(Table::Starts, first, extremes, |out| write_grid(starts.as_chunks::<1>().0, out));
             writer.spent(5 * starts.len()).await?;
@@ -76,7 +77,7 @@ impl ColumnWriter {
     }
 
     pub async fn write_labels(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
-        for (labels, first) in self.labels.chunks(BLOCK_LABELS).zip((0..).step_by(BLOCK_LABELS)) {
+        for (labels, first) in self.labels.chunks(BLOCK_LABELS.get()).zip((0..).step_by(BLOCK_LABELS.get())) {
             let grid = Vec::from_iter(labels.iter().map(|&label| [label.into()]));
             writer.tables.add(Table::Labels, first, [0, 0], |out| write_grid(&grid, out));
             writer.spent(5 * labels.len()).await?;

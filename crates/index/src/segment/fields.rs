@@ -7,9 +7,10 @@ use bytes::Bytes;
 use super::{SegmentReader, SegmentWriter, Table};
 use crate::budget::Claim;
 use crate::codec::{Cursor, decompress, put_bytes, put_len, utf8};
+use crate::threshold::Threshold;
 use crate::{Io, Output, Result};
 
-const BLOCK: usize = 32 << 10;
+const BLOCK: Threshold = Threshold::new(32 << 10, 8);
 
 /// Takes names in order of number.
 #[derive(Debug, Default)]
@@ -21,7 +22,7 @@ pub(crate) struct FieldWriter {
 
 impl FieldWriter {
     pub fn push(&mut self, writer: &mut SegmentWriter<'_, impl Output>, name: &str) {
-        if self.names.len() >= BLOCK {
+        if self.names.len() >= BLOCK.get() {
             self.flush(writer);
         }
         put_bytes(&mut self.names, name.as_bytes());

@@ -19,9 +19,10 @@ use crate::budget;
 use crate::codec::{Cursor, after_step, compress, corrupt, put_bytes, put_varint, step};
 use crate::recipe::Run;
 use crate::term::MAX_POSITIONS;
+use crate::threshold::Threshold;
 use crate::{Output, Result};
 
-const BLOCK: usize = 2 << 10;
+const BLOCK: Threshold = Threshold::new(2 << 10, 30);
 /// Neighbouring runs have much the same owners. This level finds that, and leaves the rest as it is, so it is quick to undo.
 const LEVEL: i32 = -1;
 /// A shorter table is read whole with the footer, and copying the rest of it costs far less than decompressing a block.
@@ -29,9 +30,9 @@ const SMALL_TABLE: usize = 16 << 10;
 /// This level leaves a block as it is.
 const STORING: i32 = -1_000;
 /// A block is also the grain at which a search tells which positions its rows hold.
-const BLOCK_POSITIONS: u32 = 32 << 10;
+const BLOCK_POSITIONS: Threshold<u32> = Threshold::new(32 << 10, 50);
 /// How many uses are held unsorted, at 16 bytes each. Sorted, they take two or three.
-const UNSORTED: usize = 1 << 18;
+const UNSORTED: Threshold = Threshold::new(1 << 18, 100);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry<'a> {
@@ -121,15 +122,15 @@ pub(crate) struct HolderWriter {
 
 impl HolderWriter {
     /// The memory that it needs beyond the length of the table.
-    pub const MEMORY: usize = 2 * 16 * UNSORTED;
+    pub const MEMORY: usize = 2 * 16 * UNSORTED.usual;
 
     pub async fn add(&mut self, owner: u32, runs: &[Run]) {
-        for runs in runs.chunks(UNSORTED / 4) {
+        for runs in runs.chunks(UNSORTED.get() / 4) {
             let packed = |run: &Run| {
                 [run.start, run.len, run.field, owner].into_iter().fold(0, |all, part| all << 32 | u128::from(part))
             };
             self.uses.extend(runs.iter().filter(|run| run.len > 0).map(packed));
-            if self.uses.len() >= UNSORTED {
+            if self.uses.len() >= UNSORTED.get() {
                 self.sort().await;
             }
         }
@@ -212,7 +213,7 @@ impl<'a> OpenBlock<'a> {
     /// Adds all the entries that have one start.
     fn add(&mut self, tables: &mut Tables, start: u32, size: usize, group: &mut Vec<Entry<'a>>) {
         let grown = self.fresh + size;
-        let is_full = grown >= BLOCK || start - self.start >= BLOCK_POSITIONS;
+        let is_full = grown >= BLOCK.get() || start - self.start >= BLOCK_POSITIONS.get();
         if self.fresh > 0 && is_full && grown >= self.next_try {
             // Runs that go on are written again, so a block closes only when they are the smaller part.
             let goes_on = |entry: &Entry| entry.end() > start;

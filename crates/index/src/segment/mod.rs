@@ -133,7 +133,8 @@ impl Segment {
     /// The end of those, which it prefetches anyway. A top 20 takes no more rounds with these than with all.
     pub fn hottest(&self) -> Range<u64> {
         let Layout { hot_len, hottest_len, .. } = self.layout;
-        self.object.len.saturating_sub(if hot_len <= SMALL_TABLES { hot_len } else { hottest_len })..self.object.len
+        self.object.len.saturating_sub(if hot_len <= SMALL_TABLES.get() { hot_len } else { hottest_len })
+            ..self.object.len
     }
 
     /// The stored length of each table that it has, in their order in the object, and last of the footer.

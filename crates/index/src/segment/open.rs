@@ -12,14 +12,15 @@ use super::grid::partition_point;
 use super::{Layout, Segment, Table};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
+use crate::threshold::Threshold;
 use crate::{Io, Result, Reuse};
 
 /// Tables up to this long are read with the footer. That saves a cold search two rounds, and costs a warm one a copy.
-pub(super) const SMALL_TABLES: u64 = 96 << 10;
+pub(super) const SMALL_TABLES: Threshold<u64> = Threshold::new(96 << 10, 1000);
 /// The same for the names of fields alone.
-const SMALL_FIELDS: u32 = 16 << 10;
+const SMALL_FIELDS: Threshold<u32> = Threshold::new(16 << 10, 0);
 /// The most that one round of a visit reads, unless a single block is longer.
-const ROUND_BYTES: u64 = 8 << 20;
+const ROUND_BYTES: Threshold<u64> = Threshold::new(8 << 20, 200);
 
 pub(crate) struct SegmentReader<'a, I: Io> {
     pub io: &'a I,
@@ -36,8 +37,9 @@ pub(crate) struct SegmentReader<'a, I: Io> {
 impl<'a, I: Io> SegmentReader<'a, I> {
     pub async fn open(io: &'a I, segment: &'a Segment) -> Result<Self> {
         let Layout { hot_len, footer_len, fields_len, .. } = segment.layout;
-        let with_fields = u64::from(footer_len) + if fields_len <= SMALL_FIELDS { fields_len.into() } else { 0 };
-        Self::open_with(io, segment, if hot_len <= SMALL_TABLES { hot_len } else { with_fields }, Reuse::Whole).await
+        let with_fields = u64::from(footer_len) + if fields_len <= SMALL_FIELDS.get() { fields_len.into() } else { 0 };
+        Self::open_with(io, segment, if hot_len <= SMALL_TABLES.get() { hot_len } else { with_fields }, Reuse::Whole)
+            .await
     }
 
     /// Opens a segment by reading at least its last `len` bytes.
@@ -119,7 +121,7 @@ impl<'a, I: Io> SegmentReader<'a, I> {
         let mut pace = Pace::default();
         while !blocks.is_empty() {
             let (mut count, mut len) = (0, 0);
-            while count < blocks.len() && len < ROUND_BYTES {
+            while count < blocks.len() && len < ROUND_BYTES.get() {
                 len += index.place(blocks[count]).map(|place| place.end - place.start)?;
                 count += 1;
             }

@@ -7,33 +7,30 @@ use super::holders::Entry;
 use super::{SegmentReader, Table};
 use crate::budget::Claim;
 use crate::codec::{Cursor, decompress, first_frame};
-use crate::search::{Bits, Findings, Judge, Reader};
+use crate::search::{Findings, Judge, Reader, Slot};
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
-/// The most bytes of holders that are gone through in one step, counted once for each phrase.
-const JUDGED_BYTES: usize = 1 << 20;
+/// After so many nanoseconds in one block of holders, the other phrases wait for another turn.
+const TURN: Threshold = Threshold::new(2 << 20, 100);
 
 /// So few candidates are looked up in the holders, which takes no longer.
-const FEW: usize = 8;
+const FEW: Threshold = Threshold::new(8, 0);
 
-/// What gives the slot of an owner, in a segment of so many rows.
-fn slots<I: Io>(rows: u32, findings: &Findings<I>) -> impl Fn(u32) -> u32 + Copy + use<I> {
-    let (first_row, wave_rows) = (findings.rows.start, findings.origin_slot(0));
-    move |owner: u32| match owner.wrapping_sub(first_row) {
-        slot if slot < wave_rows => slot,
-        _ => owner.checked_sub(rows).map_or(u32::MAX, |origin| wave_rows.saturating_add(origin)),
-    }
+/// The slot of an owner as the holders number them, in a segment of so many rows.
+#[inline]
+fn slot(owner: u32, rows: u32) -> Slot {
+    owner.checked_sub(rows).map_or(Slot::Row(owner), Slot::Origin)
 }
 
-/// Notes the owners of a block's runs that hold one of a judge's candidates.
+/// Notes the owners of a block's runs that hold one of a judge's candidates. Returns about how many nanoseconds that took.
 fn note_holders<I: Io>(
     (block, version): (&[u8], u8),
     mut judge: Judge,
     rows: u32,
     findings: &mut Findings<I>,
-) -> Result<()> {
-    let (mut entries, mut entry) = (Cursor(block), Entry::default());
-    let slot = slots(rows, findings);
+) -> Result<usize> {
+    let (mut entries, mut entry, mut nanos) = (Cursor(block), Entry::default(), 2 * block.len());
     let mut anchor = judge.skip_to(0).unwrap_or(u32::MAX);
     while !entries.is_empty() {
         entry = if version > 2 { entry.next(&mut entries)? } else { entry.next_before_3(&mut entries)? };
@@ -41,13 +38,14 @@ fn note_holders<I: Io>(
             let Some(next) = judge.skip_to(entry.start) else { break };
             anchor = next;
         }
-        if anchor < entry.end()
-            && let Some(evidence) = judge.evidence(&entry.run())
-        {
-            findings.note(judge.leaf, entry.owners().map(slot), evidence);
+        if anchor < entry.end() {
+            nanos += judge.nanos_of(&entry.run());
+            if let Some(evidence) = judge.evidence(&entry.run()) {
+                findings.note(judge.leaf, entry.owners().map(|owner| slot(owner, rows)), evidence);
+            }
         }
     }
-    Ok(())
+    Ok(nanos)
 }
 
 impl<I: Io> SegmentReader<'_, I> {
@@ -62,16 +60,16 @@ impl<I: Io> SegmentReader<'_, I> {
     async fn map_or_judge(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
         let (mut mapped, mut others) = (Vec::new(), Vec::new());
         for judge in judges {
-            match judge.plain_matches().filter(|matches| matches.len() > FEW) {
+            match judge.plain_matches().filter(|matches| matches.len() > FEW.get()) {
                 Some(matches) => mapped.push((judge.leaf, matches)),
                 None => others.push(*judge),
             }
         }
-        let (slot, size) = (slots(self.rows(), findings), findings.origin_slot(self.origins()));
-        let _claim = Claim::new(self.io, mapped.len() * size as usize / 8)?;
+        let _claim = Claim::new(self.io, (mapped.len() + 1) * findings.slots() / 8)?;
+        let (none, rows) = (findings.no_slots(), self.rows());
         let map = async |(leaf, matches)| {
-            let mut found = Bits::with_size(size);
-            self.visit_owners(matches, |owner| _ = found.insert(slot(owner))).await?;
+            let mut found = none.clone();
+            self.visit_owners(matches, |owner| _ = found.insert(slot(owner, rows))).await?;
             Ok((leaf, found))
         };
         let mapping = try_join_all(Vec::from_iter(mapped.into_iter().map(map)));
@@ -111,15 +109,14 @@ impl<I: Io> SegmentReader<'_, I> {
                     decompress(stored, len, &mut raw)?;
                     entries = &raw;
                 }
-                let (Some(judged), mut bytes) = (turns.next(), 0) else { return Ok(0) };
-                while let Some(judge) = judges.get(*judged).filter(|_| bytes < JUDGED_BYTES) {
+                let (Some(judged), mut nanos) = (turns.next(), 0) else { return Ok(0) };
+                while let Some(judge) = judges.get(*judged).filter(|_| nanos < TURN.get()) {
                     *judged += 1;
                     if let Some(judge) = judge.within(index.keys(block, u32::MAX)) {
-                        note_holders((entries, self.footer.version), judge, self.rows(), findings)?;
-                        bytes += entries.len();
+                        nanos += note_holders((entries, self.footer.version), judge, self.rows(), findings)?;
                     }
                 }
-                Ok(2 * (entries.len() + bytes))
+                Ok(2 * entries.len() + nanos)
             };
             self.visit_paced(Table::Holders, &blocks, note).await?;
             (blocks, judged) = blocks.into_iter().zip(judged).filter(|&(_, judged)| judged < judges.len()).unzip();

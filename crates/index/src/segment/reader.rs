@@ -10,7 +10,7 @@ use super::grid::{Grid, partition_point};
 use super::rows::trace_hash;
 use super::terms::decode_term;
 use super::{SegmentReader, Table};
-use crate::budget::Claim;
+use crate::budget::{Claim, Pace};
 use crate::codec::{Cursor, corrupt, decompress};
 use crate::counts::FacetCounter;
 use crate::recipe::{Owner, Run, read_parts};
@@ -19,10 +19,11 @@ use crate::search::{
     Bits, Blocks, Check, Findings, Gate, Judge, List, NumberTerms, Pieces, Reader, Sifted, Union, recipes_in_rows,
 };
 use crate::term::{CONTEXT, Term, TermRange, coalesce};
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// Looking a trace up costs about as much as checking so many rows.
-const ROWS_PER_LOOK_UP: usize = 16;
+const ROWS_PER_LOOK_UP: Threshold = Threshold::new(16, 1);
 
 impl<I: Io> SegmentReader<'_, I> {
     /// The rows of some blocks, as ranges.
@@ -136,7 +137,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
     }
 
     async fn rows_near(&self, traces: &[TraceId]) -> Result<Option<Vec<Range<u32>>>> {
-        if traces.len() > (self.rows() as usize / ROWS_PER_LOOK_UP).max(1) {
+        if traces.len() > (self.rows() as usize / ROWS_PER_LOOK_UP.get()).max(1) {
             return Ok(None);
         }
         let _claim = Claim::new(self.io, 4 * size_of_val(traces))?;
@@ -156,8 +157,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.sift_rows(gate).await
     }
 
-    async fn count_facets(&self, first: u32, rows: &Bits, facets: &mut FacetCounter) -> Result<Bits> {
-        Ok(self.count_columns(rows.raised(first), facets).await?.within(&(first..self.rows())))
+    async fn count_facets(&self, rows: Bits, facets: &mut FacetCounter) -> Result<Bits> {
+        self.count_columns(rows, facets).await
     }
 
     fn zones(&self, rows: &[Range<u32>]) -> Vec<Range<u32>> {
@@ -170,7 +171,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
             next.is_some_and(|rows| u64::from(rows.start) <= index.second_extra(block))
         };
         let mut ranges = (0..index.blocks()).filter(touches).map(|block| index.keys(block, self.positions())).collect();
-        coalesce(&mut ranges, Self::HOLE);
+        coalesce(&mut ranges, self.hole());
         ranges
     }
 
@@ -198,8 +199,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.read_sets(sets, claim).await
     }
 
-    async fn load(&self, wanted: &[(&List, Vec<Range<u32>>)], blocks: &mut Blocks<'_, I>) -> Result<()> {
-        let mut numbers = Vec::new();
+    async fn load(&self, wanted: &[(&List, &[Range<u32>])], blocks: &mut Blocks<'_, I>) -> Result<()> {
+        let (mut numbers, mut pace) = (Vec::new(), Pace::default());
         for (list, ranges) in wanted {
             let mut next = 0;
             for chunks in ranges.iter().map(|range| self.footer.chunks(list, range)) {
@@ -207,6 +208,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
                     .extend((chunks.start.max(next)..chunks.end).filter(|block| !blocks.by_number.contains_key(block)));
                 next = next.max(chunks.end);
             }
+            pace.spent(50 * ranges.len()).await;
         }
         numbers.sort_unstable();
         numbers.dedup();
@@ -338,7 +340,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
 
     fn is_bulky(&self, range: &Range<u32>) -> bool {
         let index = self.footer.index(Table::Text);
-        index.covering(std::slice::from_ref(range)).into_iter().any(|block| index.first_extra(block) > BULKY_BLOCK)
+        index
+            .covering(std::slice::from_ref(range))
+            .into_iter()
+            .any(|block| index.first_extra(block) > BULKY_BLOCK.get())
     }
 
     fn is_costly(&self, range: &Range<u32>) -> bool {
@@ -361,7 +366,7 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         }
         let index = self.footer.index(Table::Text);
         let mut blocks = index.covering(ranges);
-        blocks.retain(|&block| index.first_extra(block) <= BULKY_BLOCK);
+        blocks.retain(|&block| index.first_extra(block) <= BULKY_BLOCK.get());
         self.visit(Table::Text, &blocks, |_, _| Ok(())).await
     }
 }

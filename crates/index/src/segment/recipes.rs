@@ -7,8 +7,9 @@ use super::{SegmentReader, Table, Tables};
 use crate::Io;
 use crate::codec::put_bytes;
 use crate::recipe::{Run, write_recipe};
+use crate::threshold::Threshold;
 
-const BLOCK: usize = 16 << 10;
+const BLOCK: Threshold = Threshold::new(16 << 10, 60);
 
 #[derive(Debug)]
 pub(crate) struct RecipeWriter {
@@ -36,7 +37,7 @@ impl RecipeWriter {
         write_recipe(runs, &mut self.recipe);
         put_bytes(&mut self.block, &self.recipe);
         self.count += u32::from(is_last);
-        if std::mem::replace(&mut self.goes_on, !is_last) || !is_last || self.block.len() >= BLOCK {
+        if std::mem::replace(&mut self.goes_on, !is_last) || !is_last || self.block.len() >= BLOCK.get() {
             self.flush(tables);
         }
     }

@@ -20,11 +20,12 @@ use super::grid::{Grid, partition_point, write_grid};
 use super::holders::owners_after;
 use super::{SegmentReader, Table, Tables};
 use crate::codec::{Cursor, corrupt, put_bytes, put_varint};
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 pub(crate) const GROUP_CELLS: usize = u32::BITS as usize;
 /// A block closes once its groups take this much.
-pub(crate) const BLOCK: usize = 4 << 10;
+pub(crate) const BLOCK: Threshold = Threshold::new(4 << 10, 90);
 pub(crate) const LONGEST_GAP: u32 = 7;
 pub(crate) const LONGEST_CELL: u32 = u16::MAX as u32 / (LONGEST_GAP + 1);
 

@@ -23,6 +23,7 @@ use crate::codec::{Cursor, corrupt, put_bytes};
 use crate::names::{NameList, Names};
 use crate::row::{Row, parent_of, status_code, status_of};
 use crate::search::Bits;
+use crate::threshold::Threshold;
 use crate::{Io, Output, Result};
 
 const START: usize = 0;
@@ -40,10 +41,10 @@ const ORIGIN: usize = 10;
 const COLUMNS: usize = 11;
 
 const IDS: usize = 32;
-const BLOCK_ROWS: usize = 128;
+const BLOCK_ROWS: Threshold = Threshold::new(128, 4);
 const BLOCK_LABEL_BYTES: usize = 16 << 10;
-const ORIGIN_BLOCK_ROWS: usize = 2 << 10;
-const TRACE_BLOCK_ROWS: usize = 1024;
+const ORIGIN_BLOCK_ROWS: Threshold = Threshold::new(2 << 10, 6);
+const TRACE_BLOCK_ROWS: Threshold = Threshold::new(1024, 2);
 
 pub(super) fn trace_hash(trace: &TraceId) -> u32 {
     xxhash_rust::xxh3::xxh3_64(&trace.0) as u32
@@ -114,7 +115,7 @@ impl RowWriter {
         (segment.first_saved, segment.last_saved) =
             (segment.first_saved.min(row.saved), segment.last_saved.max(row.saved));
         segment.last_replaced = segment.last_replaced.max(row.replaced);
-        if self.grid.len() == BLOCK_ROWS || self.label_bytes >= BLOCK_LABEL_BYTES {
+        if self.grid.len() == BLOCK_ROWS.get() || self.label_bytes >= BLOCK_LABEL_BYTES {
             self.end_block(&mut writer.tables);
         }
     }
@@ -159,7 +160,8 @@ impl RowWriter {
             self.columns.write_starts(writer).await?;
         }
         let mut origin_rows = vec![(u32::MAX, 0); origins as usize];
-        for (origins, first) in self.origins.chunks(ORIGIN_BLOCK_ROWS).zip((0..).step_by(ORIGIN_BLOCK_ROWS)) {
+        for (origins, first) in self.origins.chunks(ORIGIN_BLOCK_ROWS.get()).zip((0..).step_by(ORIGIN_BLOCK_ROWS.get()))
+        {
             for (&origin, row) in origins.iter().zip(first..) {
                 let rows = &mut origin_rows[origin as usize];
                 *rows = (rows.0.min(row), row);
@@ -181,7 +183,7 @@ impl RowWriter {
         let mut traces = self.trace_blocks.chunk_by(|a, b| a >> 32 == b >> 32).peekable();
         while let Some(blocks) = traces.next() {
             grid.extend(blocks.iter().map(|pair| [pair >> 32, pair & u64::from(u32::MAX)]));
-            if grid.len() >= TRACE_BLOCK_ROWS || traces.peek().is_none() {
+            if grid.len() >= TRACE_BLOCK_ROWS.get() || traces.peek().is_none() {
                 writer.tables.add(Table::Traces, grid[0][0] as u32, [0, 0], |out| write_grid(&grid, out));
                 writer.spent(10 * std::mem::take(&mut grid).len()).await?;
             }

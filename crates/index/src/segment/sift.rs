@@ -34,7 +34,7 @@ impl<I: Io> SegmentReader<'_, I> {
             let Some(near) = self.rows_near(&gate.visible.deleted).await? else { return Ok(None) };
             near.into_iter().for_each(|rows| unknown.fill(rows));
         }
-        let mut admitted = Bits::of_ranges(&[rows_of(in_time)], &all);
+        let mut admitted = Bits::of_ranges(&[rows_of(in_time)], all.end);
         match &self.footer.replaced {
             Some(rows) if self.segment.last_replaced <= snapshot => admitted.subtract(&replaced::read(rows, all.end)?),
             Some(rows) => unknown.unite(&replaced::read(rows, all.end)?),

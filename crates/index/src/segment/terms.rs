@@ -20,6 +20,7 @@ use super::{SegmentWriter, Table, Tables, grams};
 use crate::codec::{Cursor, put_varint};
 use crate::search::List;
 use crate::term::{MAX_SHARED, Term};
+use crate::threshold::Threshold;
 use crate::{Output, Result};
 
 /// The length of the largest segments' blocks.
@@ -56,7 +57,7 @@ impl TermWriter {
             _ => LONGEST_BLOCK,
         };
         TermWriter {
-            block_len,
+            block_len: Threshold::new(block_len, 16).get(),
             block: Vec::new(),
             block_position: 0,
             first_list_len: 0,

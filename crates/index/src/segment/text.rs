@@ -16,13 +16,14 @@ use crate::Result;
 use crate::codec::{Cursor, compress, corrupt, decompress, first_frame, put_bytes, put_len, put_varint};
 use crate::form::Form;
 use crate::term::{Lead, MAX_POSITIONS};
+use crate::threshold::Threshold;
 
 /// A block is closed once it is this long. A snippet decompresses one or two.
-const BLOCK: usize = 48 << 10;
+const BLOCK: Threshold = Threshold::new(48 << 10, 200);
 /// Text that compresses well is also quick to compress and decompress. Its blocks may be longer, as far as it takes to
 /// store this much in each.
 const STORED_BLOCK: usize = 16 << 10;
-const LONGEST_BLOCK: usize = 128 << 10;
+const LONGEST_BLOCK: Threshold = Threshold::new(128 << 10, 400);
 /// The zstd level of usual blocks, and of those that are half as long again.
 const LEVELS: [i32; 2] = [1, 3];
 
@@ -56,11 +57,11 @@ impl TextWriter {
 
     pub fn push(&mut self, tables: &mut Tables, piece: &NewPiece) {
         // A huge piece gets a block to itself, so that its neighbours' snippets don't read it.
-        if piece.text.len() > 2 * BLOCK {
+        if piece.text.len() > 2 * BLOCK.get() {
             self.flush(tables);
         }
         self.add(tables, piece, false);
-        if self.headers.len() + self.text.len() >= self.fitting.clamp(BLOCK, LONGEST_BLOCK) {
+        if self.headers.len() + self.text.len() >= self.fitting.min(LONGEST_BLOCK.get()).max(BLOCK.get()) {
             self.flush(tables);
         }
     }
@@ -72,7 +73,7 @@ impl TextWriter {
         pieces: impl Iterator<Item = (NewPiece<'a>, bool)>,
         frame: &[u8],
     ) {
-        if self.headers.len() + self.text.len() >= BLOCK / 2 {
+        if self.headers.len() + self.text.len() >= BLOCK.get() / 2 {
             self.flush(tables);
         }
         let mut framed_len = 0;
@@ -112,7 +113,7 @@ impl TextWriter {
     /// Whether a block with this much in it is worth keeping as it is. If so, closes the open block to make way.
     pub fn makes_way_for(&mut self, tables: &mut Tables, raw_len: usize) -> bool {
         let open = self.headers.len() + self.text.len();
-        let worth = raw_len >= BLOCK / 2 && (open == 0 || open >= BLOCK / 4);
+        let worth = raw_len >= BLOCK.get() / 2 && (open == 0 || open >= BLOCK.get() / 4);
         if worth {
             self.flush(tables);
         }
@@ -138,12 +139,12 @@ impl TextWriter {
     pub fn flush(&mut self, tables: &mut Tables) {
         if !self.headers.is_empty() {
             let start = self.close();
-            let level = LEVELS[usize::from(self.fitting >= BLOCK + BLOCK / 2)];
+            let level = LEVELS[usize::from(self.fitting >= BLOCK.get() + BLOCK.get() / 2)];
             let stored = tables.add_compressed(Table::Text, start, &self.raw, Some(level));
             self.fitting = STORED_BLOCK * self.raw.len() / stored;
             [&mut self.raw, &mut self.text]
                 .into_iter()
-                .filter(|buffer| buffer.capacity() > 8 * BLOCK)
+                .filter(|buffer| buffer.capacity() > 8 * BLOCK.get())
                 .for_each(|buffer| *buffer = Vec::new());
         }
     }
@@ -184,7 +185,7 @@ impl TextBlock {
     /// Replaces the content with that of a block whose first position is `start`.
     pub fn load(&mut self, stored: &[u8], raw_len: usize, start: u32) -> Result<()> {
         self.raw.clear();
-        self.raw.reserve(raw_len.min(2 * LONGEST_BLOCK));
+        self.raw.reserve(raw_len.min(2 * LONGEST_BLOCK.get()));
         (self.start, self.first_len) = (start, 0);
         let (first, first_len) = first_frame(stored)?;
         let (first_len, second) = (first_len.min(raw_len), &stored[first.len()..]);

@@ -12,10 +12,11 @@ use crate::budget::{Claim, sort_by};
 use crate::codec::Cursor;
 use crate::search::{NumberTerms, Union};
 use crate::term::{Term, TermRange};
+use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// Reading this many bytes of numbers' terms costs about as much as the text of one value, and more than the second are never read.
-const NUMBER_BYTES: (u64, u64) = (4 << 10, 4 << 20);
+const NUMBER_BYTES: (Threshold<u64>, u64) = (Threshold::new(4 << 10, 1), 4 << 20);
 
 /// Calls `each` with the term and the positions of each entry of a block.
 fn visit_entries(block: &[u8], mut each: impl FnMut(&[u8], Chunk) -> Result<()>) -> Result<()> {
@@ -38,7 +39,7 @@ impl<I: Io> SegmentReader<'_, I> {
     pub(super) async fn read_numbers(&self, values: usize, claim: &mut Claim<'_, I>) -> Result<Option<NumberTerms>> {
         let (index, blocks) = (self.footer.index(Table::Terms), Vec::from_iter(self.term_blocks(Number::MARKS)));
         let bytes = blocks.iter().map(|&block| index.place(block).map(|place| place.end - place.start));
-        if bytes.sum::<Result<u64>>()? > (NUMBER_BYTES.0 * values as u64).min(NUMBER_BYTES.1) {
+        if bytes.sum::<Result<u64>>()? > (NUMBER_BYTES.0.get() * values as u64).min(NUMBER_BYTES.1) {
             return Ok(None);
         }
         let (mut numbers, mut decoded) = (Vec::new(), Vec::new());

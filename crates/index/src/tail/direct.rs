@@ -11,10 +11,11 @@ use super::Tail;
 use super::finder::Finder;
 use crate::model::Witness;
 use crate::search::Gate;
+use crate::threshold::Threshold;
 use crate::{Hit, Order, Search};
 
 /// About a millisecond and a half, in the [`Finder`]'s units. It bounds memory too.
-pub(super) const MOST_WORK: usize = 4 << 20;
+pub(super) const MOST_WORK: Threshold = Threshold::new(4 << 20, 10_000);
 /// What it costs to look at a row, and for each byte of a hit's names.
 const ROW: usize = 256;
 const NAME_BYTE: usize = 64;
@@ -49,11 +50,11 @@ impl Tail {
         let condition = direct.condition(&search.query)?;
         let (mut possible, mut hits) = (direct.possible(&condition), Vec::new());
         if possible.as_ref().is_some_and(|spans| spans.iter().all(|&word| word == 0)) {
-            return (direct.work <= MOST_WORK).then_some(hits);
+            return (direct.work <= MOST_WORK.get()).then_some(hits);
         }
         let mut spans = self.stream.order[self.rows_within(&gate.times)].iter();
         while hits.len() < limit
-            && direct.work <= MOST_WORK
+            && direct.work <= MOST_WORK.get()
             && let Some(&span) = if order == Order::Newest { spans.next_back() } else { spans.next() }
         {
             direct.work += 2;
@@ -66,13 +67,13 @@ impl Tail {
             if is_wanted && direct.holds(&condition, span) {
                 direct.work += NAME_BYTE * (row.name.len() + row.service.len());
                 let witnesses = direct.witnesses(&search.query, span);
-                hits.extend((direct.work <= MOST_WORK).then(|| Hit::of(&row, witnesses)));
+                hits.extend((direct.work <= MOST_WORK.get()).then(|| Hit::of(&row, witnesses)));
             }
             if direct.stop_scanning() {
                 possible = direct.possible(&condition);
             }
         }
-        (direct.work <= MOST_WORK).then_some(hits)
+        (direct.work <= MOST_WORK.get()).then_some(hits)
     }
 }
 

@@ -10,20 +10,25 @@ use tidewrack_spans::query::{Fields, Phrase};
 
 use super::direct::MOST_WORK;
 use super::grains::Grains;
+use super::holders::Holding;
 use super::links::STEP_POSITIONS;
 use super::{Tail, scan};
 use crate::model::Witness;
 use crate::recipe::{Owner, Path, Run};
 use crate::term::{CONTEXT, Term};
+use crate::threshold::Threshold;
 
 /// Work is counted in positions scanned, of which one takes about a third of a nanosecond. These are a run, and a miss
 /// of the cache.
 const RUN: usize = 8;
 const MISS: usize = STEP_POSITIONS;
+/// And these a look at the window around a lead, and a part of a path.
+const WINDOW: usize = 32;
+const PART: usize = 16;
 /// A phrase that costs no more than this to find everywhere is found everywhere at once.
-const CHEAP: usize = 64 * MISS;
+const CHEAP: Threshold = Threshold::new(64 * MISS, MISS);
 /// The positions that are scanned before the first match among them is checked.
-const CHUNK: u32 = 1 << 9;
+const CHUNK: Threshold<u32> = Threshold::new(1 << 9, 5);
 
 pub(super) struct Finder<'a> {
     tail: &'a Tail,
@@ -67,12 +72,12 @@ impl<'a> Finder<'a> {
             of_origins: HashMap::default(),
             scanned: Vec::new(),
         };
-        if finder.by_links() > CHEAP {
+        if finder.by_links() > CHEAP.get() {
             finder.grains = tail.stream.sketch.blocks(&finder.ids[finder.window.clone()], tail.stream.terms.len());
             finder.credit = finder.by_links().min(finder.grains.positions());
             *work += MISS * finder.grains.words.len();
         }
-        if finder.credit <= CHEAP {
+        if finder.credit <= CHEAP.get() {
             finder.find_everywhere(work);
         }
         Some(finder)
@@ -88,27 +93,40 @@ impl<'a> Finder<'a> {
         self.credit
     }
 
-    /// Finds every anchor, and who may hold them.
+    /// Finds every anchor, and who may hold them. It gives up once `work` is past [`MOST_WORK`].
     pub fn find_everywhere(&mut self, work: &mut usize) {
         let (stream, mut anchors) = (&self.tail.stream, Vec::new());
         let positions = stream.terms.len() as u32;
         if self.grains.words.is_empty() || self.by_links() <= self.grains.positions() {
+            *work += self.by_links();
+            if *work > MOST_WORK.get() {
+                return;
+            }
             anchors.extend(stream.links.of(self.ids[self.lead.0]).map(|position| position + self.shift()));
             anchors.reverse();
             anchors.retain(|&anchor| self.has_window(anchor));
-            *work += self.by_links();
         } else {
             let block = 1 << self.grains.shift;
             for start in (0..positions).step_by(block as usize).filter(|&start| self.grains.has(start)) {
-                self.scan(start..start + block, &mut anchors);
+                *work += self.scan(start..start + block, &mut anchors);
+                if *work > MOST_WORK.get() {
+                    return;
+                }
             }
-            *work += self.grains.positions();
         }
-        let holding = stream.holders.of(anchors.iter().copied(), self.tail.spans());
-        *work += RUN * holding.read + MISS / 4 * anchors.len();
+        *work += MISS / 4 * anchors.len();
+        let mut holding = Holding::new(self.tail.spans(), stream.origins.len());
+        for list in stream.holders.of(anchors.iter().copied()) {
+            *work += RUN * list.len();
+            if *work > MOST_WORK.get() {
+                return;
+            }
+            holding.add(list);
+        }
         self.grains = Grains::of(anchors.iter().copied(), anchors.len(), positions);
         (self.anchors, self.credit) = (Some(anchors), 0);
-        let is_in_origin = holding.origins.into_iter().any(|origin| self.in_origin(origin, work).is_some());
+        let is_in_origin =
+            holding.origins.from(0).any(|origin| *work > MOST_WORK.get() || self.in_origin(origin, work).is_some());
         self.spans = (!is_in_origin).then_some(holding.spans);
     }
 
@@ -145,33 +163,31 @@ impl<'a> Finder<'a> {
         let mut found = None;
         // The newest text of a conversation is at its end, and so is what is rare.
         'runs: for (at, run) in runs.iter().enumerate().rev() {
-            if *work > MOST_WORK {
+            if *work > MOST_WORK.get() {
                 break;
             }
             if !self.grains.may_touch(run) || !self.allows(run, work) {
                 continue;
             }
-            let chunk = if self.anchors.is_some() { run.len } else { CHUNK };
+            let chunk = if self.anchors.is_some() { run.len } else { CHUNK.get() };
             for start in (run.start..run.end()).step_by(chunk as usize) {
                 let part = start..run.end().min(start + chunk);
                 let anchors = match &self.anchors {
                     Some(all) => &all[all.partition_point(|&anchor| anchor < start)..],
                     None if self.grains.has(start) || self.grains.has(part.end - 1) => {
-                        *work += MISS / 4 + part.len();
                         scanned.clear();
-                        self.scan(part.clone(), &mut scanned);
+                        *work += MISS / 4 + self.scan(part.clone(), &mut scanned);
                         &scanned
                     }
                     None => &[][..],
                 };
                 for &anchor in anchors.iter().take_while(|&&anchor| anchor < part.end) {
-                    *work += MISS / 2 + self.ids.len();
-                    found = self.witness(owner, runs, at, anchor);
-                    if found.is_some() || *work > MOST_WORK {
+                    found = self.witness(owner, (runs, at), anchor, work);
+                    if found.is_some() || *work > MOST_WORK.get() {
                         break 'runs;
                     }
                 }
-                if *work > MOST_WORK {
+                if *work > MOST_WORK.get() {
                     break;
                 }
             }
@@ -194,14 +210,16 @@ impl<'a> Finder<'a> {
         (self.window.end - 1 - self.lead.0) as u32
     }
 
-    /// Appends the anchors in a range.
-    fn scan(&self, range: Range<u32>, anchors: &mut Vec<u32>) {
+    /// Appends the anchors in a range, and returns the work.
+    fn scan(&self, range: Range<u32>, anchors: &mut Vec<u32>) -> usize {
         let (known, shift) = (anchors.len(), self.shift());
         let leads = range.start.saturating_sub(shift)..range.end.saturating_sub(shift);
         for (first, terms) in self.tail.stream.terms.parts(leads) {
             scan::positions_of(self.ids[self.lead.0], terms, first + shift, usize::MAX, anchors);
         }
+        let work = range.len() + WINDOW * (anchors.len() - known);
         anchors.extract_if(known.., |anchor| !self.has_window(*anchor)).for_each(drop);
+        work
     }
 
     #[inline]
@@ -212,9 +230,10 @@ impl<'a> Finder<'a> {
     }
 
     /// The match with this anchor in `runs[at]`, if the value has all the phrase there.
-    fn witness(&self, owner: Owner, runs: &[Run], at: usize, anchor: u32) -> Option<Witness> {
+    fn witness(&self, owner: Owner, (runs, at): (&[Run], usize), anchor: u32, work: &mut usize) -> Option<Witness> {
         let (before, after) = (self.window.end as u32 - 1, (self.ids.len() - self.window.end) as u32);
         let path = Path::around(runs, at, anchor, before, after);
+        *work += MISS / 2 + self.ids.len() + PART * path.parts.len();
         let mut wanted = &self.ids[..];
         let mut parts = path.parts.iter().flat_map(|part| self.tail.stream.terms.parts(part.clone()));
         let is_match = path.whole && parts.all(|(_, terms)| wanted.split_off(..terms.len()) == Some(terms));

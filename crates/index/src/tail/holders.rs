@@ -2,6 +2,7 @@
 
 use crate::budget::heap;
 use crate::recipe::{Owner, Run};
+use crate::search::Bits;
 
 /// The positions of a stretch. One is then held by about fifteen spans of typical traces.
 const STRETCH: u32 = 1 << 10;
@@ -18,10 +19,7 @@ pub(super) struct Holders {
 pub(super) struct Holding {
     /// A bit for each span, by its number.
     pub spans: Vec<u64>,
-    /// In no order, and some more than once.
-    pub origins: Vec<u32>,
-    /// How many entries were read for it.
-    pub read: usize,
+    pub origins: Bits,
 }
 
 impl Holders {
@@ -48,25 +46,29 @@ impl Holders {
         }
     }
 
-    /// Those of some anchors, which are best in order, among so many spans.
-    pub fn of(&self, anchors: impl Iterator<Item = u32>, spans: usize) -> Holding {
-        let mut holding = Holding { spans: vec![0; spans.div_ceil(64)], origins: Vec::new(), read: 0 };
+    /// The lists of those that may hold some anchors, which are best in order. Each is for [`Holding::add`].
+    pub fn of(&self, anchors: impl Iterator<Item = u32>) -> impl Iterator<Item = &[u32]> {
         let mut last = None;
-        for stretch in anchors.map(|anchor| anchor / STRETCH).filter(|&at| last.replace(at) != Some(at)) {
-            let list = self.by_stretch.get(stretch as usize).map_or(&[][..], Vec::as_slice);
-            holding.read += list.len();
-            for &entry in list {
-                match entry & IS_ORIGIN {
-                    0 => holding.spans[entry as usize / 64] |= 1 << (entry % 64),
-                    _ => holding.origins.push(entry & !IS_ORIGIN),
-                }
-            }
-        }
-        holding
+        let stretches = anchors.map(|anchor| anchor / STRETCH).filter(move |&at| last.replace(at) != Some(at));
+        stretches.filter_map(|stretch| self.by_stretch.get(stretch as usize)).map(Vec::as_slice)
     }
 }
 
 impl Holding {
+    /// None of so many spans and origins.
+    pub fn new(spans: usize, origins: u32) -> Holding {
+        Holding { spans: vec![0; spans.div_ceil(64)], origins: Bits::with_size(origins) }
+    }
+
+    pub fn add(&mut self, list: &[u32]) {
+        for &entry in list {
+            match entry & IS_ORIGIN {
+                0 => self.spans[entry as usize / 64] |= 1 << (entry % 64),
+                _ => _ = self.origins.insert(entry & !IS_ORIGIN),
+            }
+        }
+    }
+
     #[inline]
     pub fn has(&self, span: u32) -> bool {
         self.spans[span as usize / 64] >> (span % 64) & 1 == 1

@@ -24,6 +24,7 @@ use crate::lift::lift;
 use crate::names::Names;
 use crate::pause;
 use crate::recipe::{SKELETON, Skeleton};
+use crate::threshold::Threshold;
 
 /// A skeleton is stored in parts of this size, so that a large bytes attribute makes no large block.
 const SKELETON_PART: usize = 64 << 10;
@@ -35,9 +36,9 @@ const CROWD: usize = 4096;
 /// A longer piece is stored and searched apart. See [`Role`].
 const LONGEST_PIECE: usize = 256 << 10;
 /// No more texts are remembered at once, which bounds the time that their table takes to grow.
-const KNOWN_TEXTS: usize = 900_000;
+const KNOWN_TEXTS: Threshold = Threshold::new(900_000, 10);
 /// With more memory for names the tail is full, and what leads to their numbers is not worth keeping.
-const KNOWN_NAMES: usize = 32 << 20;
+const KNOWN_NAMES: Threshold = Threshold::new(32 << 20, 100);
 
 /// The numbers that a tail has given out, by what they stand for. Only its writer needs them.
 #[derive(Debug, Default)]
@@ -132,7 +133,7 @@ impl Tail {
         batch.chunk.shrink_to_fit();
         batch.labels = known.labels.list.from(self.labels.len());
         batch.fields = match known.fields.memory() {
-            0..KNOWN_NAMES => known.fields.list.from(self.fields.len()),
+            memory if memory < KNOWN_NAMES.get() => known.fields.list.from(self.fields.len()),
             _ => std::mem::take(&mut known).fields.list.into_from(self.fields.len()),
         };
         batch.sort().await;
@@ -452,7 +453,7 @@ impl<'a> Preparer<'a> {
         let at = self.batch.chunk.len();
         self.batch.chunk.extend_from_slice(text.as_bytes());
         let id = self.push_text(at..at + text.len(), Some(form));
-        if self.known.texts.len() == KNOWN_TEXTS {
+        if self.known.texts.len() >= KNOWN_TEXTS.get() {
             self.known.texts.clear();
         }
         self.known.texts.insert_unique(spread(short), (short, id), |&(hash, _)| spread(hash));

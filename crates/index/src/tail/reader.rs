@@ -6,13 +6,14 @@ use tidewrack_spans::text::Tokenizer;
 
 use super::dictionary::is_spilled;
 use super::grains::Grains;
+use super::holders::Holding;
 use super::links::STEP_POSITIONS;
 use super::{GAP, Tail, scan};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::{Owner, Run, parts_of};
 use crate::row::Row;
-use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceText, Pieces, Reader, Union};
+use crate::search::{Blocks, Check, Evidence, Findings, Gate, Judge, List, PieceText, Pieces, Reader, Slot, Union};
 use crate::term::{CONTEXT, Term, TermRange};
 use crate::{Error, Io, Result};
 
@@ -155,7 +156,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
         self.tail.stream.sketch.narrow(&window.into_iter().map(|(_, id)| id).collect::<Vec<_>>(), anchors)
     }
 
-    async fn load(&self, _: &[(&List, Vec<Range<u32>>)], _: &mut Blocks<'_, I>) -> Result<()> {
+    async fn load(&self, _: &[(&List, &[Range<u32>])], _: &mut Blocks<'_, I>) -> Result<()> {
         Ok(())
     }
 
@@ -200,20 +201,21 @@ impl<I: Io> Reader for TailReader<'_, I> {
     async fn holders(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
         let _claim = Claim::new(self.io, self.positions() as usize / 64 + self.tail.spans() / 8)?;
         let mut pace = Pace::default();
-        let (rows, first_row, first_origin) = (findings.scope.clone(), findings.rows.start, findings.origin_slot(0));
+        let rows = findings.scope.clone();
         for judge in judges {
             let grains = Grains::of(judge.anchors(), judge.anchors().count(), self.positions());
-            let holding = self.tail.stream.holders.of(judge.anchors(), self.tail.spans());
-            pace.spent(2 * holding.read).await;
+            let mut holding = Holding::new(self.tail.spans(), self.origins());
+            for list in self.tail.stream.holders.of(judge.anchors()) {
+                holding.add(list);
+                pace.spent(2 * list.len()).await;
+            }
+            pace.spent(5 * judge.anchors().count() + 2 * findings.slots()).await;
             let first_anchor = { *judge }.skip_to(0).unwrap_or(u32::MAX);
-            let spans = rows
-                .iter()
-                .cloned()
-                .flatten()
-                .map(|row| (row - first_row, self.tail.stream.order[row as usize]))
-                .filter_map(|(slot, span)| holding.has(span).then_some((slot, Owner::Span(span))));
-            let origins = (0..self.origins()).map(Owner::Origin);
-            for (slot, owner) in spans.chain((first_origin..).zip(origins)) {
+            let spans = rows.iter().cloned().flatten().map(|row| (row, self.tail.stream.order[row as usize]));
+            let spans =
+                spans.filter_map(|(row, span)| holding.has(span).then_some((Slot::Row(row), Owner::Span(span))));
+            let origins = holding.origins.from(0).map(|origin| (Slot::Origin(origin), Owner::Origin(origin)));
+            for (slot, owner) in spans.chain(origins) {
                 let runs = self.tail.recipe(owner);
                 // An owner's skeleton was the last of the stream when it came, so it holds nothing after that.
                 if runs.last().is_some_and(|skeleton| skeleton.start < first_anchor) {
@@ -222,8 +224,9 @@ impl<I: Io> Reader for TailReader<'_, I> {
                 // The newest text of a conversation is at its end, and so is what is rare.
                 'owner: for runs in runs.rchunks(4096) {
                     pace.spent(40 + 2 * runs.len()).await;
-                    let touching = runs.iter().rev().filter(|run| grains.may_touch(run));
-                    for evidence in touching.filter_map(|run| judge.evidence(run)) {
+                    for run in runs.iter().rev().filter(|run| grains.may_touch(run)) {
+                        pace.spent(judge.nanos_of(run)).await;
+                        let Some(evidence) = judge.evidence(run) else { continue };
                         findings.note(judge.leaf, [slot], evidence);
                         if matches!(evidence, Evidence::Sure { .. }) {
                             break 'owner;

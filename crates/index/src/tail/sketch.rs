@@ -8,6 +8,7 @@ use std::ops::Range;
 use super::grains::Grains;
 use super::terms::{GROUP, Terms};
 use crate::term::CONTEXT;
+use crate::threshold::Threshold;
 
 /// The positions of a block. A group has one block for each bit of a row.
 const BLOCK: usize = GROUP / 64;
@@ -15,7 +16,7 @@ const BLOCK: usize = GROUP / 64;
 const ROW_BITS: u32 = 15;
 
 /// A shorter stream is quick to scan, and its rows would take more memory than its terms.
-const SHORTEST: usize = GROUP / 4;
+const SHORTEST: Threshold = Threshold::new(GROUP / 4, 0);
 
 #[derive(Debug, Default)]
 pub(super) struct Sketch {
@@ -45,7 +46,7 @@ impl Sketch {
     /// Adds the whole blocks that the stream has gained.
     pub fn extend(&mut self, terms: &Terms) {
         let mut in_block = Vec::new();
-        while terms.len() >= SHORTEST.max((self.blocks + 1) * BLOCK) {
+        while terms.len() >= SHORTEST.get().max((self.blocks + 1) * BLOCK) {
             self.groups.resize_with(self.blocks / 64 + 1, || Box::new([0; 1 << ROW_BITS]));
             let (start, rows, bit) = (self.blocks * BLOCK, &mut self.groups[self.blocks / 64], 1 << (self.blocks % 64));
             let parts = terms.parts(start.saturating_sub(CONTEXT) as u32..(start + BLOCK) as u32);

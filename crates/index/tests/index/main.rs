@@ -12,6 +12,7 @@ mod grams;
 mod heritage;
 mod narrowing;
 mod oracle;
+mod paths;
 mod rewrite;
 mod rounds;
 mod samples;

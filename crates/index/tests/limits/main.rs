@@ -1,5 +1,6 @@
 //! Takes odd spans through every operation, at one size and at ten times that. Each operation must give the right answer,
-//! allocate no more than it has reserved, and pause often.
+//! allocate no more than it has reserved, and pause often. The steps of a search for one phrase or text must grow no faster
+//! than the spans.
 //!
 //! The allocator counts for the whole process, so this is one test in a program of its own. `TIDEWRACK_SHAPE` picks the
 //! shapes whose names contain it, `TIDEWRACK_SHAPE_BYTES` sets one size, and `TIDEWRACK_SEED` the seed.
@@ -7,6 +8,7 @@
 #![expect(clippy::unwrap_used, reason = "the helpers of tests may fail as loudly as the tests")]
 
 mod meter;
+mod pairs;
 mod shapes;
 
 use std::collections::BTreeSet;
@@ -18,7 +20,7 @@ use tidewrack_index::{
     Breakdown, Keep, Search, Segment, Source, Tail, Visible, merge, merge_memory, seal, seal_memory,
 };
 use tidewrack_spans::otlp::Span;
-use tidewrack_spans::query::{Fields, Query};
+use tidewrack_spans::query::{Fields, Phrase, Query};
 
 const SIZES: [usize; 2] = [600_000, 6_000_000];
 /// What an operation may allocate beyond its reservation, whatever its input.
@@ -27,6 +29,8 @@ const SLACK: usize = 1 << 20;
 const DICTIONARY: usize = 56 << 20;
 /// A step should take a millisecond or two. This leaves room for a build without optimisation on a slow core.
 const LONGEST_STEP: Duration = Duration::from_millis(100);
+/// How many times more steps a search may take for ten times the size. If it were quadratic, it would take a hundred.
+const STEPS_GROWTH: usize = 20;
 /// The memory for a page of keys.
 const ROOM: usize = 1 << 20;
 
@@ -34,16 +38,20 @@ struct Case {
     name: String,
     meter: Meter,
     faults: Vec<String>,
+    /// The steps of the last operation.
+    steps: usize,
+    /// Those of the search for one phrase or text that took the most, and what that was.
+    dearest: (usize, String),
 }
 
 impl Case {
     /// Runs an operation that has `reserved` so much, besides what it claims.
     fn run<T>(&mut self, what: &str, reserved: usize, operation: impl AsyncFnOnce(&Meter) -> T) -> T {
-        let (output, Usage { allocated, claimed, unclaimed, longest_step, cpu }) =
+        let (output, Usage { allocated, claimed, unclaimed, longest_step, cpu, steps }) =
             self.meter.run(operation(&self.meter));
         let [allocated, charged] = [allocated, claimed + reserved].map(|bytes| bytes as f64 / 1e6);
         let line = format!(
-            "{}, {what}: {allocated:.1} of {charged:.1} MB ({:.1} before its claim); {cpu:.0?} in steps of up to {longest_step:.0?}",
+            "{}, {what}: {allocated:.1} of {charged:.1} MB ({:.1} before its claim); {cpu:.0?} in {steps} steps of up to {longest_step:.0?}",
             self.name,
             unclaimed.saturating_sub(reserved) as f64 / 1e6
         );
@@ -51,6 +59,7 @@ impl Case {
         // A span that was read is checked in one step, which takes tens of milliseconds for a million values.
         let allowed = if what.ends_with("spans") { 3 * LONGEST_STEP } else { LONGEST_STEP };
         self.faults.extend((unclaimed > reserved + SLACK || longest_step > allowed).then_some(line));
+        self.steps = steps;
         output
     }
 
@@ -105,8 +114,17 @@ impl Case {
         let visible = Visible { snapshot: 1, ..Visible::default() };
         for (text, expected) in queries {
             let (query, shown) = (Query::parse(text).unwrap(), format!("{kind} `{text:.30}`"));
-            let search = Search { count: true, ..Search::new(query, 20) };
-            let found = self.run(&shown, 0, async |meter| source.search(meter, &search, &visible).await.unwrap());
+            let page = Search { snippets: true, ..Search::new(query, 20) };
+            let search = Search { count: true, ..page.clone() };
+            let [first, found] = [(&page, "page"), (&search, "count")].map(|(search, what)| {
+                let search = async |meter: &Meter| source.search(meter, search, &visible).await.unwrap();
+                let found = self.run(&format!("{shown} {what}"), 0, search);
+                if matches!(page.query, Query::Phrase(Phrase { is_prefix: false, .. }) | Query::Equals(_)) {
+                    self.dearest = self.dearest.clone().max((self.steps, shown.clone()));
+                }
+                found
+            });
+            assert!(first.hits.iter().map(|hit| hit.key).eq(found.hits.iter().map(|hit| hit.key)), "{shown}");
             assert_eq!(
                 (found.total as usize, found.hits.len()),
                 (*expected, 20.min(*expected)),
@@ -165,10 +183,19 @@ fn odd_spans_stay_within_their_reservations_and_their_slices() {
     for (name, shape) in
         SHAPES.iter().filter(|(name, _)| name.contains(&setting("TIDEWRACK_SHAPE").unwrap_or_default()))
     {
+        let mut smaller = None;
         for &len in &sizes {
-            let mut case = Case { name: format!("{name}, {len} bytes"), meter: Meter::new(32 * len), faults };
-            case.play(shape(&mut fastrand::Rng::with_seed(seed), len), len);
+            let (name, meter) = (format!("{name}, {len} bytes"), Meter::new(32 * len));
+            let mut case = Case { name, meter, faults, steps: 0, dearest: Default::default() };
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let mut shape = shape(&mut rng, len);
+            shape.queries.extend(pairs::queries(&mut rng, &shape.spans));
+            case.play(shape, len);
             faults = case.faults;
+            let (steps, search) = case.dearest;
+            if let Some(fewer) = smaller.replace(steps).filter(|fewer| steps > STEPS_GROWTH * (fewer + 5)) {
+                faults.push(format!("{}, {search}: {steps} steps, and at most {fewer} for a tenth", case.name));
+            }
         }
     }
     assert!(faults.is_empty(), "with seed {seed}:\n{}", faults.join("\n"));

@@ -23,6 +23,7 @@ pub struct Usage {
     /// In CPU time of the thread.
     pub longest_step: Duration,
     pub cpu: Duration,
+    pub steps: usize,
 }
 
 /// A store and a budget. The store's bytes are set aside beforehand, and a read copies, as a real one does.
@@ -70,6 +71,7 @@ impl Meter {
             let (took, mut state) = (cpu_time() - start, self.state());
             state.usage.longest_step = state.usage.longest_step.max(took);
             state.usage.cpu += took;
+            state.usage.steps += 1;
             if let Poll::Ready(output) = step {
                 state.look();
                 return (output, state.usage);

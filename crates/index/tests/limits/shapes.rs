@@ -27,6 +27,12 @@ pub const SHAPES: &[(&str, Make)] = &[
     ("dots in a phrase", dots_in_a_phrase),
     ("distinct words", distinct_words),
     ("one word", one_word),
+    ("zeros", zeros),
+    ("a line that repeats", repeated_line),
+    ("a word that is nearly a passage", nearly_a_passage),
+    ("a word between dots", word_between_dots),
+    ("common words with one prefix", one_prefix),
+    ("nearly equal values", nearly_equal_values),
     ("escapes", escapes),
     ("JSON that hides its structure", hidden_structure),
     ("a long name", long_name),
@@ -203,6 +209,48 @@ fn one_word(rng: &mut Rng, len: usize) -> Shape {
     let text = fill(len, |_| vec![b'a', rng.choice(*b" .,;").unwrap()]).0;
     let passage = |end| format!("\"{}{end}\"", "a ".repeat(1000));
     one_attribute(&entry("text", &nested(1, &text)), [(passage("a"), 1), (passage("span"), 0), ("\"a a\"".into(), 1)])
+}
+
+fn zeros(_: &mut Rng, len: usize) -> Shape {
+    let text = format!("mask [{}0] end", "0, ".repeat(len / 3));
+    let ending = |zeros| (format!("\"{}end\"", "0 ".repeat(zeros)), 1);
+    one_attribute(&entry("text", &string(&text)), [16, 30, 1000].map(ending))
+}
+
+fn repeated_line(_: &mut Rng, len: usize) -> Shape {
+    let line = |word| format!("retrying connection to the {word} in one second because the pool is full again");
+    let log = (line("database") + "\n").repeat(len / 40 / 80);
+    let job = |at| span(at, at, "job", &nested(9, &entry("text", &string(&format!("job {at}\n{log}")))));
+    let queries = [(format!("\"{}\"", line("pool")), 0), (format!("\"{} retrying\"", line("database")), 40)];
+    shape(resource(&[], &Vec::from_iter((0..40).flat_map(job))), queries)
+}
+
+/// No two pieces are alike, and only the last tokens of the passage tell that it isn't there.
+fn nearly_a_passage(rng: &mut Rng, len: usize) -> Shape {
+    let text = fill(len, |at| vec![if at % 1000 == 0 { b'b' } else { b'a' }, rng.choice(*b" .,;").unwrap()]).0;
+    let passage = |words| format!("\"{}\"", "a ".repeat(words));
+    one_attribute(&entry("text", &nested(1, &text)), [(passage(999), 1), (passage(1000), 0)])
+}
+
+/// The path of each candidate goes through all the blank pieces.
+fn word_between_dots(rng: &mut Rng, len: usize) -> Shape {
+    let dots = Vec::from_iter((0..len / 200).map(|_| format!("\"{}\"", ".".repeat(rng.usize(150..250)))));
+    let text = format!("[\"b {0}\",{1},\"{0}b\"]", "a ".repeat(490), dots.join(","));
+    let passage = |words| format!("\"{}\"", "a ".repeat(words));
+    one_attribute(&entry("text", &string(&text)), [(passage(980), 1), (passage(981), 0), (passage(500), 1)])
+}
+
+fn one_prefix(rng: &mut Rng, len: usize) -> Shape {
+    let text = fill(len, |_| format!("x pre{} ", word(rng.u64(..len as u64 / 50_000))).into()).0;
+    let passage = format!("{}pre*", "x/pre0/".repeat(7));
+    let queries = [("pre*", 1), ("x/pre*", 1), ("pre1/pre*", 0), (&format!("pre1/{passage}"), 0)];
+    one_attribute(&entry("text", &nested(1, &text)), queries)
+}
+
+fn nearly_equal_values(_: &mut Rng, len: usize) -> Shape {
+    let value = |at: u64| format!("the same words {}{:b}", "-".repeat(260), at).replace('0', ".").replace('1', ",");
+    let (list, count) = array(len, |at| string(&value(at)));
+    one_attribute(&list, [count - 1, count].map(|at| (format!("@list:=\"{}\"", value(at)), usize::from(at < count))))
 }
 
 fn escapes(_: &mut Rng, len: usize) -> Shape {
