@@ -76,6 +76,8 @@ pub struct Past {
     pub waited: Duration,
     /// The age that its work has earned it.
     pub earned: Duration,
+    /// Whether another node was given the part first. See [`Work::repeated`](crate::Work::repeated).
+    pub is_repeated: bool,
 }
 
 impl Past {
@@ -232,7 +234,7 @@ impl Account {
 
     pub fn past(&self) -> Past {
         let tally = self.tally.lock();
-        Past { age: tally.deadline.arrived.elapsed(), waited: tally.waited(), earned: tally.deadline.earned }
+        Past { waited: tally.waited(), earned: tally.deadline.earned, ..Past::aged(tally.deadline.arrived.elapsed()) }
     }
 
     pub fn inherit(&self, past: Past) {

@@ -31,11 +31,12 @@ pub struct Work {
     account: Arc<Account>,
     _place: Option<Arc<Place>>,
     is_urgent: bool,
+    is_repeated: bool,
 }
 
 impl Work {
     pub(crate) fn new(engine: Engine, account: Arc<Account>, place: Option<Place>) -> Self {
-        Self { engine, account, _place: place.map(Arc::new), is_urgent: false }
+        Self { engine, account, _place: place.map(Arc::new), is_urgent: false, is_repeated: false }
     }
 
     /// The same account, for work that may outlast the request and must not keep its place at the door.
@@ -46,6 +47,12 @@ impl Work {
     /// The same account, for reads that a short answer waits for. They are sent twice while the node can afford that.
     pub fn urgent(&self) -> Self {
         Self { is_urgent: true, ..self.clone() }
+    }
+
+    /// The same account, for work that another node has failed at or is late with. It may be what silenced that node, so
+    /// none of its [steps](Self::step) runs on an event loop, here or on a node that is given a part of it.
+    pub fn repeated(&self) -> Self {
+        Self { is_repeated: true, ..self.clone() }
     }
 
     /// Notes a call to another node, which earns part of a hedge.
@@ -97,7 +104,7 @@ impl Work {
 
     async fn step_boxed<T: Send + 'static>(&self, future: Pin<Box<impl Future<Output = T> + Send + 'static>>) -> T {
         let mut future = Box::pin(self.counted(future));
-        if let Some(pool) = &self.engine.0.pool
+        if let Some(pool) = self.engine.0.pool.as_ref().filter(|_| !self.is_repeated)
             && let Some(output) = pool.run_in_place(&self.account, future.as_mut()).await
         {
             return output;
@@ -266,14 +273,14 @@ impl Work {
 
     /// To be sent with any part of the request that goes to another node.
     pub fn past(&self) -> Past {
-        self.account.past()
+        Past { is_repeated: self.is_repeated, ..self.account.past() }
     }
 
     /// Takes on the past of the request that this is a part of, so that it has one deadline on all nodes, and one limit
     /// on its waits.
     pub fn inherit(self, past: Past) -> Self {
         self.account.inherit(past);
-        self
+        Self { is_repeated: self.is_repeated || past.is_repeated, ..self }
     }
 
     /// Reads ranges of the object `id`, which has `len` bytes, in one round trip. They come back verified, in the order

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewrack_engine::{self as engine, Permit, StoreError, Upload, Work};
+use tidewrack_engine::{self as engine, Class, Permit, StoreError, Upload, Work};
 use tidewrack_index::{self as index, Io, Object, Output, Reuse};
 use tokio::task::JoinSet;
 
@@ -16,6 +16,9 @@ use crate::{
 
 /// What most operations on one segment need. Those that need more grow, or start again with more.
 pub const USUAL_MEMORY: usize = 192 << 10;
+/// The most that a search holds while it runs on the event loop. What can't be done in short steps, such as a token of
+/// megabytes, is claimed first and takes a few nanoseconds a byte.
+const LIGHT_MEMORY: usize = 16 << 20;
 /// Finished objects of one job that may be uploading at once, by number and by bytes.
 const UPLOADS: (usize, u64) = (64, 8 << 20);
 /// The memory of an [`Uploader`].
@@ -35,6 +38,8 @@ pub struct Reader {
     work: Work,
     /// The reservation, and how much of it is claimed.
     memory: Mutex<(Permit, usize)>,
+    /// The most that it may grow to where it runs.
+    most: usize,
 }
 
 impl Io for Reader {
@@ -55,7 +60,7 @@ impl Io for Reader {
     fn claim(&self, bytes: usize) -> index::Result<()> {
         let (permit, claimed) = &mut *self.memory.lock();
         let needed = claimed.saturating_add(bytes);
-        if needed > permit.bytes() && !permit.try_grow(needed - permit.bytes()) {
+        if needed > self.most || needed > permit.bytes() && !permit.try_grow(needed - permit.bytes()) {
             return Err(index::Error::Outgrown(needed));
         }
         *claimed = needed;
@@ -78,7 +83,8 @@ where
     metered_where(false, work, memory, operation).await
 }
 
-/// The same, and all on the pool if it is so `heavy` that one step may take long.
+/// The same, and all on the pool if it is so `heavy` that one step may take long. A search that turns out to
+/// need much memory starts again there.
 pub async fn metered_where<T, F>(
     heavy: bool,
     work: &Work,
@@ -92,7 +98,10 @@ where
     loop {
         let permit = work.reserve_step(memory).await?;
         let got_all = permit.bytes() >= memory;
-        let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)) };
+        let is_search = work.class() == Class::Search;
+        let heavy = heavy || is_search && memory > LIGHT_MEMORY;
+        let most = if is_search && !heavy { LIGHT_MEMORY } else { usize::MAX };
+        let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)), most };
         match step_unless(heavy, work, operation(Arc::new(reader))).await {
             Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),
             Err(index::Error::Outgrown(needed)) => {
@@ -154,5 +163,25 @@ impl Output for Uploader {
             self.wait_for_one().await?;
         }
         Ok(object)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use tidewrack_engine::{Engine, Limits, Store};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_search_leaves_the_event_loop_before_it_works_on_much_memory() {
+        let limits = Limits { memory: 1 << 30, cores: 2, disk_cache: None, memory_cache: None, inline: false, seed: 1 };
+        let here = std::thread::current().id();
+        for (bytes, stays) in [(LIGHT_MEMORY, true), (LIGHT_MEMORY + 1, false)] {
+            let engine = Engine::new(limits.clone(), Store::new(vec![Arc::new(InMemory::new())])).unwrap();
+            let operation = |io: Arc<Reader>| async move { io.claim(bytes).map(|()| std::thread::current().id()) };
+            let thread = metered(&engine.work(1, Class::Search), USUAL_MEMORY, operation).await.unwrap();
+            assert_eq!(thread == here, stays);
+        }
     }
 }

@@ -131,6 +131,7 @@ impl Reading {
         tried: Vec<Addr>,
     ) -> BoxFuture<'a, Outcome<SearchReply>> {
         async move {
+            let work = &if tried.is_empty() { work.clone() } else { work.repeated() };
             let (placement, routes, team) = (self.members.placement(), &self.routes, caller.team);
             let ranked = placement.searchers(team);
             let among = ranked.len().min(if request.is_scan() { FEWEST } else { routes.coordinators(team) });

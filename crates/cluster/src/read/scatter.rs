@@ -168,7 +168,8 @@ impl Snapshot {
         let has_large = ask.segments().any(|segment| is_large(&segment.hot()));
         let least = if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
         let timing = (tried.is_empty() && is_cheap_to_repeat(&ask)).then_some((&reading.searching, least));
-        let asked = reading.ask(&node, &ask, &self.work).map_ok(|response| {
+        let work = if tried.is_empty() { self.work.clone() } else { self.work.repeated() };
+        let asked = reading.ask(&node, &ask, &work).map_ok(|response| {
             let queued = response.remote.queued.saturating_sub(waited);
             (response, queued)
         });

@@ -64,6 +64,18 @@ async fn a_short_step_stays_in_place_and_a_long_one_moves_to_the_pool() {
 }
 
 #[tokio::test]
+async fn work_that_is_repeated_keeps_off_the_event_loop_on_every_node() {
+    let here = std::thread::current().id();
+    let first = threaded().work(1, Class::Search);
+    let repeated = first.repeated();
+    let [part, part_of_repeated] =
+        [&first, &repeated].map(|work| threaded().work(1, Class::Search).inherit(work.past()));
+    for (work, stays) in [(first, true), (part, true), (repeated, false), (part_of_repeated.urgent(), false)] {
+        assert_eq!(work.step(async move { std::thread::current().id() == here }).await, stays);
+    }
+}
+
+#[tokio::test]
 async fn a_large_step_does_not_make_its_callers_future_large() {
     let work = threaded().work(1, Class::Search);
     let large = || std::future::ready([0u8; 100_000]).map(drop);
