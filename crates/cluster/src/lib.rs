@@ -30,7 +30,7 @@ pub use bucket::{
     restore::{Restore, restore, undo_restore},
 };
 pub use node::Node;
-pub use read::TraceReader;
+pub use read::{FieldCursor, TraceReader};
 pub use write::{Codec, Packed};
 
 /// The engine of the smallest node, with no threads and an empty store.

@@ -180,13 +180,6 @@ pub struct Commonest {
     pub other: u64,
 }
 
-/// Where a page of a team's fields starts.
-#[derive(Debug, Clone, Default)]
-pub struct FieldCursor {
-    pub(crate) snapshot: Option<u64>,
-    pub(crate) first: String,
-}
-
 /// The answer to a search.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SearchReply {

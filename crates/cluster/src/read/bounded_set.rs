@@ -19,10 +19,6 @@ impl<T: Ord> BoundedSet<T> {
         Self { done: Mutex::new((BTreeSet::new(), Instant::now())), most, longest }
     }
 
-    pub fn contains(&self, work: &T) -> bool {
-        self.done.lock().0.contains(work)
-    }
-
     /// Notes it, and returns whether it is new.
     pub fn insert(&self, work: T) -> bool {
         let (done, since) = &mut *self.done.lock();

@@ -6,15 +6,18 @@
 //! span carries the sequence numbers that saved and replaced it.
 
 use serde::{Deserialize, Serialize};
-use tidewrack_index::FORMAT;
+use tidewrack_index::{FORMAT, stored::in_format};
 use tidewrack_spans::SpanKey;
 
+use super::listed::Listed;
 use crate::{Error, Result, SearchRequest, ledger::TeamId};
 
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Cursor {
     pub snapshot: u64,
     pub after: SpanKey,
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub listed: Listed,
 }
 
 /// Signs and checks the cursors of one search.
@@ -33,8 +36,8 @@ impl Signer {
         signature
     }
 
-    pub fn sign(&self, cursor: Cursor) -> String {
-        let mut bytes = postcard::to_stdvec(&cursor).expect("a cursor is plain numbers");
+    pub fn sign(&self, cursor: &Cursor) -> String {
+        let mut bytes = postcard::to_stdvec(cursor).expect("a cursor is plain numbers");
         bytes.extend(self.signature(&bytes));
         format!("{FORMAT}-{}", hex::encode(bytes))
     }
@@ -42,13 +45,14 @@ impl Signer {
     pub fn open(&self, text: &str) -> Result<Cursor> {
         let (format, signed) = text.split_once('-').unwrap_or(("0", text));
         let bytes = hex::decode(signed).unwrap_or_default();
-        let opened = bytes.split_last_chunk().and_then(|(body, signature)| match postcard::take_from_bytes(body) {
-            Ok((cursor, [])) => Some((cursor, *signature == self.signature(body))),
-            _ => None,
+        let format = format.parse().unwrap_or(u8::MAX);
+        let opened = bytes.split_last_chunk().and_then(|(body, signature)| {
+            let (cursor, rest) = in_format(format, || postcard::take_from_bytes(body)).ok()?;
+            rest.is_empty().then(|| (cursor, *signature == self.signature(body)))
         });
-        match (opened, format.parse()) {
-            (Some((cursor, true)), Ok(FORMAT)) => Ok(cursor),
-            (Some(_), Ok(..FORMAT)) => Err(Error::CursorExpired),
+        match (opened, format) {
+            (Some((cursor, true)), FORMAT) => Ok(cursor),
+            (Some(_), ..FORMAT) => Err(Error::CursorExpired),
             _ => Err(Error::Invalid(
                 "the cursor is not from this team's search with this query, order and filters".into(),
             )),
@@ -82,9 +86,10 @@ mod tests {
 
     #[test]
     fn a_cursor_opens_only_unchanged_and_for_its_own_search() {
-        let cursor = Cursor { snapshot: 7, after: SpanKey { start: 9, ..SpanKey::default() } };
+        let cursor =
+            Cursor { snapshot: 7, after: SpanKey { start: 9, ..SpanKey::default() }, listed: Listed::default() };
         let own = signer(1, "timeout");
-        let text = own.sign(cursor);
+        let text = own.sign(&cursor);
         assert_eq!(own.open(&text), Ok(cursor));
         assert!(signer(2, "timeout").open(&text).is_err());
         assert!(signer(1, "reset").open(&text).is_err());

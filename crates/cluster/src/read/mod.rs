@@ -8,9 +8,11 @@ mod coordinator;
 mod cursor;
 mod directories;
 mod early_snippets;
+mod fields;
 mod gathered;
 mod hedge;
 mod keeper;
+mod listed;
 mod matches;
 mod pace;
 mod plan;
@@ -29,17 +31,16 @@ mod trace;
 mod warm;
 mod waves;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use bounded_set::BoundedSet;
+pub use fields::FieldCursor;
 pub use trace::TraceReader;
 pub use warm::{warm, warm_outputs};
 
-use crate::{base::Context, ledger::TeamId, members::Members, tails::Replica, views::Views};
+use crate::{base::Context, members::Members, tails::Replica, views::Views};
 
 /// Marks that one search has on its way to searchers at most, unless one source has more.
 const MARKS: usize = 250_000;
-const KNOWN_FIELDS: usize = 100_000;
 
 /// The read path's state on one node.
 pub struct Reading {
@@ -48,8 +49,7 @@ pub struct Reading {
     views: Arc<Views>,
     replica: Arc<Replica>,
 
-    /// Hashes of fields that a team is known to have sent.
-    known_fields: BoundedSet<(TeamId, u64)>,
+    witnesses: fields::Witnesses,
     routes: route::Routes,
     /// The bytes in the temporary files of searches.
     spilled: Arc<std::sync::atomic::AtomicU64>,
@@ -67,7 +67,7 @@ impl Reading {
             views: views.clone(),
             replica: replica.clone(),
 
-            known_fields: BoundedSet::new(KNOWN_FIELDS, Duration::MAX),
+            witnesses: fields::Witnesses::default(),
             routes: route::Routes::default(),
             spilled: Arc::default(),
             coordinating: hedge::Usual::default(),

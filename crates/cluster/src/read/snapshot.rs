@@ -28,7 +28,8 @@ const REPLANS: usize = 8;
 /// A search's place at the door covers this many marks.
 const FEW_MARKS: usize = 4_096;
 
-/// The team's spans as of one sequence number, and where they are according to one view. A later view does as well.
+/// The team's spans as of one sequence number, without what one view hides as deleted or expired, and where that view
+/// has them. A later view does as well, if it hides no more.
 ///
 /// Sources are numbered: the catalog's segments first, then the extents.
 pub struct Snapshot {
@@ -90,6 +91,7 @@ impl Snapshot {
         let mut snapshot = Arc::new(Self::take(reading, caller, work, sequence).await?);
         for replans in 0.. {
             match read(snapshot.clone()).await {
+                Err(fault) if sequence.is_none() => snapshot = Arc::new(snapshot.start_again(fault, replans).await?),
                 Err(fault) => snapshot = Arc::new(snapshot.replan(fault, replans).await?),
                 done => return done,
             }
@@ -120,14 +122,22 @@ impl Snapshot {
     }
 
     /// Whether no span has been deleted or has expired since an earlier view.
-    fn has_all_of(&self, earlier: &Self) -> bool {
+    pub fn has_all_of(&self, earlier: &Self) -> bool {
         let (new, old) = (&self.current.view, &earlier.current.view);
         new.deletions == old.deletions
             && new.settings.retain_from == old.settings.retain_from
-            && new.settings.cutoff_for(self.sequence) == old.settings.cutoff_for(self.sequence)
+            && self.cutoff() == earlier.cutoff()
     }
 
-    /// Called with the fault of a read. If the data may only have moved, it returns the same snapshot in a newer view.
+    /// Like [`Self::replan`], for a read that has given out nothing yet. An old sequence number without what was deleted
+    /// or has expired since is a state that the team never had, so the snapshot then moves on as a whole.
+    pub async fn start_again(&self, fault: Fault, replans: usize) -> Outcome<Self> {
+        let newer = self.replan(fault, replans).await?;
+        Ok(if newer.has_all_of(self) { newer } else { Self { sequence: newer.current.view.sequence, ..newer } })
+    }
+
+    /// Called with the fault of a read. If the data may only have moved, it returns the same sequence number in a newer
+    /// view, which hides what was deleted or has expired since.
     pub async fn replan(&self, fault: Fault, replans: usize) -> Outcome<Self> {
         if !matches!(fault, Fault::Moved(_)) || replans >= REPLANS {
             return Err(fault);
@@ -161,6 +171,11 @@ impl Snapshot {
             Some(extent) => self.extents[extent as usize].2,
             None => self.current.catalog().segments[source as usize].bounds(),
         }
+    }
+
+    /// All of its spans that start before this have expired, and none that was visible and starts later.
+    pub fn cutoff(&self) -> u64 {
+        self.current.view.settings.cutoff_for(self.sequence)
     }
 
     /// The filter, without the times that have expired.

@@ -30,7 +30,7 @@ const AHEAD: usize = 8;
 /// What a span takes beside its bytes.
 const SPAN_MEMORY: u64 = 512;
 
-/// The spans of one trace, oldest first.
+/// The spans of one trace, oldest first, all of one snapshot. It fails if the rest of them is no longer there.
 pub struct TraceReader {
     snapshot: Arc<Snapshot>,
     search: Search,
@@ -39,6 +39,8 @@ pub struct TraceReader {
     more: Option<Option<SpanKey>>,
     fetching: VecDeque<AbortOnDropHandle<Outcome<TraceChunk>>>,
     delivered: Option<SpanKey>,
+    /// Spans have been deleted or have expired since the first were delivered, and perhaps this trace's.
+    is_doubted: bool,
     /// The size of the origins of the last chunk, once there has been one. Each chunk has its own copy of them.
     origins: Option<usize>,
 }
@@ -60,6 +62,7 @@ impl Reading {
             more: Some(None),
             fetching: VecDeque::new(),
             delivered: None,
+            is_doubted: false,
             origins: None,
         })
     }
@@ -79,58 +82,111 @@ impl TraceReader {
 
     /// The next spans, or `None` at the end of the trace.
     pub async fn next(&mut self) -> Result<Option<TraceChunk>> {
+        let work = self.resume();
+        let chunk = async {
+            for replans in 0.. {
+                match self.fetch_next().await {
+                    Err(fault) => self.recover(fault, replans).await?,
+                    chunk => return chunk,
+                }
+            }
+            unreachable!("replanning gives up")
+        };
+        let chunk = work.within(chunk).await??;
+        self.origins = chunk.as_ref().map(|chunk| origin_sizes(&chunk.spans).sum());
+        self.deliver(chunk.as_ref().and_then(|chunk| Some(chunk.spans.last()?.key)));
+        Ok(chunk)
+    }
+
+    /// In place of [`Self::next`]: the next spans in outline.
+    pub async fn next_hits(&mut self) -> Result<Vec<Hit>> {
+        let work = self.resume();
+        let located = async {
+            for replans in 0.. {
+                match self.locate().await {
+                    Err(fault) => self.recover(fault, replans).await?,
+                    located => return located,
+                }
+            }
+            unreachable!("replanning gives up")
+        };
+        work.within(located).await??;
+        let hits = Vec::from_iter(self.located.drain(..).map(|(_, hit)| hit));
+        self.deliver(hits.last().map(|hit| hit.key));
+        Ok(hits)
+    }
+
+    /// Whether more spans may follow.
+    pub fn has_more(&self) -> bool {
+        self.more.is_some() || !self.located.is_empty() || !self.fetching.is_empty()
+    }
+
+    fn resume(&self) -> Work {
         if self.delivered.is_some() {
             // The time that the client took over the last chunk is not the cluster's.
             self.snapshot.work.delivered();
         }
-        Ok(self.snapshot.work.clone().within(self.find_next()).await??)
+        self.snapshot.work.clone()
     }
 
-    async fn find_next(&mut self) -> Outcome<Option<TraceChunk>> {
-        for replans in 0.. {
-            match self.fetch_next().await {
-                Ok(chunk) => {
-                    self.delivered =
-                        chunk.iter().filter_map(|chunk| Some(chunk.spans.last()?.key)).next().or(self.delivered);
-                    self.origins = chunk.as_ref().map(|chunk| origin_sizes(&chunk.spans).sum());
-                    self.snapshot.work.delivered();
-                    return Ok(chunk);
-                }
-                Err(fault) => {
-                    (self.located, self.fetching, self.more) = (VecDeque::new(), VecDeque::new(), Some(self.delivered));
-                    let newer = self.snapshot.replan(fault, replans).await?;
-                    // Spans that left in between would make a cut trace look whole.
-                    let (old, new) = (&self.snapshot.current.view, &newer.current.view);
-                    let expired =
-                        self.delivered.is_some_and(|key| key.start < new.settings.cutoff_for(self.snapshot.sequence));
-                    if self.delivered.is_some() && (old.deletions != new.deletions || expired) {
-                        return Err(Fault::unavailable("spans were deleted while the trace was being read"));
-                    }
-                    self.snapshot = Arc::new(newer);
-                }
-            }
+    fn deliver(&mut self, last: Option<SpanKey>) {
+        self.delivered = last.or(self.delivered);
+        self.snapshot.work.delivered();
+    }
+
+    /// Goes back to the last span that was delivered, in a newer view.
+    async fn recover(&mut self, fault: Fault, replans: usize) -> Outcome<()> {
+        (self.located, self.fetching, self.more) = (VecDeque::new(), VecDeque::new(), Some(self.delivered));
+        let newer = match self.delivered {
+            Some(_) => self.snapshot.replan(fault, replans).await?,
+            None => self.snapshot.start_again(fault, replans).await?,
+        };
+        self.is_doubted |= self.delivered.is_some() && !newer.has_all_of(&self.snapshot);
+        self.snapshot = Arc::new(newer);
+        Ok(())
+    }
+
+    /// Spans that left in between would make a cut trace look whole. A deletion takes all of them, and expiry the oldest,
+    /// so the rest is there if the last one delivered is.
+    async fn check_whole(&mut self) -> Outcome<()> {
+        let Some(last) = self.delivered.filter(|_| self.is_doubted) else { return Ok(()) };
+        let (start, end, span) = (last.start, last.start.checked_add(1), Some(last.span));
+        let filter = Filter { start, end, span, ..self.search.filter.clone() };
+        if Plan::new(&self.snapshot, Search { filter, limit: 1, ..self.search.clone() }).page().await?.is_empty() {
+            return Err(Fault::unavailable("spans were deleted or expired while the trace was being read"));
         }
-        unreachable!("replanning gives up")
+        self.is_doubted = false;
+        Ok(())
+    }
+
+    /// Locates the next page of spans, if there may be one.
+    async fn locate(&mut self) -> Outcome<()> {
+        let Some(after) = self.more else { return Ok(()) };
+        self.check_whole().await?;
+        let hits = loop {
+            match Plan::new(&self.snapshot, Search { after, ..self.search.clone() }).page().await {
+                Err(Fault::Final(error)) if error.may_be_for_size() && self.search.limit > 1 => {
+                    self.search.limit = self.search.limit.div_ceil(8);
+                }
+                hits => break hits?,
+            }
+        };
+        self.more = hits.last().filter(|_| hits.len() == self.search.limit).map(|(_, hit)| Some(hit.key));
+        if hits_memory(&hits) < CHUNK_BYTES as usize {
+            self.search.limit = PAGE.min(2 * self.search.limit);
+        }
+        self.located = hits.into();
+        Ok(())
     }
 
     async fn fetch_next(&mut self) -> Outcome<Option<TraceChunk>> {
         let ahead = if self.origins.is_some_and(|bytes| bytes as u64 <= CHUNK_BYTES) { AHEAD } else { 1 };
         while self.fetching.len() < ahead {
             if self.located.is_empty() {
-                let Some(after) = self.more else { break };
-                let hits = match Plan::new(&self.snapshot, Search { after, ..self.search.clone() }).page().await {
-                    Err(Fault::Final(error)) if error.may_be_for_size() && self.search.limit > 1 => {
-                        self.search.limit = self.search.limit.div_ceil(8);
-                        continue;
-                    }
-                    hits => hits?,
-                };
-                self.more = hits.last().filter(|_| hits.len() == self.search.limit).map(|(_, hit)| Some(hit.key));
-                if hits_memory(&hits) < CHUNK_BYTES as usize {
-                    self.search.limit = PAGE.min(2 * self.search.limit);
-                }
-                self.located = hits.into();
-                continue;
+                self.locate().await?;
+            }
+            if self.located.is_empty() {
+                break;
             }
             let (mut count, mut bytes) = (0, 0);
             while let Some((_, hit)) =

@@ -30,7 +30,7 @@ pub fn routes() -> OpenApiRouter<Api> {
 
 /// Streams a trace as OTLP, or its outline.
 ///
-/// A failure midway breaks the connection, so a cut reply never looks whole.
+/// A failure midway breaks the connection, and what came until then can't be parsed.
 #[utoipa::path(
     get,
     path = "/v1/traces/{trace_id}",
@@ -52,14 +52,12 @@ async fn read_trace(
     match options.view {
         None if paged => Err(Error::invalid("limit and cursor go with view=outline")),
         None => otlp_reply(&team, trace, None, &headers).await,
-        Some(_) => {
+        Some(_) if paged => {
             let work = team.admit_read(options.limit.is_none_or(|limit| limit > 1000)).await?;
             let page = outline(&team, &work, trace, options.limit.unwrap_or(MAX_LIMIT), options.cursor).await?;
-            if paged || page.next_cursor.is_none() {
-                return reply::encode(&work, hits_size(&page.spans), page).await.map(reply::json);
-            }
-            Ok(reply::streamed(work.clone(), JSON, |parts| whole_outline(team, work, trace, page, parts)))
+            reply::encode(&work, hits_size(&page.spans), page).await.map(reply::json)
         }
+        Some(_) => whole_outline(&team, trace).await,
     }
 }
 
@@ -123,28 +121,41 @@ pub async fn outline(
     if first && reply.hits.is_empty() {
         return Err(Error::not_found("there is no such trace"));
     }
-    let spans = reply.hits.into_iter().map(|(hit, _)| Hit { size_bytes: Some(hit.size), ..search::hit(hit) });
-    Ok(Outline { spans: work.run(async move { spans.collect() }).await, next_cursor: reply.next_cursor })
+    let spans = outlined(work, reply.hits.into_iter().map(|(hit, _)| hit).collect()).await;
+    Ok(Outline { spans, next_cursor: reply.next_cursor })
 }
 
-async fn whole_outline(team: Team, work: Work, trace: TraceId, mut page: Outline, parts: Parts) -> Result<()> {
-    let mut before: &[u8] = br#"{"spans":["#;
-    loop {
-        if !page.spans.is_empty() {
-            let array = reply::encode(&work, hits_size(&page.spans), page.spans).await?;
-            parts.send(std::mem::replace(&mut before, b",")).await?;
-            parts.send(array.slice(1..array.len() - 1)).await?;
-        }
-        if page.next_cursor.is_none() {
-            return parts.send(r#"],"next_cursor":null}"#).await;
-        }
-        work.delivered();
-        page = outline(&team, &work, trace, MAX_LIMIT, page.next_cursor).await?;
-        if page.spans.is_empty() {
-            // A deletion empties the page too, and the outline must then not look whole.
-            outline(&team, &work, trace, 1, None).await?;
-        }
+async fn outlined(work: &Work, hits: Vec<tidewrack_index::Hit>) -> Vec<Hit> {
+    let spans = hits.into_iter().map(|hit| Hit { size_bytes: Some(hit.size), ..search::hit(hit) });
+    work.run(async move { spans.collect() }).await
+}
+
+async fn whole_outline(team: &Team, trace: TraceId) -> Result<Response> {
+    let work = team.admit_read(true).await?;
+    let mut reader = team.node().read_trace(&team.caller, &work, trace, None).await?;
+    let hits = reader.next_hits().await?;
+    if hits.is_empty() {
+        return Err(Error::not_found("there is no such trace"));
     }
+    let mut spans = outlined(&work, hits).await;
+    if !reader.has_more() {
+        return reply::encode(&work, hits_size(&spans), Outline { spans, next_cursor: None }).await.map(reply::json);
+    }
+    let send = async move |work: Work, parts: Parts| {
+        let mut before: &[u8] = br#"{"spans":["#;
+        loop {
+            if !spans.is_empty() {
+                let array = reply::encode(&work, hits_size(&spans), spans).await?;
+                parts.send(std::mem::replace(&mut before, b",")).await?;
+                parts.send(array.slice(1..array.len() - 1)).await?;
+            }
+            if !reader.has_more() {
+                return parts.send(r#"],"next_cursor":null}"#).await;
+            }
+            spans = outlined(&work, reader.next_hits().await?).await;
+        }
+    };
+    Ok(reply::streamed(work.clone(), JSON, |parts| send(work, parts)))
 }
 
 /// Starts reading a trace or span, and gets its first chunk.
@@ -184,8 +195,14 @@ fn wants_protobuf(headers: &HeaderMap) -> bool {
     best.1
 }
 
+/// What has been sent ends inside a message until the trace is whole, since anything that ends between two is valid.
 async fn send_protobuf(mut reader: TraceReader, mut chunk: TraceChunk, parts: Parts) -> Result<()> {
     let mut part = Vec::new();
+    let all_but_a_byte = |part: &mut Vec<u8>| {
+        let mut next = Vec::with_capacity(PART);
+        next.extend(part.pop());
+        std::mem::replace(part, next)
+    };
     loop {
         // One origin at a time: spans that alternate between two large resources are far longer once encoded.
         for run in chunk.spans.chunk_by(|a, b| a.origin == b.origin) {
@@ -193,12 +210,16 @@ async fn send_protobuf(mut reader: TraceReader, mut chunk: TraceChunk, parts: Pa
             for bytes in otlp::encode(run).chunks(PART / 2) {
                 part.extend_from_slice(bytes);
                 if part.len() > PART / 2 {
-                    parts.send(std::mem::replace(&mut part, Vec::with_capacity(PART))).await?;
+                    parts.send(all_but_a_byte(&mut part)).await?;
                     pause().await;
                 }
             }
         }
         drop(chunk);
+        // An empty body is valid too.
+        if reader.has_more() {
+            parts.send(all_but_a_byte(&mut part)).await?;
+        }
         let Some(next) = reader.next().await? else { return parts.send(part).await };
         chunk = next;
     }

@@ -6,6 +6,7 @@ mod backup;
 mod client;
 mod credentials;
 mod demo;
+mod download;
 mod export;
 mod import;
 mod node;

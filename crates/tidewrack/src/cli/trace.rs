@@ -1,13 +1,10 @@
 //! `tidewrack trace` and `tidewrack delete-trace`.
 
-use std::{
-    collections::HashMap,
-    io::{self, IsTerminal},
-};
+use std::collections::HashMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use reqwest::{Method, Response, header};
+use reqwest::{Method, header};
 use tidewrack_spans::{
     otlp::{self, Value},
     text::{Mode, Tokenizer},
@@ -41,7 +38,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut path = vec!["traces", &args.trace_id];
     path.extend(args.span_id.iter().flat_map(|span| ["spans", span]));
     if args.json {
-        return copy_out(client.send(Method::GET, &path, |request| request).await?).await;
+        return super::download::print_line(super::download::whole(&client, &path).await?);
     }
     if args.span_id.is_some() {
         let reply = client.send(Method::GET, &path, |request| request.header(header::ACCEPT, "application/x-protobuf"));
@@ -58,17 +55,6 @@ pub async fn run(args: Args) -> Result<()> {
     // A write for each line would take as long as fetching them.
     let write = |lines: &[(usize, usize)]| terminal::write(String::from_iter(lines.iter().map(line)).as_bytes());
     tree_order(&spans).chunks(1024).try_for_each(write)
-}
-
-async fn copy_out(mut reply: Response) -> Result<()> {
-    const CUT: &str = "the reply broke off, so the output is not the whole trace";
-    if io::stdout().is_terminal() {
-        return terminal::print_text(&reply.text().await.context(CUT)?);
-    }
-    while let Some(chunk) = reply.chunk().await.context(CUT)? {
-        terminal::write(&chunk)?;
-    }
-    print("")
 }
 
 fn print_values(span: &otlp::Span) -> Result<()> {

@@ -34,8 +34,17 @@ fn ids(exported: &str) -> Vec<Value> {
         .collect()
 }
 
-/// Exports through a relay, which asks `cuts` about each request's first line before passing it on.
-fn export_through(cluster: &Cluster, mut cuts: impl FnMut(&str) -> bool + Send) -> io::Result<Output> {
+fn export_through(cluster: &Cluster, cuts: impl FnMut(&str) -> bool + Send) -> io::Result<Output> {
+    run_through(cluster, &["export", "heron", "--concurrency", "1"], "HTTP/1.1", cuts)
+}
+
+/// Runs a command through a relay, which asks `cuts` about each request's first line before passing it on in `protocol`.
+fn run_through(
+    cluster: &Cluster,
+    command: &[&str],
+    protocol: &str,
+    mut cuts: impl FnMut(&str) -> bool + Send,
+) -> io::Result<Output> {
     let key = succeeds(cluster.run(&["key", "create", "default"]));
     let (relay, node) =
         (TcpListener::bind("127.0.0.1:0")?, cluster.described["nodes"][0]["url"].as_str().expect("a URL"));
@@ -51,7 +60,7 @@ fn export_through(cluster: &Cluster, mut cuts: impl FnMut(&str) -> bool + Send) 
             let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
             let (cut, mut reply) = (cuts(head.lines().next().unwrap_or_default()), Vec::new());
             let mut node = TcpStream::connect(node.trim_start_matches("http://"))?;
-            node.write_all(head.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes())?;
+            node.write_all(head.replacen("HTTP/1.1", &format!("{protocol}\r\nconnection: close"), 1).as_bytes())?;
             io::copy(&mut client.by_ref().take(length.unwrap_or(0)), &mut node)?;
             node.read_to_end(&mut reply)?;
             client.get_mut().write_all(&reply[..reply.len() - if cut { 50 } else { 0 }])?;
@@ -60,8 +69,7 @@ fn export_through(cluster: &Cluster, mut cuts: impl FnMut(&str) -> bool + Send) 
     std::thread::scope(|scope| {
         scope.spawn(serve);
         let url = format!("http://{address}");
-        let output =
-            tidewrack().args(["export", "heron", "--concurrency", "1", "--url", &url, "--key", key.trim()]).output();
+        let output = tidewrack().args(command).args(["--url", &url, "--key", key.trim()]).output();
         // A connection with no request ends the relay.
         TcpStream::connect(address)?;
         output
@@ -81,6 +89,18 @@ fn a_trace_that_breaks_off_is_read_again_and_never_written_in_part() {
     let output = export_through(&cluster, |line| line.contains(&id(2))).unwrap();
     assert_eq!(ids(std::str::from_utf8(&output.stdout).unwrap()), [id(3)]);
     assert!(fails(output).contains(&format!("stopped after 1 trace: the trace {} broke off", id(2))));
+}
+
+/// In HTTP/1.0 a stream has no end of its own, so the relay's cut looks like one.
+#[test]
+fn a_cut_trace_that_a_proxy_ends_in_good_order_is_not_written() {
+    let (cluster, trace) = (with_traces(1), id(1));
+    for command in [&["export", "heron"][..], &["trace", &trace, "--json"]] {
+        let output = run_through(&cluster, command, "HTTP/1.0", |line| line.contains(&trace)).unwrap();
+        assert!(output.stdout.is_empty());
+        assert!(fails(output).contains("broke off"));
+        assert_eq!(ids(&succeeds(run_through(&cluster, command, "HTTP/1.0", |_| false).unwrap())), [id(1)]);
+    }
 }
 
 #[test]

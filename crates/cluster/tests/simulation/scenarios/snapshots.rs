@@ -113,6 +113,71 @@ fn a_search_whose_extent_is_sealed_under_it_plans_again() {
     });
 }
 
+/// A second trace is saved before the first is deleted, so the team is never without a span.
+#[test]
+fn a_search_that_starts_again_does_not_join_its_old_snapshot_to_new_deletions() {
+    let answers = (0..4).map(|reader| {
+        play(3, calm(), async |world| {
+            world.add_machine();
+            world.start_all().await;
+            let (reader, second) = (world.machines()[reader].clone(), Version::new(2, 2, 2_000));
+            world.save(TEAM, &[span(1)]).await;
+            let (began, addr) = (world.sim.now(), reader.addr.clone());
+            world.sim.intercept(move |message| {
+                let names_extent = is(message, Service::Ask) && message.from == addr && !message.is_reply;
+                let sealed = tidewrack_mesh::sim::turn().0 > began + seconds(1);
+                only_if(names_extent && message.body.len() < 80, if sealed { Verdict::Lose } else { Verdict::Hold })
+            });
+            let change = async {
+                wait(50).await;
+                world.save(TEAM, &[second]).await;
+                assert!(world.delete(TEAM, &world.any(), span(1).key.trace).await);
+                world.flush().await;
+            };
+            let found = tokio::join!(world.spans_via(&reader), change).0.unwrap();
+            assert!(found == [span(1)] || found == [second], "{found:?}");
+            found == [second]
+        })
+    });
+    assert!(Vec::from_iter(answers).contains(&true), "no search started again");
+}
+
+/// How many spans a slow reader gets of a trace of three chunks, which is sealed meanwhile, after a deletion.
+fn read_beside_deletion_of(deleted: u64) -> Result<usize, Error> {
+    play(1, calm(), async |world| {
+        let origin = std::sync::Arc::default();
+        for id in 1..=3 {
+            let spans = vec![span(id).span_with_long_name(&origin, 3 << 20)];
+            let save = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
+            world.request((TEAM, &world.any()), Class::Ingest, save).await.unwrap().unwrap();
+        }
+        let key = world.clients.key(TEAM);
+        let read = async move |node: Node| {
+            let caller = node.authenticate(&key, tidewrack_cluster::Scope::Read).await?;
+            let work = node.admit_read(&caller, true).await?;
+            let (mut reader, mut spans) = (node.read_trace(&caller, &work, span(1).key.trace, None).await?, 0);
+            while let Some(more) = reader.next().await?.map(|chunk| chunk.spans.len()) {
+                spans += more;
+                wait(20_000).await;
+            }
+            Ok(spans)
+        };
+        let change = async {
+            wait(2_000).await;
+            assert!(world.delete(TEAM, &world.any(), crate::spans::trace(deleted)).await);
+            world.flush().await;
+        };
+        let machine = world.any();
+        tokio::join!(machine.ask(read), change).0.unwrap()
+    })
+}
+
+#[test]
+fn a_trace_that_moves_while_it_is_read_breaks_off_only_for_its_own_deletion() {
+    assert_eq!(read_beside_deletion_of(2), Ok(3));
+    assert!(matches!(read_beside_deletion_of(1), Err(Error::Unavailable(_))));
+}
+
 /// The barrier and the store are each slow, and each within its own limit. `World::search` checks the five seconds.
 #[test]
 fn slow_steps_do_not_add_up_to_a_late_refusal() {

@@ -92,6 +92,8 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
         let (_, mut results) =
             search::run(team, Search { limit: Some(limit), hint: Some(true), ..search.clone() }).await?;
         // A cursor leads on from the end of its page, so a page that doesn't fit is asked for again, shorter.
+        // A cursor by trace can be long.
+        let room = room.saturating_sub(results.next_cursor.as_ref().map_or(0, String::len)).max(room / 4);
         if let Some(fewer) = too_many(&mut results.hits, room) {
             limit = fewer;
             continue;

@@ -16,7 +16,7 @@ use axum::http::{Request, Response, Version, header};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hyper::{
-    body::Incoming,
+    body::{Body, Incoming},
     server::conn::{http1, http2},
     service::Service,
 };
@@ -107,26 +107,29 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
             }
         }
     };
-    Some(Socket { stream, unread: Bytes::new(), blocked: Arc::default() })
+    Some(Socket::new(stream))
 }
 
 /// Returns the socket once it is between requests.
 async fn serve_http1(socket: Socket, server: Arc<Server>) -> Option<Socket> {
     let (client, blocked) = (Arc::new(Client::default()), socket.blocked.clone());
+    let routes = Routes::new(&server, &client, &socket);
     let mut connection = http1::Builder::new()
         .header_read_timeout(None)
         .max_buf_size(QUANTUM)
-        .serve_connection(TokioIo::new(socket), Routes { server: server.clone(), client: client.clone() });
+        .serve_connection(TokioIo::new(socket), routes);
     if !drive(&mut connection, http1::Connection::graceful_shutdown, Some(&blocked), &client, &server).await {
         return None;
     }
     let parts = connection.into_parts();
-    let socket = parts.io.into_inner();
-    Some(Socket { unread: [parts.read_buf, socket.unread].concat().into(), ..socket })
+    let mut socket = parts.io.into_inner();
+    socket.unread = [parts.read_buf, socket.unread].concat().into();
+    Some(socket)
 }
 
 async fn serve_http2(socket: Socket, server: &Arc<Server>) {
     let client = Arc::new(Client::default());
+    let routes = Routes::new(server, &client, &socket);
     let mut connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .max_concurrent_streams(MAX_STREAMS)
@@ -137,7 +140,7 @@ async fn serve_http2(socket: Socket, server: &Arc<Server>) {
         .max_send_buf_size(2 * QUANTUM)
         // Data still in flight for a refused request counts as an error, and overload makes many of those.
         .max_local_error_reset_streams(None)
-        .serve_connection(TokioIo::new(socket), Routes { server: server.clone(), client: client.clone() });
+        .serve_connection(TokioIo::new(socket), routes);
     drive(&mut connection, http2::Connection::graceful_shutdown, None, &client, server).await;
 }
 
@@ -203,6 +206,13 @@ async fn drive<C: Future + Unpin>(
 struct Routes {
     server: Arc<Server>,
     client: Arc<Client>,
+    unframed: Arc<AtomicBool>,
+}
+
+impl Routes {
+    fn new(server: &Arc<Server>, client: &Arc<Client>, socket: &Socket) -> Routes {
+        Routes { server: server.clone(), client: client.clone(), unframed: socket.unframed.clone() }
+    }
 }
 
 impl Service<Request<Incoming>> for Routes {
@@ -221,8 +231,15 @@ impl Service<Request<Incoming>> for Routes {
             let authorization = request.headers().get(header::AUTHORIZATION)?;
             Some(Toll::new(&self.server, authorization, class))
         });
+        let unframed = (request.version() == Version::HTTP_10).then(|| self.unframed.clone());
         let request = request.map(|body| Upload::new(body, self.client.busy(), up, unread));
         let response = TowerToHyperService::new(self.server.router.clone()).call(request);
-        Box::pin(async move { Ok(response.await?.map(|body| Download::new(body, busy, down))) })
+        Box::pin(async move {
+            let response = response.await?;
+            if let Some(unframed) = unframed {
+                unframed.store(response.body().size_hint().exact().is_none(), Ordering::Relaxed);
+            }
+            Ok(response.map(|body| Download::new(body, busy, down)))
+        })
     }
 }

@@ -10,17 +10,35 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    net::TcpStream,
+};
+use tokio_rustls::server::TlsStream;
 
 /// Enough for nearly every search, head and body.
 const READ_AHEAD: usize = 8 << 10;
 
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    fn tcp(&self) -> &TcpStream;
+}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+impl Stream for TcpStream {
+    fn tcp(&self) -> &TcpStream {
+        self
+    }
+}
+
+impl Stream for TlsStream<TcpStream> {
+    fn tcp(&self) -> &TcpStream {
+        self.get_ref().0
+    }
+}
 
 pub struct Socket {
     pub stream: Box<dyn Stream>,
@@ -28,9 +46,17 @@ pub struct Socket {
     pub unread: Bytes,
     /// Whether the last write or flush had to wait, so that hyper may hold output.
     pub blocked: Arc<AtomicBool>,
+    /// Whether the reply ends where the connection does, as a stream does in HTTP/1.0. Until it is whole, closing the
+    /// socket then resets it, also when the process is killed.
+    pub unframed: Arc<AtomicBool>,
+    resets: bool,
 }
 
 impl Socket {
+    pub fn new(stream: Box<dyn Stream>) -> Socket {
+        Socket { stream, unread: Bytes::new(), blocked: Arc::default(), unframed: Arc::default(), resets: false }
+    }
+
     /// Adds what the stream has next to `unread`. It needs no buffer while it waits.
     pub async fn read_ahead(&mut self) -> io::Result<()> {
         poll_fn(|cx| {
@@ -46,6 +72,17 @@ impl Socket {
     pub async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.stream.write_all(bytes).await?;
         self.stream.flush().await
+    }
+
+    fn reset_on_close(&mut self, resets: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.resets, resets) == resets {
+            return Ok(());
+        }
+        SockRef::from(self.stream.tcp()).set_linger(resets.then_some(Duration::ZERO))
+    }
+
+    fn before_writing(&mut self) -> io::Result<()> {
+        self.reset_on_close(self.unframed.load(Ordering::Relaxed))
     }
 
     fn note<T>(&self, poll: Poll<T>) -> Poll<T> {
@@ -68,6 +105,7 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+        self.before_writing()?;
         let poll = Pin::new(&mut self.stream).poll_write(cx, buf);
         self.note(poll)
     }
@@ -77,6 +115,7 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.before_writing()?;
         let poll = Pin::new(&mut self.stream).poll_write_vectored(cx, bufs);
         self.note(poll)
     }
@@ -91,6 +130,7 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.reset_on_close(false)?;
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

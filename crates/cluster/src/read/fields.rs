@@ -1,0 +1,140 @@
+//! Which fields a team's spans have: all of them in pages, and those that a search names.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use tidewrack_engine::Work;
+use tidewrack_index::{Filter, Order};
+use tidewrack_spans::{SpanKey, query::Query};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Reading, coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
+use crate::{
+    Caller, CountBy, Result, SearchRequest,
+    base::fault::Outcome,
+    ledger::{Sealed, TeamId},
+};
+
+/// The most fields of one query that are looked for at once in the team's spans.
+const FIELDS_AT_ONCE: usize = 16;
+const WITNESSES: usize = 20_000;
+
+/// Where a page of a team's fields starts. It holds the first page's snapshot, so it serves one request only.
+#[derive(Clone, Default)]
+pub struct FieldCursor {
+    snapshot: Option<Arc<Snapshot>>,
+    first: String,
+}
+
+/// For each field that was lately asked for, by team and hash, a span that had it.
+pub struct Witnesses(Mutex<Cache<(TeamId, u128), Witness>>);
+
+/// A span that stood in the newest snapshot of its time.
+#[derive(Clone)]
+struct Witness {
+    key: SpanKey,
+    sequence: u64,
+    place: Place,
+}
+
+#[derive(Clone)]
+enum Place {
+    Extent(u64),
+    /// A segment gets a new record whenever rows of it die.
+    Segment(Weak<Sealed>),
+}
+
+impl Default for Witnesses {
+    fn default() -> Self {
+        Self(Mutex::new(Cache::new(WITNESSES)))
+    }
+}
+
+impl Reading {
+    /// See [`Node::fields`](crate::Node::fields).
+    pub async fn fields(
+        self: &Arc<Self>,
+        caller: &Caller,
+        work: &Work,
+        cursor: FieldCursor,
+    ) -> Result<(Vec<String>, Option<FieldCursor>)> {
+        let (reading, caller, inner) = (self.clone(), *caller, work.clone());
+        let page = async move {
+            let page = async |snapshot: Arc<Snapshot>| {
+                let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()));
+                let operation = Operation::Fields { first: cursor.first.clone(), room: snapshot.room_for_keys() };
+                let (names, cut) = snapshot.scatter(operation, &[extents, segments].concat()).await?.fields.into_page();
+                let next = cut.map(|first| FieldCursor { snapshot: Some(snapshot), first });
+                Ok((names.into_iter().map(|(name, _)| name).collect(), next))
+            };
+            match &cursor.snapshot {
+                Some(snapshot) => snapshot.step(page).await,
+                None => Snapshot::read(&reading, &caller, &inner, None, page).await,
+            }
+        };
+        Ok(work.within(work.run(page)).await??)
+    }
+}
+
+impl Snapshot {
+    /// The fields that the request names and that no span of the snapshot has.
+    pub(super) async fn unknown_fields(self: &Arc<Self>, request: &SearchRequest) -> Outcome<Vec<String>> {
+        let (witnesses, team) = (&self.reading.witnesses.0, self.current.view.team);
+        let CountBy { values, sums, .. } = &request.count_by;
+        let fields = request.query.fields().into_iter().chain(&request.fields).chain(values).chain(sums);
+        let names: BTreeSet<_> = fields.filter(|fields| !fields.is_alias()).map(|fields| fields.name()).collect();
+        let check = async |name: &str| {
+            let field = (team, xxh3_128(name.as_bytes()));
+            let witness = witnesses.lock().get(&field).cloned();
+            if witness.is_some_and(|witness| self.has(&witness)) {
+                return Outcome::Ok(None);
+            }
+            let search = &plain_search(Query::HasField(name.into()), Filter::default(), Order::Newest, 1);
+            let is_unused = move |snapshot: Arc<Self>| async move {
+                let Some((source, hit)) = Plan::new(&snapshot, search.clone()).page().await?.pop() else {
+                    return Ok(true);
+                };
+                if let Some(witness) = snapshot.witness(source, hit.key) {
+                    witnesses.lock().insert(field, witness);
+                }
+                Ok(false)
+            };
+            Ok(self.step(is_unused).await?.then(|| name.to_owned()))
+        };
+        let mut unknown = Vec::new();
+        for names in Vec::from_iter(names).chunks(FIELDS_AT_ONCE) {
+            unknown.extend(try_join_all(names.iter().copied().map(&check)).await?.into_iter().flatten());
+        }
+        Ok(unknown)
+    }
+
+    /// `None` in an earlier snapshot, where a span may stand whose row is dead already.
+    fn witness(&self, source: u32, key: SpanKey) -> Option<Witness> {
+        let place = match source.checked_sub(self.segments()) {
+            Some(extent) => Place::Extent(*self.current.view.extents.keys().nth(extent as usize)?),
+            None => Place::Segment(Arc::downgrade(&self.current.catalog().segments[source as usize])),
+        };
+        (self.sequence == self.current.view.sequence).then_some(Witness { key, sequence: self.sequence, place })
+    }
+
+    /// Whether the view alone shows that the span is in this snapshot: not replaced, deleted or expired.
+    fn has(&self, Witness { key, sequence, place }: &Witness) -> bool {
+        let view = &self.current.view;
+        let bounds = match place {
+            Place::Extent(id) => view.extents.get(id).map(|extent| extent.bounds()),
+            Place::Segment(record) => record
+                .upgrade()
+                .filter(|record| view.segments.get(&record.id()).is_some_and(|listed| Arc::ptr_eq(listed, record)))
+                .map(|record| record.bounds()),
+        };
+        bounds.is_some_and(|bounds| key.start >= view.settings.cutoff_for(bounds.saved.1))
+            && *sequence <= self.sequence
+            && !view.purging.contains_key(&key.trace)
+            && !self.is_marked(key)
+    }
+}

@@ -1,0 +1,123 @@
+//! Requests of several steps, and cursors, while spans are replaced, are deleted or expire.
+
+use std::{
+    io::Read,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::{
+    client::*,
+    cluster::{SHARED, eventually},
+};
+
+const MINUTE: u64 = 60;
+const DAY: u64 = 86_400;
+
+/// A span that started so many seconds ago.
+fn aged(trace: u64, number: u64, seconds: u64) -> Value {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
+    let start = ((now - seconds) * 1_000_000_000 + number).to_string();
+    with(span(trace, number, ""), json!({"startTimeUnixNano": start, "endTimeUnixNano": start}))
+}
+
+fn retain(team: &str, seconds: u64) {
+    SHARED.admin().put(&format!("/v1/admin/teams/{team}/retention"), json!({"seconds": seconds})).ok();
+}
+
+/// The body of a reply during which the retention falls to a day, unless it breaks off.
+fn read_while_expiring((name, team): &(String, Client), path: &str) -> Option<Value> {
+    let mut reply =
+        eventually("the reply begins", || team.request(Method::GET, path).send().ok()?.error_for_status().ok());
+    retain(name, DAY);
+    let mut body = Vec::new();
+    reply.read_to_end(&mut body).ok().map(|_| serde_json::from_slice(&body).unwrap())
+}
+
+#[test]
+fn an_outline_has_no_hole_where_spans_expire_meanwhile() {
+    // The first pages are more than the sockets hold, so the last are not read until the client goes on.
+    let (team, name) = (SHARED.named_team(), json!({"name": "n".repeat(1_500)}));
+    let age = |number| if number <= 40_000 { 2 * DAY } else { MINUTE };
+    team.1.save((1..=40_010).map(|number| with(aged(1, number, age(number)), name.clone())));
+    if let Some(outline) = read_while_expiring(&team, &(trace_path(1) + "?view=outline")) {
+        assert_eq!(outline["spans"].as_array().unwrap().len(), 40_010);
+    }
+}
+
+/// Lists the team's traces, oldest first, and calls `between` after the first page.
+fn pages_by_trace(team: &Client, limit: u64, between: impl Fn()) -> Result<Vec<u64>, u16> {
+    let mut search = json!({"group_by": "trace", "order": "oldest", "limit": limit});
+    let mut traces = Vec::new();
+    loop {
+        let reply = team.post("/v1/search", search.clone());
+        let page = if reply.status == 200 { reply.json() } else { return Err(reply.status) };
+        let trace = |hit: &Value| u64::from_str_radix(hit["trace_id"].as_str().unwrap(), 16).unwrap();
+        traces.extend(page["hits"].as_array().unwrap().iter().map(trace));
+        if page["next_cursor"].is_null() {
+            return Ok(traces);
+        }
+        if search["cursor"].is_null() {
+            between();
+        }
+        search["cursor"] = page["next_cursor"].clone();
+    }
+}
+
+/// Each has a span that is ten minutes short of a day old, and a new one.
+fn long_traces(count: u64) -> impl Iterator<Item = Value> {
+    (1..=count).flat_map(move |trace| [aged(trace, trace, DAY - 10 * MINUTE), aged(trace, count + trace, MINUTE)])
+}
+
+#[test]
+fn a_trace_is_listed_once_though_its_first_span_expires_between_pages() {
+    for (count, limit, retention) in [(10, 5, None), (10, 3, Some(DAY)), (700, 300, Some(DAY))] {
+        let (name, team) = SHARED.named_team();
+        retention.inspect(|&seconds| retain(&name, seconds));
+        team.save(long_traces(count));
+        let expire = || {
+            retain(&name, DAY / 2);
+            SHARED.flush();
+        };
+        assert_eq!(pages_by_trace(&team, limit, expire), Ok(Vec::from_iter(1..=count)));
+    }
+}
+
+#[test]
+fn a_cursor_that_could_not_name_its_open_traces_lasts_until_their_hits_expire() {
+    let (name, team) = SHARED.named_team();
+    team.save(long_traces(100));
+    assert_eq!(pages_by_trace(&team, 60, || retain(&name, 2 * DAY)), Ok(Vec::from_iter(1..=100)));
+    assert_eq!(pages_by_trace(&team, 60, || retain(&name, DAY / 2)), Err(410));
+}
+
+#[test]
+fn a_field_is_unknown_on_every_node_once_its_last_span_has_gone() {
+    for sealed in [false, true] {
+        let (name, team) = SHARED.named_team();
+        let having = |field, span| with(span, json!({"attributes": [text(field, "x")]}));
+        let running = aged(3, 3, MINUTE);
+        let spans = [("deleted", aged(1, 1, MINUTE)), ("expired", aged(2, 2, 2 * DAY)), ("replaced", running.clone())];
+        team.save(spans.map(|(field, span)| having(field, span)));
+        if sealed {
+            SHARED.flush();
+        }
+        let expect = |unknown: &[&str]| {
+            for node in 0..3 {
+                let reply = team.on(node).search(json!({"q": "@deleted:x OR @expired:x OR @replaced:x"}));
+                assert_eq!(reply["unknown_fields"], json!(unknown));
+            }
+        };
+        expect(&[]);
+        team.delete(&trace_path(1)).ok();
+        expect(&["deleted"]);
+        retain(&name, DAY);
+        expect(&["deleted", "expired"]);
+        team.save([running]);
+        expect(&["deleted", "expired", "replaced"]);
+        SHARED.flush();
+        expect(&["deleted", "expired", "replaced"]);
+    }
+}
