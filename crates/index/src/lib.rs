@@ -41,7 +41,7 @@ pub use segment::{Burial, Dead, Fingerprint, Segment, Written};
 pub use sightings::{Dimension, Sighting, Sightings, Sought};
 pub use source::Source;
 pub use sum::Sum;
-pub use tail::{Draft, Prepared, Tail};
+pub use tail::{Draft, Lend, Lender, Loan, Prepared, Tail};
 pub use threshold::with_shrunk_thresholds;
 
 /// The format of the segments and log records that this build writes. It also reads the earlier ones.

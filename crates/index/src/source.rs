@@ -8,7 +8,7 @@ use crate::search::{self, Gate, Reader};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
 use crate::{
-    Counts, Found, Io, Keep, Output, Place, Result, Search, Segment, Snippet, Tail, Values, Visible, Written, pause,
+    Counts, Found, Io, Keep, Lend, Output, Place, Result, Search, Segment, Snippet, Values, Visible, Written, pause,
 };
 
 /// Something that holds spans.
@@ -17,7 +17,7 @@ pub enum Source<'a> {
     /// An extent in memory. It must hold, indexed, every batch that `saved` calls committed.
     Tail {
         /// Its spans.
-        tail: &'a Tail,
+        tail: &'a dyn Lend,
         /// Each batch's sequence number; 0, or past the end, if the batch is not committed.
         saved: &'a [u64],
     },
@@ -57,8 +57,8 @@ impl Source<'_> {
             return Ok(Found::default());
         }
         if let Source::Tail { tail, saved } = self {
-            tail.check_holds(saved)?;
-            if let Some(hits) = tail.search_directly(saved, search, &gate) {
+            tail.tail().check_holds(saved)?;
+            if let Some(hits) = tail.tail().search_directly(saved, search, &gate) {
                 return Ok(Found { hits, ..Found::default() });
             }
             pause().await;

@@ -29,6 +29,7 @@ use crate::{
         peer::{Call, Reserved, Service},
     },
     ledger::TeamId,
+    tails::Lender,
 };
 
 /// Sources that one request has under way on one node. The engine's budgets decide how many of them really run.
@@ -254,17 +255,14 @@ impl Reading {
         let operation = |io: Arc<Reader>| {
             let (question, target, tail) = (question.clone(), target.clone(), tail.clone());
             async move {
-                // Only now that it has memory and the CPU, since a locked tail takes no writes.
-                let tail = match &tail {
-                    Some(pinned) => Some((pinned.0.read().await?, &pinned.1)),
-                    None => None,
-                };
-                let source = match (&target.stored, &tail) {
-                    (Stored::Extent { .. }, Some((tail, saved))) => Source::Tail { tail, saved },
-                    (Stored::Segment(segment), _) => Source::Segment(segment),
+                match (&target.stored, tail.as_deref()) {
+                    (Stored::Extent { .. }, Some((pinned, saved))) => {
+                        let tail = &Lender::default();
+                        pinned.lend(tail, operate(&question, &target, Source::Tail { tail, saved }, &io)).await
+                    }
+                    (Stored::Segment(segment), _) => operate(&question, &target, Source::Segment(segment), &io).await,
                     (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
-                };
-                operate(&question, &target, source, &io).await
+                }
             }
         };
         metered_where(!is_light(&question.operation), work, USUAL_MEMORY, operation).await

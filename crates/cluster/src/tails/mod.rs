@@ -5,14 +5,14 @@
 
 mod copy;
 mod growth;
+mod pinned;
 mod replica;
 
 use std::{
     collections::BTreeMap,
-    ops::Deref,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Duration,
 };
@@ -21,13 +21,13 @@ pub use copy::Records;
 use growth::Growth;
 pub use growth::Turn;
 use parking_lot::Mutex;
+pub use pinned::{InUse, Lender, Pinned};
 use prometheus_client::metrics::gauge::Gauge;
 pub use replica::Replica;
-use scopeguard::ScopeGuard;
 use tidewrack_engine::{Charge, Engine, Overloaded, Share, Work};
 use tidewrack_index::Tail;
 use tokio::{
-    sync::{Notify, OwnedRwLockReadGuard, RwLock, Semaphore},
+    sync::{Notify, RwLock, Semaphore},
     time::{Instant, timeout},
 };
 
@@ -52,38 +52,8 @@ pub struct SharedTail {
     memory: Charge,
     /// Whether its replay is waiting to index a giant text.
     waiting: AtomicBool,
-}
-
-/// A tail that can't be dropped while this is held. It still takes writes.
-pub struct Pinned {
-    held: Arc<SharedTail>,
-    batches: u32,
-    /// Dropped after the tail.
-    _release: ScopeGuard<Arc<Notify>, fn(Arc<Notify>)>,
-}
-
-impl Pinned {
-    /// Keeps writes out until the result is dropped.
-    pub async fn read(&self) -> tidewrack_index::Result<OwnedRwLockReadGuard<Tail>> {
-        let tail = self.held.tail.clone().read_owned().await;
-        // A later replay that fails empties it.
-        let emptied = || tidewrack_index::Error::Unavailable("an extent could not be rebuilt".into());
-        if tail.indexed_batches() >= self.batches { Ok(tail) } else { Err(emptied()) }
-    }
-}
-
-/// A tail that can't be dropped or added to while this is held.
-pub struct InUse {
-    tail: OwnedRwLockReadGuard<Tail>,
-    _pinned: Pinned,
-}
-
-impl Deref for InUse {
-    type Target = Tail;
-
-    fn deref(&self) -> &Tail {
-        &self.tail
-    }
+    /// How often a replay that failed has emptied it. This changes only under its write lock.
+    emptied: AtomicU32,
 }
 
 struct Entry {
@@ -135,8 +105,12 @@ impl Tails {
     /// An extent's tail, which is empty if the node had none. An `open` one stays until [`Self::spare`].
     pub fn entry(&self, stream: u128, open: bool) -> Arc<SharedTail> {
         let (mut entries, now) = (self.entries.lock(), Instant::now());
-        let empty =
-            || SharedTail { tail: Arc::default(), memory: self.engine.charge(Share::Tails, 0), waiting: false.into() };
+        let empty = || SharedTail {
+            tail: Arc::default(),
+            memory: self.engine.charge(Share::Tails, 0),
+            waiting: false.into(),
+            emptied: 0.into(),
+        };
         let entry = entries.entry(stream).or_insert_with(|| Entry {
             held: Arc::new(empty()),
             used: now,

@@ -5,7 +5,6 @@ use std::{
     time::Duration,
 };
 
-use scopeguard::guard;
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::Tail;
 use tidewrack_mesh::Journal;
@@ -41,14 +40,14 @@ impl Replica {
     /// The same as [`Self::pin_tail`], for a seal.
     pub async fn tail(self: &Arc<Self>, team: TeamId, extent: u64, batches: u32) -> Outcome<InUse> {
         let pinned = self.pin_tail(&self.cx.engine.work(team, Class::Search), extent, batches).await?;
-        Ok(InUse { tail: pinned.read().await?, _pinned: pinned })
+        Ok(pinned.hold().await?)
     }
 
     /// An extent's tail with at least its first `batches`, or an error: never just what this node happens to have.
     pub async fn pin_tail(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<Pinned> {
         let stream = stream(work.team(), extent);
         let held = self.tails.entry(stream, false);
-        if held.tail.read().await.indexed_batches() < batches {
+        if held.read().await.indexed_batches() < batches {
             if self.journal.len(stream) < batches {
                 return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.cx.me)));
             }
@@ -56,7 +55,7 @@ impl Replica {
             let replay = self.clone().replay(work.without_place(), stream, held.clone(), batches);
             tokio::spawn(replay).await.map_err(Fault::elsewhere)??;
         }
-        Ok(Pinned { held, batches, _release: guard(self.tails.released.clone(), |all| all.notify_waiters()) })
+        Ok(Pinned::new(held, batches, self.tails.released.clone()))
     }
 
     async fn replay(self: Arc<Self>, work: Work, stream: u128, held: Arc<SharedTail>, batches: u32) -> Outcome<()> {
@@ -74,11 +73,12 @@ impl Replica {
             if is_behind && records.is_empty() {
                 return Err(Fault::elsewhere("the extent has left the journal"));
             }
-            let known = tail.text_bytes();
+            let (known, shared) = (tail.text_bytes(), held.clone());
             let replayed = work.run(async move {
                 for record in &records {
                     if let Err(error) = tail.replay(record).await {
                         *tail = Tail::new();
+                        shared.emptied.fetch_add(1, Ordering::Relaxed);
                         return Err(Fault::elsewhere(error));
                     }
                 }

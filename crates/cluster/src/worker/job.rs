@@ -263,7 +263,7 @@ impl RunningJob {
             let (inputs, mut out) = (inputs.clone(), self.uploader(job));
             async move {
                 let (tail, saved, keep) = &*inputs;
-                let written = Source::Tail { tail, saved }.rewrite(&*io, keep, memory, &mut out).await?;
+                let written = Source::Tail { tail: &**tail, saved }.rewrite(&*io, keep, memory, &mut out).await?;
                 out.stored().await.map(|()| written)
             }
         };

@@ -68,7 +68,7 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
     tail.check_holds(saved)?;
     let keeper = Keeper::new(keep);
     let (mut written, mut kept, mut pace) = (Written::default(), Vec::new(), Pace::default());
-    for &span in &tail.stream.order {
+    for &span in tail.stream.order.iter() {
         let row = tail.row(span, saved);
         written.applied.extend(keeper.marks_of(&row));
         kept.extend(keeper.kept(row).map(|_| span));

@@ -20,6 +20,8 @@ pub(super) struct Holding {
     /// A bit for each span, by its number.
     pub spans: Vec<u64>,
     pub origins: Bits,
+    /// How many spans and origins it is about. Later ones are left out.
+    known: (u32, u32),
 }
 
 impl Holders {
@@ -48,23 +50,36 @@ impl Holders {
 
     /// The lists of those that may hold some anchors, which are best in order. Each is for [`Holding::add`].
     pub fn of(&self, anchors: impl Iterator<Item = u32>) -> impl Iterator<Item = &[u32]> {
+        Holders::stretches(anchors).map(|stretch| self.list(stretch))
+    }
+
+    /// The numbers of those lists.
+    pub fn stretches(anchors: impl Iterator<Item = u32>) -> impl Iterator<Item = u32> {
         let mut last = None;
-        let stretches = anchors.map(|anchor| anchor / STRETCH).filter(move |&at| last.replace(at) != Some(at));
-        stretches.filter_map(|stretch| self.by_stretch.get(stretch as usize)).map(Vec::as_slice)
+        anchors.map(|anchor| anchor / STRETCH).filter(move |&at| last.replace(at) != Some(at))
+    }
+
+    pub fn list(&self, stretch: u32) -> &[u32] {
+        self.by_stretch.get(stretch as usize).map_or(&[], Vec::as_slice)
     }
 }
 
 impl Holding {
     /// None of so many spans and origins.
     pub fn new(spans: usize, origins: u32) -> Holding {
-        Holding { spans: vec![0; spans.div_ceil(64)], origins: Bits::with_size(origins) }
+        Holding {
+            spans: vec![0; spans.div_ceil(64)],
+            origins: Bits::with_size(origins),
+            known: (spans as u32, origins),
+        }
     }
 
     pub fn add(&mut self, list: &[u32]) {
         for &entry in list {
             match entry & IS_ORIGIN {
-                0 => self.spans[entry as usize / 64] |= 1 << (entry % 64),
-                _ => _ = self.origins.insert(entry & !IS_ORIGIN),
+                0 if entry < self.known.0 => self.spans[entry as usize / 64] |= 1 << (entry % 64),
+                IS_ORIGIN if entry & !IS_ORIGIN < self.known.1 => _ = self.origins.insert(entry & !IS_ORIGIN),
+                _ => {}
             }
         }
     }

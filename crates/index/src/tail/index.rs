@@ -1,5 +1,7 @@
 //! Tokenizes a tail's new texts into its position stream, and turns its values into recipes.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use tidewrack_spans::text::{Mode, Token, Tokenizer};
 
@@ -87,8 +89,8 @@ pub(crate) struct Stream {
     pub(super) spans: Recipes,
     /// How many of their runs are slices.
     pub slices: usize,
-    /// The spans in order of key.
-    pub order: Vec<u32>,
+    /// The spans in order of key. A search keeps the order that it began with.
+    pub order: Arc<Vec<u32>>,
 }
 
 impl Stream {
@@ -134,7 +136,7 @@ impl Stream {
 
     /// Merges a batch's spans into the order from its end, where most of them belong.
     fn extend_order(&mut self, spans: &[SpanEntry], batch_order: &[u32]) {
-        let order = &mut self.order;
+        let order = Arc::make_mut(&mut self.order);
         let (first, mut old) = (order.len() as u32, order.len());
         order.resize(old + batch_order.len(), 0);
         for (before, span) in batch_order.iter().map(|index| first + index).enumerate().rev() {

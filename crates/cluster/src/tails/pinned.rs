@@ -1,0 +1,132 @@
+//! A tail that is in use, and how its readers share its lock with its writer.
+
+use std::{
+    future::poll_fn,
+    ops::Deref,
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    task::Poll,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use scopeguard::{ScopeGuard, guard};
+use tidewrack_index::{Error, Result, Tail};
+use tokio::{
+    sync::{Notify, OwnedRwLockReadGuard, oneshot},
+    time::sleep,
+};
+
+use super::SharedTail;
+
+/// How long the lock is kept for a reader that has waited for it, and now waits for the CPU.
+const KEPT: Duration = Duration::from_millis(2);
+
+pub type Lender = tidewrack_index::Lender<OwnedRwLockReadGuard<Tail>>;
+
+impl SharedTail {
+    /// Waits for the read lock. Tokio gives a lock to a waiter whenever that may next run, and on the pool that can be seconds later,
+    /// with the writer and all later readers behind it. So a task of its own waits, and lets go if the reader doesn't come.
+    pub(super) async fn read(&self) -> OwnedRwLockReadGuard<Tail> {
+        loop {
+            if let Ok(tail) = self.tail.clone().try_read_owned() {
+                return tail;
+            }
+            let (lock, (offer, offered)) = (self.tail.clone(), oneshot::channel());
+            tokio::spawn(async move {
+                let kept = Arc::new(Mutex::new(Some(lock.read_owned().await)));
+                if offer.send(Arc::downgrade(&kept)).is_ok() {
+                    sleep(KEPT).await;
+                }
+            });
+            if let Some(tail) = offered.await.ok().and_then(|kept| kept.upgrade()?.lock().take()) {
+                return tail;
+            }
+        }
+    }
+}
+
+/// A tail that can't be dropped while this is held. It still takes writes.
+pub struct Pinned {
+    held: Arc<SharedTail>,
+    batches: u32,
+    emptied: u32,
+    /// Dropped after the tail.
+    _release: ScopeGuard<Arc<Notify>, fn(Arc<Notify>)>,
+}
+
+impl Pinned {
+    pub(super) fn new(held: Arc<SharedTail>, batches: u32, released: Arc<Notify>) -> Self {
+        let emptied = held.emptied.load(Ordering::Relaxed);
+        Self { held, batches, emptied, _release: guard(released, |all| all.notify_waiters()) }
+    }
+
+    async fn read(&self) -> Result<OwnedRwLockReadGuard<Tail>> {
+        let tail = self.held.read().await;
+        let is_whole =
+            self.held.emptied.load(Ordering::Relaxed) == self.emptied && tail.indexed_batches() >= self.batches;
+        if is_whole { Ok(tail) } else { Err(Error::Unavailable("an extent could not be rebuilt".into())) }
+    }
+
+    /// Runs an operation that has its tail from `lender`. However long that takes, a write waits for one step of it at most.
+    pub async fn lend<T>(&self, lender: &Lender, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut operation = pin!(operation);
+        loop {
+            let mut tail = Some(self.read().await?);
+            // The poll after a step comes when the operation has been woken.
+            let step = poll_fn(|context| match tail.take() {
+                Some(tail) => lender.during(tail, || operation.as_mut().poll(context)).map(Some),
+                None => Poll::Ready(None),
+            });
+            if let Some(outcome) = step.await {
+                return outcome;
+            }
+        }
+    }
+
+    /// Keeps writes out from now on.
+    pub(super) async fn hold(self) -> Result<InUse> {
+        Ok(InUse { tail: self.read().await?, _pinned: self })
+    }
+}
+
+/// A tail that can't be dropped or added to while this is held.
+pub struct InUse {
+    tail: OwnedRwLockReadGuard<Tail>,
+    _pinned: Pinned,
+}
+
+impl Deref for InUse {
+    type Target = Tail;
+
+    fn deref(&self) -> &Tail {
+        &self.tail
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+    use prometheus_client::metrics::gauge::Gauge;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::tails::Tails;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_search_that_gets_no_cpu_keeps_no_write_waiting() {
+        let held = Tails::new(&crate::test_engine(), Gauge::default()).entry(1, true);
+        let (pinned, lender) = (Pinned::new(held.clone(), 0, Arc::default()), Lender::default());
+        let mut search = pin!(pinned.lend(&lender, std::future::pending::<Result<()>>()));
+        for _ in 0..3 {
+            assert!(poll!(&mut search).is_pending());
+            let write = held.tail.try_write().expect("the search is between two steps");
+            assert!(poll!(&mut search).is_pending());
+            tokio::task::yield_now().await;
+            drop(write);
+            assert!(timeout(2 * KEPT, held.tail.write()).await.is_ok(), "the search has not come for its turn");
+        }
+        held.emptied.fetch_add(1, Ordering::Relaxed);
+        assert!(matches!(search.await, Err(Error::Unavailable(_))));
+    }
+}
