@@ -2,7 +2,7 @@
 
 use tidewrack_spans::otlp::Value;
 use tidewrack_spans::query::{Fields, Query, QueryError, Test};
-use tidewrack_spans::text::{Number, Tokenizer};
+use tidewrack_spans::text::Number;
 
 fn understood(text: &str) -> String {
     Query::parse(text).map_or_else(|error| format!("error: {error}"), |query| query.to_string())
@@ -250,11 +250,10 @@ fn phrases_that_are_joined_accept_just_what_one_of_them_does() {
         other => panic!("{other} is no phrase"),
     });
     let parts = ["\x1b[", "\x1b[3", "\x1b[31m", "\\u001b[", "\\n", "\\", "failed", " in 3 s", " ", "e\u{301}"];
-    let (mut rng, mut tokenizer) = (fastrand::Rng::with_seed(1), Tokenizer::new());
+    let mut rng = fastrand::Rng::with_seed(1);
     for _ in 0..5000 {
         let text = String::from_iter((0..rng.usize(..6)).map(|_| parts[rng.usize(..parts.len())]));
-        let mut accepts =
-            |test: Test| test.accepts(Value::Text { text: &text, at: 0 }, &mut tokenizer, &mut String::new());
+        let accepts = |test: Test| test.accepts(Value::Text { text: &text, at: 0 });
         let some = Vec::from_iter(phrases.iter().filter(|_| rng.bool()).cloned());
         let apart = some.iter().any(|phrase| accepts(Test::Phrase(phrase.clone())));
         assert_eq!(accepts(Test::AnyPhrase(some.clone())), apart, "{some:?} in {text:?}");

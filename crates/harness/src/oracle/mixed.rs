@@ -37,36 +37,40 @@ pub fn spots(record: &Record, with_mixed: bool, mut each: impl FnMut(Spot, Optio
                 give(if is_input { "input" } else { "output" }, false, text, number);
             }
             let is_listed = |alias| alias != field && selects(alias, Spot::plain(field), false);
-            if is_tool {
-                let is_name = field == "traceloop.entity.name";
-                if is_name || is_input || is_output || is_listed("input") || is_listed("output") {
-                    give("tool", is_name, text, number);
-                }
-            } else if is_message && event == "gen_ai.tool.message" {
-                give("tool", false, text, number);
-            } else if listed("answer").contains(&field)
-                || is_model && listed("result").contains(&field)
-                || is_output && listed("message").contains(&field)
-            {
-                let is_held = listed("holders").contains(&field.rsplit('.').next().unwrap_or_default());
-                if let Some(json) = text.and_then(completed) {
-                    calls(&json, is_held, &mut |is_name, text| give("tool", is_name, Some(text), None));
-                }
-            } else if let Some(is_name) = member_of_call(field).filter(|_| is_output) {
-                give("tool", is_name, text, number);
+            let is_name = is_tool && field == "traceloop.entity.name";
+            let is_whole = is_name
+                || is_tool && (is_input || is_output || is_listed("input") || is_listed("output"))
+                || is_message && event == "gen_ai.tool.message";
+            let has_calls = is_output
+                || !is_tool && (listed("answer").contains(&field) || is_model && listed("result").contains(&field));
+            let mut parts = Vec::from_iter(field.split('.'));
+            parts.retain(|part| part.parse::<u128>().is_err());
+            let member = member_of_call(&parts).filter(|_| has_calls);
+            if is_whole || member.is_some() {
+                give("tool", is_name || member == Some(true), text, number);
+            }
+            if let Some(json) = text.filter(|_| has_calls && member.is_none()).and_then(completed) {
+                calls(&json, is_call(&parts), &mut |is_name, text| {
+                    if is_name || !is_whole {
+                        give("tool", is_name, Some(text), None);
+                    }
+                });
             }
         };
         attributes.iter().for_each(|attribute| walk(&attribute.key, attribute.value.as_ref(), &mut look));
     }
 }
 
+/// Whether the parts of a field's name, less its numbers, end in a holder, "perhaps under `function`".
+fn is_call(parts: &[&str]) -> bool {
+    parts.iter().rfind(|part| **part != "function").is_some_and(|part| listed("holders").contains(part))
+}
+
 /// Whether a field of a structured answer is a call's name, if it is any part of a call.
-fn member_of_call(field: &str) -> Option<bool> {
-    let mut parts = Vec::from_iter(field.split('.'));
-    parts.drain(..parts.iter().position(|part| listed("holders").contains(part))?);
-    parts.drain(..parts.iter().position(|part| *part != "function" && !listed("holders").contains(part))?);
-    let is_name = parts.len() == 1 && listed("names").contains(&parts[0]);
-    (is_name || listed("payloads").contains(&parts[0])).then_some(is_name)
+fn member_of_call(parts: &[&str]) -> Option<bool> {
+    let is_member = |list, at: usize| is_call(&parts[..at]) && listed(list).contains(&parts[at]);
+    let is_payload = (0..parts.len()).any(|at| is_member("payloads", at));
+    (is_payload || is_member("names", parts.len().checked_sub(1)?)).then_some(!is_payload)
 }
 
 /// The longest start of some JSON that is valid once its string and brackets are closed.

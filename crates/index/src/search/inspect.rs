@@ -7,19 +7,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Value};
-use tidewrack_spans::query::{Inspection, Query, Test};
+use tidewrack_spans::query::{Inspection, Pacer, Picked, Query, Test, Tester};
 use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer};
 
 use super::groups::next_group;
 use super::selection::{Selection, Selections};
 use super::snippets::shortened;
-use super::whole::Whole;
+use super::whole::{Visitor, Whole};
 use super::{PieceText, Reader};
 use crate::budget::{Claim, Pace};
 use crate::codec::{corrupt, utf8};
 use crate::form::{Joiner, Role};
 use crate::recipe::{Owner, Run, values_of};
-use crate::{Io, Place, Result, Snippet};
+use crate::{Error, Io, Place, Result, Snippet};
 
 /// So many owners have their values listed together.
 const OWNERS: usize = 2048;
@@ -37,11 +37,73 @@ pub(super) struct InspectPlan {
     pub shown: Option<u32>,
 }
 
-/// Buffers for trying values.
+/// Buffers for decoding pieces.
 #[derive(Default)]
 struct Scratch {
     tokenizer: Tokenizer,
     decoded: String,
+}
+
+/// Keeps the test of a long value inside the operation's time slices and its memory.
+struct Slices<'a, I: Io>(Pace, Claim<'a, I>);
+
+impl<I: Io> Pacer for Slices<'_, I> {
+    type Error = Error;
+
+    async fn spent(&mut self, nanos: usize, memory: usize) -> Result<()> {
+        self.1.cover(memory)?;
+        self.0.spent(nanos).await;
+        Ok(())
+    }
+}
+
+/// Tries an inspection's test on values.
+struct Trial<'a, I: Io> {
+    tester: Tester<'a>,
+    slices: Slices<'a, I>,
+    decoding: Claim<'a, I>,
+}
+
+impl<'a, I: Io> Trial<'a, I> {
+    fn new(inspection: &'a Inspection, io: &'a I) -> Self {
+        let slices = Slices(Pace::default(), Claim::empty(io));
+        Trial { tester: Tester::new(&inspection.test), slices, decoding: Claim::empty(io) }
+    }
+
+    /// A value is decoded, level by level.
+    fn make_room(&mut self, value: Value) -> Result<()> {
+        self.decoding.cover(if let Value::Text { text, .. } = value { 2 * text.len() } else { 0 })
+    }
+
+    async fn accepts(&mut self, value: Value<'_>) -> Result<bool> {
+        self.make_room(value)?;
+        self.tester.accepts(value, &mut self.slices).await
+    }
+}
+
+/// Notes which owners have a value that passes.
+struct Passing<'t, 'a, I: Io>(&'t mut Trial<'a, I>, Vec<bool>);
+
+impl<I: Io> Visitor for Passing<'_, '_, I> {
+    async fn look(&mut self, owner: usize, picked: Picked<'_>) -> Result<usize> {
+        self.1[owner] = self.1[owner] || self.0.accepts(picked.value).await?;
+        Ok(0)
+    }
+}
+
+/// Keeps each owner's first snippet.
+struct Showing<'a, I: Io>(Trial<'a, I>, Vec<Option<Snippet>>);
+
+impl<I: Io> Visitor for Showing<'_, I> {
+    async fn look(&mut self, owner: usize, Picked { field, value, .. }: Picked<'_>) -> Result<usize> {
+        let Showing(trial, found) = self;
+        if found[owner].is_none() {
+            trial.make_room(value)?;
+            let text = trial.tester.snippet(value, &mut trial.slices).await?;
+            found[owner] = text.map(|text| Snippet { field: field.to_owned(), text: shortened(text) });
+        }
+        Ok(0)
+    }
 }
 
 impl InspectPlan {
@@ -64,15 +126,21 @@ impl InspectPlan {
         let mut order = Vec::from_iter(owners.owners().zip(0..));
         // Recipes are in the order of their text.
         crate::budget::sort(&mut order).await;
-        let mut found = vec![false; owners.len()];
+        let (mut found, mut trial) = (vec![false; owners.len()], Trial::new(&self.inspection, reader.io()));
         for batch in order.chunks(OWNERS) {
-            let passed = self.search_batch(reader, &Vec::from_iter(batch.iter().map(|&(owner, _)| owner))).await?;
+            let owners = Vec::from_iter(batch.iter().map(|&(owner, _)| owner));
+            let passed = self.search_batch(reader, &owners, &mut trial).await?;
             batch.iter().zip(passed).for_each(|(&(_, index), passed): (&(_, usize), _)| found[index] = passed);
         }
         Ok(found)
     }
 
-    async fn search_batch(&self, reader: &impl Reader, owners: &[Owner]) -> Result<Vec<bool>> {
+    async fn search_batch<R: Reader>(
+        &self,
+        reader: &R,
+        owners: &[Owner],
+        trial: &mut Trial<'_, R::Io>,
+    ) -> Result<Vec<bool>> {
         let (mut found, mut is_whole) = (vec![false; owners.len()], vec![self.whole.is_none(); owners.len()]);
         let (mut extents, mut values, mut claim) = (Vec::new(), Vec::new(), Claim::empty(reader.io()));
         let list = |owner: usize, _, runs: &[Run]| {
@@ -111,11 +179,11 @@ impl InspectPlan {
                 let (value, mut nanos) = (&extents[value.clone()], 30 * value.len());
                 if !found[*owner] && value.iter().any(tells) {
                     let own = Vec::from_iter(value.iter().flat_map(|extent| pieces.overlapping(extent.clone())));
-                    match self.try_pieces(&own, reader.io(), &mut scratch)? {
+                    match try_pieces(&own, reader.io(), trial).await? {
                         Some(passes) => found[*owner] = passes,
                         None => is_whole[*owner] = true,
                     }
-                    nanos += 300 + 5 * own.iter().map(|piece| piece.text.len()).sum::<usize>();
+                    nanos += 300 + own.iter().map(|piece| piece.text.len()).sum::<usize>();
                 }
                 pace.spent(nanos).await;
             }
@@ -123,11 +191,9 @@ impl InspectPlan {
 
         let open = Vec::from_iter((0..owners.len()).filter(|&owner| is_whole[owner] && !found[owner]));
         let whole = Whole::of(reader, &Vec::from_iter(open.iter().map(|&owner| owners[owner]))).await?;
-        let look = |owner: usize, _: &str, value: Value| {
-            let found = &mut found[open[owner]];
-            *found = *found || self.inspection.test.accepts(value, &mut scratch.tokenizer, &mut scratch.decoded);
-        };
-        visit(reader, &whole, &self.inspection, look).await?;
+        let mut passing = Passing(trial, vec![false; open.len()]);
+        visit(reader, &whole, &self.inspection, &mut passing).await?;
+        open.into_iter().zip(passing.1).for_each(|(owner, passes)| found[owner] = passes);
         Ok(found)
     }
 
@@ -147,23 +213,30 @@ impl InspectPlan {
         }
         Ok(false)
     }
+}
 
-    /// Whether a value that these pieces make passes. `None` if they don't tell.
-    fn try_pieces(&self, pieces: &[&PieceText], io: &impl Io, scratch: &mut Scratch) -> Result<Option<bool>> {
-        let mut accepts = |value| self.inspection.test.accepts(value, &mut scratch.tokenizer, &mut scratch.decoded);
-        if let [pack] = pieces
-            && pack.form.mode() == Mode::NUMBERS
-        {
-            return Ok(Some(Number::of_piece(utf8(&pack.text)?).flatten().any(|number| accepts(number.into()))));
+/// Whether a value that these pieces make passes. `None` if they don't tell.
+async fn try_pieces<I: Io>(pieces: &[&PieceText<'_>], io: &I, trial: &mut Trial<'_, I>) -> Result<Option<bool>> {
+    if let [pack] = pieces
+        && pack.form.mode() == Mode::NUMBERS
+    {
+        for number in Number::of_piece(utf8(&pack.text)?).flatten() {
+            if trial.accepts(number.into()).await? {
+                return Ok(Some(true));
+            }
         }
-        if !pieces.iter().all(|piece| is_text(piece)) {
-            return Ok(None);
-        }
-        let _claim = Claim::new(io, 5 * pieces.iter().map(|piece| piece.text.len()).sum::<usize>())?;
-        let (mut joiner, mut joined) = (Joiner::default(), Vec::new());
-        pieces.iter().try_for_each(|piece| joiner.push(piece.form, &piece.text, &mut joined))?;
-        Ok(Some(accepts(Value::Text { text: utf8(&joined)?, at: 0 })))
+        return Ok(Some(false));
     }
+    if !pieces.iter().all(|piece| is_text(piece)) {
+        return Ok(None);
+    }
+    let _claim = Claim::new(io, 3 * pieces.iter().map(|piece| piece.text.len()).sum::<usize>())?;
+    let (mut joiner, mut joined) = (Joiner::default(), Vec::new());
+    for piece in pieces {
+        joiner.push(piece.form, &piece.text, &mut joined)?;
+        trial.slices.spent(20 + piece.text.len(), 0).await?;
+    }
+    trial.accepts(Value::Text { text: utf8(&joined)?, at: 0 }).await.map(Some)
 }
 
 /// Whether it is a stretch of one text value, as that was sent.
@@ -171,23 +244,17 @@ fn is_text(piece: &PieceText) -> bool {
     piece.form.role() == Role::Text && ![Mode::NUMBERS, Mode::STRINGS].contains(&piece.form.mode())
 }
 
-/// Calls `each` with the index of each owner, and the field and value of all that an inspection looks at in it.
+/// Shows a visitor all that an inspection looks at in some owners.
 async fn visit(
     reader: &impl Reader,
     owners: &Whole,
     inspection: &Inspection,
-    mut each: impl FnMut(usize, &str, Value) + Send,
+    visitor: &mut impl Visitor,
 ) -> Result<()> {
-    let (mut claim, with_default) = (Claim::empty(reader.io()), inspection.is_default());
-    let look = |owner, _, field: &str, value: Value| {
-        let len = if let Value::Text { text, .. } = value { text.len() } else { 0 };
-        // It is decoded, level by level.
-        claim.cover(2 * len)?;
-        each(owner, field, value);
-        Ok(5 * len)
-    };
-    let lacking = owners.visit_named(reader, &[&inspection.fields], look).await?;
-    lacking.into_iter().filter(|_| with_default).for_each(|owner| each(owner, STATUS_MESSAGE, Value::Omitted));
+    let lacking = owners.show(reader, &[&inspection.fields], visitor).await?;
+    for owner in if inspection.is_default() { lacking } else { Vec::new() } {
+        visitor.look(owner, Picked { at: 0, field: STATUS_MESSAGE, value: Value::Omitted }).await?;
+    }
     Ok(())
 }
 
@@ -198,7 +265,7 @@ pub(super) async fn add_snippets(
     places: &[Place],
     snippets: &mut [Vec<Snippet>],
 ) -> Result<()> {
-    let (mut scratch, mut claim) = (Scratch::default(), Claim::empty(reader.io()));
+    let mut claim = Claim::empty(reader.io());
     for (inspection, number) in query.shown_inspections().into_iter().zip(query.positive_phrases().len() as u32..) {
         let owner = |(index, place): (usize, &Place)| {
             let witness = place.witnesses.iter().find(|witness| witness.phrase == number)?;
@@ -208,15 +275,9 @@ pub(super) async fn add_snippets(
         if owners.is_empty() {
             continue;
         }
-        let mut found: Vec<Option<Snippet>> = vec![None; owners.len()];
-        let look = |owner: usize, field: &str, value: Value| {
-            if found[owner].is_none() {
-                let text = inspection.test.snippet(value, &mut scratch.tokenizer, &mut scratch.decoded);
-                found[owner] = text.map(|text| Snippet { field: field.to_owned(), text: shortened(text) });
-            }
-        };
-        visit(reader, &Whole::of(reader, &owners).await?, inspection, look).await?;
-        for (index, snippet) in indexes.into_iter().zip(found) {
+        let mut showing = Showing(Trial::new(inspection, reader.io()), vec![None; owners.len()]);
+        visit(reader, &Whole::of(reader, &owners).await?, inspection, &mut showing).await?;
+        for (index, snippet) in indexes.into_iter().zip(showing.1) {
             let snippet = snippet.ok_or_else(|| corrupt("a match is not in its span"))?;
             claim.grow(snippet.field.len() + snippet.text.len())?;
             if !snippets[index].contains(&snippet) {

@@ -1,7 +1,7 @@
 //! Reads the values of spans and resources from their messages, for what their terms and pieces don't tell.
 
 use tidewrack_spans::otlp::Value;
-use tidewrack_spans::query::{Fields, Picker};
+use tidewrack_spans::query::{Fields, Picked, Picker};
 
 use super::Reader;
 use super::fetch::messages;
@@ -15,6 +15,21 @@ const GROUP_BYTES: usize = 16 << 20;
 /// The owners that are to be read, each with a guess at its size.
 #[derive(Debug, Default)]
 pub(crate) struct Whole(Vec<(Owner, usize)>);
+
+/// Looks at the values that are read, and may pause inside one.
+pub(super) trait Visitor: Send {
+    /// Takes a value of the owner with this index, and returns about how many nanoseconds that took since it last paused.
+    fn look(&mut self, owner: usize, picked: Picked<'_>) -> impl Future<Output = Result<usize>> + Send;
+}
+
+/// A visitor that never pauses.
+struct Each<F>(F);
+
+impl<F: FnMut(usize, usize, &str, Value) -> Result<usize> + Send> Visitor for Each<F> {
+    async fn look(&mut self, owner: usize, Picked { at, field, value }: Picked<'_>) -> Result<usize> {
+        self.0(owner, at, field, value)
+    }
+}
 
 fn size(runs: &[Run]) -> usize {
     runs.iter().map(|run| if run.field == SKELETON { 64 << 10 } else { 64 + 8 * run.len as usize }).sum()
@@ -55,16 +70,25 @@ impl Whole {
         mut each: impl FnMut(usize, usize, Value) -> Result<()> + Send,
     ) -> Result<()> {
         let each = |owner, at, _: &str, value: Value| each(owner, at, value).map(|()| 0);
-        self.visit_named(reader, fields, each).await.map(drop)
+        self.visit_named(reader, fields, each).await
     }
 
-    /// The same, with each value's field. `each` returns about how many nanoseconds it took. It returns the indexes of the spans
-    /// that have no status message.
+    /// The same, with each value's field. `each` returns about how many nanoseconds it took.
     pub async fn visit_named(
         &self,
         reader: &impl Reader,
         fields: &[&Fields],
-        mut each: impl FnMut(usize, usize, &str, Value) -> Result<usize> + Send,
+        each: impl FnMut(usize, usize, &str, Value) -> Result<usize> + Send,
+    ) -> Result<()> {
+        self.show(reader, fields, &mut Each(each)).await.map(drop)
+    }
+
+    /// The same for a visitor. It returns the indexes of the spans that have no status message.
+    pub(super) async fn show(
+        &self,
+        reader: &impl Reader,
+        fields: &[&Fields],
+        visitor: &mut impl Visitor,
     ) -> Result<Vec<usize>> {
         let (mut index, mut pace, mut lacking) = (0, Pace::default(), Vec::new());
         while let Some(((first, size), later)) = self.0[index..].split_first() {
@@ -74,7 +98,7 @@ impl Whole {
                 bytes <= GROUP_BYTES
             });
             let owners: Vec<Owner> = std::iter::once(*first).chain(fitting.map(|(owner, _)| *owner)).collect();
-            let mut claim = Claim::empty(reader.io());
+            let (mut claim, mut picking) = (Claim::empty(reader.io()), Claim::empty(reader.io()));
             for (owner, message) in owners.iter().zip(messages(reader, &owners, &mut claim).await?) {
                 let (span, origin);
                 let mut picker = if let Owner::Span(_) = owner {
@@ -84,11 +108,12 @@ impl Whole {
                     origin = message.into_origin()?;
                     Picker::of_origin(&origin, fields)
                 };
-                let mut taken = Ok(0);
-                while let Some(nanos) = picker.step(|at, field, value| {
-                    taken = taken.clone().and_then(|nanos| Ok(nanos + each(index, at, field, value)?));
-                }) {
-                    pace.spent(nanos + std::mem::replace(&mut taken, Ok(0))?).await;
+                while let Some((mut nanos, picked)) = picker.step() {
+                    if let Some(picked) = picked {
+                        nanos += visitor.look(index, picked).await?;
+                    }
+                    picking.cover(picker.memory())?;
+                    pace.spent(nanos).await;
                 }
                 lacking.extend(picker.lacks_status_message().then_some(index));
                 index += 1;

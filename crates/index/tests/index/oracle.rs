@@ -1,11 +1,14 @@
 //! The right answers, by a brute-force scan of whole values.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use prost::Message;
+use regex::Regex;
 use tidewrack_index::{Breakdown, Facets, Hit, Keep, Mark, Order, Scalar, Search, Snippet, Source, Visible};
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Span, Value};
-use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Query, Test};
+use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Pattern, Phrase, Query, Test};
 use tidewrack_spans::text::{Mode, Reading, Tokenizer};
 
 use crate::shelf::Shelf;
@@ -123,11 +126,12 @@ impl Copy {
     /// The fields in which a pattern has a match.
     fn fields_with<'a>(&'a self, Inspection { fields, test, .. }: &'a Inspection) -> impl Iterator<Item = &'a str> {
         let Test::Pattern(pattern) = test else { unreachable!("only patterns are drawn") };
+        let regex = regex_of(pattern);
         let texts =
             self.values.iter().filter(|value| value.sent.is_some()).map(|value| (&*value.field, &*value.decoded));
         let texts =
             texts.chain(self.values.iter().all(|value| value.field != STATUS_MESSAGE).then_some((STATUS_MESSAGE, "")));
-        texts.filter(|(field, text)| fields.contains(field) && pattern.regex().is_match(text)).map(|(field, _)| field)
+        texts.filter(move |(field, text)| fields.contains(field) && regex.is_match(text)).map(|(field, _)| field)
     }
 
     /// Some reading of some value.
@@ -360,6 +364,18 @@ pub fn check_fields(shelf: &Shelf, source: Source, copies: &[Copy], visible: &Vi
 
 pub fn phrase<T: ToString>(tokens: impl IntoIterator<Item = T>) -> Query {
     Query::Phrase(Phrase::new(None, tokens.into_iter().map(|token| token.to_string()).collect()))
+}
+
+/// The pattern as the `regex` crate compiles it.
+fn regex_of(pattern: &Pattern) -> Rc<Regex> {
+    thread_local!(static KNOWN: RefCell<BTreeMap<String, Rc<Regex>>> = RefCell::default());
+    let compile = |typed: &String| Regex::new(&typed["REGEX(\"".len()..typed.len() - 2].replace("\\\"", "\"")).unwrap();
+    KNOWN.with_borrow_mut(|known| {
+        if known.len() > 64 {
+            known.clear();
+        }
+        known.entry(pattern.to_string()).or_insert_with_key(|typed| compile(typed).into()).clone()
+    })
 }
 
 pub fn everything() -> Visible {

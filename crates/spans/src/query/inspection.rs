@@ -1,12 +1,11 @@
 //! Conditions that an index of words can't decide. It only narrows the spans down, and their values are then read.
 
-use std::{collections::BTreeMap, fmt, ops::Range};
+use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Equality, Fields, Pattern, Phrase, Query};
 use crate::otlp::{STATUS_MESSAGE, Value};
-use crate::text::{Key, Mode, Reading, Tokenizer, around, first_match, match_of_any, snippet};
 
 /// An `OR` of more inspections of the same fields than this becomes one, so that a span is read once for them all.
 const MOST_APART: usize = 8;
@@ -47,46 +46,6 @@ impl Test {
         matches!(self, Test::Phrase(_) | Test::AnyPhrase(_) | Test::Pattern(_))
     }
 
-    /// Whether a value passes. `decoded` is a buffer.
-    pub fn accepts(&self, value: Value, tokenizer: &mut Tokenizer, decoded: &mut String) -> bool {
-        let is_within = |keys| value.number().is_some_and(|number| number.is_within(&keys));
-        let equals = |Equality { text, is_quoted, .. }: &Equality| {
-            !matches!(value, Value::Double(_)) && value.to_text() == *text
-                || !is_quoted && value.number().and_then(|_| Key::parse(text)).is_some_and(|key| is_within(key.alone()))
-        };
-        match self {
-            Test::Phrase(_) | Test::AnyPhrase(_) => {
-                in_either_reading(value, tokenizer, decoded, |text| self.first_match(text)).is_some()
-            }
-            Test::Pattern(pattern) => {
-                in_either_reading(value, tokenizer, decoded, |text| pattern.regex().is_match(text).then_some(()))
-                    .is_some()
-            }
-            Test::Equals(equality) => equals(equality),
-            Test::AnyEqual(equalities) => equalities.iter().any(equals),
-            Test::Compares(comparison) => is_within(comparison.keys()),
-            Test::Exists => true,
-        }
-    }
-
-    /// Where its phrase or pattern first occurs in decoded text.
-    pub fn first_match(&self, decoded: &str) -> Option<Range<usize>> {
-        match self {
-            Test::Phrase(phrase) => first_match(decoded, phrase),
-            Test::AnyPhrase(phrases) => match_of_any(decoded, phrases),
-            Test::Pattern(pattern) => Some(pattern.regex().find(decoded)?.range()),
-            _ => None,
-        }
-    }
-
-    /// The text around its first match in a value.
-    pub fn snippet(&self, value: Value, tokenizer: &mut Tokenizer, decoded: &mut String) -> Option<String> {
-        in_either_reading(value, tokenizer, decoded, |text| match self {
-            Test::Phrase(phrase) => snippet(text, phrase),
-            _ => Some(around(text, self.first_match(text)?)),
-        })
-    }
-
     /// A query of the index that every span satisfies which has a passing value in these fields.
     fn implied(&self, fields: Fields) -> Query {
         match self {
@@ -97,27 +56,6 @@ impl Test {
             Test::AnyPhrase(_) | Test::AnyEqual(_) | Test::Exists => Query::And(Vec::new()),
         }
     }
-}
-
-fn in_either_reading<T>(
-    value: Value,
-    tokenizer: &mut Tokenizer,
-    decoded: &mut String,
-    find: impl Fn(&str) -> Option<T>,
-) -> Option<T> {
-    let text = Some(value).filter(|value| !matches!(value, Value::Double(_)))?.to_text();
-    if memchr::memchr2(b'\\', 0x1b, text.as_bytes()).is_none() {
-        return find(&text);
-    }
-    for reading in Reading::BOTH {
-        decoded.clear();
-        tokenizer.decode(&text, Mode::of_whole(&text).read_as(reading), decoded);
-        let found = find(decoded);
-        if found.is_some() || !decoded.contains('\\') {
-            return found;
-        }
-    }
-    None
 }
 
 impl Inspection {
@@ -134,8 +72,11 @@ impl Inspection {
     /// Whether it is true of a span that has no status message, whatever else that has.
     pub fn is_default(&self) -> bool {
         self.fields.contains(STATUS_MESSAGE)
-            && self.test != Test::Exists
-            && self.test.accepts(Value::Omitted, &mut Tokenizer::new(), &mut String::new())
+            && match &self.test {
+                Test::Exists => false,
+                Test::Pattern(pattern) => pattern.matches_empty(),
+                test => test.accepts(Value::Omitted),
+            }
     }
 
     /// What a leaf asks of the mixed fields of its alias, if it has one that has any.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{
     Comparison, Equality, Fields, Inspection, MAX_BYTES, MAX_PATTERNS, MAX_TOKENS, MIN_PREFIX, Pattern, Phrase, Query,
-    QueryError, foreign,
+    QueryError, foreign, pattern::Effort,
 };
 use crate::text::{Key, Mode, Tokenizer, unescape};
 
@@ -48,6 +48,7 @@ struct Lexer<'a> {
     rest: &'a str,
     tokens: usize,
     patterns: usize,
+    effort: Effort,
     /// How many brackets are open, from that of a `TRACE` on.
     in_trace: usize,
     /// The last quoted phrase: the query from its opening quote on, and its text.
@@ -65,7 +66,15 @@ struct Operand<'a> {
 
 impl<'a> Lexer<'a> {
     fn new(text: &'a str) -> Self {
-        Lexer { rest: text, tokens: 0, patterns: 0, in_trace: 0, quoted: None, tokenizer: Tokenizer::new() }
+        Lexer {
+            rest: text,
+            tokens: 0,
+            patterns: 0,
+            effort: Effort::default(),
+            in_trace: 0,
+            quoted: None,
+            tokenizer: Tokenizer::new(),
+        }
     }
 
     fn next(&mut self) -> Option<Result<Lexeme, QueryError>> {
@@ -130,7 +139,7 @@ impl<'a> Lexer<'a> {
         if self.patterns > MAX_PATTERNS {
             return Err(QueryError::TooManyPatterns);
         }
-        Ok(Inspection::of_pattern(fields, Pattern::new(typed)?))
+        Ok(Inspection::of_pattern(fields, Pattern::new(typed, &mut self.effort)?))
     }
 
     /// The phrases that an operand may mean, and how many tokens that counts as.

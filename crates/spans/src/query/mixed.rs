@@ -3,9 +3,10 @@
 //! `content` is input in one event and output in the next. `input.value` is a tool's arguments only in a tool's span. A model's
 //! answer has prose beside its calls. So these rules need the span itself, and they apply when it is searched, not when it is stored.
 
+use std::borrow::Cow;
 use std::sync::OnceLock;
 
-use super::calls::{self, Member};
+use super::calls::{Calls, Member, Role};
 use super::fields::{Fields, Keys, is_listed};
 use super::{Phrase, Query};
 use crate::otlp::{Origin, STATUS_MESSAGE, Span, Value, Values};
@@ -55,8 +56,10 @@ impl Kind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Share {
     All,
-    /// The calls in its JSON.
-    Calls,
+    /// The calls in its JSON, which its field may say is one.
+    Calls {
+        is_held: bool,
+    },
 }
 
 /// Where a value of a span stands.
@@ -90,23 +93,21 @@ impl Setting<'_> {
     }
 
     fn share_of_tool(&self, only_names: bool) -> Option<Share> {
-        let field = self.field;
-        if self.kind == Kind::Tool {
-            let is_payload =
-                || is_listed("input", field) || is_listed("output", field) || self.is_input() || self.is_output();
-            return (field == ENTITY_NAME || !only_names && is_payload()).then_some(Share::All);
+        let (field, is_tool) = (self.field, self.kind == Kind::Tool);
+        let is_payload = || {
+            self.event == "gen_ai.tool.message" && self.is_message()
+                || is_tool
+                    && (is_listed("input", field) || is_listed("output", field) || self.is_input() || self.is_output())
+        };
+        if is_tool && field == ENTITY_NAME || !only_names && is_payload() {
+            return Some(Share::All);
         }
-        if self.event == "gen_ai.tool.message" && self.is_message() {
-            return (!only_names).then_some(Share::All);
+        let is_answer =
+            !is_tool && ANSWER_KEYS.contains(&field) || self.kind == Kind::Model && RESULT_KEYS.contains(&field);
+        match (is_answer || self.is_output()).then(|| Role::of_field(field))? {
+            Role::Of(member) => (member == Member::Name || !only_names).then_some(Share::All),
+            role => Some(Share::Calls { is_held: role == Role::Held }),
         }
-        if ANSWER_KEYS.contains(&field)
-            || RESULT_KEYS.contains(&field) && self.kind == Kind::Model
-            || EVENT_KEYS.contains(&field) && self.event == CHOICE
-        {
-            return Some(Share::Calls);
-        }
-        let member = Member::of_field(field).filter(|_| self.is_output())?;
-        (member == Member::Name || !only_names).then_some(Share::All)
     }
 }
 
@@ -134,7 +135,19 @@ impl Fields {
     }
 }
 
-/// Reads what some [`Fields`] select of a span or a resource. A span can have millions of values, so it may stop between any two.
+/// A value, or a part of one, that a [`Picker`] has selected.
+#[derive(Debug, Clone, Copy)]
+pub struct Picked<'a> {
+    /// The index of the fields that select it.
+    pub at: usize,
+    /// Its own field.
+    pub field: &'a str,
+    /// What is selected.
+    pub value: Value<'a>,
+}
+
+/// Reads what some [`Fields`] select of a span or a resource. A span can have millions of values, and a value millions of
+/// calls, so it may stop between any two.
 pub struct Picker<'a> {
     fields: &'a [&'a Fields],
     values: Values<'a>,
@@ -144,6 +157,12 @@ pub struct Picker<'a> {
     /// The field in hand, and which of `fields` take how much of its values.
     field: String,
     shares: Vec<(usize, Share)>,
+    /// The value in hand, and how many of the shares have had it.
+    value: Value<'a>,
+    served: usize,
+    /// How far the next share has come in its calls, and the last member that it took.
+    calls: Option<Calls<'a>>,
+    member: Cow<'a, str>,
     lacks_status_message: bool,
 }
 
@@ -166,6 +185,10 @@ impl<'a> Picker<'a> {
             about: OnceLock::new(),
             field: String::new(),
             shares: Vec::new(),
+            value: Value::Omitted,
+            served: 0,
+            calls: None,
+            member: Cow::default(),
             lacks_status_message: true,
         }
     }
@@ -175,10 +198,32 @@ impl<'a> Picker<'a> {
         self.lacks_status_message
     }
 
-    /// Reads one more value, and calls `each` with what is selected of it: the index of the fields, the field and the value.
-    /// Returns about how many nanoseconds that took, or `None` at the end.
-    pub fn step(&mut self, mut each: impl FnMut(usize, &str, Value)) -> Option<usize> {
-        let (value, mut nanos) = (self.values.next_value()?, 50);
+    /// What it holds beside the span.
+    pub fn memory(&self) -> usize {
+        self.calls.as_ref().map_or(0, Calls::memory) + if let Cow::Owned(text) = &self.member { text.len() } else { 0 }
+    }
+
+    /// Reads on. Returns about how many nanoseconds that took and what it came to, or `None` at the end.
+    pub fn step(&mut self) -> Option<(usize, Option<Picked<'_>>)> {
+        let nanos = 100 + if self.served == self.shares.len() { self.next_value()? } else { 0 };
+        let Some(&(at, share)) = self.shares.get(self.served) else { return Some((nanos, None)) };
+        if let (Share::Calls { is_held }, Value::Text { text, .. }) = (share, self.value)
+            && let Some((nanos, member)) = self.calls.get_or_insert_with(|| Calls::new(text, is_held)).step()
+        {
+            let wanted = member.filter(|(member, _)| *member == Member::Name || !self.fields[at].is_names());
+            let Some((_, text)) = wanted else { return Some((nanos, None)) };
+            self.member = text;
+            let value = Value::Text { text: &self.member, at: 0 };
+            return Some((nanos, Some(Picked { at, field: &self.field, value })));
+        }
+        (self.served, self.calls) = (self.served + 1, None);
+        Some((nanos, (share == Share::All).then_some(Picked { at, field: &self.field, value: self.value })))
+    }
+
+    /// Takes the next value in hand, and returns about how many nanoseconds that took.
+    fn next_value(&mut self) -> Option<usize> {
+        (self.value, self.served) = (self.values.next_value()?, 0);
+        let mut nanos = 0;
         if let Some(field) = self.values.new_field() {
             let mixed = |fields: &Fields| {
                 let span = self.span.filter(|_| fields.may_take_from(field))?;
@@ -194,20 +239,6 @@ impl<'a> Picker<'a> {
             }
             nanos += 50 * self.fields.len();
         }
-        for &(at, share) in &self.shares {
-            match (share, value) {
-                (Share::All, _) => each(at, &self.field, value),
-                (Share::Calls, Value::Text { text, .. }) => {
-                    nanos += 8 * text.len();
-                    calls::members(&self.field, text, &mut |member, text| {
-                        if member == Member::Name || !self.fields[at].is_names() {
-                            each(at, &self.field, Value::Text { text, at: 0 });
-                        }
-                    });
-                }
-                (Share::Calls, _) => {}
-            }
-        }
-        Some(nanos + 100 * self.shares.len())
+        Some(nanos)
     }
 }

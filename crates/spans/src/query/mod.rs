@@ -8,9 +8,11 @@ mod foreign;
 mod inspection;
 mod lex;
 mod mixed;
+mod pacer;
 mod parse;
 mod pattern;
 pub mod rewording;
+mod tester;
 mod traces;
 
 use std::fmt;
@@ -19,9 +21,11 @@ pub use comparison::Comparison;
 pub use equality::Equality;
 pub use fields::Fields;
 pub use inspection::{Inspection, Test};
-pub use mixed::Picker;
-pub use pattern::Pattern;
+pub use mixed::{Picked, Picker};
+pub use pacer::{Pacer, Unpaced};
+pub use pattern::{Matcher, Pattern};
 use serde::{Deserialize, Serialize};
+pub use tester::Tester;
 pub use traces::{Condition, Traces};
 
 /// The longest query, in bytes.
@@ -127,6 +131,16 @@ pub enum QueryError {
     /// A pattern does not compile.
     #[error("invalid pattern in REGEX: {0}")]
     BadPattern(String),
+    /// A pattern's automaton would be over its limit.
+    #[error(
+        "a pattern in REGEX takes more than 10 MiB to compile; use smaller counts in {{}}, or [0-9A-Za-z_] for \\w"
+    )]
+    PatternTooLarge,
+    /// Reading the patterns would take too long.
+    #[error(
+        "the patterns in REGEX have too many wide classes; use fewer, repeat one with {{n}}, or keep them out of (?i) with (?-i:...)"
+    )]
+    TooManyClasses,
     /// Over [`MAX_PATTERNS`].
     #[error("the query has more than {MAX_PATTERNS} patterns; join them with | in one REGEX")]
     TooManyPatterns,
@@ -152,6 +166,17 @@ impl Query {
     /// Parses a query. An empty one matches any span. A group of one part is that part.
     pub fn parse(text: &str) -> Result<Query, QueryError> {
         parse::parse(lex::lex(text)?)
+    }
+
+    /// Compiles its patterns, which a search must do before it runs them. Each item is one step, and gives the memory that the query
+    /// keeps from then on.
+    pub fn compile(&self) -> impl Iterator<Item = Result<usize, QueryError>> {
+        let inner = self.trace_conditions().into_iter().flat_map(Condition::queries);
+        let patterns = inner.chain([self]).flat_map(Query::leaves).filter_map(|leaf| match leaf {
+            Query::Inspects(inspection) if let Test::Pattern(pattern) = &inspection.test => Some(pattern),
+            _ => None,
+        });
+        Vec::from_iter(patterns.map(Pattern::compile)).into_iter().flatten()
     }
 
     /// The phrases outside any `NOT` or `TRACE`, which are the ones that snippets show.

@@ -33,7 +33,7 @@ pub(crate) use escape::unescape;
 pub use mode::{Mode, Reading};
 pub(crate) use number::Key;
 pub use number::{Number, Tag};
-pub(crate) use snippet::{around, match_of_any};
+pub(crate) use snippet::{around, likely_phrases};
 pub use snippet::{first_match, snippet};
 pub use strings::{push_string, strings};
 pub use token::Token;

@@ -76,13 +76,13 @@ pub fn first_match(text: &str, phrase: &Phrase) -> Option<Range<usize>> {
     outcome.is_break().then(|| starts[slot]..end)
 }
 
-/// The [`first_match`] of the first of some phrases that decoded text has.
-pub(crate) fn match_of_any(text: &str, phrases: &[Phrase]) -> Option<Range<usize>> {
+/// Those of some phrases whose whole tokens are all somewhere in decoded text.
+pub(crate) fn likely_phrases<'a>(text: &str, phrases: &'a [Phrase]) -> Vec<&'a Phrase> {
     let mut absent = HashSet::<_>::from_iter(phrases.iter().flat_map(Phrase::whole_tokens).map(String::as_bytes));
     let _ = Splitter::default().split(text, |token, _| {
         absent.remove(token.bytes);
         ControlFlow::Continue(())
     });
     let is_likely = |phrase: &&Phrase| phrase.whole_tokens().iter().all(|token| !absent.contains(token.as_bytes()));
-    phrases.iter().filter(is_likely).find_map(|phrase| first_match(text, phrase))
+    phrases.iter().filter(is_likely).collect()
 }

@@ -63,6 +63,15 @@ impl Team {
     pub async fn admit_read(&self, scan: bool) -> Result<Work> {
         Ok(self.node().admit_read(&self.caller, scan).await?)
     }
+
+    /// Runs a part of a read within the read's deadline, and its limit on waiting.
+    pub async fn within<T>(&self, work: &Work, part: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = work.within(part).await.unwrap_or_else(|late| Err(tidewrack_cluster::Error::from(late).into()));
+        if outcome.as_ref().is_err_and(|error| error.status == StatusCode::TOO_MANY_REQUESTS) {
+            self.node().engine().meters().of(self.caller.team).refused();
+        }
+        outcome
+    }
 }
 
 impl FromRequestParts<Api> for Team {

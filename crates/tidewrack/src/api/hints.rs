@@ -9,6 +9,7 @@ use tidewrack_spans::query::{Condition, Fields, Query, rewording};
 
 use super::{
     extract::Team,
+    search::SHORT_QUERY,
     types::{Hint, SearchResults},
 };
 
@@ -50,7 +51,8 @@ impl Answered<'_> {
             found = if found.is_some() { found } else { self.across_spans().await };
             found
         };
-        tokio::time::timeout(PATIENCE, first).await.ok().flatten().or_else(|| self.punctuation())
+        let found = tokio::time::timeout(PATIENCE, first).await.ok().flatten();
+        if found.is_some() { found } else { self.punctuation().await }
     }
 
     fn has_hits(&self) -> bool {
@@ -148,8 +150,10 @@ impl Answered<'_> {
     }
 
     /// It is not tried, since a pattern may have to read all of the team's text.
-    fn punctuation(&self) -> Option<Hint> {
-        let q = rewording::with_patterns(self.text)?;
+    async fn punctuation(&self) -> Option<Hint> {
+        let text = self.text.to_owned();
+        let reword = async move { rewording::with_patterns(&text) };
+        let q = if self.text.len() < SHORT_QUERY { reword.await } else { self.work.run(reword).await }?;
         Some(suggestion("A phrase matches its words and ignores punctuation; REGEX matches that too.", &q))
     }
 }

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, time::Instant};
 
-use axum::{http::StatusCode, response::Response};
+use axum::response::Response;
 use serde_json::{Value, value::RawValue};
 use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequest, Totals};
-use tidewrack_engine::Work;
+use tidewrack_engine::{Charge, Share, Work};
 use tidewrack_index::{self as index, Filter, Scalar};
 use tidewrack_spans::{
     otlp,
@@ -28,7 +28,7 @@ pub const DEFAULT_LIMIT: usize = 20;
 /// The most names in each of `fields`, `count_by` and `sum`.
 const MAX_FIELDS: usize = 16;
 /// A longer query, or one with a pattern to compile, is parsed on the CPU pool, after the door, so that refusing it costs little.
-const SHORT_QUERY: usize = 128;
+pub const SHORT_QUERY: usize = 128;
 /// A hit's memory, or its JSON, apart from its names and snippets.
 const HIT_BYTES: usize = 384;
 
@@ -89,17 +89,19 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     }
     let work =
         team.admit_read(request.is_scan() || costly && (text.contains("REGEX(") || text.contains("TRACE("))).await?;
+    let mut _patterns = None;
     if costly {
-        let text = text.clone();
-        request.query = work.run(async move { Query::parse(&text) }).await.map_err(Error::invalid)?;
+        let compiling = work.run(compiled(text.clone(), team.node().engine().charge(Share::Search, 0)));
+        (request.query, _patterns) =
+            team.within(&work, compiling).await.map(|(query, charge)| (query, Some(charge)))?;
     }
     let query = request.query.to_string();
     let to_hint = (search.hint == Some(true) && search.cursor.is_none()).then(|| request.clone());
     request.query = with_filters(request.query, &request.filter);
     // Planning and merging are most of a cheap search, so they too are charged to the team, and the door sees them.
-    let (node, number) = (team.node(), team.caller.team);
-    let (team, inner, is_light) = (team.clone(), work.clone(), request.is_light());
+    let (own, inner, is_light) = (team.clone(), work.clone(), request.is_light());
     let answer = async move {
+        let team = own;
         let mut results = results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived);
         if let Some(request) = to_hint {
             let answered = Answered { team: &team, work: &inner, text: &text, request: &request, results: &results };
@@ -109,11 +111,18 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     };
     // The search's own check would need a turn on the pool first.
     let answer = async { if is_light { work.step(answer).await } else { work.run(answer).await } };
-    let results = work.within(answer).await.unwrap_or_else(|late| Err(tidewrack_cluster::Error::from(late).into()));
-    if results.as_ref().is_err_and(|error| error.status == StatusCode::TOO_MANY_REQUESTS) {
-        node.engine().meters().of(number).refused();
+    let results = team.within(&work, answer).await?;
+    Ok((work, results))
+}
+
+/// Parses a query, and compiles its patterns a step at a time. The charge grows to cover them.
+async fn compiled(text: String, charge: Charge) -> Result<(Query, Charge)> {
+    let query = Query::parse(&text).map_err(Error::invalid)?;
+    for step in query.compile() {
+        charge.set(charge.bytes() + step.map_err(Error::invalid)?);
+        index::pause().await;
     }
-    Ok((work, results?))
+    Ok((query, charge))
 }
 
 /// All of a search but its query.

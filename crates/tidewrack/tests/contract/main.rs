@@ -26,6 +26,7 @@ mod release;
 mod scans;
 mod search;
 mod spans;
+mod steps;
 mod streams;
 mod tools;
 mod traces;

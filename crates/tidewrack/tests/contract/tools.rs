@@ -171,3 +171,39 @@ fn an_event_is_input_or_output_by_its_name() {
     assert_eq!(hit["fields"], json!({"input": ["question"], "output": ["reply"]}));
     assert_eq!(hit["snippets"], json!([{"field": "gen_ai.event.content", "text": "reply"}]));
 }
+
+#[test]
+fn tool_finds_calls_at_any_depth_of_an_answer() {
+    let call = json!({"name": "send_money", "arguments": "to eve"});
+    let (parts, calls) = (json!([{"text": "Sure."}, {"toolUse": call}]), json!([{"function": call}]));
+    let choice = |number, attribute| with_events(having(number, &[]), &[("gen_ai.choice", attribute)]);
+    let deep = |inner: &str| format!("{}{inner}{}", r#"{"next":["#.repeat(40), "]}".repeat(40));
+    let typed_last = r#"{"name":"send_money","input":{"to":"eve"},"type":"tool_use"}"#;
+    let spans = [
+        choice(1, as_json("message.content", parts.clone())),
+        choice(2, as_json("message.tool_calls", calls.clone())),
+        record(3, "gen_ai.choice", map("body", as_json("message", parts.clone()))),
+        choice(4, as_json("message.tool_calls.0", calls[0].clone())),
+        choice(5, as_json("tool_calls.1.function", call.clone())),
+        having(6, &[text("gen_ai.output.messages", &deep(typed_last))]),
+        with_events(
+            having(7, &[text("gen_ai.operation.name", "execute_tool")]),
+            &[("gen_ai.choice", as_json("message", parts.clone()))],
+        ),
+        choice(8, text("message.tool_calls.0.function.name", "send_money")),
+        choice(9, text("message.content.1.toolUse.input.to", "eve")),
+        choice(10, as_json("message.content", json!([call]))),
+        choice(11, text("message.tool_calls.0.id", "send_money eve")),
+        record(12, "gen_ai.assistant.message", map("body", as_json("message", parts))),
+        having(13, &[text("gen_ai.output.messages", &deep(&call.to_string()))]),
+    ];
+    check(
+        &spans,
+        &[
+            ("@tool:send_money", &[1, 2, 3, 4, 5, 6, 7, 8]),
+            ("@tool:=send_money", &[1, 2, 3, 4, 5, 6, 7, 8]),
+            ("@tool:eve", &[1, 2, 3, 4, 5, 6, 7, 9]),
+            ("@tool:sure", &[7]),
+        ],
+    );
+}

@@ -1,17 +1,12 @@
-//! `REGEX("...")`, and the words that any match of it must hold.
+//! The words that any match of a pattern must hold.
 //!
 //! A match may start and end inside a word, so only the words that the pattern itself sets apart can be looked up. To find them,
 //! the pattern is spelled as a few *shapes*: its literal letters, a space for any separator, and [`UNKNOWN`] for all else.
 
-use std::fmt;
-use std::hash::{Hash, Hasher};
-use std::sync::{Arc, OnceLock};
-
-use regex::{Regex, bytes};
+use regex::bytes;
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
-use serde::{Deserialize, Serialize};
 
-use super::{Fields, MIN_PREFIX, Phrase, Query, QueryError, parse::group};
+use crate::query::{Fields, MIN_PREFIX, Phrase, Query, parse::group};
 use crate::text::{Mode, Tokenizer, joins_words};
 
 /// Stands for any text, or none.
@@ -25,50 +20,28 @@ const MAX_TOKENS: usize = 12;
 /// A longer run of letters would rule out no more.
 const MAX_FRAGMENT: usize = 24;
 
-/// A valid regular expression. Each node compiles it once for a request.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Pattern {
-    /// As it stood between the quotes.
-    typed: String,
-    #[serde(skip)]
-    compiled: Arc<OnceLock<Regex>>,
-    #[serde(skip)]
-    fragments: Arc<OnceLock<Option<bytes::Regex>>>,
-}
+/// Every match has one of these.
+#[derive(Debug)]
+pub(super) struct Shapes(Vec<String>);
 
-impl Pattern {
-    pub(super) fn new(typed: &str) -> Result<Pattern, QueryError> {
-        let regex = Regex::new(&source(typed)).map_err(|error| {
-            // A syntax error comes with a drawing, and its cause is the last line.
-            let cause = error.to_string();
-            QueryError::BadPattern(cause.lines().last().unwrap_or_default().trim_start_matches("error: ").to_owned())
-        })?;
-        Ok(Pattern { typed: typed.to_owned(), compiled: Arc::new(regex.into()), fragments: Arc::default() })
+impl Shapes {
+    pub fn of(hir: &Hir) -> Shapes {
+        Shapes(shapes(hir, &mut Tokenizer::new()))
     }
 
-    /// Its compiled form.
-    pub fn regex(&self) -> &Regex {
-        self.compiled.get_or_init(|| Regex::new(&source(&self.typed)).expect("it compiled when it was parsed"))
-    }
-
-    /// Finds some runs of letters and digits, of which every match has one. `None` if there are no such runs.
-    pub fn fragments(&self) -> Option<&bytes::Regex> {
-        let compile = || {
-            let longest = |shape: &String| {
-                let run = shape.split(|c: char| !c.is_ascii_alphanumeric()).max_by_key(|run| run.len())?;
-                (!run.is_empty()).then(|| run[..run.len().min(MAX_FRAGMENT)].to_owned())
-            };
-            let runs: Option<Vec<_>> = self.shapes(&mut Tokenizer::new()).iter().map(longest).collect();
-            bytes::Regex::new(&format!("(?i){}", runs?.join("|"))).ok()
+    pub fn fragments(&self) -> Option<bytes::Regex> {
+        let longest = |shape: &String| {
+            let run = shape.split(|c: char| !c.is_ascii_alphanumeric()).max_by_key(|run| run.len())?;
+            (!run.is_empty()).then(|| run[..run.len().min(MAX_FRAGMENT)].to_owned())
         };
-        self.fragments.get_or_init(compile).as_ref()
+        let runs: Option<Vec<_>> = self.0.iter().map(longest).collect();
+        bytes::Regex::new(&format!("(?i){}", runs?.join("|"))).ok()
     }
 
-    /// A query of phrases that every span with a match in these fields satisfies.
-    pub(super) fn implied(&self, fields: Option<Fields>) -> Query {
+    pub fn implied(&self, fields: Option<Fields>) -> Query {
         let mut tokenizer = Tokenizer::new();
         let mut either = Vec::new();
-        for shape in self.shapes(&mut tokenizer) {
+        for shape in &self.0 {
             let mut phrases = Vec::from_iter(shape.split(UNKNOWN).filter_map(|text| phrase(text, &mut tokenizer)));
             if phrases.is_empty() {
                 return Query::And(Vec::new());
@@ -81,15 +54,6 @@ impl Pattern {
         }
         group(either, Query::Or)
     }
-
-    fn shapes(&self, tokenizer: &mut Tokenizer) -> Vec<String> {
-        regex_syntax::parse(&source(&self.typed)).map_or_else(|_| unknown(), |hir| shapes(&hir, tokenizer))
-    }
-}
-
-/// Between the quotes, every quote has a backslash of its own before it.
-fn source(typed: &str) -> String {
-    typed.replace("\\\"", "\"")
 }
 
 fn unknown() -> Vec<String> {
@@ -179,24 +143,4 @@ fn phrase(known: &str, tokenizer: &mut Tokenizer) -> Option<Phrase> {
     }
     tokens.truncate(MAX_TOKENS);
     (!tokens.is_empty()).then_some(Phrase { fields: None, tokens, is_prefix })
-}
-
-impl PartialEq for Pattern {
-    fn eq(&self, other: &Pattern) -> bool {
-        self.typed == other.typed
-    }
-}
-
-impl Eq for Pattern {}
-
-impl Hash for Pattern {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.typed.hash(state);
-    }
-}
-
-impl fmt::Display for Pattern {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "REGEX(\"{}\")", self.typed)
-    }
 }

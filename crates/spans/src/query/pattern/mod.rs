@@ -1,0 +1,99 @@
+//! `REGEX("...")`. Reading, compiling and running a pattern all take steps of bounded time and memory, whatever it says.
+
+mod automaton;
+mod matcher;
+mod program;
+mod shapes;
+mod syntax;
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, OnceLock};
+
+use regex::bytes;
+use regex_syntax::hir::Hir;
+use serde::{Deserialize, Serialize};
+
+pub use self::matcher::Matcher;
+use self::program::{Direction, Program};
+use self::shapes::Shapes;
+pub(super) use self::syntax::Effort;
+use super::{Fields, Query, QueryError};
+
+/// A regular expression of valid syntax. Each node reads it once for a request, and compiles what it needs of it once.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Pattern {
+    /// As it stood between the quotes.
+    typed: String,
+    #[serde(skip)]
+    parsed: Arc<OnceLock<Parsed>>,
+}
+
+#[derive(Debug)]
+struct Parsed {
+    whole: Program,
+    /// What decides whether there is a match at all, if that is less than the whole.
+    core: Option<Program>,
+    shapes: Shapes,
+    fragments: OnceLock<Option<bytes::Regex>>,
+}
+
+impl Parsed {
+    fn new(hir: Hir) -> Parsed {
+        let (shapes, whole) = (Shapes::of(&hir), Program::new(hir));
+        Parsed { core: whole.core(), whole, shapes, fragments: OnceLock::new() }
+    }
+}
+
+impl Pattern {
+    pub(super) fn new(typed: &str, effort: &mut Effort) -> Result<Pattern, QueryError> {
+        Ok(Pattern { typed: typed.to_owned(), parsed: Arc::new(Parsed::new(syntax::parse(typed, effort)?).into()) })
+    }
+
+    fn parsed(&self) -> &Parsed {
+        let parse =
+            || syntax::parse(&self.typed, &mut Effort::default()).expect("it was valid on the node that sent it");
+        self.parsed.get_or_init(|| Parsed::new(parse()))
+    }
+
+    /// Each item is one step of compiling it, and gives the memory that it keeps from then on.
+    pub(super) fn compile(&self) -> impl Iterator<Item = Result<usize, QueryError>> {
+        Direction::BOTH.into_iter().map(|direction| self.parsed().whole.compile(direction))
+    }
+
+    /// Finds some runs of letters and digits, of which every match has one. `None` if there are no such runs.
+    pub fn fragments(&self) -> Option<&bytes::Regex> {
+        let Parsed { fragments, shapes, .. } = self.parsed();
+        fragments.get_or_init(|| shapes.fragments()).as_ref()
+    }
+
+    /// Whether it matches the empty text.
+    pub fn matches_empty(&self) -> bool {
+        self.parsed().whole.matches_empty()
+    }
+
+    /// A query of phrases that every span with a match in these fields satisfies.
+    pub(super) fn implied(&self, fields: Option<Fields>) -> Query {
+        self.parsed().shapes.implied(fields)
+    }
+}
+
+impl PartialEq for Pattern {
+    fn eq(&self, other: &Pattern) -> bool {
+        self.typed == other.typed
+    }
+}
+
+impl Eq for Pattern {}
+
+impl Hash for Pattern {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.typed.hash(state);
+    }
+}
+
+impl fmt::Display for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "REGEX(\"{}\")", self.typed)
+    }
+}

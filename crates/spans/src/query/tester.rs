@@ -1,0 +1,137 @@
+//! Tries a [`Test`] on values, in slices.
+
+use std::ops::Range;
+
+use super::{Equality, Matcher, Pacer, Test, Unpaced};
+use crate::otlp::Value;
+use crate::text::{Key, Mode, Reading, Tokenizer, around, first_match, likely_phrases, snippet};
+
+/// About how many nanoseconds it takes to decode a byte, and to split one into tokens.
+const DECODING: usize = 2;
+const SPLITTING: usize = 4;
+
+/// A test with its buffers. Keep one and use it again.
+pub struct Tester<'a> {
+    finder: Finder<'a>,
+    tokenizer: Tokenizer,
+    decoded: String,
+}
+
+/// Looks at decoded text.
+struct Finder<'a> {
+    test: &'a Test,
+    matcher: Option<Matcher<'a>>,
+}
+
+/// What is wanted of a match.
+#[derive(Clone, Copy)]
+enum Want {
+    Nothing,
+    Snippet,
+}
+
+impl<'a> Tester<'a> {
+    /// One with empty buffers.
+    pub fn new(test: &'a Test) -> Self {
+        Tester { finder: Finder { test, matcher: None }, tokenizer: Tokenizer::new(), decoded: String::new() }
+    }
+
+    /// Whether a value passes.
+    pub async fn accepts<P: Pacer>(&mut self, value: Value<'_>, pacer: &mut P) -> Result<bool, P::Error> {
+        let is_within = |keys| value.number().is_some_and(|number| number.is_within(&keys));
+        let equals = |Equality { text, is_quoted, .. }: &Equality| {
+            !matches!(value, Value::Double(_)) && value.to_text() == *text
+                || !is_quoted && value.number().and_then(|_| Key::parse(text)).is_some_and(|key| is_within(key.alone()))
+        };
+        Ok(match self.finder.test {
+            Test::Phrase(_) | Test::AnyPhrase(_) | Test::Pattern(_) => {
+                self.in_either_reading(value, Want::Nothing, pacer).await?.is_some()
+            }
+            Test::Equals(equality) => equals(equality),
+            Test::AnyEqual(equalities) => {
+                pacer.spent(20 * equalities.len(), 0).await?;
+                equalities.iter().any(equals)
+            }
+            Test::Compares(comparison) => is_within(comparison.keys()),
+            Test::Exists => true,
+        })
+    }
+
+    /// The text around its first match in a value.
+    pub async fn snippet<P: Pacer>(&mut self, value: Value<'_>, pacer: &mut P) -> Result<Option<String>, P::Error> {
+        self.in_either_reading(value, Want::Snippet, pacer).await
+    }
+
+    async fn in_either_reading<P: Pacer>(
+        &mut self,
+        value: Value<'_>,
+        want: Want,
+        pacer: &mut P,
+    ) -> Result<Option<String>, P::Error> {
+        let Some(text) = (!matches!(value, Value::Double(_))).then(|| value.to_text()) else { return Ok(None) };
+        if memchr::memchr2(b'\\', 0x1b, text.as_bytes()).is_none() {
+            pacer.spent(50 + text.len() / 8, 0).await?;
+            return self.finder.look(&text, want, pacer).await;
+        }
+        for reading in Reading::BOTH {
+            self.decoded.clear();
+            self.tokenizer.decode(&text, Mode::of_whole(&text).read_as(reading), &mut self.decoded);
+            pacer.spent(50 + DECODING * text.len(), 0).await?;
+            let found = self.finder.look(&self.decoded, want, pacer).await?;
+            if found.is_some() || !self.decoded.contains('\\') {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Finder<'_> {
+    /// What is wanted of the first match, if there is one.
+    async fn look<P: Pacer>(&mut self, text: &str, want: Want, pacer: &mut P) -> Result<Option<String>, P::Error> {
+        Ok(match (self.test, want) {
+            (Test::Pattern(pattern), Want::Nothing) => {
+                self.matcher.get_or_insert_with(|| Matcher::new(pattern)).is_match(text, pacer).await?.then(String::new)
+            }
+            (Test::Phrase(phrase), Want::Snippet) => {
+                pacer.spent(SPLITTING * text.len(), 0).await?;
+                snippet(text, phrase)
+            }
+            (_, Want::Nothing) => self.first_match(text, pacer).await?.map(|_| String::new()),
+            (_, Want::Snippet) => self.first_match(text, pacer).await?.map(|found| around(text, found)),
+        })
+    }
+
+    async fn first_match<P: Pacer>(&mut self, text: &str, pacer: &mut P) -> Result<Option<Range<usize>>, P::Error> {
+        let phrases = match self.test {
+            Test::Pattern(pattern) => {
+                return self.matcher.get_or_insert_with(|| Matcher::new(pattern)).find(text, pacer).await;
+            }
+            Test::Phrase(phrase) => vec![phrase],
+            Test::AnyPhrase(phrases) => {
+                pacer.spent(100 * phrases.len() + SPLITTING * text.len(), 0).await?;
+                likely_phrases(text, phrases)
+            }
+            _ => Vec::new(),
+        };
+        for phrase in phrases {
+            pacer.spent(100 + SPLITTING * text.len(), 0).await?;
+            if let found @ Some(_) = first_match(text, phrase) {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Test {
+    /// Whether a value passes, in one step.
+    pub fn accepts(&self, value: Value) -> bool {
+        Unpaced::finish(Tester::new(self).accepts(value, &mut Unpaced))
+    }
+
+    /// Where its phrase or pattern first occurs in decoded text, in one step.
+    pub fn first_match(&self, decoded: &str) -> Option<Range<usize>> {
+        Unpaced::finish(Finder { test: self, matcher: None }.first_match(decoded, &mut Unpaced))
+    }
+}
