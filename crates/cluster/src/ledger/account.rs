@@ -62,6 +62,9 @@ pub struct Account {
     /// (clock, sealed through) and (clock, sequence), oldest first.
     floors: VecDeque<(u64, u64)>,
     horizons: VecDeque<(u64, u64)>,
+    /// Counts the times that its retention was set.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub retentions: u64,
     /// The changes that led to the view. They only shorten answers, so snapshots leave them out.
     #[serde(skip)]
     changes: VecDeque<Arc<Change>>,

@@ -47,6 +47,9 @@ pub struct Ledger {
     /// The bound on its lasting records, once a leader has set one.
     #[serde(with = "tidewrack_index::stored::since_3")]
     pub room: Option<Records>,
+    /// Which holders are enough, once a node has said so.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub(super) rule: Option<Arc<super::rule::Rule>>,
 }
 
 /// What a cluster can be rebuilt from.
@@ -73,7 +76,12 @@ impl Ledger {
 
     fn leap(&mut self, epoch: Epoch, checkpoint: Option<Checkpoint>) {
         if let Some(checkpoint) = checkpoint.filter(|checkpoint| checkpoint.durable > self.durable) {
-            *self = Self { durable: checkpoint.durable, clock: self.clock, ..Self::new(self.group, self.groups) };
+            *self = Self {
+                durable: checkpoint.durable,
+                clock: self.clock,
+                rule: self.rule.take(),
+                ..Self::new(self.group, self.groups)
+            };
             for (view, deleted) in checkpoint.teams {
                 if !view.settings.deleted {
                     Arc::make_mut(&mut self.names).insert(view.settings.name.clone(), (view.team, 0));
@@ -103,7 +111,7 @@ impl Ledger {
         !self.accounts.is_empty()
     }
 
-    fn living(&self, team: TeamId) -> Result<&Account, Refusal> {
+    pub(super) fn living(&self, team: TeamId) -> Result<&Account, Refusal> {
         self.accounts
             .get(&team)
             .map(|account| &**account)
@@ -172,7 +180,7 @@ impl Ledger {
     }
 
     /// Edits an account, and notes what that means for checkpoints and the collector.
-    fn edit<T>(&mut self, team: TeamId, edit: impl FnOnce(&mut Account) -> T) -> Option<T> {
+    pub(super) fn edit<T>(&mut self, team: TeamId, edit: impl FnOnce(&mut Account) -> T) -> Option<T> {
         let account = Arc::make_mut(self.accounts.get_mut(&team)?);
         let state = |view: &View| (view.layout, view.deletions, view.settings.clone());
         let before = state(&account.view);
@@ -192,6 +200,9 @@ impl Ledger {
 
     fn team_command(&mut self, team: TeamId, command: TeamCommand) -> Result<Done, Refusal> {
         self.living(team)?;
+        if let TeamCommand::Open { replicas, .. } = &command {
+            self.admit(replicas)?;
+        }
         let (held, is_full) = match command {
             TeamCommand::Stage { spans, .. } if spans > self.allowance => (self.held(), false),
             TeamCommand::Delete { .. } if self.room.is_none() => {
@@ -259,7 +270,7 @@ impl Ledger {
         self.accounts.get(&object_maker(object).0).is_some_and(|account| !account.view.may_need(object))
     }
 
-    fn extents(&self, holder: Option<&Addr>) -> Vec<ExtentSummary> {
+    pub(super) fn extents(&self, holder: Option<&Addr>) -> Vec<ExtentSummary> {
         let all = self.views().flat_map(|(view, _)| view.extents.iter().map(|(&id, extent)| (view.team, id, extent)));
         all.filter(|(_, _, extent)| holder.is_none_or(|holder| extent.replicas.contains(holder)))
             .map(|(team, id, extent)| ExtentSummary {
@@ -290,6 +301,8 @@ impl Machine for Ledger {
             Command::Team(team, command) => return self.team_command(team, command),
             Command::DeleteTeam(team) => self.delete_team(team),
             Command::Tick(tick) => self.tick(&tick),
+            Command::Rule(rule) => self.adopt(rule),
+            Command::At { subject, seen, command } => return self.apply_at(subject, seen, *command),
             Command::Room(room) => self.room = Some(room),
             Command::Leap { epoch, checkpoint } if epoch > self.epoch => self.leap(epoch, checkpoint),
             Command::Leap { .. } => {}
@@ -316,6 +329,8 @@ impl Machine for Ledger {
             Query::Garbage(objects) => {
                 Answer::Garbage(objects.iter().copied().filter(|&id| self.is_garbage(id)).collect())
             }
+            Query::Rule => self.answer_rule(),
+            Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::Durable => Answer::Durable(self.durable),
         })
     }

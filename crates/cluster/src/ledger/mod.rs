@@ -1,7 +1,9 @@
 //! The ledger: the state machines that Raft replicates. They are synchronous, and know no clock or network.
 //!
 //! The [`root`] group lists the members. Each team lives for good in one of the other groups, whose [`Ledger`] orders
-//! its writes and knows which extent or segment holds each of them. Every command is safe to apply twice or late.
+//! its writes and knows which extent or segment holds each of them. A command may be applied twice, or any time after its
+//! sender has given up. So each names what it was decided on, and does nothing once that is gone: a number that is never
+//! given out again, a version, or a [`revision`]. The few that don't are hints, which can only cost time.
 
 mod account;
 mod burial;
@@ -15,8 +17,10 @@ pub mod policy;
 mod recent;
 mod records;
 pub mod retention;
+pub mod revision;
 pub mod room;
 pub mod root;
+pub mod rule;
 mod spread;
 pub mod v1;
 mod view;

@@ -11,7 +11,13 @@ use tidewrack_index::{Burial, Mark, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
-use super::{Change, Checkpoint, Content, Job, Listing, TeamId, View, epoch::Epoch, policy::Caps, retention::Now};
+use super::{
+    Change, Checkpoint, Content, Job, Listing, TeamId, View,
+    epoch::Epoch,
+    policy::Caps,
+    retention::Now,
+    revision::{Revision, Subject},
+};
 use crate::{Scope, TeamStatus};
 
 /// A command to a team group.
@@ -37,6 +43,14 @@ pub enum Command {
     DeleteTeam(TeamId),
     /// Says how much memory the leader's node has for the group's lasting records.
     Room(super::room::Records),
+    /// Says which holders are enough from now on, unless the group has a later rule.
+    Rule(Arc<super::rule::Rule>),
+    /// Carries out a command, unless its subject has changed since it was seen.
+    At {
+        subject: Subject,
+        seen: Revision,
+        command: Box<Command>,
+    },
 }
 
 /// A command about one team.
@@ -239,7 +253,7 @@ pub enum Refusal {
     Taken,
     /// The extent is closed, or the job, input or staged request is no longer current.
     Gone,
-    /// A part was checked through less than the floor, or in an earlier epoch.
+    /// A part was checked through less than the floor, or in an earlier epoch; or a command's subject has changed.
     Stale,
     /// Too much of the team's data waits to be sealed, or to be purged.
     Backlog,
@@ -249,6 +263,10 @@ pub enum Refusal {
     Full,
     /// The group has no number or no memory left for a team.
     TooManyTeams,
+    /// The group's rule, which has this version, does not admit an extent's holders.
+    Holders {
+        rule: u64,
+    },
 }
 
 /// A question to a team group.
@@ -280,6 +298,8 @@ pub enum Query {
     Sealed(Vec<(TeamId, u64)>),
     /// Which of these objects no view will list again.
     Garbage(Vec<u128>),
+    Rule,
+    Revision(Subject),
 }
 
 /// The answer to the query of the same name.
@@ -295,6 +315,12 @@ pub enum Answer {
     Durable(u64),
     Sealed(Vec<(TeamId, u64)>),
     Garbage(Vec<u128>),
+    /// With the holders of each unsealed extent that the rule does not admit.
+    Rule {
+        version: u64,
+        outlawed: Vec<Vec<Addr>>,
+    },
+    Revision(Revision),
 }
 
 /// An extent, in brief.

@@ -1,6 +1,7 @@
 //! The root group's state machine: the roster of members, and where the groups should live.
 //!
-//! The roster only steers work. A stale or wrong one costs time, and never changes an answer.
+//! A node's copy only steers its work, so a stale one costs time. Each team group judges holders by its own
+//! [`Rule`](super::rule::Rule).
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -31,6 +32,7 @@ pub struct Profile {
 pub enum Standing {
     #[default]
     Serving,
+    /// On its way out, unless it starts again.
     Draining,
     /// No longer a member, unless it starts again.
     Left,
@@ -66,8 +68,12 @@ pub enum RootCommand {
     Liveness {
         seen_at: u64,
         nodes: Vec<(Addr, Option<Profile>)>,
+        /// Whether a node that has started again serves even if it was still draining.
+        #[serde(with = "tidewrack_index::stored::since_4")]
+        ends_drains: bool,
     },
-    /// Starts draining a node, unless fewer than `least` others would be left at work.
+    /// Starts draining a node, unless fewer than `least` others would be left at work. This and the next are only in logs
+    /// of formats 2 and 3.
     Drain {
         node: Addr,
         least: usize,
@@ -84,6 +90,12 @@ pub enum RootCommand {
         seen_at: u64,
         voters: Vec<Vec<Addr>>,
     },
+    /// Takes a node a step toward leaving.
+    Stand {
+        seen_at: u64,
+        node: Addr,
+        standing: Standing,
+    },
 }
 
 impl Roster {
@@ -91,6 +103,11 @@ impl Roster {
         let voters = vec![founders.to_vec(); groups as usize + 1];
         let members = founders.iter().map(|founder| (founder.clone(), Member { changed: 1, ..Member::default() }));
         Self { version: 1, members: Arc::new(members.collect()), voters: Arc::new(voters) }
+    }
+
+    /// The version at which a member last changed.
+    pub fn last_change(&self) -> u64 {
+        self.members.values().map(|member| member.changed).max().unwrap_or(0)
     }
 
     /// What one who has `version` lacks, if anything. A version from a log whose end was given up gets everything.
@@ -104,15 +121,15 @@ impl Roster {
 
     /// Takes in the result of [`Self::since`].
     pub fn absorb(&mut self, news: Self) {
-        // News of another epoch lists every member, and may lack some that only the lost end knew.
-        if epoch::of(news.version) > epoch::of(self.version) {
+        // News of another epoch, or of an earlier version, lists every member, and may lack some that this roster has.
+        if epoch::of(news.version) > epoch::of(self.version) || news.version < self.version {
             self.members = Arc::default();
         }
         Arc::make_mut(&mut self.members).extend(Arc::unwrap_or_clone(news.members));
         (self.version, self.voters) = (news.version, news.voters);
     }
 
-    /// Moves a member on, if it stands where it is expected to. So a command that comes late undoes nothing.
+    /// Moves a member on, if it stands where it is expected to.
     fn pass(&mut self, node: &Addr, from: Standing, to: Standing) {
         if let Some(member) = Arc::make_mut(&mut self.members).get_mut(node).filter(|member| member.standing == from) {
             (member.standing, member.changed) = (to, self.version + 1);
@@ -135,12 +152,12 @@ impl Machine for Roster {
     fn apply(&mut self, command: RootCommand) -> bool {
         let mut version = self.version + 1;
         match command {
-            RootCommand::Liveness { seen_at, nodes } if seen_at == self.version => {
+            RootCommand::Liveness { seen_at, nodes, ends_drains } if seen_at == self.version => {
                 for (addr, profile) in nodes {
                     let member = Arc::make_mut(&mut self.members).entry(addr).or_default();
                     (member.up, member.changed) = (profile.is_some(), version);
                     if let Some(profile) = profile {
-                        if member.standing == Standing::Left && profile.boot != member.profile.boot {
+                        if (ends_drains || member.standing == Standing::Left) && profile.boot != member.profile.boot {
                             member.standing = Standing::Serving;
                         }
                         member.profile = profile;
@@ -171,7 +188,14 @@ impl Machine for Roster {
                 listed.iter_mut().zip(voters).for_each(|(listed, left)| *listed = left);
             }
             RootCommand::Voters { seen_at, voters } if seen_at == self.version => self.voters = Arc::new(voters),
-            RootCommand::Liveness { .. } | RootCommand::Voters { .. } | RootCommand::Leap { .. } => return false,
+            RootCommand::Stand { seen_at, node, standing } if seen_at == self.version => {
+                let member = Arc::make_mut(&mut self.members).entry(node);
+                member.and_modify(|member| (member.standing, member.changed) = (standing, version));
+            }
+            RootCommand::Liveness { .. }
+            | RootCommand::Voters { .. }
+            | RootCommand::Stand { .. }
+            | RootCommand::Leap { .. } => return false,
         }
         self.version = version;
         true

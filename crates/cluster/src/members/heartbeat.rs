@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Members, Placement, leader::SILENCE};
+use super::{Members, Placement};
 use crate::{
     base::{
         fault::Outcome,
@@ -32,6 +32,8 @@ const OUT_OF_TOUCH: Duration = Duration::from_millis(1_500);
 pub struct Heartbeat {
     from: Addr,
     pub profile: Profile,
+    /// The version of the roster that the node has.
+    roster: u64,
     /// The groups that the node leads, with the voters that they have now.
     pub led: Vec<(u32, Vec<Addr>)>,
     /// What taking writes costs it.
@@ -40,12 +42,20 @@ pub struct Heartbeat {
     pub lag: u32,
 }
 
+impl Heartbeat {
+    /// Whether it is from the run of the node that the roster lists, or from a later one. One from an earlier run can
+    /// arrive at any time, but can't know of the node's last change.
+    pub fn is_current(&self, roster: &Roster) -> bool {
+        let listed = roster.members.get(&self.from);
+        listed.is_none_or(|member| member.profile.boot == self.profile.boot || member.changed <= self.roster)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     own: Heartbeat,
     /// The heartbeats of others that it has taken as their deputy.
     relayed: Vec<Heartbeat>,
-    roster: u64,
     /// Whether a node that does not lead should take it too.
     for_deputy: bool,
 }
@@ -70,18 +80,11 @@ impl Call for Report {
     type Reply = Reply;
 
     async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(Reply, Vec<u8>)> {
-        let Self { own, relayed, roster: known, for_deputy } = self;
+        let Self { own, relayed, for_deputy } = self;
+        let known = own.roster;
         let news = if let Some(roster) = members.ledger.root.leading(0) {
-            let (mut heard, at) = (members.heard.lock(), Instant::now());
-            for heartbeat in relayed {
-                // It may be from before a restart.
-                let outdates =
-                    |last: &Heard| last.heartbeat.profile.boot != heartbeat.profile.boot && at - last.at < SILENCE;
-                if !heard.get(&heartbeat.from).is_some_and(outdates) {
-                    heard.insert(heartbeat.from.clone(), Heard { heartbeat, at });
-                }
-            }
-            heard.insert(own.from.clone(), Heard { heartbeat: own, at });
+            let (current, at) = (relayed.into_iter().chain([own]).filter(|it| it.is_current(&roster)), Instant::now());
+            members.heard.lock().extend(current.map(|heartbeat| (heartbeat.from.clone(), Heard { heartbeat, at })));
             roster.since(known)
         } else if for_deputy && members.answered.lock().elapsed() < OUT_OF_TOUCH {
             members
@@ -117,9 +120,15 @@ impl Members {
         let load = self.load.own.load(Ordering::Relaxed);
         let lag = self.lag.own.load(Ordering::Relaxed);
         Report {
-            own: Heartbeat { from: self.cx.me.clone(), profile, led, load, lag },
+            own: Heartbeat {
+                from: self.cx.me.clone(),
+                profile,
+                roster: self.placement().roster.version,
+                led,
+                load,
+                lag,
+            },
             relayed: std::mem::take(&mut *self.to_relay.lock()).into_values().collect(),
-            roster: self.placement().roster.version,
             for_deputy,
         }
     }
@@ -135,11 +144,17 @@ impl Members {
 
     /// Reports to a node, and says whether it took the report. Otherwise it may tell of others to try.
     async fn report_to(&self, node: &Addr, for_deputy: bool, told: &mut Vec<Addr>) -> bool {
-        match self.cx.call(node, &self.report(for_deputy)).await {
+        let report = self.report(for_deputy);
+        match self.cx.call(node, &report).await {
             Ok(Reply::News(news, mean, median)) => {
                 self.lag.median.store(median, Ordering::Relaxed);
                 self.load.mean.store(mean, Ordering::Relaxed);
-                news.into_iter().for_each(|news| self.absorb(news));
+                if let Some(news) = news
+                    && let placement = self.placement.lock()
+                    && placement.roster.version == report.own.roster
+                {
+                    self.absorb(placement, news);
+                }
                 *self.answered.lock() = Instant::now();
                 return true;
             }
@@ -199,7 +214,7 @@ pub async fn send(members: Arc<Members>) {
         };
         if members.report_to(&node, false, &mut told).await {
             (candidates, pause) = (vec![node], EAGER);
-            let forming = !members.is_listed() || members.starting.lock().is_some();
+            let forming = !members.is_listed() || members.starting.lock().is_some() || members.arrival.lock().is_some();
             rest(if forming && members.placement().roster.members.len() < 20 { EAGER } else { HEARTBEAT }).await;
         }
     }

@@ -14,7 +14,7 @@ use crate::ledger::root::{RootCommand, Roster};
 
 const ROUND: Duration = Duration::from_millis(250);
 /// A node that has not reported for this long is listed as down.
-pub const SILENCE: Duration = Duration::from_millis(3_500);
+const SILENCE: Duration = Duration::from_millis(3_500);
 /// Voters move for balance once no member has changed for this long.
 const CALM: Duration = Duration::from_secs(5);
 /// The nodes that have just started which one round lists. Each then asks every group, and hundreds would swamp them.
@@ -73,7 +73,8 @@ impl Members {
         let silent = roster.members.iter().filter(|(node, member)| member.up && self.silence(node, term) > SILENCE);
         let mut nodes: Vec<_> = silent.map(|(node, _)| (node.clone(), None)).collect();
         let heard = self.heard.lock();
-        let mut recent: Vec<_> = heard.iter().filter(|(_, heard)| heard.at.elapsed() < SILENCE / 2).collect();
+        let recent = heard.iter().filter(|(_, it)| it.at.elapsed() < SILENCE / 2 && it.heartbeat.is_current(roster));
+        let mut recent: Vec<_> = recent.collect();
         // Of those that ask to rest, the slowest may.
         recent.sort_by_key(|(_, heard)| Reverse(heard.heartbeat.lag));
         let (mut spare, mut newcomers) = (None, 0);
@@ -95,11 +96,11 @@ impl Members {
                 nodes.push((node.clone(), Some(profile)));
             }
         }
-        (!nodes.is_empty()).then_some(RootCommand::Liveness { seen_at: roster.version, nodes })
+        (!nodes.is_empty()).then_some(RootCommand::Liveness { seen_at: roster.version, nodes, ends_drains: true })
     }
 
     fn better_voters(&self, roster: &Roster, term: &mut Term) -> Option<RootCommand> {
-        let changed = roster.members.values().map(|member| member.changed).max()?;
+        let changed = roster.last_change();
         if changed != term.changed.0 {
             term.changed = (changed, Instant::now());
         }

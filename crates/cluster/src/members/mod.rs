@@ -2,6 +2,7 @@
 
 mod clocks;
 mod discovery;
+mod draining;
 mod fares;
 mod founding;
 mod health;
@@ -10,15 +11,20 @@ mod lag;
 mod leader;
 mod load;
 mod placement;
+mod protection;
 mod readiness;
 mod seats;
 mod voters;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 pub use founding::check_seeds;
 pub use load::Load;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 pub use placement::{Placement, mix};
 use tidewrack_mesh::{Addr, Disk, Journal};
 use tokio::{sync::watch, time::Instant};
@@ -52,6 +58,9 @@ pub struct Members {
     placement: Mutex<Arc<Placement>>,
     /// The first step of starting that is not done yet.
     starting: Mutex<Option<String>>,
+    arrival: Mutex<Option<protection::Arrival>>,
+    /// The groups whose voters this node is changing.
+    moving: Mutex<BTreeSet<u32>>,
     /// The root group's voters according to the bucket, if the node had to look.
     discovered: Mutex<Vec<Addr>>,
     /// When the root leader, or a deputy in touch with it, last answered.
@@ -79,6 +88,8 @@ impl Members {
         Self {
             placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
             starting: Mutex::new(Some("starting".into())),
+            arrival: Mutex::new(Some(protection::Arrival::at(0))),
+            moving: Mutex::default(),
             discovered: Mutex::default(),
             answered: Mutex::new(Instant::now()),
             heard: Mutex::default(),
@@ -121,6 +132,8 @@ impl Members {
         self.cx.tasks.keep_running(health::stand_aside(self.clone()));
         self.cx.tasks.keep_running(lag::watch(self.clone(), on_rest));
         self.cx.tasks.keep_running(leader::keep_roster(self.clone()));
+        self.cx.tasks.keep_running(protection::see_arrivals_through(self.clone()));
+        self.cx.tasks.keep_running(draining::finish_drains(self.clone()));
     }
 
     pub fn placement(&self) -> Arc<Placement> {
@@ -163,16 +176,24 @@ impl Members {
     /// Fetches the roster's changes now, ahead of the next heartbeat.
     pub async fn refresh_roster(&self) -> Outcome<()> {
         let roster = self.ledger.root.query(0, ()).await?;
-        roster.since(self.placement().roster.version).into_iter().for_each(|news| self.absorb(news));
+        let placement = self.placement.lock();
+        if let Some(news) = roster.since(placement.roster.version).filter(|_| roster.version > placement.roster.version)
+        {
+            self.absorb(placement, news);
+        }
         Ok(())
     }
 
-    fn absorb(&self, news: Roster) {
-        let mut placement = self.placement.lock();
+    /// Takes in what has changed since the placement's version.
+    fn absorb(&self, mut placement: MutexGuard<Arc<Placement>>, news: Roster) {
         let mut roster = if placement.roster.version == 0 { Roster::default() } else { placement.roster.clone() };
         roster.absorb(news);
         self.cx.metrics.count_nodes(&roster);
-        *placement = Arc::new(Placement::new(roster, self.charter.replicas));
+        let next = Arc::new(Placement::new(roster, self.charter.replicas));
+        if protection::is_return(&self.cx.me, &placement, &next) {
+            *self.arrival.lock() = Some(protection::Arrival::at(next.roster.version));
+        }
+        *placement = next;
         drop(placement);
         self.point_at_voters();
     }

@@ -1,5 +1,7 @@
 //! Which nodes a team's work goes to. Every node works that out alone, by rendezvous hashing over the roster.
 
+use std::sync::Arc;
+
 use tidewrack_mesh::Addr;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -8,6 +10,7 @@ use crate::{
     ledger::{
         TeamId,
         root::{Roster, Standing},
+        rule::Rule,
     },
 };
 
@@ -15,7 +18,8 @@ use crate::{
 pub struct Placement {
     /// Version 0 is only assumed from the seeds.
     pub roster: Roster,
-    /// The copies that an extent or a group should have.
+    pub rule: Arc<Rule>,
+    /// The rule's number of copies.
     pub replicas: usize,
     serving: Vec<(Addr, u64, Roles)>,
 }
@@ -33,8 +37,8 @@ impl Placement {
         let serving = roster.members.iter().filter(|(_, member)| member.standing == Standing::Serving);
         let serving: Vec<_> =
             serving.map(|(addr, member)| (addr.clone(), Self::hash(addr), member.profile.roles)).collect();
-        let replicas = replicas.unwrap_or(if serving.len() >= 5 { 5 } else { 3 }).min(serving.len()).max(1);
-        Self { roster, replicas, serving }
+        let rule = Arc::new(Rule::of(&roster, replicas));
+        Self { roster, replicas: rule.copies, rule, serving }
     }
 
     /// How many more nodes may rest: a tenth in all, since the others must take over their work.
@@ -57,16 +61,21 @@ impl Placement {
         self.roster.members.get(node).is_some_and(|member| member.up)
     }
 
-    /// The nodes with a role in their order for `key`, followed by others if too few are up to survive failures.
-    /// Nodes that are down keep their rank, so that their return changes little.
-    fn ranked(&self, key: u64, role: fn(Roles) -> bool) -> Vec<Addr> {
+    /// All serving nodes in their order for `key`, and how many of them should do a role's work: those with the role, followed
+    /// by others if too few are up to survive failures. Nodes that are down keep their rank, so that their return changes little.
+    fn order(&self, key: u64, role: fn(Roles) -> bool) -> (Vec<&Addr>, usize) {
         let mut nodes: Vec<_> =
             self.serving.iter().map(|(addr, hash, roles)| (!role(*roles), mix(*hash, key), addr)).collect();
         nodes.sort_unstable();
         let with_role = nodes.partition_point(|&(lacks_role, _, _)| !lacks_role);
         let mut up = nodes.iter().zip(1..).filter(|((_, _, addr), _)| self.is_up(addr));
         let enough = up.nth(self.replicas - 1).map_or(nodes.len(), |(_, count)| count);
-        nodes.into_iter().take(with_role.max(enough)).map(|(_, _, addr)| addr.clone()).collect()
+        (nodes.into_iter().map(|(_, _, addr)| addr).collect(), with_role.max(enough))
+    }
+
+    fn ranked(&self, key: u64, role: fn(Roles) -> bool) -> Vec<Addr> {
+        let (nodes, meant) = self.order(key, role);
+        nodes.into_iter().take(meant).cloned().collect()
     }
 
     pub fn writers(&self, team: TeamId) -> Vec<Addr> {
@@ -98,23 +107,22 @@ impl Placement {
 
     /// The holders of a new extent: its writer, then healthy nodes in as many zones as there are.
     ///
-    /// Nodes that are down fill the list if need be, or if one zone would otherwise have a majority, and so could be
-    /// alone in holding an acknowledged span. They won't hold the extent, but they count toward its majority.
+    /// Nodes without the role, and then nodes that are down, fill the list if need be, or if one zone would otherwise have a
+    /// majority, and so could be alone in holding an acknowledged span. Those that are down won't hold the extent, but they
+    /// count toward its majority.
     pub fn holders(&self, writer: &Addr, team: TeamId, healthy: impl Fn(&Addr) -> bool) -> Vec<Addr> {
         let resting = |node: &Addr| self.roster.members.get(node).is_some_and(|member| member.profile.resting);
         // A writer has only a few sets of peers, so its connections don't grow with the cluster.
-        let mut others = self.ranked(mix(Self::hash(writer), u64::from(team % 3)), |roles| roles.ingest);
-        others.retain(|node| node != writer);
+        let (others, meant) = self.order(mix(Self::hash(writer), u64::from(team % 3)), |roles| roles.ingest);
         let mut holders = vec![writer.clone()];
-        while holders.len() < self.replicas && !others.is_empty() {
-            let down = holders[1..].iter().filter(|node| !self.is_up(node)).count();
-            let cost = |node: &Addr| {
-                let (neighbours, minority) = (self.neighbours(node, &holders), self.replicas / 2);
-                let leaves_no_majority = down >= minority && !self.is_up(node);
-                (leaves_no_majority, neighbours >= minority, !healthy(node), neighbours, resting(node))
+        while holders.len() < self.replicas {
+            let cost = |&(rank, node): &(usize, &&Addr)| {
+                let near = self.neighbours(node, &holders);
+                (self.rule.crowds(near), !self.is_up(node), rank >= meant, !healthy(node), near, resting(node))
             };
-            let best = (0..others.len()).min_by_key(|&at| cost(&others[at])).unwrap_or(0);
-            holders.push(others.remove(best));
+            let best = others.iter().enumerate().filter(|(_, node)| !holders.contains(node)).min_by_key(cost);
+            let Some((_, &best)) = best else { break };
+            holders.push(best.clone());
         }
         holders
     }
@@ -137,7 +145,7 @@ impl Placement {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use std::sync::Arc;
+    use tidewrack_mesh::sim::Rng;
 
     use super::*;
     use crate::ledger::root::{Member, Profile};
@@ -174,7 +182,35 @@ pub(crate) mod tests {
         };
         assert_eq!(in_its_zone(&placement), 2);
         Arc::make_mut(&mut placement.roster.members).values_mut().for_each(|node| node.up = node.profile.zone == "0");
-        assert_eq!(in_its_zone(&placement), 3);
+        assert_eq!(in_its_zone(&Placement::new(placement.roster, None)), 3);
+    }
+
+    #[test]
+    fn nodes_that_fill_in_give_no_zone_a_majority() {
+        let mut roster = placement(9, 3, 1).roster;
+        Arc::make_mut(&mut roster.members).values_mut().skip(3).for_each(|node| node.profile.roles.ingest = false);
+        let placement = Placement::new(roster, None);
+        for (writer, team) in placement.roster.members.keys().flat_map(|writer| [0, 1, 2].map(|team| (writer, team))) {
+            let holders = placement.holders(writer, team, |_| true);
+            assert!(holders.iter().all(|holder| placement.neighbours(holder, &holders) < 2), "{holders:?}");
+        }
+    }
+
+    #[test]
+    fn in_any_cluster_holders_are_admitted_and_have_a_majority_that_is_up() {
+        for mut rng in (0..2_000).map(Rng::new) {
+            let mut roster = placement(1 + rng.index(12), 1, 1).roster;
+            for member in Arc::make_mut(&mut roster.members).values_mut().skip(1) {
+                (member.profile.zone, member.profile.roles.ingest) = (rng.index(4).to_string(), rng.chance(0.6));
+                member.up = rng.chance(0.6);
+                member.standing = if rng.chance(0.9) { Standing::Serving } else { Standing::Draining };
+            }
+            let placement = Placement::new(roster, *rng.pick(&[None, Some(3)]));
+            let holders = placement.holders(&"n0000".into(), 7, |node| Placement::hash(node).is_multiple_of(2));
+            let working = placement.roster.members.values().filter(|member| member.takes_work()).count();
+            let up = holders.iter().filter(|holder| placement.is_up(holder)).count();
+            assert!(placement.rule.admits(&holders) && up >= working.min(holders.len() / 2 + 1), "{holders:?}");
+        }
     }
 
     #[test]

@@ -6,10 +6,6 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::{Members, health::Echo};
-use crate::{
-    base::fault::{Fault, Outcome},
-    ledger::Ledger,
-};
 
 /// How long a voter has to answer. Probes of `/readyz` often give up after a second.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -21,34 +17,6 @@ impl Members {
 
     pub fn note_starting(&self, step: String) {
         *self.starting.lock() = Some(step);
-    }
-
-    /// Fails while a group, or one of its extents, has fewer copies than the cluster's size promises. Each group's newest
-    /// voter waits for this as it starts, so a cluster that has grown can spare its minority once all nodes are ready.
-    pub fn check_growth(&self) -> Outcome<()> {
-        let placement = self.placement();
-        let working = placement.roster.members.values().filter(|member| member.takes_work()).count();
-        let copies = placement.replicas.min(working);
-        for (group, listed) in (0..).zip(placement.roster.voters.iter()) {
-            if listed.len() >= copies && !listed.contains(&self.cx.me) {
-                continue;
-            }
-            let voters = if group == self.ledger.group_count {
-                self.ledger.root.settled_voters(0)
-            } else {
-                self.ledger.groups.settled_voters(group)
-            };
-            if voters.is_none_or(|voters| voters.len() < copies) {
-                return Err(Fault::elsewhere(format!("waiting for group {group} to get its voters")));
-            }
-            let ledger = self.ledger.groups.local(group);
-            let mut extents = ledger.iter().flat_map(Ledger::views).flat_map(|(view, _)| view.extents.values());
-            // Sealing needs the store, so the extent's own holders don't wait for it. Some voter is not among them.
-            if extents.any(|extent| extent.replicas.len() < copies && !extent.replicas.contains(&self.cx.me)) {
-                return Err(Fault::elsewhere(format!("waiting for extents of under {copies} replicas to be sealed")));
-            }
-        }
-        Ok(())
     }
 
     fn ledger_waits_for(&self) -> Option<String> {
@@ -83,6 +51,7 @@ impl Members {
             return Err(step);
         }
         let placement = self.placement();
+        self.check_growth().map_err(|fault| fault.to_string())?;
         for (group, voters) in (0..).zip(placement.roster.voters.iter()) {
             let (caught_up, actual) = if group == self.ledger.group_count {
                 (self.ledger.root.caught_up(0), self.ledger.root.voters(0))

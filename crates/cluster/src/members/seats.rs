@@ -1,6 +1,10 @@
 //! Every leader's duty of giving its group the voters that the roster lists, and of handing it over before it leaves.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -9,71 +13,113 @@ use tidewrack_mesh::{
     Addr,
     raft::{Groups, Machine},
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{Members, heartbeat::HEARTBEAT};
+use super::{Members, Placement, heartbeat::HEARTBEAT};
 use crate::base::{
     fault::Outcome,
     peer::{Call, Service},
 };
 
-/// Asks a node for the voters that it knows a group to have. The root group is numbered last.
+/// How long a voter has to say who the others are.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Asks a node for the voters that it knows its groups to have, unless they are changing. The root group is numbered last.
 #[derive(Serialize, Deserialize)]
-pub struct Seats(u32);
+pub struct Seats;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seated {
+    pub voters: Vec<Addr>,
+    /// Whether the leader says so, and has begun no change.
+    pub at_rest: bool,
+}
 
 impl Call for Seats {
     const SERVICE: Service = Service::Seats;
     type Server = Members;
-    type Reply = Option<Vec<Addr>>;
+    type Reply = BTreeMap<u32, Seated>;
 
     async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        Ok((
-            if self.0 == members.ledger.group_count {
-                members.ledger.root.voters(0)
+        let (ledger, moving) = (&members.ledger, members.moving.lock().clone());
+        let seated = |group| {
+            let (voters, leads) = if group == ledger.group_count {
+                (ledger.root.settled_voters(0), ledger.root.leads(0))
             } else {
-                members.ledger.groups.voters(self.0)
-            },
-            Vec::new(),
-        ))
+                (ledger.groups.settled_voters(group), ledger.groups.leads(group))
+            };
+            let voters = voters.filter(|voters| voters.contains(&members.cx.me))?;
+            Some((group, Seated { voters, at_rest: leads && !moving.contains(&group) }))
+        };
+        Ok(((0..=ledger.group_count).filter_map(seated).collect(), Vec::new()))
     }
 }
 
 impl Members {
-    /// Whether every group has reached these voters.
-    pub async fn groups_have(&self, wanted: &[Vec<Addr>]) -> bool {
-        let reached = async |(group, wanted): (u32, &Vec<Addr>)| {
-            let Some(voter) = self.healthy_first(&self.placement(), wanted.clone()).into_iter().next() else {
-                return false;
-            };
-            matches!(self.cx.call(&voter, &Seats(group)).await, Ok(Some(voters)) if same(&voters, wanted))
+    /// Each group's voters, if most of them say so. Any later change would have needed one of those.
+    pub(super) async fn seated(&self, placement: &Placement) -> BTreeMap<u32, Seated> {
+        let mut listed = BTreeSet::from_iter(placement.roster.voters.iter().flatten());
+        listed.retain(|voter| !self.cx.network.suspect(voter));
+        let replies = join_all(listed.into_iter().map(|voter| timeout(PATIENCE, self.cx.call(voter, &Seats)))).await;
+        let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
+        let agreed = |group| {
+            let said = replies.iter().filter_map(|reply| reply.get(&group));
+            let agreeing = |one: &Seated| said.clone().filter(|other| other.voters == one.voters).count();
+            let agreed = said.clone().filter(|one| 2 * agreeing(one) > one.voters.len());
+            Some((group, agreed.max_by_key(|one| one.at_rest)?.clone()))
         };
-        join_all((0..).zip(wanted).map(reached)).await.into_iter().all(|reached| reached)
+        (0..=self.ledger.group_count).filter_map(agreed).collect()
     }
 
-    /// Moves each group that this node leads toward the voters that the roster gives it.
+    /// Gives each group that this node leads the roster's rule, and moves it toward the roster's voters.
     pub async fn follow_roster(&self) {
+        let follow_group = async |group: u32| {
+            loop {
+                sleep(HEARTBEAT / 2).await;
+                if self.placement().roster.version == 0 {
+                    continue;
+                }
+                if group == self.ledger.group_count {
+                    self.follow(&self.ledger.root, 0, group).await;
+                } else if let Some(rule) = self.ledger.groups.leading(group).map(|ledger| ledger.rule_version()) {
+                    self.compare_rules(group, rule).await.ok();
+                    self.follow(&self.ledger.groups, group, group).await;
+                }
+            }
+        };
+        futures::join!(join_all((0..=self.ledger.group_count).map(follow_group)), self.make_up_for_heartbeats());
+    }
+
+    /// Heartbeats go straight to the root leader, while a query may go through other nodes. Only a node that an old roster
+    /// may hold up makes one, or a large cluster would swamp a root group that is in trouble.
+    async fn make_up_for_heartbeats(&self) {
         loop {
-            sleep(HEARTBEAT / 2).await;
-            let roster = self.placement().roster.clone();
-            let Some((root, groups)) = roster.voters.split_last().filter(|_| roster.version > 0) else { continue };
-            let groups = (0..)
-                .zip(groups)
-                .map(|(group, voters)| self.follow(&self.ledger.groups, group, group as usize, voters));
-            futures::join!(join_all(groups), self.follow(&self.ledger.root, 0, self.ledger.group_count as usize, root));
+            sleep(HEARTBEAT).await;
+            let leads = (0..self.ledger.group_count).any(|group| self.ledger.groups.leads(group));
+            let is_held_up = || self.starting.lock().is_none() && self.readiness().is_err();
+            if self.answered.lock().elapsed() > 2 * HEARTBEAT && (leads || is_held_up()) {
+                self.refresh_roster().await.ok();
+            }
         }
     }
 
-    async fn follow<M: Machine>(&self, groups: &Groups<M>, group: u32, listed_at: usize, wanted: &[Addr]) {
+    async fn follow<M: Machine>(&self, groups: &Groups<M>, group: u32, listed_at: u32) {
         // An earlier leader may have left a change halfway, where the old voters and the new must both agree.
-        if groups.settled_voters(group).is_some_and(|voters| same(&voters, wanted)) || !groups.leads(group) {
+        let has = |wanted: &[Addr]| groups.settled_voters(group).is_some_and(|voters| same(&voters, wanted));
+        let wanted = || self.placement().roster.voters[listed_at as usize].clone();
+        if !groups.leads(group) || has(&wanted()) {
             return;
         }
+        // From before the roster is read, so that a drain waits for a move that was decided ahead of it.
+        self.moving.lock().insert(listed_at);
         // This node's roster may be old, and must not undo a move.
-        if self.ledger.root.query(0, ()).await.is_ok_and(|roster| same(&roster.voters[listed_at], wanted))
-            && let Err(cause) = groups.reconfigure(group, wanted).await
+        if self.refresh_roster().await.is_ok()
+            && !has(&wanted())
+            && let Err(cause) = groups.reconfigure(group, &wanted()).await
         {
             tracing::warn!(group = listed_at, %cause, "could not change a group's voters yet");
         }
+        self.moving.lock().remove(&listed_at);
     }
 
     pub async fn hand_over_all(&self) {

@@ -7,6 +7,26 @@ use tidewrack_mesh::Addr;
 use super::{Placement, mix};
 use crate::ledger::root::Standing;
 
+/// Whether the voters are too few, or too many in one zone, and the working nodes allow better.
+pub fn can_be_mended(placement: &Placement, voters: &[Addr]) -> bool {
+    let (rule, members) = (&placement.rule, placement.roster.members.iter());
+    let mut others = members.filter(|(node, member)| member.takes_work() && !voters.contains(node));
+    let (is_short, is_crowded) = (voters.len() < rule.copies, rule.is_crowded(voters));
+    (is_crowded && voters.len() > rule.copies)
+        || others.any(|(node, _)| is_short || (is_crowded && !rule.crowds(placement.neighbours(node, voters))))
+}
+
+/// What speaks against a node as a voter, worst first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Cost {
+    leaving: bool,
+    dead: bool,
+    crowds: bool,
+    lacks_role: bool,
+    neighbours: usize,
+    load: usize,
+}
+
 /// The voters that the groups should have next. Each group gains or loses at most one, so that callers who know the
 /// new list can still find the old leader.
 ///
@@ -24,11 +44,13 @@ pub fn next(
     all.iter().flatten().for_each(|voter| *load.entry(voter.clone()).or_default() += 1);
     for (group, voters) in all.iter_mut().enumerate() {
         let leaving = |node: &Addr| members.get(node).is_none_or(|member| member.standing != Standing::Serving);
-        // What speaks against a node, worst first. Its own seat in this group is not counted as load.
+        // A node's own seat in this group is not counted as load.
         let cost = |node: &Addr, voters: &[Addr]| {
             let lacks_role = members.get(node).is_none_or(|member| !member.profile.roles.ledger);
             let load = load.get(node).copied().unwrap_or(0) - usize::from(voters.contains(node));
-            (leaving(node), dead(node), lacks_role, placement.neighbours(node, voters), load)
+            let neighbours = placement.neighbours(node, voters);
+            let crowds = placement.rule.crowds(neighbours);
+            Cost { leaving: leaving(node), dead: dead(node), crowds, lacks_role, neighbours, load }
         };
         // Only the best of each zone can win a seat, whoever has the others.
         let mut best_of_zones = BTreeMap::new();
@@ -42,9 +64,9 @@ pub fn next(
         };
         let mut worst_first: Vec<_> = voters.iter().map(|voter| (cost(voter, voters), voter.clone())).collect();
         worst_first.sort_by(|a, b| b.cmp(a));
-        let (settled, urgent) =
-            (settled(group), |(leaving, dead, ..): (bool, bool, bool, usize, usize)| leaving || dead);
-        let movable = worst_first.into_iter().filter(|&(cost, _)| urgent(cost) || (settled && calm));
+        let settled = settled(group);
+        let may_move = settled && (calm || can_be_mended(placement, voters));
+        let movable = worst_first.into_iter().filter(|(cost, _)| cost.leaving || cost.dead || may_move);
         let mut swaps = movable.clone().filter_map(|(own, voter)| {
             let rest: Vec<_> = voters.iter().filter(|other| **other != voter).cloned().collect();
             best_beside(&rest).filter(|(cost, _, _)| *cost < own).map(|(_, _, best)| (voter, best))
@@ -96,6 +118,18 @@ mod tests {
         assert_eq!(all.len(), 17 * 5, "no node votes twice");
         for voters in placement.roster.voters.iter() {
             assert!(voters.iter().all(|voter| placement.neighbours(voter, voters) < 2));
+        }
+    }
+
+    #[test]
+    fn a_zone_loses_its_majority_though_the_roster_is_never_calm() {
+        let mut placement = placement(15, 3, 2);
+        placement.roster.voters = Arc::new(vec![placement.roster.members.keys().step_by(3).cloned().collect(); 3]);
+        for _ in 0..3 {
+            placement.roster.voters = Arc::new(next(&placement, |_| true, |_| false, false));
+        }
+        for voters in placement.roster.voters.iter() {
+            assert!(voters.iter().all(|voter| placement.neighbours(voter, voters) < 2), "{voters:?}");
         }
     }
 

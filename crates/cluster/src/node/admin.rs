@@ -5,9 +5,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Order};
-use tidewrack_mesh::Addr;
 use tidewrack_spans::TraceId;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Parts;
@@ -17,14 +16,14 @@ use crate::{
     ledger::{
         Answer, Command, Done, Query, Refusal, TeamCommand, TeamId,
         retention::{Now, cutoff},
-        root::{RootCommand, Standing},
+        revision::Subject,
+        root::Standing,
     },
     views::hash,
 };
 
-const POLL: Duration = Duration::from_millis(100);
-/// A drain gives up when the node still votes after this long.
-const STUCK: Duration = Duration::from_secs(60);
+/// A command is tried anew only while the ledger still has its nonce, in case an earlier try got through.
+const RIVALRY: Duration = Duration::from_secs(3);
 const MAX_NAME: usize = 128;
 
 fn key_id(hash: &[u8; 32]) -> String {
@@ -73,11 +72,10 @@ impl Node {
             return Err(Error::Unavailable("this node has not joined its cluster yet".into()));
         }
         let command = Command::CreateTeam { name: name.into(), nonce: parts.cx.random.number() };
-        let created =
-            match parts.ledger.groups.propose(parts.group_of_name(name), command).await.map_err(Fault::from)? {
-                Ok(Done::Id(team)) => parts.add_key(team as TeamId, Scope::Full, None, true).await,
-                other => Err(other.map_or_else(Fault::from, |_| Fault::garbled())),
-            };
+        let created = match parts.amend(parts.group_of_name(name), Subject::Names, command).await {
+            Ok(Done::Id(team)) => parts.add_key(team as TeamId, Scope::Full, None, true).await,
+            other => Err(other.err().unwrap_or_else(Fault::garbled)),
+        };
         match created {
             Err(Fault::Ledger(Refusal::Taken)) => Err(Error::Conflict("a team has that name already".into())),
             outcome => Ok(outcome?),
@@ -102,11 +100,8 @@ impl Node {
         } else {
             Now { earliest: 0, latest: u64::MAX }
         };
-        self.0
-            .ledger
-            .propose(team, TeamCommand::Retention { retention, now, nonce: self.0.cx.random.number() })
-            .await
-            .map_err(no_such_team)?;
+        let set = TeamCommand::Retention { retention, now, nonce: self.0.cx.random.number() };
+        self.0.amend_team(team, Subject::Retention, set).await?;
         Ok(())
     }
 
@@ -190,24 +185,7 @@ impl Node {
 
     /// Moves a node's work to others. Once this returns, the node can be switched off for good.
     pub async fn drain(&self, node: &str) -> Result<()> {
-        let parts = &self.0;
-        let roster = parts.ledger.root.query(0, ()).await.map_err(Fault::from)?;
-        let mut members = roster.members.iter();
-        let found = members
-            .find(|(address, member)| address.as_str() == node || member.profile.url == node.trim_end_matches('/'));
-        let (address, _) = found.ok_or_else(|| Error::NotFound("no node has that URL or peer address".into()))?;
-        let propose = async |command| parts.ledger.root.propose(0, command).await.map_err(Fault::from);
-        if !propose(RootCommand::Drain { node: address.clone(), least: parts.bucket.charter.replicas.unwrap_or(3) })
-            .await?
-        {
-            return Err(Error::Invalid(
-                "too few working nodes would be left for the replicas; add a node first".into(),
-            ));
-        }
-        parts.wait_until_unseated(address).await?;
-        parts.seal_all(Some(address.clone())).await?;
-        propose(RootCommand::Drained(address.clone())).await?;
-        Ok(())
+        Ok(self.0.members.drain(node).await?)
     }
 }
 
@@ -223,6 +201,28 @@ impl Parts {
         }
     }
 
+    /// Proposes a command for its subject as that is now, and again if a rival gets in between.
+    async fn amend(&self, group: u32, subject: Subject, command: Command) -> Outcome<Done> {
+        let mut first_try = None;
+        loop {
+            let Answer::Revision(seen) = self.ledger.query(group, Query::Revision(subject)).await? else {
+                return Err(Fault::garbled());
+            };
+            if first_try.get_or_insert_with(Instant::now).elapsed() > RIVALRY {
+                return Err(Fault::unavailable("other requests are changing the same thing"));
+            }
+            let command = Command::At { subject, seen, command: Box::new(command.clone()) };
+            match self.ledger.groups.propose(group, command).await? {
+                Err(Refusal::Stale) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    async fn amend_team(&self, team: TeamId, subject: fn(TeamId) -> Subject, command: TeamCommand) -> Outcome<Done> {
+        self.amend(self.ledger.group_of(team), subject(team), Command::Team(team, command)).await.map_err(no_such_team)
+    }
+
     async fn find_key(&self, team: &str, id: &str) -> Outcome<(TeamId, [u8; 32], Scope)> {
         let view = self.views.latest(self.find_team(team).await?).await?.view;
         let key = view.settings.keys.iter().find(|(hash, _)| key_id(hash) == id);
@@ -232,27 +232,7 @@ impl Parts {
     async fn add_key(&self, team: TeamId, scope: Scope, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
         let api_key = format!("tw_{team}_{}", hex::encode(self.cx.random.bytes::<24>()));
         let hash = hash(&api_key);
-        self.ledger
-            .propose(team, TeamCommand::Keys { add: Some((hash, scope)), revoke, first })
-            .await
-            .map_err(no_such_team)?;
+        self.amend_team(team, Subject::Keys, TeamCommand::Keys { add: Some((hash, scope)), revoke, first }).await?;
         Ok(NewKey { id: key_id(&hash), api_key, scope })
-    }
-
-    /// Waits until no group counts the node among its voters.
-    async fn wait_until_unseated(&self, node: &Addr) -> Outcome<()> {
-        let began = Instant::now();
-        while began.elapsed() < STUCK {
-            let roster = self.ledger.root.query(0, ()).await?;
-            if !roster.voters.iter().flatten().any(|voter| voter == node)
-                && self.members.groups_have(&roster.voters).await
-            {
-                return Ok(());
-            }
-            sleep(3 * POLL).await;
-        }
-        Err(Fault::unavailable(
-            "the node's groups have not moved yet; drain any node that is down for good, then this one again",
-        ))
     }
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, future::try_join_all, stream};
-use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
 use super::{Parts, join::left_of};
@@ -16,7 +15,7 @@ use crate::{
 };
 
 const POLL: Duration = Duration::from_millis(100);
-/// A flush or a drain gives up when no extent has been sealed for this long.
+/// A flush gives up when no extent has been sealed for this long.
 const STUCK: Duration = Duration::from_secs(60);
 
 impl Node {
@@ -24,7 +23,7 @@ impl Node {
     pub async fn flush(&self) -> Result<()> {
         let parts = &self.0;
         parts.bucket.is_kept()?;
-        parts.bucket.while_reachable(parts.seal_all(None)).await?;
+        parts.bucket.while_reachable(parts.seal_all()).await?;
         let checkpoints = try_join_all((0..parts.ledger.group_count).map(|group| parts.wait_for_checkpoint(group)));
         parts.bucket.while_reachable(checkpoints).await?;
         Ok(parts.bucket.is_kept()?)
@@ -34,7 +33,7 @@ impl Node {
     pub async fn compact(&self) -> Result<()> {
         let parts = &self.0;
         parts.bucket.is_kept()?;
-        parts.bucket.while_reachable(parts.seal_all(None)).await?;
+        parts.bucket.while_reachable(parts.seal_all()).await?;
         let start = (0..parts.ledger.group_count).map(|group| parts.ledger.groups.propose(group, Command::Compact));
         try_join_all(start).await.map_err(Fault::from)?;
         Ok(())
@@ -42,9 +41,9 @@ impl Node {
 }
 
 impl Parts {
-    /// Seals the extents that exist now: all of them, or those of one holder.
-    pub(super) async fn seal_all(&self, holder: Option<Addr>) -> Outcome<()> {
-        let (mut waiting, mut progress) = (self.ledger.extents(holder.clone()).await?, Instant::now());
+    /// Seals the extents that exist now.
+    async fn seal_all(&self) -> Outcome<()> {
+        let (mut waiting, mut progress) = (self.ledger.extents(None).await?, Instant::now());
         for round in 0.. {
             if waiting.is_empty() {
                 break;
@@ -64,7 +63,7 @@ impl Parts {
                 stream::iter(waiting.iter().filter(|held| !held.closed)).for_each_concurrent(64, seal).boxed().await;
             }
             sleep(POLL).await;
-            let now = left_of(&waiting, self.ledger.extents(holder.clone()).await?);
+            let now = left_of(&waiting, self.ledger.extents(None).await?);
             if now.len() < waiting.len() {
                 progress = Instant::now();
             }

@@ -48,12 +48,12 @@ pub async fn plan(upkeep: Arc<Upkeep>, group: u32) {
     futures::join!(seals, merges);
 }
 
-/// Whether an extent has fewer working holders than it was opened with, or than the cluster now calls for.
+/// Whether an extent has fewer working holders than it was opened with.
 fn is_at_risk(extent: &Extent, placement: &Placement) -> bool {
     let troubled = |node| {
         placement.roster.members.get(node).is_some_and(|member| !member.takes_work() && member.changed > extent.roster)
     };
-    extent.replicas.len() < placement.replicas || extent.replicas.iter().any(troubled)
+    extent.replicas.iter().any(troubled)
 }
 
 /// A job whose worker is asked whether it still has it.

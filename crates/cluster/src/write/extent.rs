@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{Writing, batcher::Batcher};
 use crate::{
-    base::fault::Outcome,
-    ledger::{TeamCommand, TeamId},
+    base::fault::{Fault, Outcome},
+    ledger::{Refusal, TeamCommand, TeamId},
     tails::{SEAL_PATIENCE, SharedTail, stream},
     worker::Assign,
 };
@@ -98,20 +98,23 @@ impl Drop for Claim {
 }
 
 impl Writing {
+    /// Has the team's group number an extent, with holders that its rule admits.
+    async fn propose_extent(&self, team: TeamId) -> Outcome<(u64, Vec<Addr>)> {
+        loop {
+            let placement = self.members.placement();
+            let replicas = placement.holders(&self.cx.me, team, |node| self.members.healthy(&placement, node));
+            let (roster, nonce) = (placement.roster.version, self.cx.random.number());
+            match self.ledger.propose_new(team, TeamCommand::Open { replicas: replicas.clone(), roster, nonce }).await {
+                Err(Fault::Ledger(Refusal::Holders { rule })) if rule != placement.rule.version => {
+                    self.members.compare_rules(self.ledger.group_of(team), rule).await.map_err(Fault::elsewhere)?;
+                }
+                outcome => return Ok((outcome?, replicas)),
+            }
+        }
+    }
+
     pub(super) async fn open_extent(&self, team: TeamId) -> Outcome<Arc<OwnExtent>> {
-        let placement = self.members.placement();
-        let replicas = placement.holders(&self.cx.me, team, |node| self.members.healthy(&placement, node));
-        let id = self
-            .ledger
-            .propose_new(
-                team,
-                TeamCommand::Open {
-                    replicas: replicas.clone(),
-                    roster: placement.roster.version,
-                    nonce: self.cx.random.number(),
-                },
-            )
-            .await?;
+        let (id, replicas) = self.propose_extent(team).await?;
         // Extents that opened together should not all be sealed together.
         let life = self.cx.config.seal_after.mul_f64(1.0 - (self.cx.random.number() % 400) as f64 / 1_000.0);
         let own = Arc::new(OwnExtent {

@@ -206,6 +206,10 @@ impl Writing {
                     tracing::debug!(team = caller.team, ?cause, "a request is written again");
                     again = true;
                 }
+                // A writer is being drained, which this node had not heard.
+                Err(Fault::Ledger(Refusal::Holders { rule })) => {
+                    self.members.compare_rules(self.ledger.group_of(caller.team), rule).await?
+                }
                 Err(Fault::Ledger(Refusal::Backlog)) => {
                     *gate.closed_until.lock() = Some(Instant::now() + BACKLOG_PAUSE);
                     return Err(Refusal::Backlog.into());

@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    ops::Range,
     rc::Rc,
     sync::atomic::Ordering,
     time::Duration,
@@ -27,6 +28,7 @@ pub enum Fault {
     Partition,
     OneWayPartition,
     BadNetwork,
+    LateCopies,
     WipedDisk,
     OldDisk,
     RottenDisk,
@@ -60,6 +62,7 @@ pub const ALL: &[Fault] = {
         Partition,
         OneWayPartition,
         BadNetwork,
+        LateCopies,
         WipedDisk,
         OldDisk,
         RottenDisk,
@@ -85,6 +88,8 @@ pub const ALL: &[Fault] = {
 };
 /// Those that any cluster comes back from by itself.
 pub const CRASHES: [Fault; 4] = [Fault::Crash, Fault::PowerLossToAll, Fault::Pause, Fault::Partition];
+/// How much later a copy of a request may arrive, which is far longer than anything is retried.
+pub const LATE_MS: Range<u64> = 1_000..130_000;
 const MOST_MACHINES: usize = 7;
 
 pub struct Nemesis<'a> {
@@ -172,6 +177,11 @@ impl<'a> Nemesis<'a> {
                     late_ms: 5..longest,
                     ..NetFaults::default()
                 });
+                sleep(2 * length).await;
+                sim.set_faults(NetFaults::default());
+            }
+            Fault::LateCopies => {
+                sim.set_faults(NetFaults { repeat: *rng.pick(&[0.1, 1.0]), late_ms: LATE_MS, ..NetFaults::default() });
                 sleep(2 * length).await;
                 sim.set_faults(NetFaults::default());
             }

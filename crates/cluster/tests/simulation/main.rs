@@ -15,6 +15,7 @@ mod clients;
 mod faults;
 mod history;
 mod random;
+mod reshaping;
 mod scenarios;
 mod spans;
 mod upgrade;
@@ -48,13 +49,22 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn random_seeds_keep_every_promise() {
+    run_seeds(random::run);
+}
+
+#[test]
+fn random_seeds_keep_every_promise_as_the_cluster_changes() {
+    run_seeds(reshaping::run);
+}
+
+fn run_seeds(run: fn(u64) -> Report) {
     show_logs();
     let threads =
         env::var("SIM_THREADS").map_or(thread::available_parallelism().unwrap().get(), |text| text.parse().unwrap());
     let (seeds, total, failed) = (Mutex::new(seeds()), Mutex::new(Report::default()), Mutex::new(Vec::new()));
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            match panic::catch_unwind(|| random::run(seed)) {
+            match panic::catch_unwind(|| run(seed)) {
                 Ok(report) => total.lock().add(&report),
                 Err(cause) => {
                     eprintln!("seed {seed} failed: {}", cause.downcast_ref::<String>().map_or("", String::as_str));

@@ -33,6 +33,10 @@ pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+pub fn addresses(machines: &[Rc<Machine>]) -> Vec<Addr> {
+    machines.iter().map(|machine| machine.addr.clone()).collect()
+}
+
 pub struct World {
     pub sim: Sim,
     pub bucket: Bucket,
@@ -317,12 +321,16 @@ impl World {
 
     /// Drains a machine, live or dead, and switches it off.
     pub async fn retire(&self, machine: &Machine) {
+        self.drain(machine).await;
+        self.switch_off(machine);
+    }
+
+    pub async fn drain(&self, machine: &Machine) {
         self.admin("a node is drained", |node| {
             let addr = machine.addr.clone();
             async move { node.drain(addr.as_str()).await }
         })
         .await;
-        self.switch_off(machine);
     }
 
     /// Takes away a machine that has been drained.

@@ -27,6 +27,7 @@ impl From<&old::Ledger> for Ledger {
             retired: Arc::new(old.retired.clone()),
             allowance: old.allowance,
             room: None,
+            rule: None,
             names: Arc::new(old.names.clone()),
             accounts: old.accounts.iter().map(|(&team, old)| (team, Arc::new(account(old)))).collect(),
         }

@@ -5,10 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use parking_lot::Mutex;
 use tidewrack_cluster::{Caller, Node, Roles};
 use tidewrack_engine::Class;
-use tidewrack_mesh::Addr;
 
 use super::{operations::time_until, *};
-use crate::{bucket::Bucket, random::examine, workload};
+use crate::{bucket::Bucket, random::examine, workload, world::addresses};
 
 /// Long enough for every group's voters to move to where they belong.
 const SETTLING_MS: u64 = 20_000;
@@ -34,7 +33,7 @@ pub(super) fn play_placed(
 }
 
 /// Nine nodes in three zones. The founders share one, so every group starts out wholly in it.
-fn play_in_zones(config: Config, scenario: impl AsyncFn(&World, &[&[Rc<Machine>]])) {
+pub(super) fn play_in_zones(config: Config, scenario: impl AsyncFn(&World, &[&[Rc<Machine>]])) {
     for first in 0..3 {
         let place = |at: usize, machine: &Machine| drop(machine.zone.replace((at / 3).to_string()));
         play_placed(9, config.clone(), place, async |world| {
@@ -45,12 +44,13 @@ fn play_in_zones(config: Config, scenario: impl AsyncFn(&World, &[&[Rc<Machine>]
     }
 }
 
-fn addresses(machines: &[Rc<Machine>]) -> Vec<Addr> {
-    machines.iter().map(|machine| machine.addr.clone()).collect()
-}
-
 /// Saves a span of which only `zone` gets copies, if those are enough for an acknowledgment. Then destroys the zone.
-async fn destroy_with_all_that_it_alone_has(world: &World, zone: &[Rc<Machine>], via: &Machine, span: Version) {
+pub(super) async fn destroy_with_all_that_it_alone_has(
+    world: &World,
+    zone: &[Rc<Machine>],
+    via: &Machine,
+    span: Version,
+) {
     let inside = addresses(zone);
     world.sim.intercept(move |message| {
         only_if(is(message, Service::Append) && !message.is_reply && !inside.contains(&message.to), Verdict::Lose)

@@ -1,0 +1,163 @@
+//! Which holders are enough for an extent. A writer picks them from a roster that may be old, so its group judges them.
+//!
+//! Any node may hand a group the rule that follows from its roster, and the group keeps the latest. An extent is open
+//! only while that admits its holders.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_mesh::Addr;
+
+use super::{
+    Answer, ExtentSummary, Ledger, Refusal,
+    root::{Member, Roster, Standing},
+};
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rule {
+    /// The roster version at which a member last changed.
+    pub version: u64,
+    /// The copies that an extent or a group should have.
+    pub copies: usize,
+    pub spread: Spread,
+    /// Every member, with a number for its zone.
+    zones: BTreeMap<Addr, u32>,
+    draining: BTreeSet<Addr>,
+}
+
+/// Whether the copies can be placed so that no zone has a majority of them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Spread {
+    #[default]
+    TooFewZones,
+    /// Not with a majority that is up. That takes more failures than a cluster promises to bear.
+    TooManyDown,
+    Required,
+}
+
+impl Rule {
+    pub fn of(roster: &Roster, replicas: Option<usize>) -> Self {
+        let mut rule = Self { version: roster.last_change(), ..Self::default() };
+        let mut zones = BTreeMap::<&str, (u32, Vec<&Member>)>::new();
+        for (node, member) in roster.members.iter().filter(|(_, member)| member.standing != Standing::Left) {
+            let next = zones.len() as u32;
+            let (number, serving) = zones.entry(&member.profile.zone).or_insert((next, Vec::new()));
+            rule.zones.insert(node.clone(), *number);
+            match member.standing {
+                Standing::Serving => serving.push(member),
+                _ => _ = rule.draining.insert(node.clone()),
+            }
+        }
+        let serving = rule.zones.len() - rule.draining.len();
+        rule.copies = replicas.unwrap_or(if serving >= 5 { 5 } else { 3 }).min(serving).max(1);
+        let minority = rule.copies / 2;
+        let places = |counts: fn(&&&Member) -> bool| -> usize {
+            zones.values().map(|(_, zone)| zone.iter().filter(counts).count().min(minority)).sum()
+        };
+        if places(|_| true) >= rule.copies {
+            rule.spread = if places(|member| member.up) > minority { Spread::Required } else { Spread::TooManyDown };
+        }
+        rule
+    }
+
+    /// Whether a node that has so many of the other copies in its zone gives that a majority, which it need not have.
+    pub fn crowds(&self, neighbours: usize) -> bool {
+        self.spread == Spread::Required && neighbours >= self.copies / 2
+    }
+
+    /// Whether one zone has more of these copies than can be spared, which it need not have.
+    pub fn is_crowded(&self, nodes: &[Addr]) -> bool {
+        let zones = || nodes.iter().filter_map(|node| self.zones.get(node));
+        let most = self.copies.max(nodes.len().saturating_sub(1)) / 2;
+        self.spread == Spread::Required && zones().any(|zone| zones().filter(|other| *other == zone).count() > most)
+    }
+
+    pub fn admits(&self, holders: &[Addr]) -> bool {
+        let serves = |node| self.zones.contains_key(node) && !self.draining.contains(node);
+        holders.len() >= self.copies && !self.is_crowded(holders) && holders.iter().all(serves)
+    }
+}
+
+impl Ledger {
+    pub fn rule_version(&self) -> u64 {
+        self.rule.as_ref().map_or(0, |rule| rule.version)
+    }
+
+    pub(super) fn admit(&self, holders: &[Addr]) -> Result<(), Refusal> {
+        let refusing = self.rule.as_ref().filter(|rule| !rule.admits(holders));
+        refusing.map_or(Ok(()), |rule| Err(Refusal::Holders { rule: rule.version }))
+    }
+
+    fn outlawed(&self) -> Vec<ExtentSummary> {
+        let mut extents = self.extents(None);
+        extents.retain(|extent| self.admit(&extent.replicas).is_err());
+        extents
+    }
+
+    pub(super) fn adopt(&mut self, rule: Arc<Rule>) {
+        if rule.version <= self.rule_version() {
+            return;
+        }
+        self.rule = Some(rule);
+        for ExtentSummary { team, extent, batches, .. } in self.outlawed() {
+            // One without commits needs no seal, for which none of its holders may be left.
+            self.edit(team, |account| if batches == 0 { account.give_up(extent, 0) } else { account.close(extent) });
+        }
+    }
+
+    pub(super) fn answer_rule(&self) -> Answer {
+        let outlawed = self.outlawed().into_iter().map(|extent| extent.replicas).collect();
+        Answer::Rule { version: self.rule_version(), outlawed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewrack_mesh::raft::Machine;
+
+    use super::*;
+    use crate::ledger::{Command, Done, TeamCommand, root::Profile};
+
+    /// A node is named by its zone's letter and a digit.
+    fn nodes(names: &str) -> Vec<Addr> {
+        names.split_whitespace().map(Addr::from).collect()
+    }
+
+    fn rule(version: u64, all: &str, down: &str, draining: &str) -> Arc<Rule> {
+        let member = |node: Addr| {
+            let profile = Profile { zone: node.as_str()[..1].into(), ..Profile::default() };
+            let standing = if nodes(draining).contains(&node) { Standing::Draining } else { Standing::Serving };
+            let up = !nodes(down).contains(&node);
+            (node, Member { profile, up, standing, changed: version })
+        };
+        let members = Arc::new(nodes(all).into_iter().map(member).collect());
+        Arc::new(Rule::of(&Roster { version, members, ..Roster::default() }, None))
+    }
+
+    #[test]
+    fn holders_are_judged_by_number_zone_and_standing() {
+        let all = "a1 a2 a3 a4 b1 b2 c1 c2";
+        let admits = |down, holders| rule(1, all, down, "a4").admits(&nodes(holders));
+        assert!(admits("", "a1 a2 b1 b2 c1"));
+        for holders in ["a1 b1 c1", "a1 a2 a3 b1 c1", "a1 a4 b1 b2 c1", "a1 a2 b1 b2 d1"] {
+            assert!(!admits("", holders), "{holders}");
+        }
+        assert!(!admits("b1 b2", "a1 a2 a3 c1 c2") && admits("b1 b2 c1 c2", "a1 a2 a3 c1 c2"));
+        assert!(rule(1, "a1 a2 a3 b1 c1", "", "").admits(&nodes("a1 a2 a3 b1 c1")));
+    }
+
+    #[test]
+    fn a_group_keeps_the_latest_rule_and_no_empty_extent_against_it() {
+        let mut ledger = Ledger::new(0, 1);
+        let Ok(Done::Id(team)) = ledger.apply(Command::CreateTeam { name: "acme".into(), nonce: 1 }) else { panic!() };
+        let open = Command::Team(team as u32, TeamCommand::Open { replicas: nodes("a1 a2 a3"), roster: 1, nonce: 0 });
+        let (before, after) = (rule(1, "a1 a2 a3 a4", "", ""), rule(2, "a1 a2 a3 a4", "", "a1"));
+        for command in [Command::Rule(before.clone()), open.clone(), Command::Rule(after), Command::Rule(before)] {
+            ledger.apply(command).unwrap();
+        }
+        assert_eq!((ledger.apply(open), ledger.extents(None).len()), (Err(Refusal::Holders { rule: 2 }), 0));
+    }
+}

@@ -1,0 +1,134 @@
+//! Whether the cluster can bear the failures that its roster promises: every group enforces the roster's rule, has
+//! sealed what it took under an earlier one, and has voters that are enough.
+//!
+//! A node that arrives may raise what is promised, so it is not ready until then.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use tidewrack_mesh::Addr;
+use tokio::time::sleep;
+
+use super::{Members, Placement, mix, voters};
+use crate::{
+    base::fault::{Fault, Outcome},
+    ledger::{Answer, Command, Query, rule::Spread},
+};
+
+const RETRY: Duration = Duration::from_millis(200);
+const GROUPS_AT_ONCE: usize = 4;
+
+/// What a node that has arrived still waits for.
+pub struct Arrival {
+    /// It must have seen this roster version, or a later one, in force.
+    roster: u64,
+    cause: String,
+}
+
+impl Arrival {
+    pub fn at(roster: u64) -> Self {
+        Self { roster, cause: "waiting for the ledger's groups to count this node in".into() }
+    }
+}
+
+/// Whether the node may have been away between two rosters, and been missed. It then arrives anew.
+pub fn is_return(node: &Addr, before: &Placement, now: &Placement) -> bool {
+    let was_away = match (before.roster.members.get(node), now.roster.members.get(node)) {
+        (Some(was), Some(is)) if was.up && is.up => was.changed != is.changed && was.profile == is.profile,
+        _ => true,
+    };
+    was_away && (is_weakened(before) || is_weakened(now))
+}
+
+fn is_weakened(placement: &Placement) -> bool {
+    let rule = &placement.rule;
+    let is_weak = |voters: &Vec<Addr>| voters.len() < rule.copies || rule.is_crowded(voters);
+    rule.spread == Spread::TooManyDown || placement.roster.voters.iter().any(is_weak)
+}
+
+pub async fn see_arrivals_through(members: Arc<Members>) {
+    // One that is listed as down is not waited for by the groups, so it can only tell that they need nobody.
+    let can_tell = || members.is_listed() || (members.starting.lock().is_none() && !is_weakened(&members.placement()));
+    loop {
+        sleep(RETRY / 4).await;
+        if members.check_growth().is_ok() || !can_tell() {
+            continue;
+        }
+        let (placement, mut groups) = (members.placement(), Vec::from_iter(0..members.ledger.group_count));
+        // In an order of its own, so that nodes which arrive together don't all hand each group the same rule.
+        groups.sort_by_key(|&group| mix(members.boot, group.into()));
+        stream::iter(groups)
+            .for_each_concurrent(GROUPS_AT_ONCE, |group| members.wait_for_seals(&placement, group))
+            .await;
+        members.wait_for_voters().await;
+        members.arrival.lock().take_if(|arrival| arrival.roster <= placement.roster.version);
+    }
+}
+
+impl Members {
+    /// Fails until the cluster can bear the failures that it promises with this node.
+    pub fn check_growth(&self) -> Outcome<()> {
+        self.arrival.lock().as_ref().map_or(Ok(()), |arrival| Err(Fault::elsewhere(&arrival.cause)))
+    }
+
+    async fn wait_because(&self, cause: impl ToString) {
+        self.arrival.lock().iter_mut().for_each(|arrival| arrival.cause = cause.to_string());
+        sleep(RETRY).await;
+    }
+
+    async fn wait_for_seals(&self, placement: &Placement, group: u32) {
+        // Sealing needs the store, so an extent's own holders don't wait for more of them. Some node is not among them.
+        let is_short = |holders: &[Addr]| holders.len() < placement.replicas && !holders.contains(&self.cx.me);
+        let is_awaited = |holders: &Vec<Addr>| is_short(holders) || placement.rule.is_crowded(holders);
+        loop {
+            match self.enforce(placement, group).await.map(|outlawed| outlawed.iter().any(is_awaited)) {
+                Ok(false) => return,
+                Ok(true) => self.wait_because("waiting for extents with too few replicas or zones to be sealed").await,
+                Err(fault) => self.wait_because(fault).await,
+            }
+        }
+    }
+
+    /// Once a group's voters are enough, moves for balance keep them so.
+    async fn wait_for_voters(&self) {
+        let mut groups = Vec::from_iter(0..=self.ledger.group_count);
+        loop {
+            let placement = self.placement();
+            let seated = self.seated(&placement).await;
+            let fall_short = |voters: &[Addr]| voters::can_be_mended(&placement, voters);
+            groups.retain(|group| {
+                fall_short(&placement.roster.voters[*group as usize])
+                    || seated.get(group).is_none_or(|seated| fall_short(&seated.voters))
+            });
+            let Some(group) = groups.first() else { return };
+            self.wait_because(format!("waiting for group {group} to get its voters")).await;
+        }
+    }
+
+    /// Makes sure that a team group has this rule or a later one. Returns the holders of each extent that the group
+    /// would no longer admit, and has not sealed yet.
+    pub(super) async fn enforce(&self, placement: &Placement, group: u32) -> Outcome<Vec<Vec<Addr>>> {
+        loop {
+            match self.ledger.query(group, Query::Rule).await? {
+                Answer::Rule { version, outlawed } if version >= placement.rule.version => return Ok(outlawed),
+                Answer::Rule { .. } => self.hand_rule(placement, group).await?,
+                _ => return Err(Fault::garbled()),
+            }
+        }
+    }
+
+    async fn hand_rule(&self, placement: &Placement, group: u32) -> Outcome<()> {
+        self.ledger.groups.propose(group, Command::Rule(placement.rule.clone())).await??;
+        Ok(())
+    }
+
+    /// Brings this node or the group up to date, whichever is behind, given the version of the group's rule.
+    pub async fn compare_rules(&self, group: u32, version: u64) -> Outcome<()> {
+        let placement = self.placement();
+        match placement.rule.version.cmp(&version) {
+            std::cmp::Ordering::Less => self.refresh_roster().await,
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => self.hand_rule(&placement, group).await,
+        }
+    }
+}

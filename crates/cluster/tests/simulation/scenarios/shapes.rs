@@ -1,0 +1,123 @@
+//! A cluster that has changed its shape can spare what it promises as soon as it says so, whatever rosters its nodes have.
+
+use futures::future::join_all;
+use tidewrack_cluster::{Error, NodeStatus, Roles};
+use tokio::time::timeout;
+
+use super::{
+    placement::{destroy_with_all_that_it_alone_has, play_in_zones, play_placed},
+    *,
+};
+use crate::{random::examine, reshaping::hinder, world::addresses};
+
+pub(super) async fn members(world: &World) -> Vec<NodeStatus> {
+    world.admin("the status is known", async |node| node.status().await).await.nodes
+}
+
+async fn drain_via(via: &Machine, name: &str) -> Result<(), Error> {
+    let name = name.to_owned();
+    via.ask(async move |node| node.drain(&name).await).await.unwrap()
+}
+
+#[test]
+fn drained_nodes_get_no_spans_from_writers_that_have_not_heard() {
+    let place = |at: usize, machine: &Machine| {
+        machine.roles.set(Roles { ledger: at < 3, ingest: at >= 3, search: true, compact: true })
+    };
+    play_placed(8, Config { replicas: Some(3), ..calm() }, place, async |world| {
+        let machines = world.machines();
+        let (founders, writers) = machines.split_at(3);
+        world.save(TEAM, &[span(1)]).await;
+        hinder(world, &machines, None);
+        join_all(writers.iter().map(|writer| drain_via(writer, writer.addr.as_str()))).await;
+        for (id, gateway) in (2..).zip(founders) {
+            assert!(world.write(TEAM, gateway, &[span(id)]).await, "the write goes to other nodes at once");
+        }
+        writers.iter().for_each(|writer| world.switch_off(writer));
+        world.let_everything_pass();
+        assert_eq!(world.spans().await, [1, 2, 3, 4].map(span));
+    });
+}
+
+#[test]
+fn a_writer_that_has_not_heard_of_growth_makes_five_copies() {
+    play_every_cast(calm(), async |world, [lagging, other, _]| {
+        hinder(world, std::slice::from_ref(&lagging), None);
+        (0..2).for_each(|_| drop(world.add_machine()));
+        world.start_all().await;
+        world.save_via(&lagging, &[span(1)]).await;
+        destroy_with_all_that_it_alone_has(world, &[lagging.clone(), other], &lagging, span(2)).await;
+        examine(world, false).await;
+    });
+}
+
+#[test]
+fn the_first_zone_can_be_destroyed_once_the_nodes_of_two_more_are_ready() {
+    for (founders, replicas) in [(3, Some(3)), (5, None)] {
+        play(founders, Config { replicas, ..calm() }, async |world| {
+            let first = world.machines();
+            world.save(TEAM, &[span(1)]).await;
+            (0..2 * founders).for_each(|at| drop(world.add_machine().zone.replace((at % 2).to_string())));
+            world.start_all().await;
+            destroy_with_all_that_it_alone_has(world, &first, &first[0], span(2)).await;
+            examine(world, false).await;
+        });
+    }
+}
+
+/// The zone is away for so long that its votes go to the others. Its nodes return with a restart, or without.
+#[test]
+fn a_zone_can_be_destroyed_once_the_nodes_of_one_that_returned_are_ready() {
+    for (next, restarts) in [(1, false), (2, true)] {
+        play_in_zones(Config { replace_after: seconds(5), ..calm() }, async |world, zones| {
+            world.sim.partition(&addresses(zones[0]), &addresses(&zones[1..].concat()));
+            wait(20_000).await;
+            world.save_via(&zones[1][0], &[span(1)]).await;
+            zones[0].iter().filter(|_| restarts).for_each(|machine| world.sim.crash(&machine.addr));
+            world.sim.heal();
+            world.start_all().await;
+            destroy_with_all_that_it_alone_has(world, zones[next], &zones[0][0], span(2)).await;
+            examine(world, false).await;
+        });
+    }
+}
+
+/// No extent can be sealed, so the drain can't end before its caller leaves.
+async fn break_off_a_drain(world: &World) -> Rc<Machine> {
+    let (via, leaving) = (world.machines()[0].clone(), world.machines()[4].clone());
+    world.save(TEAM, &[span(1)]).await;
+    world.bucket.hold(|_, path| path.starts_with("data"));
+    let addr = leaving.addr.clone();
+    let drain = via.ask(async move |node| timeout(seconds(1), node.drain(addr.as_str())).await);
+    assert!(drain.await.unwrap().is_err());
+    leaving
+}
+
+#[test]
+fn a_drain_that_is_broken_off_is_finished() {
+    play(5, calm(), async |world| {
+        break_off_a_drain(world).await;
+        world.let_everything_pass();
+        world.until("the node has left", async || (members(world).await.len() == 4).then_some(())).await;
+    });
+}
+
+#[test]
+fn a_restart_ends_a_drain_which_then_says_so() {
+    play(5, calm(), async |world| {
+        let leaving = break_off_a_drain(world).await;
+        let restart = async {
+            wait(500).await;
+            world.sim.crash(&leaving.addr);
+            world.boot(&leaving);
+            wait(3_000).await;
+            world.let_everything_pass();
+        };
+        let via = world.machines()[0].clone();
+        let (outcome, ()) = tokio::join!(drain_via(&via, leaving.addr.as_str()), restart);
+        assert!(matches!(outcome, Err(Error::Conflict(_))), "{outcome:?}");
+        world.start_all().await;
+        world.machines()[..2].iter().for_each(|machine| world.switch_off(machine));
+        examine(world, false).await;
+    });
+}

@@ -1,0 +1,13 @@
+# With `--roles`, one zone could hold an extent's majority
+
+**Found by** a model tester, on nine nodes with one ingest node in each of three zones. One zone lost its disks, and 4 to 18 acknowledged spans went with it.
+
+**Cause.** Two nodes had to fill in, and they were picked by hash before anything looked at zones.
+
+**Fix.** Holders are picked from all serving nodes, and the limit for a zone counts before the role (`cluster/src/members/placement.rs`). Voters follow the same order. The group's
+[rule](bug-12-drain-returns-too-soon.md) refuses any other list.
+
+**Cost.** Where a role's nodes are in too few zones, nodes without it now hold extents or vote, even if enough with the role are up. In return the zones no longer
+have to be even within each role.
+
+**Tests.** `nodes_that_fill_in_give_no_zone_a_majority`, and `in_any_cluster_holders_are_admitted_and_have_a_majority_that_is_up` for 2,000 random clusters.
