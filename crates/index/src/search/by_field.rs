@@ -27,7 +27,7 @@ use crate::threshold::Threshold;
 use crate::{Breakdown, Dimension, Facets, Io, Result, Sum, scalar};
 
 /// So many matches have their values read together, or fewer for more than four columns.
-const BATCH: Threshold = Threshold::new(16 << 10, 5);
+const BATCH: Threshold = Threshold::new(16 << 10, 40);
 /// A value takes about as much memory as so many more tokens.
 const VALUE_TOKENS: usize = 64;
 

@@ -26,15 +26,15 @@ struct Templates {
     vocabulary: u32,
     /// The variants of each sentence.
     variants: Vec<Vec<Vec<String>>>,
-    /// Whether each sentence's usual variant changes as time goes on.
-    has_phases: bool,
+    /// The share of sentences whose variant is drawn at random. That of the others changes as time goes on.
+    disorder: f64,
     conversations: Vec<Vec<String>>,
 }
 
 impl Templates {
     fn new(mut rng: Rng) -> Templates {
-        let (vocabulary, has_phases) = ([3, 12, 60, 400][rng.usize(..4)], rng.bool());
-        let mut all = Templates { rng, vocabulary, variants: Vec::new(), has_phases, conversations: vec![vec![]; 4] };
+        let (vocabulary, disorder) = ([3, 12, 60, 400][rng.usize(..4)], [0.0, 0.0, 0.03, 1.0][rng.usize(..4)]);
+        let mut all = Templates { rng, vocabulary, variants: Vec::new(), disorder, conversations: vec![vec![]; 4] };
         for _ in 0..all.rng.usize(1..4) {
             let sentence = Vec::from_iter((0..all.rng.usize(8..60)).map(|_| all.word()));
             let mut variants = vec![sentence; all.rng.usize(2..8)];
@@ -54,7 +54,7 @@ impl Templates {
     /// `age` goes from 0 to 1 over the spans.
     fn sentence(&mut self, age: f64) -> String {
         let variants = &self.variants[self.rng.usize(..self.variants.len())];
-        let draw = if self.has_phases && self.rng.u8(..30) > 0 { age } else { self.rng.f64() };
+        let draw = if self.rng.f64() < self.disorder { self.rng.f64() } else { age };
         let words = &variants[(draw.powi(4) * variants.len() as f64) as usize % variants.len()];
         match self.rng.u8(..12) {
             0 => words[..self.rng.usize(..words.len())].join(" "),
@@ -91,7 +91,7 @@ impl Templates {
         let mut batch = |number: u64| {
             let mut span = |start: u64| {
                 let mut span =
-                    draft(start / trace_len, start, self.attributes(start, start as f64 / (5 * count) as f64));
+                    draft(start / trace_len, start, self.attributes(start, start as f64 / (4.2 * count as f64)));
                 span.name = format!("step {}", self.rng.u8(..4));
                 span.end_time_unix_nano += number + if self.rng.u8(..15) == 0 { 100 } else { 0 };
                 let code = if self.rng.u8(..10) == 0 { 2 } else { 0 };
@@ -123,7 +123,9 @@ impl<'a> Asker<'a> {
 
     /// A stretch of some span's longest value, perhaps with one word in the place of another.
     fn phrase(&mut self, lens: &[usize]) -> Query {
-        let value = self.any().values.iter().max_by_key(|value| value.spaced.len()).unwrap();
+        // What has only just begun to be said is asked about most.
+        let recent = &self.copies[self.copies.len() * [0, 9][self.rng.usize(..2)] / 10..];
+        let value = self.rng.choice(recent).unwrap().values.iter().max_by_key(|value| value.spaced.len()).unwrap();
         let all = Vec::from_iter(value.spaced.split_whitespace());
         let len = all.len().min(*self.rng.choice(lens).unwrap());
         let mut tokens = Vec::from_iter(self.rng.choice(all.windows(len)).unwrap().iter().map(|it| it.to_string()));
@@ -191,7 +193,7 @@ impl<'a> Asker<'a> {
             min_duration_ns: if self.one_in(8) { 50 } else { 0 },
             ..Filter::default()
         };
-        let mut facets = self.one_in(4).then(|| breakdown(self.rng.u64(1..300)));
+        let mut facets = self.one_in(3).then(|| breakdown(self.rng.u64(1..300)));
         if let Some(facets) = facets.as_mut().filter(|_| self.one_in(3)) {
             // These alone can be counted from columns.
             (facets.values, facets.sums, facets.trace) = Default::default();
