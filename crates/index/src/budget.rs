@@ -2,6 +2,10 @@
 
 use std::cmp::Ordering;
 
+use futures::TryFutureExt;
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+
 use crate::{Io, Result, pause};
 
 /// Memory claimed from an [`Io`], and given back on drop.
@@ -85,6 +89,24 @@ impl Pace {
         }
         due
     }
+}
+
+/// Runs operations together, so that their reads share rounds, and gives their outputs in order.
+///
+/// Each pauses only for its own work, and a query can ask for a thousand that are just too short to. So this pauses for them.
+pub(crate) async fn together<T, F: Future<Output = Result<T>>>(
+    io: &impl Io,
+    operations: impl ExactSizeIterator<Item = F>,
+) -> Result<Vec<T>> {
+    let _claim = Claim::new(io, operations.len() * (size_of::<F>() + 2 * size_of::<T>() + 128))?;
+    let numbered = operations.enumerate().map(|(at, operation)| operation.map_ok(move |it| (at, it)));
+    let (mut running, mut outputs, mut pace) = (FuturesUnordered::from_iter(numbered), Vec::new(), Pace::default());
+    while let Some(output) = running.try_next().await? {
+        outputs.push(output);
+        pace.spent(200_000).await;
+    }
+    outputs.sort_unstable_by_key(|&(at, _)| at);
+    Ok(outputs.into_iter().map(|(_, output)| output).collect())
 }
 
 /// An unstable sort in steps: it partitions until the parts are small enough to sort within a slice.

@@ -251,12 +251,13 @@ impl<'a, I: Io> Findings<'a, I> {
         (effort, page): (Effort, Option<Page>),
     ) -> Result<Self> {
         let (rows, origins) = (stretch_of(scope), reader.origins());
-        let claim = Claim::new(reader.io(), (rows.len() + origins as usize) / 2)?;
+        let claim =
+            Claim::new(reader.io(), (rows.len() + origins as usize) / 2 + size_of::<Owners>() * plan.leaves.len())?;
         let mut findings = Findings {
             scope: scope.to_vec(),
             rows,
             origins,
-            leaves: Vec::new(),
+            leaves: Vec::with_capacity(plan.leaves.len()),
             heads: BySlot::default(),
             links: Vec::new(),
             outgrown: None,

@@ -3,12 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use tidewrack_spans::query::{Fields, Query, Traces};
 
 use super::selection::Selections;
 use super::{Bits, Gate, List, Reader, union};
-use crate::budget::{Claim, Pace};
+use crate::budget::{Claim, Pace, together};
 use crate::row::Row;
 use crate::term::TermRange;
 use crate::threshold::Threshold;
@@ -49,9 +48,9 @@ impl<'a, I: Io> Lookups<'a, I> {
             ranges.extend(range.filter(|range| !ranges.contains(range)));
         }
         for ranges in ranges.chunks(RANGES.get()) {
-            let numbered = ranges.iter().zip(lookups.unions.len() as u32..);
-            let lists = Vec::from_iter(numbered.map(|(range, number)| union::list(reader, range, number)));
-            for (range, (list, claim)) in ranges.iter().zip(try_join_all(lists).await?) {
+            let known = lookups.unions.len();
+            let lists = (0..ranges.len()).map(|at| union::list(reader, &ranges[at], (known + at) as u32));
+            for (range, (list, claim)) in ranges.iter().zip(together(reader.io(), lists).await?) {
                 lookups.unions.push((range.clone(), list));
                 lookups.claims.push(claim);
             }

@@ -201,6 +201,10 @@ impl Round {
         ATTEMPT + LINK
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.attempts.is_empty() && self.exhausted.is_empty()
+    }
+
     /// The attempts that are matches, given which checks hold.
     pub fn matches(&self, holds: &[bool]) -> impl Iterator<Item = &Attempt> {
         self.attempts.iter().filter(|Attempt { links, .. }| {

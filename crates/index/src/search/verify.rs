@@ -10,7 +10,7 @@ use super::round::{Place, Round, Spending, Tried};
 use super::slots::Slot;
 use super::{Blocks, Check, Findings, List, Reader, union};
 use crate::Result;
-use crate::budget::{Claim, Pace, sort};
+use crate::budget::{Claim, Pace, sort, together};
 use crate::recipe::Owner;
 use crate::term::coalesce;
 use crate::threshold::Threshold;
@@ -140,11 +140,15 @@ impl<R: Reader> Settling<'_, '_, R> {
     /// Makes the checks of all leaves together, and notes what they show.
     async fn end_round(&mut self) -> Result<()> {
         let Settling { reader, plan, findings, rounds, spending } = self;
-        let answers = plan.leaves.iter().zip(&findings.leaves).zip(&*rounds);
-        let answers = answers
-            .map(|((leaf, owners), round)| answer(*reader, &findings.postings, leaf, owners.candidates.proof, round));
-        let answers = futures::future::try_join_all(answers.collect::<Vec<_>>()).await?;
-        for (leaf, (round, holds)) in rounds.iter_mut().map(std::mem::take).zip(answers).enumerate() {
+        let busy = Vec::from_iter((0..rounds.len()).filter(|&leaf| !rounds[leaf].is_empty()));
+        let answers = (0..busy.len()).map(|at| {
+            let leaf = busy[at];
+            let proof = findings.leaves[leaf].candidates.proof;
+            answer(*reader, &findings.postings, &plan.leaves[leaf], proof, &rounds[leaf])
+        });
+        let answers = together(reader.io(), answers).await?;
+        for (leaf, holds) in busy.into_iter().zip(answers) {
+            let round = std::mem::take(&mut rounds[leaf]);
             for attempt in round.matches(&holds) {
                 findings.prove(leaf, attempt.slot, attempt.last, Some(attempt.run));
             }

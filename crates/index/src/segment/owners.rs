@@ -1,11 +1,10 @@
 //! Finds the owners of a search's candidates, in the holders or in the row map.
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 
 use super::holders::Entry;
 use super::{SegmentReader, Table};
-use crate::budget::Claim;
+use crate::budget::{Claim, together};
 use crate::codec::{Cursor, decompress, first_frame};
 use crate::search::{Findings, Judge, Reader, Slot};
 use crate::threshold::Threshold;
@@ -72,7 +71,7 @@ impl<I: Io> SegmentReader<'_, I> {
             self.visit_owners(matches, |owner| _ = found.insert(slot(owner, rows))).await?;
             Ok((leaf, found))
         };
-        let mapping = try_join_all(Vec::from_iter(mapped.into_iter().map(map)));
+        let mapping = together(self.io, mapped.into_iter().map(map));
         for (leaf, found) in futures::try_join!(mapping, self.judge_holders(&others, findings))?.0 {
             findings.note_all(leaf, &found);
         }

@@ -33,6 +33,8 @@ pub const SHAPES: &[(&str, Make)] = &[
     ("a word between dots", word_between_dots),
     ("common words with one prefix", one_prefix),
     ("nearly equal values", nearly_equal_values),
+    ("numbers for many comparisons", many_comparisons),
+    ("words for many passages", many_passages),
     ("escapes", escapes),
     ("JSON that hides its structure", hidden_structure),
     ("a long name", long_name),
@@ -251,6 +253,28 @@ fn nearly_equal_values(_: &mut Rng, len: usize) -> Shape {
     let value = |at: u64| format!("the same words {}{:b}", "-".repeat(260), at).replace('0', ".").replace('1', ",");
     let (list, count) = array(len, |at| string(&value(at)));
     one_attribute(&list, [count - 1, count].map(|at| (format!("@list:=\"{}\"", value(at)), usize::from(at < count))))
+}
+
+fn any_of(count: u64, branch: impl FnMut(u64) -> String) -> String {
+    Vec::from_iter((0..count).map(branch)).join(" OR ")
+}
+
+fn many_comparisons(_: &mut Rng, len: usize) -> Shape {
+    let (list, count) = array(len / 40, integer);
+    let queries = [any_of(800, |at| format!("@list:>{}", count - 1 - at)), any_of(900, |at| format!("{}*", 100 + at))];
+    one_attribute(&list, queries.map(|query| (query, 1)))
+}
+
+/// Each passage has a few candidates, which are far apart.
+fn many_passages(rng: &mut Rng, len: usize) -> Shape {
+    let passage = |at| format!("{} w{at} ", "a b c d e f g h i j k l");
+    let text = fill(len, |at| (passage(at % 70) + &"z ".repeat(rng.usize(8000..12_000))).into()).0;
+    let queries = [
+        (any_of(70, |at| format!("\"{}\"", passage(at))), 1),
+        (any_of(70, |at| format!("\"b {}\"", passage(at))), 0),
+        (any_of(600, |at| format!("@text:=w{at}")), 0),
+    ];
+    one_attribute(&entry("text", &nested(1, &text)), queries)
 }
 
 fn escapes(_: &mut Rng, len: usize) -> Shape {
