@@ -47,9 +47,10 @@ impl<'a, I: Io> Lookups<'a, I> {
             };
             ranges.extend(range.filter(|range| !ranges.contains(range)));
         }
+        let zones = if ranges.is_empty() { Vec::new() } else { reader.zones(&reader.scope(gate).await?) };
         for ranges in ranges.chunks(RANGES.get()) {
             let known = lookups.unions.len();
-            let lists = (0..ranges.len()).map(|at| union::list(reader, &ranges[at], (known + at) as u32));
+            let lists = (0..ranges.len()).map(|at| union::list(reader, (&ranges[at], &zones), (known + at) as u32));
             for (range, (list, claim)) in ranges.iter().zip(together(reader.io(), lists).await?) {
                 lookups.unions.push((range.clone(), list));
                 lookups.claims.push(claim);

@@ -182,8 +182,13 @@ pub(crate) trait Reader: Sync {
     /// `None` if the term is known to be absent.
     fn list(&self, term: Term) -> Option<List>;
 
-    /// What it has of a range of terms, in no order. That is added to `claim`.
-    fn union(&self, range: &TermRange, claim: &mut Claim<'_, Self::Io>) -> impl Future<Output = Result<Union>> + Send;
+    /// What it has of a range of terms in some zones, and perhaps elsewhere, in no order. That is added to `claim`.
+    fn union(
+        &self,
+        range: &TermRange,
+        zones: &[Range<u32>],
+        claim: &mut Claim<'_, Self::Io>,
+    ) -> impl Future<Output = Result<Union>> + Send;
 
     /// The positions at which the terms of some lists have just followed each other, if the source has a list of them.
     fn gram(&self, _words: &[List]) -> Option<List> {

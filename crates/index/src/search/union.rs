@@ -1,8 +1,8 @@
 //! The positions of all the terms in a range, as one list. That is how a prefix or a comparison is looked up.
 //!
 //! Short lists lie side by side, so they are read and merged before the search is planned. Long ones stay lists of their
-//! own, and are read only where a wave needs them. A union is exact at the positions of a piece's own tokens. What it says
-//! of leads doesn't matter, since it only ever stands for the last token of a phrase.
+//! own, and are read only where a wave needs them. A union is exact at the positions of a piece's own tokens, if a row in
+//! the search's scope holds the piece. What it says of leads doesn't matter, since it only ever stands for the last token of a phrase.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,14 +28,14 @@ pub(crate) struct Union {
     pub unsure: Vec<u32>,
 }
 
-/// The list of a range, unless it is empty. `number` tells it from the search's other unions.
+/// The list of a range, unless it is empty in some zones. `number` tells it from the search's other unions.
 pub(super) async fn list<'a, R: Reader>(
     reader: &'a R,
-    range: &TermRange,
+    (range, zones): (&TermRange, &[Range<u32>]),
     number: u32,
 ) -> Result<(Option<List>, Claim<'a, R::Io>)> {
     let mut claim = Claim::empty(reader.io());
-    let mut union = reader.union(range, &mut claim).await?;
+    let mut union = reader.union(range, zones, &mut claim).await?;
     let (mut unsure, mut tokenizer, mut pace) = (std::mem::take(&mut union.unsure), Tokenizer::new(), Pace::default());
     sort(&mut unsure).await;
     let (mut stride, mut rest) = (Stride::new(), &unsure[..]);

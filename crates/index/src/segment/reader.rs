@@ -179,8 +179,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.footer.list(term)
     }
 
-    async fn union(&self, range: &TermRange, claim: &mut Claim<'_, I>) -> Result<Union> {
-        self.read_union(range, claim).await
+    async fn union(&self, range: &TermRange, zones: &[Range<u32>], claim: &mut Claim<'_, I>) -> Result<Union> {
+        self.read_union(range, zones, claim).await
     }
 
     fn gram(&self, words: &[List]) -> Option<List> {

@@ -62,7 +62,12 @@ impl<I: Io> SegmentReader<'_, I> {
         Ok(Some(NumberTerms(numbers)))
     }
 
-    pub(super) async fn read_union(&self, range: &TermRange, claim: &mut Claim<'_, I>) -> Result<Union> {
+    pub(super) async fn read_union(
+        &self,
+        range: &TermRange,
+        zones: &[Range<u32>],
+        claim: &mut Claim<'_, I>,
+    ) -> Result<Union> {
         let (footer, index) = (&self.footer, self.footer.index(Table::Terms));
         let goes_on = |block: u32| block < index.blocks() && index.key(block) > 0;
 
@@ -94,6 +99,10 @@ impl<I: Io> SegmentReader<'_, I> {
                 };
                 decoded.clear();
                 decode_positions(chunk, &mut decoded)?;
+                decoded.retain(|position| {
+                    let next = zones.get(zones.partition_point(|zone| zone.end <= *position));
+                    next.is_some_and(|zone| zone.contains(position))
+                });
                 claim.reserve(positions, decoded.len())?;
                 positions.extend_from_slice(&decoded);
                 Ok(())

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::budget::heap;
 use crate::prefetch::prefetch;
 use crate::term::{CONTEXT, Term};
+use crate::threshold::Threshold;
 
 /// The number of an empty position.
 pub(crate) const GAP: u32 = 0;
@@ -27,7 +28,7 @@ pub(crate) const GAP: u32 = 0;
 /// Tokens that are looked up together.
 pub(super) const QUEUE: usize = 1024;
 /// The numbers that are given out, which is what fits in 16 MiB of lines.
-const MAX_TERMS: usize = (3 << 18) - QUEUE;
+const MAX_TERMS: Threshold = Threshold::new((3 << 18) - QUEUE, 150);
 /// Marks the hash of a spilled term.
 const SPILLED: u32 = 1 << 31;
 /// Spilled terms are counted together if their hashes agree modulo this.
@@ -259,7 +260,7 @@ impl Dictionary {
         self.look_up(key, hash, long).unwrap_or_else(|| {
             let head = joined(key);
             let short = &head.to_le_bytes()[..(u128::BITS - head.leading_zeros()).div_ceil(8) as usize];
-            if self.len() == MAX_TERMS {
+            if self.len() >= MAX_TERMS.get() {
                 self.spill(long.copied().unwrap_or_else(|| Term::stored(short)), first_position);
                 return SPILLED | hash;
             }

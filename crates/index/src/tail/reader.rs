@@ -182,7 +182,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
         })
     }
 
-    async fn union(&self, range: &TermRange, claim: &mut Claim<'_, I>) -> Result<Union> {
+    async fn union(&self, range: &TermRange, _: &[Range<u32>], claim: &mut Claim<'_, I>) -> Result<Union> {
         self.find_union(range, claim).await
     }
 

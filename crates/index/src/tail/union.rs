@@ -13,7 +13,7 @@ impl<I: Io> TailReader<'_, I> {
     pub(super) async fn find_union(&self, range: &TermRange, claim: &mut Claim<'_, I>) -> Result<Union> {
         let numbers = self.tail().stream.dictionary.len();
         let (mut union, mut pace) = (Union::default(), Pace::default());
-        claim.grow(numbers)?;
+        let _claim = Claim::new(self.io(), numbers)?;
         let mut verdicts = Vec::with_capacity(numbers);
         for first in (0..numbers as u32).step_by(STEP as usize) {
             let ids = first..(first + STEP).min(numbers as u32);

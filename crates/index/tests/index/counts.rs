@@ -223,6 +223,27 @@ fn a_comparison_reads_none_of_another_fields_numbers() {
 }
 
 #[test]
+fn a_comparison_holds_only_the_positions_that_its_filters_leave_in_reach() {
+    let shelf = Shelf::default();
+    let span = |start: u64| {
+        let values = (0..400).map(|at| AnyValue { value: Some(Value::IntValue(((start * 397 + at) % 50_000) as i64)) });
+        draft(start, start, vec![attribute("ids", Value::ArrayValue(ArrayValue { values: values.collect() }))])
+    };
+    let batch = spans((1..=4_000).map(span).collect());
+    let trace = Some(batch[2_000].key.trace);
+    let segment = sealed(&shelf, batch, 1);
+    let count = |filter| {
+        let search = Search { count: true, filter, ..Search::new(Query::parse("@ids:>100").unwrap(), 0) };
+        let (found, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
+        (found.unwrap().total, cost.memory)
+    };
+    let [all, one, late] = [(0, None), (0, trace), (3_901, None)]
+        .map(|(start, trace)| count(Filter { start, trace, ..Filter::default() }));
+    assert_eq!([all.0, one.0, late.0], [4_000, 1, 100]);
+    assert!(one.1.max(late.1) < all.1 / 2, "{all:?} {one:?} {late:?}");
+}
+
+#[test]
 fn distinct_short_values_and_long_gaps_leave_room_for_the_map() {
     let shelf = Shelf::default();
     let span = |start: u64| {
