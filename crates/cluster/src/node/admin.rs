@@ -54,7 +54,7 @@ impl Node {
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
         self.0.bucket.is_kept()?;
         let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
-        work.within(delete).await??;
+        work.within(delete).await?.map_err(Error::from).inspect_err(|error| self.0.views.keys.heed(caller, error))?;
         Ok(())
     }
 

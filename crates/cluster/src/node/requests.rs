@@ -24,6 +24,18 @@ impl Node {
         self.0.cx.admit_read(caller, scan).await.inspect_err(|_| meter.refused())
     }
 
+    /// Passes the door for reads with work that is no search, and is not counted as one.
+    pub async fn admit_errand(&self, caller: &Caller) -> Result<Work, Overloaded> {
+        self.0.cx.admit_read(caller, false).await
+    }
+
+    /// Asks the ledger whether the key is still valid, for a request that reads and writes nothing.
+    pub async fn check_key(&self, caller: &Caller) -> Result<(), Error> {
+        let work = self.admit_errand(caller).await?;
+        let checked = work.within(self.0.views.view_for(caller)).await?;
+        checked.map(drop).map_err(Error::from).inspect_err(|error| self.0.views.keys.heed(caller, error))
+    }
+
     /// Refuses a mass of spans while the ledgers are past their share. Parsing it would take as much memory again.
     pub fn has_room_for(&self, spans: usize) -> Result<(), Error> {
         self.0.ledger.has_room_for(spans)
@@ -62,7 +74,7 @@ impl Node {
 
     /// Searches one snapshot, which holds every span acknowledged before this call.
     pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply, Error> {
-        self.0.reading.search(caller, work, request).await
+        self.0.reading.search(caller, work, request).await.inspect_err(|error| self.0.views.keys.heed(caller, error))
     }
 
     /// A page of the fields of the team's spans, in order, and where the next one starts. All are of one snapshot.

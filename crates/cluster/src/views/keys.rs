@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use tidewrack_engine::Past;
+use tidewrack_engine::{Past, Work};
 use tokio::time::Instant;
 
 use super::{Current, Views};
@@ -22,6 +22,13 @@ impl KnownKeys {
         self.0.lock().remove(&caller.key);
         Refusal::NoKey.into()
     }
+
+    /// Forgets the key if it is why a request failed, on whichever node.
+    pub fn heed(&self, caller: &Caller, error: &Error) {
+        if matches!(error, Error::Unauthorized(_)) {
+            self.revoked(caller);
+        }
+    }
 }
 
 /// Keys are long and random, so a plain hash is enough to store them by.
@@ -35,6 +42,11 @@ const OPERATOR: [u8; 32] = [0; 32];
 impl Caller {
     pub(crate) fn operator(team: TeamId) -> Self {
         Self { team, key: OPERATOR, past: Past::default() }
+    }
+
+    /// The same caller, for the rest of a request that has begun with some other work.
+    pub fn after(self, work: &Work) -> Self {
+        Self { past: work.past(), ..self }
     }
 }
 

@@ -130,17 +130,21 @@ pub fn arguments<T: DeserializeOwned>(object: serde_json::Map<String, serde_json
     serde_path_to_error::deserialize(serde_json::Value::Object(object)).map_err(Error::invalid)
 }
 
-/// A JSON object as the body, whatever the content type says, since `curl -d` sends a wrong one. No body is `{}`.
+/// Reads a JSON object from a body, whatever the content type says, since `curl -d` sends a wrong one. No body is `{}`.
+pub fn json_object<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    let object = serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
+        .map_err(|error| Error::invalid(format!("the body is not a JSON object: {error}")))?;
+    arguments(object)
+}
+
+/// The [`json_object`] of an operator, who has no account. A team's goes through [`Team::read_json`].
 pub struct JsonBody<T>(pub T);
 
 impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, _: &Api) -> Result<Self> {
-        let body = small_body(request.into_body()).await?;
-        let object = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body })
-            .map_err(|error| Error::invalid(format!("the body is not a JSON object: {error}")))?;
-        arguments(object).map(JsonBody)
+        json_object(&small_body(request.into_body()).await?).map(JsonBody)
     }
 }
 

@@ -19,6 +19,7 @@ mod search;
 mod server;
 mod starting;
 mod traces;
+mod trees;
 pub mod types;
 mod values;
 

@@ -34,15 +34,19 @@ pub async fn encode<T: Serialize + Send + 'static>(work: &Work, size: usize, val
     let mut hold = work.reserve(0).await?;
     hold.ensure(work, 2 * size, size).await?;
     let inner = work.clone();
-    work.run(async move {
+    let encoding = work.run(async move {
         let len = json_len(&value);
         hold.ensure(&inner, size + len, size).await?;
         let mut bytes = Vec::with_capacity(len);
         serde_json::to_writer(&mut bytes, &value).map_err(Error::unavailable)?;
         drop(value);
         Ok(hold.cover(bytes))
-    })
-    .await
+    });
+    tokio::select! {
+        biased;
+        encoded = encoding => encoded,
+        refusal = work.overdue() => Err(refusal.into()),
+    }
 }
 
 pub fn json(bytes: Bytes) -> Response {

@@ -1,8 +1,11 @@
 //! `POST /v1/search` and `GET /v1/fields`.
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Instant,
+};
 
-use axum::response::Response;
+use axum::{body::Body, response::Response};
 use serde_json::{Value, value::RawValue};
 use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequest, Totals};
 use tidewrack_engine::{Charge, Share, Work};
@@ -16,7 +19,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     Api, audit,
     error::{Error, Result},
-    extract::{IsExport, JsonBody, Team, parse},
+    extract::{IsExport, Team, json_object, parse, small_body},
     hints::Answered,
     reply::{self, JSON, Parts},
     types::{Bucket, Count, Counts, Dimension, FieldList, Hit, Search, SearchResults, SearchStats, Snippet},
@@ -38,7 +41,8 @@ pub fn routes() -> OpenApiRouter<Api> {
 
 /// Searches the team's spans.
 #[utoipa::path(post, path = PATH, request_body = Search, responses((status = OK, body = SearchResults)))]
-async fn search(team: Team, IsExport(is_export): IsExport, JsonBody(search): JsonBody<Search>) -> Result<Response> {
+async fn search(mut team: Team, IsExport(is_export): IsExport, body: Body) -> Result<Response> {
+    let search = team.read_json(small_body(body).await?, async |body| json_object(&body).map(compact)).await?;
     if is_export && search.cursor.is_none() {
         audit::export(&team.caller);
     }
@@ -76,6 +80,12 @@ async fn all_fields(team: Team, work: Work, mut page: (Vec<String>, Option<Field
         work.delivered();
         page = team.node().fields(&team.caller, &work, cursor).await?;
     }
+}
+
+/// The same search without repeats in `count_by`, where nothing else limits them.
+pub fn compact(mut search: Search) -> Search {
+    search.count_by = search.count_by.map(|all| BTreeSet::from_iter(all).into_iter().collect());
+    search
 }
 
 /// Checks a search, takes it through the door and answers it.

@@ -70,7 +70,7 @@ pub async fn list(team: &Team, ids: &Ids, options: ValueListOptions) -> Result<(
         return Err(Error::invalid("limit is from 1 to 1,000"));
     }
     let (work, chunk) = load(team, ids, options.start_time_unix_nano.as_deref()).await?;
-    let list = work.run(async move { page(&{ chunk }.spans[0], skip, limit) }).await;
+    let list = team.within(&work, work.run(async move { Ok(page(&{ chunk }.spans[0], skip, limit)) })).await?;
     Ok((work, list))
 }
 
@@ -87,7 +87,7 @@ pub async fn read(team: &Team, ids: &Ids, options: ValueOptions) -> Result<(Work
         let value = if options.decode == Some(true) { decode(&value).await.into() } else { value };
         range(&value, options.offset.unwrap_or(0), length, options.find.as_deref())
     };
-    let part = work.run(read).await?;
+    let part = team.within(&work, work.run(read)).await?;
     Ok((work, part))
 }
 

@@ -10,7 +10,10 @@ use prost::Message;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::{client::*, cluster::Cluster};
+use crate::{
+    client::*,
+    cluster::{Cluster, eventually},
+};
 
 fn assert_inside_limit(cluster: &Cluster, nodes: usize) {
     for node in 0..nodes {
@@ -80,4 +83,22 @@ fn a_flood_of_reads_of_a_trace_with_a_long_service_name() {
     flood(500, || team.request(Method::GET, &trace_path(1)));
     assert_eq!(spans_of(&team.get(&trace_path(1)).ok()).len(), 9_000);
     assert_inside_limit(&cluster, 3);
+}
+
+#[test]
+fn a_flood_of_mcp_calls_that_carry_many_small_objects() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (team, objects) = (cluster.team(), vec![json!({"a": 0}); 15_700]);
+    let span = protobuf_text(1, 1, &String::from_iter((0..2_000_000).map(|at| format!("w{at} "))));
+    assert_eq!(team.export(PROTOBUF, "identity", protobuf_request(vec![span]).encode_to_vec()).status, 200);
+    let arguments = json!({"trace_id": trace_id(1), "span_id": span_id(1), "field": "output.value"});
+    let params = json!({"name": "read_value", "arguments": arguments, "_meta": {"notes": objects}});
+    let body = json!({"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": params}).to_string();
+    let request = || {
+        let request = team.request(Method::POST, "/mcp").header("accept", "application/json, text/event-stream");
+        request.header("content-type", JSON).body(body.clone())
+    };
+    flood(200, request);
+    eventually("a call", || (Reply::of(request()).json()["result"]["isError"] == false).then_some(()));
+    assert_inside_limit(&cluster, 1);
 }

@@ -144,3 +144,25 @@ fn a_call_from_a_web_page_is_forbidden() {
         request.header("origin", "https://page.example").json(&json!({"jsonrpc": "2.0", "id": 1, "method": "ping"}));
     assert_eq!(Reply::of(ping).status, 403);
 }
+
+#[test]
+fn a_sum_has_every_digit_of_its_double() {
+    let team = SHARED.team();
+    let cost = json!({"key": "cost", "value": {"doubleValue": 0.011335000000000001}});
+    team.save([with(span(1, 1, ""), json!({"attributes": [cost]}))]);
+    let reply = rpc(&team, "tools/call", json!({"name": "count", "arguments": {"sum": ["@cost"]}})).text();
+    assert!(reply.contains("0.011335000000000001"), "{reply}");
+}
+
+#[test]
+fn a_revoked_key_opens_nothing_on_a_node_that_has_seen_it() {
+    let (name, _) = SHARED.named_team();
+    let keys = format!("/v1/admin/teams/{name}/keys");
+    for (method, params) in [("tools/list", json!({})), ("tools/call", json!({"name": "search"}))] {
+        let key = SHARED.admin().post(&keys, json!({"scope": "read"})).ok();
+        let reader = SHARED.client(key["api_key"].as_str().unwrap()).on(0);
+        rpc(&reader, method, params.clone()).ok();
+        SHARED.admin().delete(&format!("{keys}/{}", key["id"].as_str().unwrap())).ok();
+        rpc(&reader, method, params).refused(401, "key");
+    }
+}

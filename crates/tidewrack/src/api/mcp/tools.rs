@@ -33,8 +33,24 @@ struct Answer {
     data: Value,
 }
 
-/// Runs a tool, and returns its reply's text.
-pub async fn call(team: &Team, tool: &Tool, mut given: JsonObject) -> Result<String> {
+/// A call of a tool, with just the arguments that it uses.
+pub struct Call {
+    task: Task,
+    /// The bytes that its data may take.
+    room: usize,
+}
+
+enum Task {
+    Search(Search),
+    Count(Search),
+    Outline(OutlineArguments),
+    ListValues(Ids, ValueListOptions),
+    ReadValue(Ids, ValueOptions),
+    ListFields(FieldArguments),
+}
+
+/// Checks the arguments of a call.
+pub fn read(tool: &Tool, mut given: JsonObject) -> Result<Call> {
     let known = |name: &String| tool.input_schema.get("properties").is_some_and(|known| known.get(name).is_some());
     if let Some(name) = given.keys().find(|name| !known(name)) {
         return Err(Error::invalid(format!("{} has no argument {name}", tool.name)));
@@ -44,14 +60,26 @@ pub async fn call(team: &Team, tool: &Tool, mut given: JsonObject) -> Result<Str
     if !(MIN_BUDGET..=MAX_BUDGET).contains(&budget) {
         return Err(Error::invalid(format!("max_bytes is from {MIN_BUDGET} to {MAX_BUDGET}")));
     }
-    let room = budget - FRAME_BYTES;
-    let answer = match &*tool.name {
-        "search" => search(team, arguments(given)?, room).await,
-        "count" => count(team, arguments(given)?, room).await,
-        "outline" => outline(team, arguments(given)?, room).await,
-        "list_values" => list_values(team, take_ids(&mut given)?, arguments(given)?, room).await,
-        "read_value" => read_value(team, take_ids(&mut given)?, arguments(given)?, room).await,
-        _ => list_fields(team, arguments(given)?, room).await,
+    let task = match &*tool.name {
+        "search" => Task::Search(search::compact(arguments(given)?)),
+        "count" => Task::Count(search::compact(arguments(given)?)),
+        "outline" => Task::Outline(arguments(given)?),
+        "list_values" => Task::ListValues(take_ids(&mut given)?, arguments(given)?),
+        "read_value" => Task::ReadValue(take_ids(&mut given)?, arguments(given)?),
+        _ => Task::ListFields(arguments(given)?),
+    };
+    Ok(Call { task, room: budget - FRAME_BYTES })
+}
+
+/// Runs a tool, and returns its reply's text.
+pub async fn run(team: &Team, Call { task, room }: Call) -> Result<String> {
+    let answer = match task {
+        Task::Search(given) => search(team, given, room).await,
+        Task::Count(given) => count(team, given, room).await,
+        Task::Outline(given) => outline(team, given, room).await,
+        Task::ListValues(ids, options) => list_values(team, ids, options, room).await,
+        Task::ReadValue(ids, options) => read_value(team, ids, options, room).await,
+        Task::ListFields(given) => list_fields(team, given, room).await,
     };
     let Answer { mut about, next, data } = answer?;
     about["next"] = json!(next);
@@ -224,12 +252,12 @@ struct FieldArguments {
 async fn list_fields(team: &Team, given: FieldArguments, room: usize) -> Result<Answer> {
     let work = team.admit_read(true).await?;
     let (wanted, skip) = (given.contains.unwrap_or_default().to_lowercase(), given.skip.unwrap_or(0));
-    let (team, inner) = (team.clone(), work.clone());
+    let (own, inner) = (team.clone(), work.clone());
     let page = async move {
         let (mut fields, mut passed, mut next) = (Vec::new(), 0, Some(Default::default()));
         while let Some(cursor) = next.filter(|_| fitting(&fields, room) == fields.len()) {
             let names;
-            (names, next) = team.node().fields(&team.caller, &inner, cursor).await?;
+            (names, next) = own.node().fields(&own.caller, &inner, cursor).await?;
             for mut field in names.into_iter().filter(|field| field.to_lowercase().contains(&wanted)) {
                 passed += 1;
                 clip(&mut field, 1000);
@@ -239,7 +267,7 @@ async fn list_fields(team: &Team, given: FieldArguments, room: usize) -> Result<
         let keep = fitting(&fields, room);
         Ok(skipping((keep < fields.len()).then(|| skip + keep), json!({"fields": fields[..keep]})))
     };
-    work.run(page).await
+    team.within(&work, work.run(page)).await
 }
 
 fn skipping(next_skip: Option<usize>, data: Value) -> Answer {
