@@ -70,10 +70,9 @@ use crate::budget::Claim;
 use crate::{Found, Order, Result, Search};
 
 pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>) -> Result<Found> {
-    let mut claim = Claim::empty(reader.io());
+    let mut claim = Claim::new(reader.io(), Plan::memory(&search.query))?;
     let selections = Selections::new(reader, &search.query, &mut claim).await?;
     let lookups = Lookups::new(reader, &search.query, gate, &selections).await?;
-    claim.grow(Plan::memory(&search.query))?;
     let found = follow(reader, search, gate, &Plan::new(reader, search, (&selections, &lookups))).await?;
     with_snippets(reader, search, found).await
 }

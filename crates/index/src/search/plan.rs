@@ -156,10 +156,11 @@ impl Plan {
         plan
     }
 
-    /// About how much the plan of a query takes, which is mostly its tokens' lists and probes.
+    /// About how much the lookups and the plan of a query take: mostly its tokens' lists and probes, and a few leaves for each of its own.
     pub fn memory(query: &Query) -> usize {
-        let tokens = |leaf: &Query| if let Query::Phrase(phrase) = leaf { phrase.tokens.len() } else { 0 };
-        query.leaves().map(tokens).sum::<usize>() * (size_of::<Lists>() + size_of::<Probe>())
+        let tokens = |leaf: &Query| if let Query::Phrase(phrase) = leaf { phrase.tokens.len() } else { 1 };
+        let memory = |leaf| tokens(leaf) * (size_of::<Lists>() + size_of::<Probe>()) + 6 * size_of::<Leaf>();
+        query.leaves().map(memory).sum()
     }
 
     /// All of some phrases.
