@@ -21,10 +21,13 @@ pub struct Config {
     pub cores: usize,
     /// Shared by the cluster's nodes. It signs cursors, and ties the bucket to the cluster.
     pub secret: String,
-    /// Copies of each log record and ledger group. `None` follows the cluster's size. Fixed at founding.
+    /// Copies of each log record and ledger group. `None` follows the cluster's size. Fixed at founding, and a node
+    /// that asks for another number is refused.
     pub replicas: Option<usize>,
     /// The number of ledger groups that teams are spread over. Fixed at founding.
     pub ledger_groups: u32,
+    /// Whether the operator chose that number, so that a cluster with another is refused.
+    pub ledger_groups_given: bool,
     /// The most spans that sealing or compaction puts in one segment. Only tests and benchmarks change it, to get many segments.
     pub segment_max_spans: u32,
     /// How long an extent takes writes before it is sealed, unless it fills up first.
@@ -55,6 +58,7 @@ impl Config {
             secret,
             replicas: None,
             ledger_groups: 8,
+            ledger_groups_given: false,
             segment_max_spans: 1_000_000,
             seal_after: Duration::from_secs(60),
             replace_after: Duration::from_secs(30),

@@ -4,7 +4,7 @@
 //! checkpoints: each round fetches what the newest one lists and the backup lacks, which is less each time. A team's view
 //! stands alone, so each team is finished by the first round that gets all of its objects.
 //!
-//! Nothing is written to the source, and nothing in the backup is written over. Its checkpoints list only objects that were
+//! Nothing is written to the source, and nothing whole in the backup is written over. Its checkpoints list only objects that were
 //! seen to be whole there, and get the next number, which one run alone can take. What they no longer need is deleted last.
 //! So a run that fails, or is overtaken by another, leaves the earlier backup whole, and its work for the next run.
 
@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use super::{
     Charter,
+    deed::{Deed, Stage, Title},
     endpoints::{self, Fit, MARK},
     restore::{losses, views},
 };
@@ -39,8 +40,9 @@ const FIRST_VERIFIED_FORMAT: u8 = 3;
 /// Brings the backup in `to`, which is empty at first, up to date with `from`, and says what it then holds.
 /// `without_damaged` goes on without the segments that `from` has lost.
 pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool) -> Result<String, StartError> {
-    let charter = Charter::required(from, without_damaged).await?;
-    let own = claim(to, &charter, random).await?;
+    let source = Deed::required(from, without_damaged).await?.title;
+    let charter = if let Stage::Restoring(old) = source.stage { old.charter } else { source.charter };
+    let deed = claim(to, &charter, random).await?;
     let earlier = try_join_all((0..charter.groups).map(|group| Earlier::read(to, &charter, group))).await?;
     // What this lists and the source's later checkpoints don't is of no use to any other run either.
     let listed: BTreeSet<_> = to.list().try_collect().await?;
@@ -58,8 +60,15 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
              Put those objects back, or add --without-damaged to replace it with one that lacks them."
         )));
     }
-    // A later run would take a damaged copy for whole once a checkpoint lists it.
-    to.delete(&Vec::from_iter(&needed - &copier.present)).await?;
+    if !needed.is_subset(&copier.present) {
+        // A later run would take a damaged copy for whole once a checkpoint lists it.
+        let is_damaged = |id: &u128| std::future::ready(needed.contains(id) && !copier.present.contains(id));
+        to.delete(&to.list().try_filter(is_damaged).try_collect::<Vec<_>>().await?).await?;
+    }
+    let own = deed.title.charter.clone();
+    if let Stage::Earlier(_) = deed.title.stage {
+        deed.advance(to, Title::held(own.clone())).await?.ok_or_else(overtaken)?;
+    }
     crate::bucket::epochs::carry_over(from, to).await?;
     for (group, (checkpoint, earlier)) in (0..).zip(checkpoints.iter().flatten().zip(&earlier)) {
         commit(to, &own, group, earlier.number + 1, checkpoint).await?;
@@ -76,8 +85,8 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
 }
 
 /// Refuses any place but an empty one or another backup of this cluster, since objects will be deleted there. Returns the
-/// backup's charter.
-async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Charter, StartError> {
+/// backup's deed.
+async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Deed, StartError> {
     let refusal = || {
         StartError::Mismatch(
             "the destination must be empty or an earlier backup of this cluster, with the same URLs in the same order, \
@@ -85,13 +94,19 @@ async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Charter, Sta
                 .into(),
         )
     };
-    if Charter::is_vacant(to).await? && endpoints::fit(to).await? == Fit::Unclaimed && is_unused(to).await? {
-        bucket::agree(to, bucket::CHARTER, &source.for_backup(random)).await?;
+    if Deed::is_vacant(to).await? && endpoints::fit(to).await? == Fit::Unclaimed && is_unused(to).await? {
+        Deed::found(to, source.for_backup(random)).await?;
     }
-    let found = Charter::stored(to).await?;
-    let own = found.filter(|own| own.is_of_backup() && own.id == source.id && own != source).ok_or_else(refusal)?;
+    let deed = Deed::read(to).await?.ok_or_else(refusal)?;
+    let own = &deed.title.origin().charter;
+    if !own.is_of_backup() || own.id != source.id || own == source {
+        return Err(refusal());
+    } else if deed.title.displaced().is_some() {
+        let cause = "a restore has taken the destination; `tidewrack restore --undo` makes it a backup again";
+        return Err(StartError::Mismatch(cause.into()));
+    }
     let is_claimed = match endpoints::fit(to).await? {
-        Fit::Unclaimed if is_unused(to).await? => endpoints::claim(to, &own).await?,
+        Fit::Unclaimed if is_unused(to).await? => endpoints::claim(to, own, random).await?,
         Fit::Unclaimed => {
             return Err(StartError::Mismatch(
                 "nothing shows that the destination's URLs belong together. A backup that an earlier release spread \
@@ -101,7 +116,11 @@ async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Charter, Sta
         }
         fit => fit == Fit::Right,
     };
-    is_claimed.then_some(own).ok_or_else(refusal)
+    is_claimed.then_some(deed).ok_or_else(refusal)
+}
+
+fn overtaken() -> StartError {
+    StartError::Mismatch("another backup or a restore has changed the destination meanwhile".into())
 }
 
 /// Whether endpoints that are not claimed have at most what a run leaves that fails to claim them.
@@ -150,8 +169,10 @@ impl Earlier {
 async fn commit(to: &Store, own: &Charter, group: u32, number: u64, new: &Checkpoint) -> Result<(), StartError> {
     let is_first = to.create_named(&own.checkpoint_name(group, number), bucket::encode(new)).await?;
     let numbers = own.checkpoints(to, group).await?;
-    if !is_first || numbers.last() != Some(&number) || Charter::stored(to).await?.as_ref() != Some(own) {
-        return Err(StartError::Mismatch("another backup or a restore has changed the destination meanwhile".into()));
+    // A restore that takes the destination after this read sees the new checkpoint.
+    let is_kept = Deed::read(to).await?.is_some_and(|deed| deed.title.charter == *own);
+    if !is_first || numbers.last() != Some(&number) || !is_kept {
+        return Err(overtaken());
     }
     for older in numbers.into_iter().filter(|&older| older < number) {
         to.delete_named(&own.checkpoint_name(group, older)).await?;

@@ -2,16 +2,21 @@
 //!
 //! An object's endpoint follows from the list, and whoever takes an endpoint for their own deletes what they don't need
 //! there. So each endpoint records its place in the list. If there are several they also share a mark, since the second
-//! endpoints of a cluster and of its backup have the same place.
+//! endpoints of a cluster and of its backup have the same place. And the first lists the ids of the others, since rival
+//! founders with different lists leave the same mark.
 
+use futures::future::try_join_all;
 use tidewrack_engine::{Store, StoreError};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Charter, Record, agree, get};
+use super::{Charter, Record, StartError, agree, deed::Deed, encode, get, sound};
+use crate::base::fault::{Fault, Outcome};
 
 pub const PLACE: &str = "place";
 pub const MARK: &str = "mark";
-pub const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
+const ID: &str = "id";
+const IDS: &str = "ids";
+const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
 
 /// What the endpoints say of a list.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -24,48 +29,90 @@ pub enum Fit {
     Wrong,
 }
 
-/// A record whose writer died before it saw that it had arrived damaged is as good as none.
-async fn sound<T: Record>(store: &Store, name: &str) -> Result<Option<T>, StoreError> {
-    match get(store, name).await {
-        Err(StoreError::Corrupt(_)) => Ok(None),
-        read => read,
+impl Fit {
+    /// Refuses a list that does not fit. If `with_gaps`, some of its endpoints may have been emptied.
+    pub fn require(self, with_gaps: bool) -> Result<(), StartError> {
+        match self {
+            Self::Wrong => Err(StartError::Mismatch(OUT_OF_ORDER.into())),
+            Self::Gap if !with_gaps => {
+                Err(StartError::Mismatch(format!("{OUT_OF_ORDER}, or one of them has been emptied")))
+            }
+            _ => Ok(()),
+        }
     }
+}
+
+async fn read<T: Record>(store: &Store, name: &str) -> Result<Option<T>, StoreError> {
+    sound(get(store, name).await)
 }
 
 /// Writes nothing.
 pub async fn fit(store: &Store) -> Result<Fit, StoreError> {
-    let (count, mut has_gap) = (store.each_endpoint().len(), false);
-    // The first endpoint is marked last, so it is read first.
-    let first = if count > 1 { sound::<u64>(store, MARK).await? } else { None };
-    for (at, endpoint) in store.each_endpoint().enumerate() {
-        let place = sound::<(usize, usize)>(&endpoint, PLACE).await?;
-        let mark = if at > 0 { sound::<u64>(&endpoint, MARK).await? } else { first };
-        let own = match (first, mark) {
-            (None, Some(_)) => Charter::stored(store).await?.as_ref().map(mark_of),
-            _ => first,
+    let count = store.each_endpoint().len();
+    let misplaced = |place: Option<_>, at| place.is_some_and(|place| place != (at, count));
+    // The first endpoint is claimed last, so it is read first, and its records from the last to the first.
+    let first_place = read::<(usize, usize)>(store, PLACE).await?;
+    if misplaced(first_place, 0) {
+        return Ok(Fit::Wrong);
+    } else if count == 1 {
+        return Ok(if first_place.is_some() { Fit::Right } else { Fit::Unclaimed });
+    }
+    let (first_mark, ids) = (read::<u64>(store, MARK).await?, read::<Vec<u64>>(store, IDS).await?);
+    let others = store.each_endpoint().skip(1).map(async |endpoint| {
+        futures::try_join!(read(&endpoint, PLACE), read::<u64>(&endpoint, MARK), read::<u64>(&endpoint, ID))
+    });
+    let mut has_gap = false;
+    for (at, (place, mark, id)) in (1..).zip(try_join_all(others).await?) {
+        let own = match (first_mark, mark) {
+            (None, Some(_)) => Deed::read(store).await?.map(|deed| mark_of(&deed.title.origin().charter)),
+            _ => first_mark,
         };
-        if place.is_some_and(|place| place != (at, count)) || (mark.is_some() && mark != own) {
+        let listed = ids.as_ref().and_then(|ids| ids.get(at - 1).copied());
+        if misplaced(place, at) || (mark.is_some() && mark != own) || id.zip(listed).is_some_and(|(a, b)| a != b) {
             return Ok(Fit::Wrong);
         }
-        has_gap |= if count > 1 { mark.is_none() } else { place.is_none() };
+        // Every release has left a place, and from format 3 on a mark.
+        has_gap |= (first_place.is_some() && place.is_none())
+            || (first_mark.is_some() && mark.is_none())
+            || (listed.is_some() && id.is_none());
     }
-    Ok(match (has_gap, first) {
-        (false, _) => Fit::Right,
-        (true, None) => Fit::Unclaimed,
-        (true, Some(_)) => Fit::Gap,
+    Ok(match (has_gap, first_mark) {
+        (true, _) => Fit::Gap,
+        (false, None) => Fit::Unclaimed,
+        (false, Some(_)) => Fit::Right,
     })
 }
 
+/// Succeeds if the list is the cluster's, which it claims if nobody has.
+pub async fn settle(store: &Store, charter: &Charter, random: u64) -> Outcome<()> {
+    match fit(store).await? {
+        Fit::Right => Ok(()),
+        Fit::Unclaimed if claim(store, charter, random).await? => Ok(()),
+        _ => Err(Fault::unavailable(OUT_OF_ORDER)),
+    }
+}
+
 /// Makes a list that is not [`Fit::Wrong`] the right one for the stored charter. False if a rival got there first.
-pub async fn claim(store: &Store, charter: &Charter) -> Result<bool, StoreError> {
-    let endpoints = Vec::from_iter(store.each_endpoint());
-    let (count, mark) = (endpoints.len(), sound(store, MARK).await?.unwrap_or(mark_of(charter)));
-    for (at, endpoint) in endpoints.iter().enumerate().rev() {
-        if (count > 1 && !agree(endpoint, MARK, &mark).await?) || !agree(endpoint, PLACE, &(at, count)).await? {
+pub async fn claim(store: &Store, charter: &Charter, random: u64) -> Result<bool, StoreError> {
+    let count = store.each_endpoint().len();
+    if count > 1 {
+        let (mark, ids) = futures::try_join!(read(store, MARK), read::<Vec<u64>>(store, IDS))?;
+        let (mark, ids) = (mark.unwrap_or(mark_of(charter)), ids.unwrap_or_default());
+        let claim_other = async |(at, endpoint): (usize, Store)| {
+            if !agree(&endpoint, MARK, &mark).await? || !agree(&endpoint, PLACE, &(at, count)).await? {
+                return Ok(None);
+            }
+            // One that was emptied gets its id again.
+            endpoint.create_named(ID, encode(ids.get(at - 1).unwrap_or(&random))).await?;
+            get::<u64>(&endpoint, ID).await
+        };
+        let ids = try_join_all(store.each_endpoint().enumerate().skip(1).map(claim_other)).await?;
+        let Some(ids) = ids.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
+        if !agree(store, IDS, &ids).await? || !agree(store, MARK, &mark).await? {
             return Ok(false);
         }
     }
-    Ok(true)
+    agree(store, PLACE, &(0, count)).await
 }
 
 /// Nodes that claim a list at once agree on it. It stays when a restore replaces the charter.

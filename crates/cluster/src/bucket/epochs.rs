@@ -27,6 +27,6 @@ pub async fn claim(store: &Store, random: &Random) -> Result<Epoch, StoreError> 
 pub async fn carry_over(from: &Store, to: &Store) -> Result<(), StoreError> {
     match last(from).await? {
         0 => Ok(()),
-        last => to.put_named(&format!("{FOLDER}{last}"), bucket::encode(&0_u64)).await,
+        last => to.create_named(&format!("{FOLDER}{last}"), bucket::encode(&0_u64)).await.map(drop),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{FutureExt, future::try_join_all};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Addr;
 use tokio::{
@@ -10,9 +11,12 @@ use tokio::{
 };
 
 use super::{
-    CHARTER, Charter, PREDECESSOR,
-    endpoints::{self, Fit, OUT_OF_ORDER},
-    get, roll_call,
+    Charter, PLACE,
+    deed::{Deed, Stage},
+    endpoints::{self, Fit},
+    loss::Loss,
+    roll_call::{self, LOOK_EVERY},
+    sound,
 };
 use crate::base::fault::{Fault, Outcome};
 
@@ -22,104 +26,83 @@ const SILENT: Duration = Duration::from_secs(10);
 const BETWEEN_PROBES: Duration = Duration::from_millis(500);
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 
-/// How a cluster came to be without its bucket.
-#[derive(Debug, Clone, Copy, PartialEq, thiserror::Error)]
-pub enum Loss {
-    #[error(
-        "`tidewrack restore` has taken the bucket from this cluster. Keep the data folders, which hold acknowledged \
-         spans that the restore lacks: `tidewrack restore --undo` gives the bucket back, and loses nothing"
-    )]
-    Restored,
-    #[error(
-        "a cluster that was restored from the bucket has taken it from this one. Keep these nodes and their data \
-         folders, which hold acknowledged spans that the restore lacks, until you have copied each team's recent \
-         spans over with `tidewrack export` and `tidewrack import`"
-    )]
-    Succeeded,
-    #[error(
-        "the bucket is empty or another cluster's, and not this one's. Keep the data folders, which hold acknowledged \
-         spans that are nowhere else, and check the store's URL or put the bucket's objects back"
-    )]
-    Missing,
-}
-
-impl Loss {
-    /// `None` if the bucket is this cluster's.
-    pub async fn of(charter: &Charter, store: &Store) -> Result<Option<Self>, StoreError> {
-        if charter.owns(store).await? {
-            return Ok(None);
-        }
-        // The loss stands even if its cause can't be read.
-        Ok(Some(Self::by_restore(charter, store).await.ok().flatten().unwrap_or(Self::Missing)))
-    }
-
-    async fn by_restore(charter: &Charter, store: &Store) -> Result<Option<Self>, StoreError> {
-        let Some(owner) = Charter::stored(store).await? else { return Ok(None) };
-        if get(store, &owner.name(PREDECESSOR)).await?.as_ref() != Some(charter) {
-            return Ok(None);
-        }
-        Ok(Some(if owner.is_formed(store).await? { Self::Succeeded } else { Self::Restored }))
-    }
-}
-
 pub struct Bucket {
     pub charter: Charter,
     store: Store,
     /// When it was last seen to be this cluster's.
     checked: Mutex<Option<Instant>>,
-    loss: parking_lot::Mutex<Option<Loss>>,
-    /// When a look at it last got an answer.
-    answered: parking_lot::Mutex<Instant>,
+    /// This cluster's, as it was last read.
+    deed: parking_lot::Mutex<Option<Deed>>,
+    owner: Watch,
+    endpoints: Watch,
+}
+
+/// What the last look that got an answer found, and when.
+struct Watch(parking_lot::Mutex<(Option<Loss>, Instant)>);
+
+impl Watch {
+    fn note(&self, loss: Option<Loss>) {
+        match (std::mem::replace(&mut *self.0.lock(), (loss, Instant::now())).0, loss) {
+            (before, Some(cause)) if before != loss => tracing::error!(%cause, "this node saves nothing more"),
+            (Some(_), None) => tracing::info!("the bucket is this cluster's again"),
+            _ => {}
+        }
+    }
+}
+
+fn refuse_if(loss: Option<Loss>) -> Outcome<()> {
+    loss.map_or(Ok(()), |_| Err(Fault::unavailable("this cluster has lost its bucket; `/readyz` says what to do")))
 }
 
 impl Bucket {
     pub fn new(charter: Charter, store: Store) -> Self {
-        Self { charter, store, checked: Mutex::default(), loss: Default::default(), answered: Instant::now().into() }
+        let [owner, endpoints] = [(); 2].map(|()| Watch((None, Instant::now()).into()));
+        Self { charter, store, checked: Mutex::default(), deed: Default::default(), owner, endpoints }
     }
 
     /// Keeps a node from changing a bucket that is not its cluster's, or no longer is after a restore.
     pub async fn check(&self) -> Outcome<()> {
         let mut checked = self.checked.lock().await;
         if checked.is_none_or(|at| at.elapsed() > BUCKET_CHECK) {
-            self.look().await?;
-            self.is_kept()?;
-            if checked.is_none() && !self.claim_endpoints().await? {
-                return Err(Fault::unavailable(OUT_OF_ORDER));
+            self.confirm().await?;
+            if checked.is_none() {
+                // The list is unclaimed only after an upgrade, and then its places rule out a rival's.
+                endpoints::settle(&self.store, &self.charter, self.charter.id).await?;
             }
             *checked = Some(Instant::now());
         }
         self.is_kept()
     }
 
-    async fn claim_endpoints(&self) -> Result<bool, StoreError> {
-        match endpoints::fit(&self.store).await? {
-            Fit::Unclaimed => endpoints::claim(&self.store, &self.charter).await,
-            fit => Ok(fit == Fit::Right),
-        }
+    /// Succeeds only if no restore had begun to take the bucket before the call. Any restore then sees the checkpoints
+    /// that were stored by that time, since it reads them again once it has begun.
+    pub async fn confirm(&self) -> Outcome<()> {
+        refuse_if(self.look().await?)
     }
 
-    /// What the last look at the bucket found. A bucket that can't be reached is not lost.
+    /// What the last looks at the bucket found. A bucket that can't be reached is not lost.
     pub fn loss(&self) -> Option<Loss> {
-        *self.loss.lock()
+        self.owner.0.lock().0.or(self.endpoints.0.lock().0)
     }
 
-    /// Whether the bucket has answered lately.
+    /// Whether all of the bucket's endpoints have answered lately.
     pub fn answers(&self) -> bool {
-        self.answered.lock().elapsed() < SILENT
+        [&self.owner, &self.endpoints].iter().all(|watch| watch.0.lock().1.elapsed() < SILENT)
     }
 
     /// Fails if the cluster is known to have lost its bucket, since nothing that it saved could ever be sealed.
     pub fn is_kept(&self) -> Outcome<()> {
-        let refusal = |_| Err(Fault::unavailable("this cluster has lost its bucket; `/readyz` says what to do"));
-        self.loss().map_or(Ok(()), refusal)
+        refuse_if(self.loss())
     }
 
-    /// Does work that waits for the bucket as long as it takes, but fails within 5 s once the bucket does not answer.
+    /// Does work that waits for the bucket as long as it takes, but fails within 5 s once an endpoint does not answer.
     pub async fn while_reachable<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
         let lost = async {
             loop {
                 sleep(BETWEEN_PROBES).await;
-                if !matches!(timeout(PROBE_PATIENCE, self.store.get_named(CHARTER)).await, Ok(Ok(_))) {
+                let probe = async |endpoint: Store| sound(endpoint.get_named(PLACE).await);
+                let probes = try_join_all(self.store.each_endpoint().map(probe));
+                if !matches!(timeout(PROBE_PATIENCE, probes).await, Ok(Ok(_))) {
                     return Fault::unavailable("the bucket does not answer");
                 }
             }
@@ -131,23 +114,50 @@ impl Bucket {
         }
     }
 
-    async fn look(&self) -> Result<(), StoreError> {
-        let loss = Loss::of(&self.charter, &self.store).await?;
-        *self.answered.lock() = Instant::now();
-        match (std::mem::replace(&mut *self.loss.lock(), loss), loss) {
-            (before, Some(cause)) if before != loss => tracing::error!(%cause, "this node saves nothing more"),
-            (Some(_), None) => tracing::info!("the bucket is this cluster's again"),
-            _ => {}
-        }
+    async fn look(&self) -> Result<Option<Loss>, StoreError> {
+        let known = self.deed.lock().clone();
+        let found = match known {
+            Some(deed) if deed.stands(&self.store).await? => Ok(deed),
+            _ => self.charter.deed(&self.store).await?,
+        };
+        let loss = found.as_ref().err().copied();
+        *self.deed.lock() = found.ok();
+        self.owner.note(loss);
+        Ok(loss)
+    }
+
+    async fn look_at_endpoints(&self) -> Result<(), StoreError> {
+        let is_one = self.store.each_endpoint().len() == 1;
+        let fits = is_one || matches!(endpoints::fit(&self.store).await?, Fit::Right | Fit::Unclaimed);
+        self.endpoints.note((!fits).then_some(Loss::Endpoint));
         Ok(())
     }
 
-    /// Notices a loss of the bucket and its end, and tells a restore that the cluster is running.
-    pub async fn watch(self: Arc<Self>, me: Addr) {
-        loop {
-            // The node's health is judged elsewhere, so a store that fails is only asked again.
-            _ = futures::join!(self.look(), roll_call::answer(&self.store, &self.charter, &me));
-            sleep(roll_call::LOOK_EVERY).await;
+    /// Once this cluster has formed, deletes the checkpoints of the one that it was restored from. Says whether it has.
+    async fn clear_predecessor(&self) -> Result<bool, StoreError> {
+        let stage = self.deed.lock().as_ref().map(|deed| deed.title.stage.clone());
+        let Some(Stage::Succeeded(old)) = stage else { return Ok(false) };
+        if !self.charter.is_formed(&self.store).await? {
+            return Ok(false);
         }
+        old.delete_records(&self.store, "checkpoints/").await?;
+        old.delete_records(&self.store, "restored/").await.map(|()| true)
+    }
+
+    /// Notices a loss of the bucket and its end, and tells a restore that the cluster is running. The node's health is
+    /// judged elsewhere, so a store that fails is only asked again.
+    pub async fn watch(self: Arc<Self>, me: Addr) {
+        futures::join!(
+            repeat(|| self.look().map(|_| false)),
+            repeat(|| self.look_at_endpoints().map(|_| false)),
+            repeat(|| roll_call::answer(&self.store, &self.charter, &me).map(|_| false)),
+            repeat(|| self.clear_predecessor().map(|cleared| cleared == Ok(true))),
+        );
+    }
+}
+
+async fn repeat<F: Future<Output = bool>>(is_done: impl Fn() -> F) {
+    while !is_done().await {
+        sleep(LOOK_EVERY).await;
     }
 }

@@ -1,19 +1,32 @@
 //! Rebuilding a cluster from its bucket, after checking every object that it will need.
+//!
+//! A restore reads the checkpoints, shuts their writers out with a deed, and reads them again. A node or a backup stores
+//! its checkpoint, and then reads the deed before it deletes anything or reports success. So one of them always sees the
+//! other. Nothing of the old cluster is changed until the new one has formed, so an undo is only one more deed.
 
 use std::{collections::BTreeSet, fmt::Write, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::Object;
+use tidewrack_mesh::Addr;
+use tokio::time::sleep;
 
-use super::{Charter, PREDECESSOR, endpoints, roll_call::while_stopped};
+use super::{
+    Charter,
+    deed::{Deed, Stage, Title},
+    encode, endpoints, epochs, get,
+    roll_call::{LOOK_EVERY, while_stopped},
+    sound,
+};
 use crate::{
     StartError,
     base::random::Random,
-    bucket,
-    ledger::{Change, Checkpoint, Swap, View},
+    ledger::{Change, Checkpoint, Ledger, Swap, View},
 };
 
+/// Nodes of earlier formats don't answer a roll call.
+const FIRST_FORMAT_WITH_ROLL_CALL: u8 = 3;
 const CHECKS_AT_ONCE: usize = 32;
 /// The most damaged segments that a report names.
 const NAMED: usize = 100;
@@ -32,60 +45,109 @@ pub struct Restore {
 /// Reports what the bucket holds and what a restore would lose. If confirmed, and no node is running on it, it also makes
 /// the bucket that of a new cluster with this `secret`, which nodes with empty data folders then found from the checkpoints.
 pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore) -> Result<String, StartError> {
-    let (old, random) = (Charter::required(store, asked.without_damaged).await?, Random::new(&seed));
+    let (before, random) = (Deed::required(store, asked.without_damaged).await?, Random::new(&seed));
+    let old = before.title.origin();
     if !asked.confirmed {
-        return Ok(examine(store, &old, asked).await?.1);
+        return Ok(examine(store, newest_checkpoints(store, &old.charter).await?, asked).await?.1);
     }
-    let names = checkpoint_names(store, &old).await?;
-    let (checkpoints, report) = while_stopped(store, &old, random.number(), examine(store, &old, asked)).await?;
-    // Neither a backup nor a node of an earlier release answers a roll call.
-    if checkpoint_names(store, &old).await? != names || !endpoints::claim(store, &old).await? {
-        let cause = "a node or a backup is writing to this bucket, so nothing was changed; stop it first";
-        return Err(StartError::Mismatch(cause.into()));
+    // An earlier restore's id is not taken again, even with the same seed.
+    let new = old.charter.successor(random.number().wrapping_add(before.number << 32), secret);
+    let unstarted = Some(&before.title.charter).filter(|_| before.title.displaced().is_some());
+    let prepared = prepare(store, &before, &new, &random, asked);
+    let prepared = match unstarted {
+        Some(unstarted) => while_stopped(store, unstarted, random.number(), prepared).left_future(),
+        None => prepared.right_future(),
+    };
+    let (fence, report) = match while_stopped(store, &old.charter, random.number(), prepared).await {
+        Ok(prepared) => prepared,
+        Err(refusal) => {
+            // Failing this, the old cluster's nodes take the bucket back themselves.
+            withdraw(store, &new, before.title.clone()).await.ok();
+            return Err(refusal);
+        }
+    };
+    let stage = Stage::Restored { from: Box::new(old.clone()), is_settled: false };
+    fence.advance(store, Title { charter: new, stage }).await?.ok_or_else(overtaken)?;
+    if let Some(unstarted) = unstarted {
+        unstarted.delete_records(store, "").await.ok();
     }
-    let new = old.successor(random.number(), secret);
-    crate::bucket::epochs::claim(store, &random).await?;
-    // A restored cluster that never started has nothing of its own, so an undo goes back to the one before it.
-    let before = if old.is_formed(store).await? { None } else { bucket::get(store, &old.name(PREDECESSOR)).await? };
-    store.put_named(&new.name(PREDECESSOR), bucket::encode(before.as_ref().unwrap_or(&old))).await?;
-    for (group, checkpoint) in (0..).zip(&checkpoints) {
-        let Some(checkpoint) = checkpoint else { continue };
-        let bytes = bucket::encode(checkpoint);
-        store.put_named(&new.name(&format!("restored/{group}")), bytes.clone()).await?;
-        store.put_named(&new.checkpoint_name(group, checkpoint.durable), bytes).await?;
-    }
-    new.replace_stored(store).await?;
-    // The old cluster's small records stay for an undo.
-    delete_all(store, &old.name("checkpoints/")).await?;
-    delete_all(store, &old.name("restored/")).await?;
     Ok(format!(
         "{report}\nThe bucket is ready. Start the nodes on it with empty data folders. Until then, \
          `tidewrack restore --undo` takes this back."
     ))
 }
 
-/// Gives the bucket back to the cluster or the backup that a restore took it from, unless the new cluster has started.
-pub async fn undo_restore(store: &Store, random: u64) -> Result<String, StartError> {
-    let new = Charter::required(store, false).await?;
-    let old: Option<Charter> = bucket::get(store, &new.name(PREDECESSOR)).await?;
-    let old = old.ok_or_else(|| StartError::Mismatch("the bucket has no restore to undo".into()))?;
-    let is_unused = async || match new.is_formed(store).await? {
-        false => Ok(()),
-        true => Err(StartError::Mismatch(
-            "the restored cluster has started, and may have saved spans and replaced objects, so nothing was changed"
-                .into(),
-        )),
+fn overtaken() -> StartError {
+    let cause = "a node, a backup or another restore is writing to this bucket, so nothing was changed; stop it first";
+    StartError::Mismatch(cause.into())
+}
+
+/// Shuts the old cluster out, and stores what the `new` one starts from. Returns the deed for that, and a report.
+async fn prepare(
+    store: &Store,
+    before: &Deed,
+    new: &Charter,
+    random: &Random,
+    asked: Restore,
+) -> Result<(Deed, String), StartError> {
+    let old = before.title.origin();
+    let look = async {
+        let read = newest_checkpoints(store, &old.charter).await?;
+        examine(store, read.clone(), asked).await.map(|examined| (read, examined))
     };
-    while_stopped(store, &new, random, is_unused()).await?;
-    is_unused().await?;
-    for group in 0..new.groups {
-        if let Some(checkpoint) = new.newest_checkpoint(store, group).await? {
-            store.create_named(&old.checkpoint_name(group, checkpoint.durable), bucket::encode(&checkpoint)).await?;
+    // A cluster that is running must not be disturbed, so it gets its time to answer first.
+    let answers = sleep(LOOK_EVERY * 3 * u32::from(!before.title.charter.is_of_backup()));
+    let ((read, (checkpoints, report)), ()) = futures::try_join!(look, answers.map(Ok))?;
+    if !endpoints::claim(store, &old.charter, random.number()).await? {
+        return Err(overtaken());
+    }
+    let fence = Title { charter: new.clone(), stage: Stage::Restoring(Box::new(old.clone())) };
+    let fence = before.advance(store, fence).await?.ok_or_else(overtaken)?;
+    if newest_checkpoints(store, &old.charter).await? != read {
+        return Err(overtaken());
+    }
+    epochs::claim(store, random).await?;
+    for (group, checkpoint) in (0..).zip(checkpoints) {
+        let checkpoint = checkpoint.unwrap_or_else(|| Ledger::new(group, new.groups).checkpoint());
+        for name in [new.restored_name(group), new.checkpoint_name(group, checkpoint.durable)] {
+            store.create_named(&name, encode(&checkpoint)).await?;
         }
     }
-    old.replace_stored(store).await?;
-    delete_all(store, &new.name("")).await?;
-    Ok(match old.is_of_backup() {
+    Ok((fence, report))
+}
+
+/// Gives the bucket back after a restore for the `new` cluster has failed.
+async fn withdraw(store: &Store, new: &Charter, before: Title) -> Result<(), StoreError> {
+    if let Some(fence) = Deed::read(store).await?.filter(|deed| deed.title.charter == *new) {
+        fence.advance(store, before).await?;
+    }
+    new.delete_records(store, "").await
+}
+
+/// Gives the bucket back to the cluster or the backup that a restore took it from, unless the new cluster has started.
+pub async fn undo_restore(store: &Store, random: u64) -> Result<String, StartError> {
+    let deed = Deed::required(store, false).await?;
+    let Title { charter: new, stage } = &deed.title;
+    let started = "the restored cluster has started, and may have saved spans and replaced objects";
+    let Some(old) = deed.title.displaced() else {
+        let is_earlier = new.earlier_predecessor(store).await?.is_some();
+        let cause = match stage {
+            Stage::Succeeded(_) => started,
+            _ if is_earlier && new.is_formed(store).await? => started,
+            _ if is_earlier => "an earlier release made this restore, and only that one can undo it",
+            Stage::Earlier(_) => {
+                // An undo may have been broken off before this.
+                deed.mark(store).await?;
+                "the bucket has no restore to undo"
+            }
+            _ => "the bucket has no restore to undo",
+        };
+        return Err(StartError::Mismatch(format!("{cause}, so nothing was changed")));
+    };
+    while_stopped(store, new, random, std::future::ready(Ok(()))).await?;
+    deed.advance(store, old.clone()).await?.ok_or_else(overtaken)?;
+    new.delete_records(store, "").await.ok();
+    Ok(match old.charter.is_of_backup() {
         true => "The bucket is a backup again.".into(),
         false => {
             "The bucket is the old cluster's again. Its nodes go on by themselves, or start on their data folders."
@@ -94,28 +156,29 @@ pub async fn undo_restore(store: &Store, random: u64) -> Result<String, StartErr
     })
 }
 
-async fn checkpoint_names(store: &Store, charter: &Charter) -> Result<Vec<String>, StoreError> {
-    store.list_named(&charter.name("checkpoints/")).await
+/// The founders and voters of the bucket's cluster, if its release is one whose nodes a restore can't ask through the bucket.
+pub async fn nodes_without_roll_call(store: &Store) -> Result<BTreeSet<Addr>, StoreError> {
+    let mut nodes = BTreeSet::new();
+    if let Some(deed) = Deed::read(store).await?
+        && let Title { charter, stage: Stage::Earlier(..FIRST_FORMAT_WITH_ROLL_CALL) } = deed.title.origin()
+    {
+        for record in ["founders", "voters"] {
+            nodes.extend(sound(get::<Vec<Addr>>(store, &charter.name(record)).await)?.unwrap_or_default());
+        }
+    }
+    Ok(nodes)
 }
 
-async fn delete_all(store: &Store, prefix: &str) -> Result<(), StoreError> {
-    for name in store.list_named(prefix).await? {
-        store.delete_named(&name).await?;
-    }
-    Ok(())
+async fn newest_checkpoints(store: &Store, charter: &Charter) -> Result<Vec<Option<Checkpoint>>, StoreError> {
+    try_join_all((0..charter.groups).map(async |group| sound(charter.newest_checkpoint(store, group).await))).await
 }
 
 /// The checkpoints to go on from, and a report on them.
 async fn examine(
     store: &Store,
-    old: &Charter,
+    mut checkpoints: Vec<Option<Checkpoint>>,
     asked: Restore,
 ) -> Result<(Vec<Option<Checkpoint>>, String), StartError> {
-    let read = async |group| match old.newest_checkpoint(store, group).await {
-        Err(StoreError::Corrupt(_)) => Ok(None),
-        read => read,
-    };
-    let mut checkpoints = try_join_all((0..old.groups).map(read)).await?;
     let objects: Vec<_> = views(&checkpoints).flat_map(View::objects).collect();
     let damaged = damaged(store, objects, asked.quick).await?;
     let losses = losses(&checkpoints, &damaged);
@@ -136,7 +199,7 @@ pub(crate) fn views(checkpoints: &[Option<Checkpoint>]) -> impl Iterator<Item = 
 }
 
 /// Those of the objects that are missing or corrupt.
-async fn damaged(store: &Store, objects: Vec<Object>, quick: bool) -> Result<BTreeSet<u128>, StoreError> {
+pub async fn damaged(store: &Store, objects: Vec<Object>, quick: bool) -> Result<BTreeSet<u128>, StoreError> {
     let check = |Object { id, len }| async move {
         match store.check(id, len, if quick { len.saturating_sub(1) } else { 0 }..len).await {
             Err(StoreError::Gone(_) | StoreError::Corrupt(_)) => Ok(Some(id)),

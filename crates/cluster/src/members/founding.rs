@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::join_all};
+use futures::{FutureExt, TryFutureExt, future::join_all};
 use tidewrack_mesh::{Addr, Lane, NetError, Network};
 use tokio::time::timeout;
 
@@ -54,7 +54,7 @@ impl Members {
     /// Succeeds once the bucket says that the groups exist. Until then founders found them, and nothing is saved: so
     /// a founder whose disk is empty later on can tell that it must join, and never starts a second history.
     pub async fn form(&self) -> Outcome<()> {
-        let (store, formed) = (self.cx.engine.store(), self.charter.name(FORMED));
+        let store = self.cx.engine.store();
         if self.disk.read(FORMED, 0..1).await.is_ok() {
             return Ok(());
         }
@@ -67,7 +67,7 @@ impl Members {
                 self.ledger.query_all(Query::Durable),
                 self.ledger.root.query(0, ()).map(|roster| Ok(roster?))
             )?;
-            store.put_named(&formed, Bytes::new()).await?;
+            self.charter.mark_formed(store).await?;
         }
         // The copy only lets the node start while the store is down.
         self.disk.write_atomic(FORMED, Bytes::new()).await.ok();
@@ -81,10 +81,12 @@ impl Members {
         if !bucket::agree(store, &self.charter.name("founders"), &founders).await? {
             return Err(Fault::unavailable("the cluster is being founded with other seeds; give every node the same"));
         }
-        let restored =
-            (0..groups).map(async |group| bucket::get(store, &self.charter.name(&format!("restored/{group}"))).await);
-        let epoch = crate::bucket::epochs::last(store).await?;
-        for (group, checkpoint) in (0..).zip(futures::future::try_join_all(restored).await?) {
+        let (states, epoch, ()) = futures::try_join!(
+            self.charter.first_states(store),
+            bucket::epochs::last(store).err_into(),
+            bucket::endpoints::settle(store, &self.charter, self.cx.random.number()),
+        )?;
+        for (group, checkpoint) in (0..).zip(states) {
             self.ledger.groups.found(group, &founders, Ledger::restored(group, groups, epoch, checkpoint));
         }
         self.ledger.root.found(0, &founders, Roster::founding(&founders, groups));

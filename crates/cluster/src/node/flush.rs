@@ -1,16 +1,17 @@
 //! Getting all that is saved into the bucket.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use tokio::time::{Instant, sleep};
 
 use super::{Parts, join::left_of};
 use crate::{
     Node, Result,
     base::fault::{Fault, Outcome},
+    bucket::restore,
     ledger::{Answer, Command, ExtentSummary, Query},
-    upkeep::Checkpointed,
+    upkeep::{Checkpointed, Needed},
     worker::Assign,
 };
 
@@ -24,8 +25,7 @@ impl Node {
         let parts = &self.0;
         parts.bucket.is_kept()?;
         parts.bucket.while_reachable(parts.seal_all()).await?;
-        let checkpoints = try_join_all((0..parts.ledger.group_count).map(|group| parts.wait_for_checkpoint(group)));
-        parts.bucket.while_reachable(checkpoints).await?;
+        parts.bucket.while_reachable(parts.vouch_for_bucket()).await?;
         Ok(parts.bucket.is_kept()?)
     }
 
@@ -72,7 +72,36 @@ impl Parts {
         Ok(())
     }
 
-    async fn wait_for_checkpoint(&self, group: u32) -> Outcome<()> {
+    /// Has every group checkpointed, and sees that the bucket has the segments that a restore would need.
+    async fn vouch_for_bucket(&self) -> Outcome<()> {
+        let (store, needed) = (self.cx.engine.store(), self.checkpoint_all().await?);
+        if needed.is_empty() {
+            return Ok(());
+        }
+        let listed: BTreeSet<_> = store.list().try_collect().await?;
+        let doubtful = needed.iter().filter(|needed| needed.was_damaged || !listed.contains(&needed.object.id));
+        let damaged = restore::damaged(store, doubtful.map(|needed| needed.object).collect(), false).boxed().await?;
+        if damaged.is_empty() {
+            return Ok(());
+        }
+        // A merge may have replaced them meanwhile.
+        let needed = self.checkpoint_all().await?.into_iter().map(|needed| needed.object.id);
+        match &Vec::from_iter(needed.filter(|id| damaged.contains(id)))[..] {
+            [] => Ok(()),
+            lost @ [first, ..] => Err(Fault::unavailable(format!(
+                "all is sealed, but {} of the bucket's segments are missing or corrupt, such as {first:032x}; \
+                 `tidewrack restore` without --yes names them, so that you can put them back",
+                lost.len()
+            ))),
+        }
+    }
+
+    async fn checkpoint_all(&self) -> Outcome<Vec<Needed>> {
+        let groups = try_join_all((0..self.ledger.group_count).map(|group| self.wait_for_checkpoint(group))).await?;
+        Ok(groups.into_iter().flatten().collect())
+    }
+
+    async fn wait_for_checkpoint(&self, group: u32) -> Outcome<Vec<Needed>> {
         let Answer::Durable(durable) = self.ledger.query(group, Query::Durable).await? else {
             return Err(Fault::garbled());
         };

@@ -1,4 +1,4 @@
-//! Checkpoints a group to the bucket, and deletes the objects that the stored checkpoint no longer needs.
+//! Has a group checkpointed to the bucket, and deletes the objects that the stored checkpoint no longer needs.
 //!
 //! An object is garbage when a committed state neither lists it nor has a job that could still commit it. That stays
 //! true in every later state, so a leader that is deposed or slow still deletes only garbage.
@@ -11,23 +11,17 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::{
     TryStreamExt,
     future::{join_all, ready},
 };
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::{Upkeep, deleter::Deleter};
 use crate::{
-    base::{
-        fault::{Fault, Outcome},
-        peer::{Call, Service},
-    },
-    bucket,
-    ledger::{Ledger, RETIRED_MS, TeamCommand, TeamId, object_maker},
+    base::fault::Outcome,
+    ledger::{RETIRED_MS, TeamCommand, TeamId, object_maker},
 };
 
 const ROUND: Duration = Duration::from_secs(5);
@@ -37,25 +31,6 @@ const GRACE_MS: u64 = 15_000;
 const PURGING_GRACE_MS: u64 = 2_000;
 /// The bucket is swept this long after a job was given up, when its uploads have probably ended; and now and then anyway.
 const SWEEP_AFTER: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(3_600));
-
-/// Asks a group's leader to answer once the bucket has a checkpoint with at least this number.
-#[derive(Serialize, Deserialize)]
-pub struct Checkpointed {
-    pub group: u32,
-    pub durable: u64,
-}
-
-impl Call for Checkpointed {
-    const SERVICE: Service = Service::Checkpoint;
-    type Server = Upkeep;
-    type Reply = ();
-
-    async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        let ledger = upkeep.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
-        upkeep.checkpoint(self.group, &ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?).await?;
-        Ok(((), Vec::new()))
-    }
-}
 
 /// Deletions whose traces are left only in garbage: a team's up to a number, with the group's clock when that was seen.
 #[derive(Default)]
@@ -156,30 +131,5 @@ impl Collector {
             Ok(())
         };
         join_all(due.into_iter().map(finish)).await.into_iter().collect()
-    }
-}
-
-impl Upkeep {
-    /// Returns once the bucket's newest checkpoint needs no object that this state doesn't.
-    async fn checkpoint(&self, group: u32, ledger: &Ledger) -> Outcome<()> {
-        let mut stored = self.checkpoints.get(group as usize).ok_or_else(Fault::garbled)?.lock().await;
-        if stored.is_some_and(|stored| stored >= ledger.durable) {
-            return Ok(());
-        }
-        self.bucket.check().await?;
-        let (store, checkpoint) = (self.cx.engine.store(), ledger.checkpoint());
-        let work = self.cx.engine.work(0, tidewrack_engine::Class::Upkeep);
-        let bytes = work.run(async move { bucket::encode(&checkpoint) }).await;
-        // Any with this number needs the same objects, and one that is whole must not be put at risk.
-        store.create_named(&self.bucket.charter.checkpoint_name(group, ledger.durable), bytes).await?;
-        let numbers = self.bucket.charter.checkpoints(store, group).await?;
-        if numbers.last().is_some_and(|&newest| newest > ledger.durable) {
-            return Err(Fault::elsewhere("the bucket has a newer checkpoint than this node's ledger"));
-        }
-        for &older in numbers.iter().filter(|&&number| number < ledger.durable) {
-            store.delete_named(&self.bucket.charter.checkpoint_name(group, older)).await?;
-        }
-        *stored = Some(ledger.durable);
-        Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! is deposed or a worker that is presumed dead can waste effort and nothing more.
 
 mod assign;
+mod checkpoints;
 mod collector;
 mod damage;
 mod deleter;
@@ -15,7 +16,7 @@ mod sweeper;
 
 use std::sync::Arc;
 
-pub use collector::Checkpointed;
+pub use checkpoints::{Checkpointed, Needed};
 
 use crate::{
     base::Context,
@@ -38,8 +39,8 @@ pub struct Upkeep {
     checkers: Arc<Checkers>,
     worker: Arc<Worker>,
     writing: Arc<Writing>,
-    /// For each group, the last checkpoint that this node stored.
-    checkpoints: Vec<tokio::sync::Mutex<Option<u64>>>,
+    /// One for each group.
+    checkpoints: Vec<tokio::sync::Mutex<Option<checkpoints::Stored>>>,
 }
 
 impl Upkeep {

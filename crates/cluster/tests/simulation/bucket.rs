@@ -1,9 +1,9 @@
-//! An object store in memory that is slow, fails, and finishes writes whose callers have gone.
+//! An object store in memory that is slow, fails, finishes writes whose callers have gone, and does them again later.
 
 use std::{collections::BTreeMap, fmt, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::BoxStream};
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
@@ -43,6 +43,9 @@ pub enum Access {
 /// The most that passes with [`Access::SmallOnly`].
 const PACKET: u64 = 200;
 
+/// A copy of a write or a deletion, which can land at any time.
+type Echo = Box<dyn Fn(Arc<InMemory>) -> BoxFuture<'static, ()> + Send>;
+
 type Filter = Box<dyn Fn(Verb, &str) -> bool + Send>;
 
 #[derive(Clone)]
@@ -77,6 +80,10 @@ struct Weather {
     locked: Vec<Path>,
     /// Objects that it fails to delete, as if by chance.
     jammed: Vec<Path>,
+    /// The chance that a write or a deletion also lands up to two minutes later.
+    doubling: f64,
+    /// A copy of each since they were asked for.
+    echoes: Option<Vec<Echo>>,
 }
 
 fn injected() -> Error {
@@ -100,6 +107,8 @@ impl Bucket {
             access: BTreeMap::new(),
             locked: Vec::new(),
             jammed: Vec::new(),
+            doubling: 0.0,
+            echoes: None,
         };
         Self {
             objects: Arc::default(),
@@ -134,6 +143,37 @@ impl Bucket {
 
     pub fn corrupt_uploads(&self, chance: f64) {
         self.weather.lock().corruption = chance;
+    }
+
+    pub fn double_requests(&self, chance: f64) {
+        self.weather.lock().doubling = chance;
+    }
+
+    /// Keeps a copy of every write and deletion from now on, whatever becomes of the request itself.
+    pub fn keep_echoes(&self) {
+        self.weather.lock().echoes = Some(Vec::new());
+    }
+
+    /// For each of those, a bucket with what this one holds at this instant, on which that copy has landed.
+    pub async fn after_each_echo(&self) -> Vec<Self> {
+        let (echoes, mut buckets) = (self.weather.lock().echoes.take().unwrap_or_default(), Vec::new());
+        for echo in echoes {
+            let bucket = self.copy();
+            echo(bucket.objects.clone()).await;
+            buckets.push(bucket);
+        }
+        buckets
+    }
+
+    fn echo(&self, echo: Echo) {
+        let Weather { rng, doubling, echoes, .. } = &mut *self.weather.lock();
+        if *doubling > 0.0 && rng.chance(*doubling) {
+            let (delay, land) = (rng.millis(0..120_000), echo(self.objects.clone()));
+            self.runtime.spawn(async move { sleep(delay).then(|()| land).await });
+        }
+        if let Some(echoes) = echoes {
+            echoes.push(echo);
+        }
     }
 
     pub fn slow_listings(&self, by: Duration) {
@@ -254,6 +294,11 @@ impl Bucket {
     }
 }
 
+/// What a request does to the objects.
+trait Act<F>: FnOnce(Arc<InMemory>, Path) -> F + Clone + Send + 'static {}
+
+impl<F, A: FnOnce(Arc<InMemory>, Path) -> F + Clone + Send + 'static> Act<F> for A {}
+
 #[derive(Clone)]
 struct Client {
     bucket: Bucket,
@@ -272,7 +317,7 @@ impl Client {
         }
     }
 
-    async fn request<T, F>(&self, verb: Verb, path: &Path, act: impl FnOnce(Arc<InMemory>, Path) -> F) -> Result<T>
+    async fn request<T, F>(&self, verb: Verb, path: &Path, act: impl Act<F>) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
@@ -287,6 +332,10 @@ impl Client {
         }
         if self.bucket.weather.lock().panic_on.is_some_and(|part| path.as_ref().contains(part)) {
             std::panic::resume_unwind(Box::new(format!("a bug on the way to {path}")));
+        }
+        if matches!(verb, Verb::Put | Verb::Delete) {
+            let (act, path) = (act.clone(), path.clone());
+            self.bucket.echo(Box::new(move |objects| act.clone()(objects, path.clone()).map(drop).boxed()));
         }
         let (bucket, act) = (self.bucket.clone(), act(self.bucket.objects.clone(), path.clone()));
         self.bucket.runtime.spawn(bucket.serve(verb, path.clone(), act)).await.map_err(|_| injected())?
@@ -315,7 +364,7 @@ impl ObjectStore for Client {
             let first = *self.bucket.sent.lock().entry(path.clone()).or_insert(sum);
             assert!(first == sum, "{path} was used for two objects");
         }
-        let put = async move |objects: Arc<InMemory>, path: Path| {
+        let put = move |objects: Arc<InMemory>, path: Path| async move {
             let mut result = objects.put_opts(&path, arrived, options).await?;
             if checked {
                 result.extensions.insert(ChecksumMatched);
@@ -326,8 +375,8 @@ impl ObjectStore for Client {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let result =
-            self.request(Verb::Get, path, async |objects, path| objects.get_opts(&path, options).await).await?;
+        let get = |objects: Arc<InMemory>, path: Path| async move { objects.get_opts(&path, options).await };
+        let result = self.request(Verb::Get, path, get).await?;
         self.pass(result.range.end - result.range.start).await;
         Ok(result)
     }
@@ -337,16 +386,19 @@ impl ObjectStore for Client {
         let delete = move |paths: Vec<Path>| {
             let client = client.clone();
             let first = paths[0].clone();
-            let allow = |path: Path| match &*client.bucket.weather.lock() {
-                weather if weather.locked.contains(&path) => {
+            let (locked, jammed) = {
+                let weather = client.bucket.weather.lock();
+                (weather.locked.clone(), weather.jammed.clone())
+            };
+            let allow = move |path: Path| match path {
+                _ if locked.contains(&path) => {
                     Err(Error::PermissionDenied { path: path.to_string(), source: "AccessDenied".into() })
                 }
-                weather if weather.jammed.contains(&path) => Err(injected()),
+                _ if jammed.contains(&path) => Err(injected()),
                 _ => Ok(path),
             };
-            let paths: Vec<_> = paths.into_iter().map(allow).collect();
-            let delete = async |objects: Arc<InMemory>, _| {
-                Ok(objects.delete_stream(stream::iter(paths).boxed()).collect::<Vec<_>>().await)
+            let delete = |objects: Arc<InMemory>, _| async move {
+                Ok(objects.delete_stream(stream::iter(paths).map(allow).boxed()).collect::<Vec<_>>().await)
             };
             async move { client.request(Verb::Delete, &first, delete).await.map(stream::iter) }
         };
@@ -355,7 +407,7 @@ impl ObjectStore for Client {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (client, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
-        let list = async |objects: Arc<InMemory>, prefix| Ok(objects.list(Some(&prefix)));
+        let list = |objects: Arc<InMemory>, prefix| async move { Ok(objects.list(Some(&prefix))) };
         async move { client.request(Verb::List, &prefix, list).await }.into_stream().try_flatten().boxed()
     }
 

@@ -221,6 +221,7 @@ impl Args {
             },
             replicas: self.tuning.replicas,
             ledger_groups: self.tuning.ledger_groups.unwrap_or(usual.ledger_groups),
+            ledger_groups_given: self.tuning.ledger_groups.is_some(),
             segment_max_spans: self.tuning.segment_max_spans.map_or(usual.segment_max_spans, Into::into),
             seal_after: self.tuning.seal_after.unwrap_or(usual.seal_after),
             replace_after: self.tuning.replace_after.unwrap_or(usual.replace_after),

@@ -1,13 +1,22 @@
 //! `tidewrack restore`.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 use tidewrack_cluster::Restore;
+use tidewrack_mesh::Addr;
+use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 use super::{
     process,
     settings::{self, Bucket},
     terminal,
 };
+
+/// How the peer port of a node of format 1 or 2 greets whoever connects.
+const EARLIER_GREETINGS: [&[u8; 8]; 2] = [b"tidewrk\x01", b"tidewrk\x02"];
+const GREETING_PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -38,9 +47,25 @@ pub async fn run(args: Args) -> Result<()> {
         return terminal::print_text(&tidewrack_cluster::undo_restore(&store, getrandom::u64()?).await?);
     }
     let secret = settings::secret(settings::SECRET)?;
+    if args.yes {
+        let nodes = tidewrack_cluster::nodes_without_roll_call(&store).await?;
+        join_all(nodes.iter().map(refuse_if_running)).await.into_iter().collect::<Result<()>>()?;
+    }
     let asked = Restore { confirmed: args.yes, without_damaged: args.without_damaged, quick: args.quick };
     let report = tidewrack_cluster::restore(&store, &secret, process::random()?, asked).await?;
     terminal::print_text(&report)?;
     ensure!(args.yes, "nothing was changed; add --yes to restore");
+    Ok(())
+}
+
+async fn refuse_if_running(node: &Addr) -> Result<()> {
+    let mut greeting = [0; 8];
+    let listen = async { TcpStream::connect(node.as_str()).await?.read_exact(&mut greeting).await };
+    _ = timeout(GREETING_PATIENCE, listen).await;
+    ensure!(
+        !EARLIER_GREETINGS.contains(&&greeting),
+        "node {node}, of an earlier release, is running, so nothing was changed. Run `tidewrack flush`, and stop every \
+         node first. To restore beside it, make a copy with `tidewrack backup`"
+    );
     Ok(())
 }

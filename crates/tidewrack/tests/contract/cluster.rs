@@ -33,7 +33,7 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-fn until_ready_at(url: &str) {
+pub fn until_ready_at(url: &str) {
     let ask = || http().get(format!("{url}/readyz")).send().ok();
     eventually("a ready node", || ask().filter(|reply| reply.status() == 200));
 }

@@ -23,6 +23,7 @@ mod memory;
 mod outage;
 mod questions;
 mod release;
+mod restores;
 mod scans;
 mod search;
 mod spans;

@@ -1,21 +1,78 @@
 //! A restore takes no bucket from a cluster that is running, and one that has lost its bucket loses nothing more.
 
+mod late;
+mod races;
+mod records;
+
 use futures::TryStreamExt;
-use object_store::{ObjectStore, ObjectStoreExt};
-use tidewrack_cluster::{Restore, restore, undo_restore};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use tidewrack_cluster::{Restore, backup, restore, undo_restore};
 
 use super::*;
-use crate::{bucket::Access, random::examine, spans::trace, world::SECRET};
+use crate::{
+    bucket::{Access, Bucket},
+    random::examine,
+    spans::trace,
+    world::SECRET,
+};
+
+const CONFIRMED: Restore = Restore { confirmed: true, without_damaged: false, quick: false };
+
+/// The bucket's objects with this in their names.
+async fn named(bucket: &Bucket, part: &str) -> Vec<Path> {
+    let all: Vec<_> = bucket.objects().list(None).map_ok(|object| object.location).try_collect().await.unwrap();
+    all.into_iter().filter(|path| path.as_ref().contains(part)).collect()
+}
 
 impl World {
-    async fn try_restore(&self) -> Result<String, String> {
-        let asked = Restore { confirmed: true, ..Restore::default() };
+    async fn try_restore_of(&self, bucket: &Bucket, asked: Restore) -> Result<String, String> {
         let seed = self.random(|rng| std::array::from_fn(|_| rng.bits() as u8));
-        restore(&self.bucket.store(None), SECRET, seed, asked).await.map_err(|error| error.to_string())
+        restore(&bucket.store(None), SECRET, seed, asked).await.map_err(|error| error.to_string())
+    }
+
+    async fn try_restore(&self) -> Result<String, String> {
+        self.try_restore_of(&self.bucket, CONFIRMED).await
+    }
+
+    async fn try_undo_of(&self, bucket: &Bucket) -> Result<String, String> {
+        undo_restore(&bucket.store(None), self.random(|rng| rng.bits())).await.map_err(|error| error.to_string())
     }
 
     async fn try_undo(&self) -> Result<String, String> {
-        undo_restore(&self.bucket.store(None), 1).await.map_err(|error| error.to_string())
+        self.try_undo_of(&self.bucket).await
+    }
+
+    async fn try_backup(&self, to: &Bucket) -> Result<String, String> {
+        let (from, random) = (self.bucket.store(None), self.random(|rng| rng.bits()));
+        backup(&from, &to.store(None), random, false).await.map_err(|error| error.to_string())
+    }
+
+    fn stop_all(&self) {
+        self.machines().iter().for_each(|machine| self.sim.power_loss(&machine.addr));
+    }
+
+    /// New machines for this bucket, which are not switched on yet. Clients keep their keys.
+    fn newcomers(&self, seeds: usize, config: Config, bucket: &Bucket) -> Self {
+        let prefix = format!("new{:x}-", self.random(|rng| rng.bits())).leak();
+        let world = Self::new(&self.sim, prefix, seeds, config, bucket.clone());
+        world.clients.inherit_keys(&self.clients);
+        world
+    }
+
+    /// The spans that a new node finds, on a copy of a bucket that a restore has made ready.
+    async fn spans_of_restored(&self, bucket: &Bucket) -> Vec<Version> {
+        let world = self.newcomers(1, self.config.clone(), &bucket.copy());
+        world.start_all().await;
+        let spans = world.spans().await;
+        world.stop_all();
+        spans
+    }
+
+    /// The spans that a restore of a copy of the bucket brings back.
+    async fn spans_in(&self, bucket: &Bucket) -> Vec<Version> {
+        let copy = bucket.copy();
+        self.try_restore_of(&copy, CONFIRMED).await.unwrap();
+        self.spans_of_restored(&copy).await
     }
 
     /// Restores while no node can know of it.
@@ -30,7 +87,14 @@ impl World {
         for machine in self.machines() {
             assert!(machine.ready().is_err_and(|cause| cause.contains(advice)), "{:?}", machine.ready());
             assert!(!self.write(TEAM, &machine, &[span(1)]).await && !self.delete(TEAM, &machine, trace(7)).await);
-            assert!(machine.ask(async |node| node.flush().await).await.unwrap().is_err());
+            let others = machine.ask(async |node| {
+                let team = &node.status().await.unwrap().teams[TEAM].name;
+                let expiry = node.set_retention(team, Some(seconds(1))).await;
+                [node.flush().await, node.compact().await, expiry, node.delete_team(team).await]
+            });
+            for outcome in others.await.unwrap() {
+                assert!(outcome.unwrap_err().to_string().contains("lost its bucket"));
+            }
         }
     }
 }
@@ -93,7 +157,7 @@ fn a_cluster_whose_bucket_was_emptied_saves_nothing_until_it_is_put_back() {
         world.seal_each([1]).await;
         wait(10_000).await;
         let (kept, objects) = (world.bucket.copy(), world.bucket.objects());
-        let all: Vec<_> = objects.list(None).map_ok(|object| object.location).try_collect().await.unwrap();
+        let all = named(&world.bucket, "").await;
         for path in &all {
             objects.delete(path).await.unwrap();
         }

@@ -234,6 +234,9 @@ fn deletions_finish_while_more_keep_coming() {
 fn a_search_has_the_tables_of_a_failed_searcher_fetched_by_others() {
     let fetched = play_every_cast(calm(), async |world, [failed, other, _]| {
         world.seal_each(1..=3).await;
+        // A stand-in fetches nothing if it has no room for a cache, or still has what it sealed.
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(true)));
+        world.restart_all().await;
         wait(15_000).await;
         world.isolate(&failed);
         wait(2_000).await;

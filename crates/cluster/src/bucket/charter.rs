@@ -1,0 +1,98 @@
+//! A cluster's identity, and the names of its records.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::{Store, StoreError};
+
+use super::{FORMED, get};
+use crate::{base::peer::NUMBERINGS, ledger::Checkpoint};
+
+const DELETIONS_AT_ONCE: usize = 16;
+
+/// What is fixed when a cluster is founded.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    pub id: u64,
+    pub groups: u32,
+    pub replicas: Option<usize>,
+    /// Derived from the cluster's secret. A backup has none: there it is 24 zeros, and a number that tells backups apart.
+    pub(super) proof: [u8; 32],
+}
+
+impl Charter {
+    pub(super) fn new(id: u64, groups: u32, replicas: Option<usize>, secret: &str) -> Self {
+        let proof = blake3::derive_key("tidewrack charter", &[&id.to_le_bytes(), secret.as_bytes()].concat());
+        Self { id, groups, replicas, proof }
+    }
+
+    /// The charter of a cluster restored from this one. Its services are numbered differently, whatever `random` is.
+    pub fn successor(&self, random: u64, secret: &str) -> Self {
+        let id = random >> 1;
+        Self::new(id + u64::from(id % NUMBERINGS == self.id % NUMBERINGS), self.groups, self.replicas, secret)
+    }
+
+    /// The charter of a backup of this cluster. No node runs on a bucket that has it.
+    pub fn for_backup(&self, random: u64) -> Self {
+        let mut proof = [0; 32];
+        proof[24..].copy_from_slice(&random.to_le_bytes());
+        Self { proof, ..self.clone() }
+    }
+
+    pub fn is_of_backup(&self) -> bool {
+        self.proof.starts_with(&[0; 24])
+    }
+
+    pub(super) fn knows(&self, secret: &str) -> bool {
+        self.proof == Self::new(self.id, self.groups, self.replicas, secret).proof
+    }
+
+    /// Whether this cluster's groups exist, so that it may have saved something.
+    pub async fn is_formed(&self, store: &Store) -> Result<bool, StoreError> {
+        match store.get_named(&self.name(FORMED)).await {
+            // It says all by being there, even if it arrived damaged.
+            Err(StoreError::Corrupt(_)) => Ok(true),
+            record => Ok(record?.is_some()),
+        }
+    }
+
+    pub fn name(&self, record: &str) -> String {
+        format!("{:016x}/{record}", self.id)
+    }
+
+    pub fn checkpoint_name(&self, group: u32, number: u64) -> String {
+        self.name(&format!("checkpoints/{group}/{number:020}"))
+    }
+
+    /// The numbers of a group's checkpoints, lowest first.
+    pub async fn checkpoints(&self, store: &Store, group: u32) -> Result<Vec<u64>, StoreError> {
+        let names = store.list_named(&self.name(&format!("checkpoints/{group}/"))).await?;
+        let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// One that is corrupt gives way to an older one. Nothing relies on a checkpoint before the older ones are deleted.
+    pub async fn newest_checkpoint(&self, store: &Store, group: u32) -> Result<Option<Checkpoint>, StoreError> {
+        let vanished = || StoreError::Unavailable("checkpoints are still being written; stop every node first".into());
+        let mut read = Ok(None);
+        for number in self.checkpoints(store, group).await?.into_iter().rev() {
+            read = get(store, &self.checkpoint_name(group, number))
+                .await
+                .and_then(|found| found.ok_or_else(vanished).map(Some));
+            if !matches!(read, Err(StoreError::Corrupt(_))) {
+                break;
+            }
+        }
+        read
+    }
+
+    pub(super) fn restored_name(&self, group: u32) -> String {
+        self.name(&format!("restored/{group}"))
+    }
+
+    /// Deletes the records whose names start so. This cluster must never get the bucket again.
+    pub(super) async fn delete_records(&self, store: &Store, prefix: &str) -> Result<(), StoreError> {
+        let names = store.list_named(&self.name(prefix)).await?;
+        stream::iter(&names).map(Ok).try_for_each_concurrent(DELETIONS_AT_ONCE, |name| store.delete_named(name)).await
+    }
+}

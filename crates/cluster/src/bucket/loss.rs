@@ -1,0 +1,80 @@
+//! Whether the bucket is a certain cluster's, and if not, why.
+
+use tidewrack_engine::{Store, StoreError};
+
+use super::{
+    Charter,
+    deed::{Deed, Stage, Title},
+    get,
+};
+
+/// How a cluster came to be without its bucket.
+#[derive(Debug, Clone, Copy, PartialEq, thiserror::Error)]
+pub enum Loss {
+    #[error(
+        "`tidewrack restore` has taken the bucket from this cluster. Keep the data folders, which hold acknowledged \
+         spans that the restore lacks: `tidewrack restore --undo` gives the bucket back, and loses nothing"
+    )]
+    Restored,
+    #[error(
+        "a cluster that was restored from the bucket has taken it from this one. Keep these nodes and their data \
+         folders, which hold acknowledged spans that the restore lacks, until you have copied each team's recent \
+         spans over with `tidewrack export` and `tidewrack import`"
+    )]
+    Succeeded,
+    #[error(
+        "the bucket is empty or another cluster's, and not this one's. Keep the data folders, which hold acknowledged \
+         spans that are nowhere else, and check the store's URL or put the bucket's objects back"
+    )]
+    Missing,
+    #[error(
+        "one of the store's URLs has been emptied, or is not this cluster's. Keep the data folders, which hold \
+         acknowledged spans that are nowhere else, and check the URLs or put the objects back"
+    )]
+    Endpoint,
+}
+
+impl Charter {
+    /// This cluster's deed to the bucket, for one of its nodes. That takes the bucket over from an earlier release, and
+    /// back from a restore that has not finished, which a running node must stop.
+    pub(super) async fn deed(&self, store: &Store) -> Result<Result<Deed, Loss>, StoreError> {
+        loop {
+            let Some(deed) = Deed::read(store).await? else { return Ok(Err(Loss::Missing)) };
+            let title = if let Stage::Restoring(from) = &deed.title.stage { from } else { &deed.title };
+            let own = match title.stage {
+                _ if title.charter != *self => return Ok(Err(self.loss_to(title, store).await)),
+                Stage::Earlier(_) => Title::held(self.clone()),
+                _ if *title == deed.title => return deed.mark(store).await.map(|()| Ok(deed)),
+                _ => title.clone(),
+            };
+            if let Some(taken) = deed.advance(store, own).await? {
+                return Ok(Ok(taken));
+            }
+        }
+    }
+
+    pub async fn owns(&self, store: &Store) -> Result<bool, StoreError> {
+        Ok(self.deed(store).await?.is_ok())
+    }
+
+    async fn loss_to(&self, owner: &Title, store: &Store) -> Loss {
+        match &owner.stage {
+            Stage::Restored { from, .. } if from.charter == *self => Loss::Restored,
+            Stage::Succeeded(from) if from == self => Loss::Succeeded,
+            // The loss stands even if its cause can't be read.
+            _ => self.loss_to_earlier(&owner.charter, store).await.unwrap_or(Loss::Missing),
+        }
+    }
+
+    async fn loss_to_earlier(&self, owner: &Self, store: &Store) -> Result<Loss, StoreError> {
+        if owner.earlier_predecessor(store).await?.as_ref() != Some(self) {
+            return Ok(Loss::Missing);
+        }
+        Ok(if owner.is_formed(store).await? { Loss::Succeeded } else { Loss::Restored })
+    }
+
+    /// Whom this cluster was restored from, if a release of format 3 did that.
+    pub(super) async fn earlier_predecessor(&self, store: &Store) -> Result<Option<Self>, StoreError> {
+        get(store, &self.name("predecessor")).await
+    }
+}

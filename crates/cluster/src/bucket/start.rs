@@ -1,0 +1,128 @@
+//! Tying a node that starts, and its data folder, to the cluster that has the bucket.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tidewrack_engine::{Store, StoreError};
+use tidewrack_mesh::Disk;
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    CHARTER, Charter, StartError, decode,
+    deed::{Deed, Stage, Title},
+    encode, endpoints,
+    loss::Loss,
+};
+use crate::{Config, base::random::Random};
+
+/// How long a node that knows its cluster waits for the store before it starts without.
+const STORE_PATIENCE: Duration = Duration::from_secs(3);
+
+fn refuse<T>(cause: impl Into<String>) -> Result<T, StartError> {
+    Err(StartError::Mismatch(cause.into()))
+}
+
+impl Charter {
+    /// Finds the node's cluster, founding one if both the bucket and the data folder are empty.
+    pub async fn establish(
+        config: &Config,
+        store: &Store,
+        disk: &Arc<dyn Disk>,
+        random: &Random,
+    ) -> Result<Self, StartError> {
+        match disk.read(CHARTER, 0..u64::MAX).await {
+            Ok(bytes) => {
+                if let Some(own) = Self::from_file(&bytes)? {
+                    own.admit(config)?;
+                    return own.confirm(store).await;
+                }
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if Deed::is_vacant(store).await? {
+                    let new = Self::new(random.number(), config.ledger_groups.max(1), config.replicas, &config.secret);
+                    Deed::found(store, new).await?;
+                }
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Self::join(config, store).await
+    }
+
+    /// The charter for a node whose data folder has none.
+    async fn join(config: &Config, store: &Store) -> Result<Self, StartError> {
+        loop {
+            let Some(deed) = Deed::read(store).await? else {
+                return refuse("the bucket has no charter; check the store's URL, or put its `named/charters/` back");
+            };
+            let Title { mut charter, stage } = deed.title.clone();
+            match stage {
+                _ if charter.is_of_backup() => {
+                    return refuse("the bucket holds a backup; run `tidewrack restore` on it first");
+                }
+                Stage::Restoring(_) => {
+                    return refuse("a restore of the bucket has not finished; wait for it, or run it again");
+                }
+                Stage::Restored { from, is_settled: false } => {
+                    charter.replicas = config.replicas.or(charter.replicas);
+                    charter.admit(config)?;
+                    deed.advance(store, Title { charter, stage: Stage::Restored { from, is_settled: true } }).await?;
+                }
+                _ => return charter.admit(config).map(|()| charter),
+            }
+        }
+    }
+
+    /// Refuses a node whose settings are not this cluster's.
+    fn admit(&self, config: &Config) -> Result<(), StartError> {
+        if !self.knows(&config.secret) {
+            return refuse("the bucket or the data folder belongs to a cluster with another secret");
+        }
+        let fixed = "which can't change; leave the option out";
+        if let Some(asked) = config.replicas.filter(|&asked| Some(asked) != self.replicas) {
+            let founded = self.replicas.map_or("without it".into(), |replicas| format!("with {replicas}"));
+            return refuse(format!("--replicas is {asked}, but the cluster was founded {founded}, {fixed}"));
+        }
+        if config.ledger_groups_given && config.ledger_groups != self.groups {
+            let (asked, groups) = (config.ledger_groups, self.groups);
+            return refuse(format!("--ledger-groups is {asked}, but the cluster has {groups}, {fixed}"));
+        }
+        Ok(())
+    }
+
+    /// Refuses a wrong list of endpoints, if they answer in time. Jobs check again before they write.
+    pub async fn check_endpoints(store: &Store) -> Result<(), StartError> {
+        match timeout(STORE_PATIENCE, endpoints::fit(store)).await {
+            Ok(Ok(fit)) => fit.require(false),
+            _ => Ok(()),
+        }
+    }
+
+    /// Ties the data folder to this cluster.
+    pub async fn keep(&self, disk: &Arc<dyn Disk>) -> io::Result<()> {
+        let record = encode(self);
+        let bytes = Bytes::from([&record[..], &xxh3_64(&record).to_le_bytes()].concat());
+        if disk.read(CHARTER, 0..u64::MAX).await.is_ok_and(|kept| kept == bytes) {
+            return Ok(());
+        }
+        disk.write_atomic(CHARTER, bytes).await
+    }
+
+    /// `None` if the file is damaged. A wrong number of groups would send the node to the wrong ledger for a team.
+    fn from_file(bytes: &[u8]) -> Result<Option<Self>, StoreError> {
+        let sound = bytes.split_last_chunk().filter(|(record, sum)| xxh3_64(record).to_le_bytes() == **sum);
+        sound.map(|(record, _)| decode("the data folder's charter", record)).transpose()
+    }
+
+    /// A store that is down must not keep a node from starting. Jobs and the collector check again before they act.
+    pub(super) async fn confirm(self, store: &Store) -> Result<Self, StartError> {
+        match timeout(STORE_PATIENCE, self.deed(store)).await {
+            // Once its successor has started, only this cluster's own nodes can give out the spans that they hold.
+            Ok(Ok(Err(loss))) if loss != Loss::Succeeded => {
+                refuse(format!("the data folder belongs to cluster {:016x}, but {loss}", self.id))
+            }
+            Ok(Err(error @ StoreError::UnknownFormat(_))) => Err(error.into()),
+            _ => Ok(self),
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! A record that is missing is damage, a flush vouches for the bucket, and an undo gives back all.
+
+use bytes::Bytes;
+
+use super::*;
+
+/// Removes objects, and returns what puts them back.
+async fn take_away(bucket: &Bucket, paths: Vec<Path>) -> impl Future<Output = ()> {
+    let mut taken = Vec::<(Path, Bytes)>::new();
+    for path in paths {
+        taken.push((path.clone(), bucket.objects().get(&path).await.unwrap().bytes().await.unwrap()));
+        bucket.objects().delete(&path).await.unwrap();
+    }
+    async move {
+        for (path, bytes) in taken {
+            bucket.objects().put(&path, bytes.into()).await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_lost_or_corrupt_checkpoint_is_stored_again_by_a_flush_or_in_time() {
+    for (is_corrupt, is_flushed) in [(false, true), (true, true), (false, false), (true, false)] {
+        play(3, calm(), async |world| {
+            world.seal_each([1]).await;
+            wait(10_000).await;
+            for path in named(&world.bucket, "checkpoints").await {
+                world.bucket.objects().delete(&path).await.unwrap();
+                if is_corrupt {
+                    world.bucket.objects().put(&path, "damaged".into()).await.unwrap();
+                }
+            }
+            if is_flushed {
+                world.flush().await
+            } else {
+                wait(70_000).await
+            }
+            assert_eq!(world.spans_in(&world.bucket).await, [span(1)]);
+        });
+    }
+}
+
+#[test]
+fn a_flush_fails_while_a_segment_is_missing() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        let put_back = take_away(&world.bucket, named(&world.bucket, "data/").await).await;
+        let refusal = world.any().ask(async |node| node.flush().await).await.unwrap().unwrap_err();
+        assert!(refusal.to_string().contains("missing or corrupt"), "{refusal}");
+        put_back.await;
+        world.any().ask(async |node| node.flush().await).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn no_flush_succeeds_that_a_restore_has_missed() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.save(TEAM, &[span(2)]).await;
+        // The node has checked the bucket lately, and is too slow to answer the roll call or to look again.
+        world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Put && path.contains("checkpoints"));
+        let node = world.any();
+        let restore = async {
+            world.until_held().await;
+            let taken = world.bucket.copy();
+            world.try_restore_of(&taken, CONFIRMED).await.unwrap();
+            for path in named(&taken, "named/").await {
+                let bytes = taken.objects().get(&path).await.unwrap().bytes().await.unwrap();
+                world.bucket.objects().put(&path, bytes.into()).await.unwrap();
+            }
+            world.bucket.release();
+        };
+        let (flushed, ()) = tokio::join!(node.ask(async |node| node.flush().await), restore);
+        assert!(flushed.unwrap().is_err());
+    });
+}
+
+#[test]
+fn a_cluster_has_a_checkpoint_of_every_group_once_it_is_ready() {
+    Sim::run_with_tick(0, 5, async |sim| {
+        let world = World::new(&sim, "n", 3, Config { ledger_groups: 4, ..calm() }, Bucket::new(sim.rng()));
+        world.start_all().await;
+        world.try_restore_of(&world.bucket.copy(), Restore::default()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_restored_cluster_waits_for_a_groups_first_state() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.stop_all();
+        world.try_restore().await.unwrap();
+        let put_back = take_away(&world.bucket, named(&world.bucket, "/restored/").await).await;
+        let new = world.newcomers(1, calm(), &world.bucket);
+        new.boot(&new.any());
+        wait(30_000).await;
+        assert!(new.any().ready().is_err_and(|cause| cause.contains("restored/0")), "{:?}", new.any().ready());
+        put_back.await;
+        assert_eq!(new.spans().await, [span(1)]);
+        wait(5_000).await;
+        assert_eq!(named(&world.bucket, "checkpoints").await.len(), 1, "the old cluster's are deleted");
+    });
+}
+
+#[test]
+fn what_a_restore_gave_up_is_back_after_an_undo_or_another_restore() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.stop_all();
+        let put_back = take_away(&world.bucket, named(&world.bucket, "data/").await).await;
+        world.try_restore_of(&world.bucket, Restore { without_damaged: true, ..CONFIRMED }).await.unwrap();
+        put_back.await;
+        let again = world.bucket.copy();
+        world.try_undo().await.unwrap();
+        assert_eq!(world.spans_in(&world.bucket).await, [span(1)]);
+        assert_eq!(world.spans_in(&again).await, [span(1)]);
+    });
+}
+
+#[test]
+fn the_loss_of_any_one_charter_costs_no_span() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.stop_all();
+        world.try_restore().await.unwrap();
+        world.try_undo().await.unwrap();
+        world.start_all().await;
+        world.seal_each([2]).await;
+        let undone = world.bucket.copy();
+        let new = world.restore("new", world.bucket.clone(), false).await;
+        new.seal_each([3]).await;
+        for (whole, last) in [(&undone, 2), (&new.bucket, 3)] {
+            for path in named(whole, "charter").await {
+                let bucket = whole.copy();
+                bucket.objects().put(&path, "damaged".into()).await.unwrap();
+                assert_eq!(world.spans_in(&bucket).await, Vec::from_iter((1..=last).map(span)), "{path}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_number_of_replicas_or_groups_is_either_taken_or_refused() {
+    play(1, Config { replicas: Some(1), ..calm() }, async |world| {
+        world.seal_each([1]).await;
+        let refusal = async |config| {
+            let other = world.newcomers(1, config, &world.bucket);
+            other.boot(&other.any());
+            other.until("it is refused", async || other.any().mismatch()).await
+        };
+        let three = Config { replicas: Some(3), ..calm() };
+        assert!(refusal(three.clone()).await.contains("--replicas is 3, but the cluster was founded with 1"));
+
+        world.stop_all();
+        world.try_restore().await.unwrap();
+        let groups = Config { ledger_groups: 2, ledger_groups_given: true, ..calm() };
+        assert!(refusal(groups).await.contains("--ledger-groups is 2, but the cluster has 1"));
+        let new = world.newcomers(3, three, &world.bucket);
+        new.start_all().await;
+        assert!(refusal(world.config.clone()).await.contains("founded with 3"));
+        for (id, machine) in (2..).zip(new.machines()) {
+            new.save(TEAM, &[span(id)]).await;
+            world.sim.power_loss(&machine.addr);
+            world.sim.disk(&machine.addr).wipe();
+            assert_eq!(new.spans().await, Vec::from_iter((1..=id).map(span)));
+            new.start_all().await;
+        }
+    });
+}
