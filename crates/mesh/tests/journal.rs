@@ -114,6 +114,25 @@ async fn removed_text_leaves_the_disk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_that_one_start_cannot_read_costs_no_later_file() {
+    let (disk, journal) = fresh().await;
+    for index in 0..2 {
+        journal.append(0, index, record(0, index)).await.unwrap();
+        sleep(Duration::from_secs(61)).await;
+    }
+    for is_sealed in [false, true] {
+        disk.fail_reads(1);
+        let journal = after_power_loss(&disk).await;
+        assert_eq!((journal.len(0), journal.streams()), (0, vec![0]));
+        if is_sealed {
+            journal.remove(0);
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(after_power_loss(&disk).await.len(0), if is_sealed { 1 } else { 2 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stream_removed_during_its_write_can_start_again() {
     let (disk, journal) = fresh().await;
     let (first, second) = tokio::join!(journal.append(1, 0, record(1, 0)), async {

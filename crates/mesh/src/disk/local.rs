@@ -4,12 +4,14 @@ use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use rustix::{fs::Mode, io::Errno};
 
 use super::direct::End;
 use super::{Appender, Disk, DiskFuture, FileInfo};
@@ -42,6 +44,12 @@ impl LocalDisk {
         let path = path.as_ref();
         let root = Root::open(path).map_err(at(path))?;
         Ok(Arc::new(LocalDisk { folder: root.path.clone(), root: Arc::new(root) }))
+    }
+
+    /// Creates a folder if needed, and closes it to other users. One that all users share, such as `/tmp`, is left open.
+    pub fn keep_private(folder: &Path) -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        close_to_others(folder, &fs::metadata(folder)?)
     }
 
     fn blocking<T: Send + 'static>(
@@ -102,7 +110,7 @@ impl Root {
     fn open(path: &Path) -> io::Result<Root> {
         let path = std::path::absolute(path)?;
         let new_folders = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&path)?;
+        LocalDisk::keep_private(&path)?;
         for parent in path.ancestors().skip(1).take(new_folders) {
             File::open(parent)?.sync_all()?;
         }
@@ -115,6 +123,30 @@ impl Root {
         })?;
         Ok(Root { path, named: Mutex::default(), _lock: lock })
     }
+}
+
+/// Only its owner can do that. A volume's root is often another's, and then what is inside must do.
+fn close_to_others(path: &Path, entry: &fs::Metadata) -> io::Result<()> {
+    let mode = Mode::from_raw_mode(entry.permissions().mode());
+    if !mode.intersects(Mode::RWXG | Mode::RWXO) || mode.contains(Mode::SVTX) {
+        return Ok(());
+    }
+    match rustix::fs::chmod(path, mode - Mode::RWXG - Mode::RWXO) {
+        Err(Errno::PERM) => Ok(()),
+        outcome => Ok(outcome?),
+    }
+}
+
+/// Closes a folder and its files, which an earlier release may have left open.
+fn close_all(folder: &Path) -> io::Result<()> {
+    close_to_others(folder, &fs::metadata(folder)?)?;
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        or_missing(
+            entry.metadata().and_then(|it| if it.is_file() { close_to_others(&entry.path(), &it) } else { Ok(()) }),
+        )?;
+    }
+    Ok(())
 }
 
 fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -220,6 +252,10 @@ impl Disk for LocalDisk {
     }
 
     fn folder(&self, name: &str) -> Arc<dyn Disk> {
-        Arc::new(LocalDisk { folder: self.folder.join(name), root: self.root.clone() })
+        let folder = self.folder.join(name);
+        if let Err(error) = or_missing(close_all(&folder)).map_err(at(&folder)) {
+            tracing::warn!(%error, "can't close a folder to other users");
+        }
+        Arc::new(LocalDisk { folder, root: self.root.clone() })
     }
 }

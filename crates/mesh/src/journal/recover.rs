@@ -15,10 +15,14 @@ type Found = BTreeMap<(u128, u32, u32), BTreeMap<u32, Place>>;
 /// Returns the journal's state, and the first file number that is free.
 pub(super) async fn recover(disk: &dyn Disk) -> io::Result<(State, u64)> {
     let (mut state, mut found, mut next_file) = (State::default(), Found::new(), 0);
+    let mut is_whole = true;
     for file in disk.list().await? {
         let Some(number) = format::file_number(&file.name) else { continue };
         next_file = number.saturating_add(1);
-        let Some(content) = read_durable(disk, &file.name).await? else { continue };
+        let Some(content) = read_durable(disk, &file.name).await? else {
+            is_whole = false;
+            continue;
+        };
         format::check_version(&file.name, &content)?;
         state.files.insert(number, FileUse { len: file.len, live: 0 });
         let damaged = format::scan(number, &content, |fragment, place| {
@@ -32,6 +36,8 @@ pub(super) async fn recover(disk: &dyn Disk) -> io::Result<(State, u64)> {
     for ((stream, index, record_len), places) in found {
         if index == state.len(stream) && places.len() == parts(record_len) as usize {
             state.recovered(stream, places.into_values());
+        } else if !is_whole {
+            state.strand(stream, places.into_values());
         }
     }
     Ok((state, next_file))
@@ -43,7 +49,7 @@ async fn read_durable(disk: &dyn Disk, name: &str) -> io::Result<Option<Bytes>> 
     let content = match disk.read(name, 0..u64::MAX).await {
         Ok(content) => content,
         Err(error) => {
-            tracing::warn!(%error, "a journal file is unreadable; it is left alone and its records count as lost");
+            tracing::warn!(%error, "a journal file is unreadable; it is left alone and its records count as lost until a start can read it");
             return Ok(None);
         }
     };

@@ -20,6 +20,8 @@ pub(super) struct State {
     /// Streams with something to write, in the order of their turns.
     ready: VecDeque<u128>,
     pub files: BTreeMap<u64, FileUse>,
+    /// By stream, fragments whose predecessors may be in a file that could not be read. They are kept for a later start.
+    stranded: BTreeMap<u128, Vec<Place>>,
 }
 
 #[derive(Default)]
@@ -83,7 +85,7 @@ impl State {
     }
 
     pub fn streams(&self) -> Vec<u128> {
-        self.streams.keys().copied().collect()
+        self.streams.keys().chain(self.stranded.keys().filter(|id| !self.streams.contains_key(id))).copied().collect()
     }
 
     /// The fragments of each saved record from `from` on.
@@ -182,7 +184,17 @@ impl State {
         stream.ends.push(stream.places.len());
     }
 
+    /// Keeps fragments that can't be read in their stream, until it is removed.
+    pub fn strand(&mut self, id: u128, places: impl Iterator<Item = Place>) {
+        for place in places {
+            self.stranded.entry(id).or_default().push(place);
+            self.files.entry(place.file).or_default().live += 1;
+        }
+    }
+
     pub fn remove(&mut self, id: u128) {
+        let stranded = self.stranded.remove(&id).unwrap_or_default();
+        self.release(&stranded);
         let Some(stream) = self.streams.remove(&id) else { return };
         if !stream.queue.is_empty() {
             self.ready.retain(|&other| other != id);

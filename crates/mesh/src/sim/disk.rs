@@ -30,6 +30,7 @@ struct Device {
     capacity: u64,
     sync_ms: Range<u64>,
     failing_syncs: u32,
+    failing_reads: u32,
     syncs: u64,
     user: Life,
 }
@@ -85,6 +86,7 @@ impl SimDisk {
             capacity: 100 << 30,
             sync_ms: 1..4,
             failing_syncs: 0,
+            failing_reads: 0,
             syncs: 0,
             user: Life::new(),
         })))
@@ -135,6 +137,11 @@ impl SimDisk {
     /// Makes the next `count` syncs and atomic writes fail.
     pub fn fail_syncs(&self, count: u32) {
         self.0.lock().failing_syncs = count;
+    }
+
+    /// Makes the next `count` reads fail.
+    pub fn fail_reads(&self, count: u32) {
+        self.0.lock().failing_reads = count;
     }
 
     /// Sets how many milliseconds it takes to make something durable.
@@ -260,6 +267,10 @@ impl Disk for Folder {
 
     fn read(&self, name: &str, range: Range<u64>) -> DiskFuture<Bytes> {
         self.now(|device| {
+            if let Some(left) = device.failing_reads.checked_sub(1) {
+                device.failing_reads = left;
+                return Err(io::Error::other("a simulated read error"));
+            }
             let File { content, padding, .. } = device.file(&self.path(name))?;
             let within =
                 |len: usize| range.start.min(range.end).min(len as u64) as usize..range.end.min(len as u64) as usize;

@@ -68,11 +68,17 @@ async fn matching_traces(client: &Client, filters: Search, limit: usize) -> Resu
 
 /// `None` if the trace has been deleted, or has expired, since the search.
 async fn fetch(client: Client, id: String) -> Result<Option<SpooledTempFile>> {
-    match download::whole(&client, &["traces", &id]).await {
-        Err(error) if status_of(&error) == Some(StatusCode::NOT_FOUND) => {
-            note(&format!("The trace {id} is gone since the search."));
-            Ok(None)
-        }
-        trace => trace.map(Some),
+    let missing = match download::whole(&client, &["traces", &id]).await {
+        Err(error) if status_of(&error) == Some(StatusCode::NOT_FOUND) => error,
+        trace => return trace.map(Some),
+    };
+    // A proxy or a wrong URL gives a 404 too, but no search that finds nothing.
+    let any = Search { trace_id: Some(id.clone()), limit: Some(1), snippets: Some(false), ..Search::default() };
+    if !client.post::<SearchResults>(&["search"], &any).await?.hits.is_empty() {
+        return Err(
+            missing.context(format!("the trace {id} exists, but could not be read; check the URLs and any proxy"))
+        );
     }
+    note(&format!("The trace {id} is gone since the search."));
+    Ok(None)
 }

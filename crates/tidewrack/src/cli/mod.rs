@@ -21,9 +21,10 @@ mod up;
 
 use std::{io, process::ExitCode};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Parser;
 use serde::de::DeserializeOwned;
+use tidewrack_mesh::LocalDisk;
 
 /// A trace store with exact phrase search
 #[derive(Debug, Parser)]
@@ -84,7 +85,10 @@ fn run(command: Command) -> Result<()> {
             Command::Demo(args) => demo::run(args).await,
             Command::Up(args) => up::run(args).await,
             Command::Node(args) => node::run(args).await,
-            Command::Store(args) => tidewrack_store::run(args).await,
+            Command::Store(args) => {
+                LocalDisk::keep_private(&args.dir).with_context(|| format!("can't use {}", args.dir.display()))?;
+                tidewrack_store::run(args).await
+            }
             Command::Import(args) => import::run(args).await,
             Command::Export(args) => export::run(args).await,
             Command::Search(args) => search::run(args).await,

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use rustix::fs::Mode;
 use tokio::{
     net::TcpSocket,
     signal::unix::{SignalKind, signal},
@@ -19,8 +20,9 @@ const BACKLOG: u32 = 16_384;
 /// Libraries that log every message to a peer that is down, or every request. Naming one in `TIDEWRACK_LOG` wins.
 const QUIET: &str = "openraft=off,rmcp=warn";
 
-/// Sets up logging and the open-file limit.
+/// Sets up logging and the open-file limit, and makes all that the process writes private to its user.
 pub fn prepare() {
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let wanted = std::env::var("TIDEWRACK_LOG").unwrap_or_else(|_| "info".to_owned());
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(format!("{QUIET},{wanted}")))

@@ -119,6 +119,19 @@ fn a_trace_that_is_deleted_after_the_search_is_named_and_left_out() {
 }
 
 #[test]
+fn a_404_that_is_not_about_the_trace_is_a_failure() {
+    let cluster = with_traces(4);
+    let (key, url) =
+        (succeeds(cluster.run(&["key", "create", "default"])), cluster.described["nodes"][0]["url"].as_str().unwrap());
+    let urls = format!("{url},{url}/v1");
+    let output = tidewrack()
+        .args(["export", "heron", "--concurrency", "1", "--url", &urls, "--key", key.trim()])
+        .output()
+        .unwrap();
+    assert!(fails(output).contains("exists, but could not be read"));
+}
+
+#[test]
 fn more_traces_than_a_page_holds_are_all_written_in_order() {
     let cluster = with_traces(10_003);
     assert!(

@@ -42,6 +42,35 @@ fn up_describes_three_nodes_and_a_store_in_a_private_file() {
     assert!(["get", "put", "bytes_read", "bytes_written"].iter().all(|name| stats[name].as_u64() > Some(0)), "{stats}");
 }
 
+/// What is open to other users, among a folder and all that is in it.
+fn open_to_others(folder: &std::path::Path, depth: &str) -> String {
+    let found = Command::new("find").arg(folder).args(["-maxdepth", depth, "-perm", "/077"]).output().unwrap();
+    String::from_utf8(found.stdout).unwrap()
+}
+
+#[test]
+fn all_that_is_written_is_private_and_open_folders_are_closed_at_the_next_start() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
+    let usual = ["sh", "-c", r#"umask 022; exec "$0" "$@""#].map(String::from);
+    let argv = [&usual[..], &up_argv(dir.path(), &ports, &["--nodes", "1"])].concat();
+    let up = Process::spawn(&argv, &Value::Null, None);
+    let cluster = Cluster::attach(dir.path().into(), ports);
+    let team = cluster.team();
+    team.save([span(1, 1, "sealed")]);
+    cluster.flush();
+    team.save([span(1, 2, "unsealed")]);
+    assert_eq!(open_to_others(dir.path(), "9"), "");
+
+    drop(up);
+    assert!(Command::new("chmod").args(["-R", "go+rX"]).arg(dir.path()).status().unwrap().success());
+    let _up = Process::spawn(&argv, &Value::Null, None);
+    cluster.until_ready(0);
+    for (folder, depth) in [("", "0"), ("store", "0"), ("node-0", "0"), ("node-0/journal", "1"), ("node-0/ledger", "1")]
+    {
+        assert_eq!(open_to_others(&dir.path().join(folder), depth), "");
+    }
+}
+
 #[test]
 fn up_refuses_less_than_a_gibibyte() {
     let dir = tempfile::tempdir().unwrap();

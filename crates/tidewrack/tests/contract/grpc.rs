@@ -1,15 +1,18 @@
 //! OTLP/gRPC, with a client that we didn't write.
 
+use std::time::Duration;
+
 use opentelemetry_proto::tonic::collector::trace::v1::{
     ExportTraceServiceResponse, trace_service_client::TraceServiceClient,
 };
 use opentelemetry_proto::tonic::trace::v1::Span;
 use serde_json::Value;
+use tokio::time::{sleep, timeout};
 use tonic::{Code, Status, codec::CompressionEncoding};
 
 use crate::{
     client::*,
-    cluster::{SHARED, eventually},
+    cluster::{Cluster, SHARED, eventually, signal},
 };
 
 pub fn export_once(
@@ -62,4 +65,28 @@ fn invalid_spans_are_a_partial_success() {
 fn a_wrong_key_is_heard_while_a_large_message_is_still_being_sent() {
     let status = export("wrong", None, vec![protobuf_text(1, 1, &"x".repeat(30 << 20))]).unwrap_err();
     assert_eq!(status.code(), Code::Unauthenticated, "{status:?}");
+}
+
+#[test]
+fn calls_that_were_given_up_during_a_pause_spare_one_that_still_waits() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (team, node) = (cluster.team(), cluster.node(0));
+    let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let client = TraceServiceClient::connect(node["grpc_url"].as_str().unwrap().to_owned()).await.unwrap();
+        let export = async |number| {
+            let mut request = tonic::Request::new(protobuf_request(vec![protobuf_text(1, number, "x")]));
+            request.metadata_mut().insert("authorization", format!("Bearer {}", team.key).parse().unwrap());
+            client.clone().export(request).await.map(drop).map_err(|status| status.code())
+        };
+        _ = export(1).await;
+        signal("STOP", &node["pid"]);
+        let moment = Duration::from_millis(300);
+        futures::future::join_all((2..100).map(|number| timeout(moment, export(number)))).await;
+        let wake = async {
+            sleep(moment).await;
+            signal("CONT", &node["pid"]);
+        };
+        tokio::join!(export(100), wake).0
+    });
+    assert!(matches!(outcome, Ok(()) | Err(Code::Unavailable)), "{outcome:?}");
 }

@@ -93,6 +93,18 @@ fn a_cursor_that_could_not_name_its_open_traces_lasts_until_their_hits_expire() 
     assert_eq!(pages_by_trace(&team, 60, || retain(&name, DAY / 2)), Err(410));
 }
 
+/// All of their names together are more than a node has for one search.
+#[test]
+fn traces_that_start_at_one_time_are_paged_without_reading_them_all_again() {
+    let cluster = crate::cluster::Cluster::start(&["--nodes", "1", "--memory-limit", "1GiB"]);
+    let (team, name) = (cluster.team(), json!({"name": "n".repeat(20_000)}));
+    for first in (1..=4_000).step_by(500) {
+        team.save((first..first + 500).map(|trace| with(span(trace, 1, ""), name.clone())));
+    }
+    cluster.flush();
+    assert_eq!(pages_by_trace(&team, 200, || ()), Ok(Vec::from_iter(1..=4_000)));
+}
+
 #[test]
 fn a_field_is_unknown_on_every_node_once_its_last_span_has_gone() {
     for sealed in [false, true] {

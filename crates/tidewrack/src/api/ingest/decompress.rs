@@ -131,6 +131,9 @@ impl Decoder {
     fn step(&mut self, output: &mut Vec<u8>) -> Result<bool> {
         self.input().allowance = STEP;
         match self.take(STEP as u64).read_to_end(output) {
+            Ok(len) if len < STEP && !self.input().is_spent() => {
+                Err(Error::invalid("the body goes on after the end of its deflate stream; send each stream alone"))
+            }
             Ok(len) => Ok(len < STEP),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
             Err(error) => Err(Error::invalid(format!("the body can't be decompressed: {error}"))),
@@ -173,6 +176,10 @@ struct Input {
 impl Input {
     fn take(&mut self) -> Vec<u8> {
         std::mem::take(self.bytes.get_mut())
+    }
+
+    fn is_spent(&self) -> bool {
+        self.bytes.position() == self.bytes.get_ref().len() as u64
     }
 
     fn free_spent(&mut self) {
@@ -255,6 +262,14 @@ mod tests {
             for len in 1..input.len() {
                 assert!(run(compression, input[..len].to_vec()).is_err(), "{compression:?} cut at {len}");
             }
+        }
+    }
+
+    #[test]
+    fn a_second_stream_is_read_or_refused() {
+        for (compression, input) in forms(b"twice ", 6) {
+            let output = run(compression, input.repeat(2)).ok().map(|(output, _)| output);
+            assert_eq!(output, (compression != Compression::Deflate).then(|| b"twice twice ".to_vec()));
         }
     }
 

@@ -45,6 +45,7 @@ const TICK: Duration = Duration::from_secs(1);
 /// How long an idle connection that was told to go away may still start a request.
 const FAREWELL: Duration = Duration::from_millis(250);
 const MAX_STREAMS: u32 = 256;
+const ABANDONED_CALLS: usize = 4_096;
 /// Enough of the HTTP/2 preface to tell it from any HTTP/1 request.
 const PREFACE: &[u8; 4] = b"PRI ";
 
@@ -140,6 +141,9 @@ async fn serve_http2(socket: Socket, server: &Arc<Server>) {
         .max_send_buf_size(2 * QUANTUM)
         // Data still in flight for a refused request counts as an error, and overload makes many of those.
         .max_local_error_reset_streams(None)
+        // A node that wakes from a pause finds every call that its clients gave up meanwhile. Over this, the connection
+        // is closed with an error that SDKs take as final for the calls that still wait.
+        .max_pending_accept_reset_streams(ABANDONED_CALLS)
         .serve_connection(TokioIo::new(socket), routes);
     drive(&mut connection, http2::Connection::graceful_shutdown, None, &client, server).await;
 }

@@ -11,7 +11,6 @@ use std::{
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr},
     num::NonZero,
-    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -105,7 +104,7 @@ impl Plan {
     fn new(args: Args) -> Result<Plan> {
         let dir = std::path::absolute(&args.dir)?;
         let unusable = || format!("can't use {}", dir.display());
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&dir).with_context(unusable)?;
+        tidewrack_mesh::LocalDisk::keep_private(&dir).with_context(unusable)?;
         let lock = File::create(dir.join("up.lock")).with_context(unusable)?;
         ensure!(lock.try_lock().is_ok(), "another `tidewrack up` is running in {}", dir.display());
         let founding = founding(&args, files::read(&dir.join("founding.json"))?)?;
