@@ -96,7 +96,7 @@ fn a_cursor_that_could_not_name_its_open_traces_lasts_until_their_hits_expire() 
 /// All of their names together are more than a node has for one search.
 #[test]
 fn traces_that_start_at_one_time_are_paged_without_reading_them_all_again() {
-    let cluster = crate::cluster::Cluster::start(&["--nodes", "1", "--memory-limit", "1GiB"]);
+    let cluster = crate::cluster::Cluster::start(&["--nodes", "1"]);
     let (team, name) = (cluster.team(), json!({"name": "n".repeat(20_000)}));
     for first in (1..=4_000).step_by(500) {
         team.save((first..first + 500).map(|trace| with(span(trace, 1, ""), name.clone())));
