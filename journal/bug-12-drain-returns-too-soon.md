@@ -21,4 +21,8 @@ after every change of any member.
 roster differs from the rule in a way that matters takes two more round trips to open an extent. A write that is under way when its extent is closed is written again.
 
 **Tests.** `drained_nodes_get_no_spans_from_writers_that_have_not_heard` in the simulation, and the unit tests of `rule.rs`. Every seed of the simulation now has a
-second run (`reshaping.rs`), which drains and adds nodes under load with rosters that lag, and then at once destroys all that it may.
+second run (`reshaping.rs`), which drains and adds nodes under load with rosters that lag, and then at once destroys all that it may. Of its first 60 seeds, 4 fail if `Open` takes a
+draining holder, 6 if it takes too few, 1 if it takes a crowded zone, and 13 if commands ignore their revision. Some of those show as a drain or a start that never ends.
+
+The history check ran once for 240 s against three founders on one busy machine. Eleven times, two or four nodes in new zones were added, two nodes of the cluster lost their disks as soon
+as all were ready, and two to six were drained together and destroyed as each `drain` returned. It found no violation in 271,137 acknowledged spans. Newcomers were ready after 3 to 10 s, and drains took 3 to 9 s.

@@ -9,6 +9,8 @@ the node's restart arrived 26 s late, and made the drained node a member again.
 sender has. One from a run that is not listed counts only if that version has the member's last change, which an earlier run can't have seen (`members/heartbeat.rs`).
 That replaces a guard of 3.5 s, which covered only relayed heartbeats.
 
+A relative turned up by reading: a node that had just restarted could be drained before it was listed, and then rejoined. `drain` now asks the node which run it is, and lists that first.
+
 **Cost.** A restarted node is listed with its second heartbeat, 150 ms later, or a second later among 20 nodes or more.
 
-**Tests.** `a_url_names_the_one_member_that_has_not_left`, and `a_heartbeat_from_before_a_restart_undoes_no_drain` in the simulation.
+**Tests.** `a_url_names_the_one_member_that_has_not_left`, and `a_heartbeat_from_before_a_restart_undoes_no_drain` and `a_node_that_is_drained_just_after_a_restart_stays_out` in the simulation.

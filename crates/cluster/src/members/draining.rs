@@ -13,7 +13,7 @@ use super::{Members, Placement, heartbeat::HEARTBEAT, seats::same, voters};
 use crate::{
     Error,
     base::fault::{Fault, Outcome},
-    ledger::root::{Member, RootCommand, Roster, Standing},
+    ledger::root::{Member, Profile, RootCommand, Roster, Standing},
 };
 
 const POLL: Duration = Duration::from_millis(200);
@@ -45,8 +45,7 @@ pub async fn finish_drains(members: Arc<Members>) {
 impl Members {
     /// Returns once the node with this peer address or URL can be switched off for good.
     pub async fn drain(&self, name: &str) -> Outcome<()> {
-        let mut roster = self.ledger.root.query(0, ()).await?;
-        let (node, boot) = find(&roster, name).map(|(node, member)| (node.clone(), member.profile.boot))?;
+        let (mut roster, node, boot) = self.find_run(name).await?;
         let (mut awaited, mut since) = (String::new(), Instant::now());
         loop {
             let member = roster.members.get(&node).filter(|member| member.profile.boot == boot);
@@ -65,6 +64,24 @@ impl Members {
                 sleep(POLL).await;
             }
             roster = self.ledger.root.query(0, ()).await?;
+        }
+    }
+
+    /// A roster, and the node and the run of it that are meant. A run that has only just begun is listed first, or its
+    /// first heartbeat would undo the drain.
+    async fn find_run(&self, name: &str) -> Outcome<(Roster, Addr, u64)> {
+        loop {
+            let roster = self.ledger.root.query(0, ()).await?;
+            let (node, profile) = find(&roster, name).map(|(node, member)| (node.clone(), member.profile.clone()))?;
+            let running = self.ask_seats(&node).await.map(|(boot, _)| boot);
+            let Some(boot) = running.filter(|&boot| boot != profile.boot) else {
+                return Ok((roster, node, profile.boot));
+            };
+            let nodes = vec![(node, Some(Profile { boot, ..profile }))];
+            self.ledger
+                .root
+                .propose(0, RootCommand::Liveness { seen_at: roster.version, nodes, ends_drains: true })
+                .await?;
         }
     }
 

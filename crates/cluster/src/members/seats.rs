@@ -24,7 +24,8 @@ use crate::base::{
 /// How long a voter has to say who the others are.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Asks a node for the voters that it knows its groups to have, unless they are changing. The root group is numbered last.
+/// Asks a node which run of it this is, and for the voters that it knows its groups to have, unless they are changing. The
+/// root group is numbered last.
 #[derive(Serialize, Deserialize)]
 pub struct Seats;
 
@@ -38,7 +39,7 @@ pub struct Seated {
 impl Call for Seats {
     const SERVICE: Service = Service::Seats;
     type Server = Members;
-    type Reply = BTreeMap<u32, Seated>;
+    type Reply = (u64, BTreeMap<u32, Seated>);
 
     async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let (ledger, moving) = (&members.ledger, members.moving.lock().clone());
@@ -51,17 +52,21 @@ impl Call for Seats {
             let voters = voters.filter(|voters| voters.contains(&members.cx.me))?;
             Some((group, Seated { voters, at_rest: leads && !moving.contains(&group) }))
         };
-        Ok(((0..=ledger.group_count).filter_map(seated).collect(), Vec::new()))
+        Ok(((members.boot, (0..=ledger.group_count).filter_map(seated).collect()), Vec::new()))
     }
 }
 
 impl Members {
+    pub(super) async fn ask_seats(&self, node: &Addr) -> Option<<Seats as Call>::Reply> {
+        timeout(PATIENCE, self.cx.call(node, &Seats)).await.ok()?.ok()
+    }
+
     /// Each group's voters, if most of them say so. Any later change would have needed one of those.
     pub(super) async fn seated(&self, placement: &Placement) -> BTreeMap<u32, Seated> {
         let mut listed = BTreeSet::from_iter(placement.roster.voters.iter().flatten());
         listed.retain(|voter| !self.cx.network.suspect(voter));
-        let replies = join_all(listed.into_iter().map(|voter| timeout(PATIENCE, self.cx.call(voter, &Seats)))).await;
-        let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
+        let replies = join_all(listed.into_iter().map(|voter| self.ask_seats(voter))).await;
+        let replies = Vec::from_iter(replies.into_iter().flatten().map(|(_, groups)| groups));
         let agreed = |group| {
             let said = replies.iter().filter_map(|reply| reply.get(&group));
             let agreeing = |one: &Seated| said.clone().filter(|other| other.voters == one.voters).count();

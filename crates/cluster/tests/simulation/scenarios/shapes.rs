@@ -82,6 +82,27 @@ fn a_zone_can_be_destroyed_once_the_nodes_of_one_that_returned_are_ready() {
     }
 }
 
+#[test]
+fn a_node_that_is_drained_just_after_a_restart_stays_out() {
+    for was_drained in [false, true] {
+        play(3, calm(), async |world| {
+            let machine = world.add_machine();
+            world.start_all().await;
+            if was_drained {
+                world.drain(&machine).await;
+            }
+            hinder(world, std::slice::from_ref(&machine), None);
+            world.sim.crash(&machine.addr);
+            world.boot(&machine);
+            wait(1_000).await;
+            drain_via(&world.machines()[0], machine.addr.as_str()).await.unwrap();
+            world.let_everything_pass();
+            wait(5_000).await;
+            assert_eq!(members(world).await.len(), 3);
+        });
+    }
+}
+
 /// No extent can be sealed, so the drain can't end before its caller leaves.
 async fn break_off_a_drain(world: &World) -> Rc<Machine> {
     let (via, leaving) = (world.machines()[0].clone(), world.machines()[4].clone());
