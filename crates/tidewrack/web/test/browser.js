@@ -33,9 +33,10 @@ export const span = (trace, id, parent, name, values = {}) => ({
  * A test in a fresh browser profile. It fails on any script error, dialog or request to another host.
  * @param {string} name
  * @param {(page: Page, open: (link: string) => Promise<void>) => Promise<void>} body
+ * @param {import("node:test").TestOptions} options
  */
-export function pageTest(name, body) {
-  test(name, async () => {
+export function pageTest(name, body, options = {}) {
+  test(name, options, async () => {
     const profile = await browser.newContext({ viewport: { width: 1360, height: 820 } });
     const page = await profile.newPage();
     /** @type {string[]} */
