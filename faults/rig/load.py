@@ -1,0 +1,134 @@
+"""Load for the tests of overload: quiet teams that measure, floods, and the harness's fleet."""
+
+import asyncio
+import multiprocessing
+import os
+import re
+import statistics
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from .otlp import WORDS, prose, span
+from .site import Rig, Site
+from .timing import background, now, side_by_side, sleep_until, wait
+from .verdict import missed
+
+FORK = multiprocessing.get_context("fork")
+
+
+def _fork(rig: Rig, work: Callable[..., object], *args: object) -> None:
+    process = FORK.Process(target=work, args=args, daemon=True)
+    process.start()
+    rig.callback(process.join)
+    rig.callback(process.kill)
+
+
+class Quiet:
+    """Three teams, in a process of their own. Each makes 10 top-20 searches and 3 small writes a second."""
+
+    def __init__(self, rig: Rig, site: Site) -> None:
+        self._site, self._keys = site, site.teams(3, "quiet")
+        for key in self._keys:
+            site.put(key, [span(i, i, {"text": prose(100)}) for i in range(1, 301)])
+        site.flush()
+        self._queue = FORK.SimpleQueue()
+        self._searches: list[float] = []
+        _fork(rig, side_by_side, 51 * len(self._keys), self._client)
+        background(self._gather)
+        time.sleep(7.5)
+
+    def _client(self, i: int) -> None:
+        # Searches keep to a schedule, so that a stall delays many of them, as it would real users.
+        teams = len(self._keys)
+        writes, key, due = i < teams, self._keys[i % teams], now() + i / (10 * teams)
+        for n in range(1001, 10**9):
+            sleep_until(due)
+            due = max(due + (0.33 if writes else 5), now())
+            if writes:
+                self._site.post(key, [span(n, n, {"text": prose(50)})])
+            else:
+                self._queue.put(self._site.search(key, q=WORDS[n % 2]).seconds)
+
+    def _gather(self) -> None:
+        while True:
+            seconds = self._queue.get()
+            self._searches.append(seconds)
+
+    def median_ms(self, seconds: float) -> float:
+        """Of the searches that end in the next `seconds`, or soon after if none does."""
+        self._searches = []
+        time.sleep(seconds)
+        assert wait(lambda: self._searches, 70)
+        return statistics.median(self._searches) * 1000
+
+
+def flood(rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, seconds: int) -> Callable[[], Counter[int]]:
+    """So many connections each send `make(n)`, and the next once it is answered. The result waits for the statuses."""
+    end, results = now() + seconds, FORK.SimpleQueue()
+    seen: Counter[int] = Counter()
+
+    async def connection(i: int) -> None:
+        n = (i + 1) * 1_000_000
+        while now() < end:
+            try:
+                reader, writer = await asyncio.open_connection("127.0.0.1", site.ports[i % len(site.ports)])
+                while now() < end:
+                    n += 1
+                    writer.write(make(n))
+                    head = (await reader.readuntil(b"\r\n\r\n")).lower()
+                    seen[int(head[9:12])] += 1
+                    await reader.readexactly(int(head.split(b"content-length: ")[1].split(b"\r")[0]))
+            except (OSError, EOFError, IndexError):
+                seen[0] += 1
+                await asyncio.sleep(0.1)
+
+    async def connections(half: int) -> None:
+        await asyncio.wait([asyncio.create_task(connection(i)) for i in range(half, at_once, 2)], timeout=seconds + 1)
+
+    def run(half: int) -> None:
+        os.nice(5)
+        asyncio.run(connections(half))
+        results.put(seen)
+
+    for half in range(2):
+        _fork(rig, run, half)
+    return lambda: sum((results.get() for _ in range(2)), Counter())
+
+
+class Row(NamedTuple):
+    """Ten seconds of a fleet's run."""
+
+    second: int
+    megabytes_a_second: int
+    p50_ms: int
+    p99_ms: int
+    refusals: int
+
+
+class Fleet:
+    """`tidewrack-harness fleet`, from beside the binary. `began` is its second 0."""
+
+    def __init__(self, site: Site, *args: object) -> None:
+        self._site, start = site, int(time.time()) + 6
+        self.began = now() + start - time.time()
+        urls = ",".join(f"http://127.0.0.1:{port}" for port in site.ports)
+        harness = Path(site.binary).with_name("tidewrack-harness")
+        assert harness.exists(), f"build {harness}"
+        argv = [harness, "fleet", "--urls", urls, "--out", site.dir / "report.json", "--start-at", start]
+        site.spawn("fleet", site.lane.load_cores, [*argv, "--scan", "0.1GB", *args])
+
+    def rows(self, seconds: float, through: int) -> list[Row]:
+        """Waits for the run's end, or for its second `seconds`. The rows go at least to the second `through`."""
+        wait(lambda: self._site.has_exited("fleet"), self.began + seconds - now())
+        is_late = not self._site.has_exited("fleet")
+        self._site.kill("fleet")
+        log = self._site.log("fleet")
+        rows = [Row(*map(int, row)) for row in re.findall(r"^ +(\d+) +(\d+) +(\d+) +(\d+) +(\d+)", log, re.MULTILINE)]
+        print(*rows, sep="\n")
+        if not any(row.second >= through for row in rows):
+            assert is_late or "Usage:" not in log, log
+            missed(f"the fleet made no report on this machine: {log[-200:]}")
+        return rows

@@ -1,0 +1,162 @@
+"""`accept-loss` gives up only what no remaining node holds, and leaves a cluster that works."""
+
+import itertools
+import random
+import shutil
+import threading
+import time
+
+from rig import background, bug, expect, takes
+from rig.api import ADMIN
+from rig.client import call
+from rig.otlp import NOW, SECOND, batch, request, span
+
+
+@bug(58)
+@takes(85)
+def test_a_missing_segment_does_not_stop_writes_after_a_loss(rig):
+    """The unsealed replacement of a span is lost, and the repair needs the segment that has the earlier copy."""
+    site = rig.site(disk_cache="0", flags=["--seal-after", "10min"])
+    site.serve(0, 1, 2)
+    key = site.team("t")
+    site.put(key, batch(1, 10))
+    site.flush()
+    segment, path = site.largest_object()
+    site.put(key, [span(1, 1, {"text": "finished"}, end=NOW + SECOND)])
+    time.sleep(1)
+    site.kill(0, 1, 2)
+    shutil.rmtree(site.folder(0) / "journal")
+    site.wipe(1, 2)
+    while path.exists():
+        call(site.store_port(), "DELETE", f"/live/{segment}")
+    site.start(0)
+    time.sleep(3)
+    site.must("accept-loss", "--yes", node=0)
+    site.serve(1, 2)
+    new = request([span(77, 77, start=NOW + 1000 * SECOND)])
+    reply = site.ask("POST", "/v1/traces", key, new, seconds=30)
+    if not reply.ok:
+        site.ask("DELETE", f"/v1/traces/{1:032x}", key, seconds=30)
+        site.cli("accept-loss", "--yes", node=0)
+        reply = site.ask("POST", "/v1/traces", key, new, seconds=30)
+    expect(reply.ok, f"a new span gets {reply}")
+
+
+@bug(58)
+@takes(50)
+def test_status_counts_all_spans_after_a_loss(rig):
+    """Running spans are lost with the ingest nodes, and the marks that name them outlast a flush and a compaction."""
+    site = rig.site(flags=["--replicas", 3])
+    site.start(0, 1, 2, flags=["--roles", "ledger,search,compact"])
+    site.start(3, 4, 5, flags=["--roles", "ingest"])
+    assert site.ready(*range(6))
+    time.sleep(2)
+    key = site.team("acme")
+    site.put(key, batch(1, 50))
+    site.kill(3, 4, 5)
+    site.wipe(3, 4, 5)
+    time.sleep(6)
+    site.put(key, [span(i, i, {"text": "done"}, end=NOW + SECOND) for i in range(1, 51)])
+    site.must("accept-loss", "--yes", node=0)
+    site.flush()
+    site.put(key, batch(300, 1))
+    site.admin("POST", "/compact", {})
+    time.sleep(20)
+    said, got = site.status("acme")["spans"], site.count(key)
+    expect(said == got, f"status says {said} spans, and a search counts {got}")
+
+
+def lost_beside_a_pause(rig):
+    """How many acknowledged spans are gone if one of five nodes pauses for 3 s just as `accept-loss` runs."""
+    site = rig.site(seeds=5)
+    site.serve(*range(5))
+    keys, stop, victim = site.teams(16), threading.Event(), random.randint(1, 4)
+    others = site.at(*(node for node in range(5) if node != victim))
+
+    def write(key):
+        acknowledged = set()
+        for n in itertools.count(1):
+            if others.post(key, batch(n, 1), timeout=1).ok:
+                acknowledged.add(n)
+            if stop.wait(0.04):
+                return acknowledged
+
+    def pause():
+        time.sleep(0.1)
+        site.pause(victim)
+        time.sleep(3)
+        site.resume(victim)
+
+    writers = [background(write, key) for key in keys]
+    time.sleep(2)
+    paused = background(pause)
+    site.cli("accept-loss", "--yes", node=0)
+    paused.result()
+    time.sleep(2)
+    stop.set()
+    acknowledged = [writer.result() for writer in writers]
+    flush = site.ask("POST", "/v1/admin/flush", ADMIN, {}, seconds=30)
+    expect(flush.ok, f"with all nodes back, flush got {flush}")
+    return sum(len(sent - (site.span_ids(key) or set())) for key, sent in zip(keys, acknowledged))
+
+
+@bug(99)
+@takes(110)
+def test_a_group_with_a_live_majority_keeps_its_writes(rig):
+    # The paused node must lead a group, so this takes a few tries.
+    for attempt in range(1, 6):
+        with rig:
+            lost = lost_beside_a_pause(rig)
+        expect(not lost, f"{lost} acknowledged spans are gone, in try {attempt}")
+
+
+@bug(101)
+@takes(70)
+def test_only_the_nodes_that_the_report_named_are_removed(rig):
+    """Two of six nodes are lost. A third, which shares groups with them, pauses for 2 s as the operator confirms."""
+    site = rig.site(flags=["--replicas", 3])
+    site.serve(*range(6))
+    time.sleep(20)
+    keys = site.teams(24)
+    site.flush()
+    for key in keys:
+        site.put(key, batch(1, 10))
+    votes = {node: {log.name for log in site.folder(node).glob("ledger/*.log")} for node in range(1, 6)}
+    *lost, paused = max(
+        itertools.combinations(votes, 3), key=lambda three: len(set.intersection(*(votes[node] for node in three)))
+    )
+    time.sleep(1)
+    site.kill(*lost)
+    time.sleep(2)
+    site.cli("accept-loss", node=0)
+    site.pause(paused)
+    resume = threading.Timer(2, site.resume, [paused])
+    resume.start()
+    site.cli("accept-loss", "--yes", node=0)
+    resume.join()
+    time.sleep(8)
+    lacking = sum(site.count(key, seconds=5) != 10 for key in keys)
+    expect(not lacking, f"{lacking} of 24 teams lack acknowledged spans")
+
+
+@bug(102)
+@takes(40)
+def test_spans_that_every_holder_has_survive_the_loss_of_the_ledger_nodes(rig):
+    site = rig.site(flags=["--replicas", 3])
+    site.start(0, 1, 2, flags=["--roles", "ledger"])
+    site.start(3, 4, 5, flags=["--roles", "ingest,search,compact"])
+    assert site.ready(*range(6))
+    time.sleep(3)
+    keys, survivor = site.teams(8), site.at(3)
+    for key in keys:
+        survivor.put(key, batch(1, 10))
+    site.flush()
+    for key in keys:
+        survivor.put(key, batch(100, 10, "unsealed"))
+    time.sleep(12)  # Two rounds of checkpoints.
+    site.kill(0, 1, 2)
+    time.sleep(2)
+    site.cli("accept-loss", node=3)
+    site.cli("accept-loss", "--yes", node=3)
+    got = [survivor.count(key, "unsealed", seconds=20) for key in keys]
+    expect(got == [10] * 8, f"of 80 unsealed spans that three remaining nodes held, the teams have {got}")

@@ -1,0 +1,120 @@
+"""`backup` and `restore`."""
+
+import time
+
+from rig import bug, expect, missed, now, side_by_side, takes, wait
+from rig.files import flip_bit
+from rig.otlp import batch
+
+
+@bug(91, strict=True)
+def test_backups_to_different_urls_stay_apart(rig):
+    """What follows `#` in a store URL is dropped. Refusing such a URL is right too."""
+    site = rig.single(latency="0", fail=0)
+    key, first, second = site.team("acme"), site.store_url("backups/gen#1"), site.store_url("backups/gen#2")
+    site.put(key, batch(1, 50))
+    site.flush()
+    if site.cli("backup", "--store-url", site.bucket, "--to", first).returncode:
+        return
+    site.admin("DELETE", "/teams/acme")
+    site.flush()
+    site.must("backup", "--store-url", site.bucket, "--to", second)
+    site.kill(0)
+    site.must("restore", "--store-url", first, "--yes")
+    site.serve(1, bucket=first, seeds=[1])
+    got = site.at(1).count(key)
+    expect(got == 50, f"of the 50 spans of the first backup, its restore has: {got}")
+
+
+@bug(92)
+@takes(35)
+def test_old_nodes_neither_acknowledge_nor_answer_after_a_restore(rig):
+    """They are paused while `restore` takes their bucket and a new cluster starts, and then wake."""
+    site = rig.site()
+    site.serve(0, 1, 2)
+    key, new = site.team("acme"), site.at(3)
+    site.put(key, batch(1, 10))
+    site.flush()
+    site.put(key, batch(20, 1))
+    time.sleep(1)
+    site.count(key)
+    site.pause(0, 1, 2)
+    site.must("restore", "--store-url", site.bucket, "--yes")
+    site.serve(3, seeds=[3])
+    new.put(key, batch(50, 5, "newer"))
+    site.resume(0, 1, 2)
+    end = now() + 10
+
+    def write(node):
+        n, acknowledged = 1000 * (node + 1), 0
+        while now() < end:
+            n += 1
+            time.sleep(0.02)
+            acknowledged += site.at(node).post(key, batch(n, 1, "late"), timeout=3).ok
+        return acknowledged
+
+    acknowledged = sum(side_by_side(3, write))
+    stale, got = site.count(key, "newer", seconds=3) == 0, new.count(key, "late")
+    expect(
+        got == acknowledged and not stale,
+        f"the old nodes acknowledged {acknowledged} spans, and the cluster has {got}; a stale 200 after 10 s: {stale}",
+    )
+
+
+@bug(94)
+@takes(80)
+def test_a_restore_revives_no_revoked_key_and_leaves_no_lost_team_in_the_bucket(rig):
+    """A key is revoked and a new team's spans are sealed. All disks are lost before the next checkpoint."""
+    site = rig.single(flags=["--seal-after", "1s", "--ledger-groups", 1], latency="0", fail=0)
+    site.put(site.team("acme"), batch(1, 10))
+    leaked = site.admin("POST", "/teams/acme/keys", {"scope": "read"})
+    time.sleep(3)
+    site.flush()
+
+    def keys(containing):
+        return set(site.objects(containing=containing))
+
+    site.admin("POST", "/teams/acme/keys", {})
+    checkpoints = keys("checkpoints")
+    wait(lambda: keys("checkpoints") - checkpoints, 10)
+    before = keys("data/")
+    site.admin("DELETE", f"/teams/acme/keys/{leaked['id']}")
+    site.put(site.team("young"), batch(1, 10, "private"))
+    if not wait(lambda: len(keys("data/") - before) >= 2, 4):
+        missed("the seal took longer than a round of checkpoints")
+    young = keys("data/") - before
+    site.kill(0)
+    site.wipe(0)
+    site.must("restore", "--store-url", site.bucket, "--yes")
+    site.serve(0)
+    got = site.count(leaked["api_key"])
+    site.admin("DELETE", "/teams/young")
+    gone = wait(lambda: not young & keys("data/"), 60)
+    expect(got != 10 and gone, f"the revoked key gets: {got}; the lost team's objects are gone: {gone}")
+
+
+@bug(95, strict=True)
+def test_a_backup_that_succeeds_can_be_restored_though_an_earlier_copy_decayed(rig):
+    site = rig.single(latency="0", fail=0)
+    site.put(site.team("acme"), batch(1, 500))
+    site.flush()
+    backup = ["backup", "--store-url", site.bucket, "--to", site.store_url("backup")]
+    site.must(*backup)
+    _, segment = site.largest_object("backup")
+    flip_bit(segment, segment.stat().st_size // 2)
+    second = site.cli(*backup).returncode
+    restore = site.cli("restore", "--store-url", site.store_url("backup"), "--yes").returncode
+    expect(second != 0 or restore == 0, f"the second backup exited with {second}, and its restore with {restore}")
+
+
+@takes(25)
+def test_restore_leaves_the_bucket_to_a_running_cluster_of_an_earlier_release(rig):
+    earlier, site = rig.format_2(), rig.site()
+    site.serve(0, 1, 2, binary=earlier)
+    key = site.team("acme")
+    site.put(key, batch(1, 10))
+    site.flush()
+    time.sleep(6)
+    site.put(key, batch(100, 10))
+    code = site.cli("restore", "--store-url", site.bucket, "--yes").returncode
+    expect(code != 0, f"restore exited with {code} beside running nodes")

@@ -1,0 +1,108 @@
+"""The commands finish what the API can answer, also while one node fails."""
+
+import random
+import time
+from concurrent.futures import wait as wait_for
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from rig import background, bug, expect, missed, now, takes, wait
+from rig.otlp import prose, span
+from rig.proxies import Tripwire
+
+
+def start_export(site, key, nodes, *more):
+    output = site.dir / f"export-{len(nodes)}"
+    argv = [site.binary, "export", "--url", site.urls(*nodes), "--key", key, *more]
+    return site.spawn(output.name, site.lane.load_cores, argv, stdout=output), output
+
+
+@bug(73)
+@takes(130)
+def test_export_ends_though_a_node_pauses_in_the_middle_of_a_trace(rig):
+    site = rig.quick_cluster()
+    key, text = site.team("a"), prose(15000)
+    for first in range(1, 1501, 30):
+        site.put(key, [span(7, i, {"output.value": f"{i} {text}"}) for i in range(first, first + 30)])
+    site.flush()
+    # It searches on node 0, and reads from node 1.
+    export, output = start_export(site, key, (0, 1, 2), "--retry-for", "20s")
+
+    def written():
+        return int(Path(f"/proc/{export.pid}/io").read_text().split()[3])
+
+    wait(lambda: export.poll() is not None or written() > 20e6, 120, step=0.002)
+    site.pause(1)
+    ended = wait(lambda: export.poll() is not None, 100)
+    spans = output.read_bytes().count(b'"spanId"')
+    expect(ended, f"export ended within 100 s: {ended}; it wrote {spans} of 1500 spans")
+
+
+@bug(73, strict=True)
+@takes(115)
+def test_export_keeps_its_pace_beside_a_paused_node(rig):
+    """It waits 30 s for every third request. With the two healthy nodes alone, all takes about a second."""
+    site = rig.quick_cluster()
+    key = site.team("a")
+    site.put(key, [span(i, i) for i in range(1, 2001)])
+    site.flush()
+    site.pause(2)
+    time.sleep(5)
+    export, output = start_export(site, key, (0, 1, 2))
+    wait(lambda: export.poll() is not None, 100)
+    traces = output.read_bytes().count(b"\n")
+    expect(traces == 2000, f"export wrote {traces} of 2000 traces in at most 100 s")
+
+
+@bug(74, strict=True)
+@takes(30)
+def test_export_writes_a_team_with_long_names(rig):
+    """It asks for pages of 10,000 hits, which is too many with names of 6 kB."""
+    site = rig.quick_cluster()
+    key = site.team("a")
+    for first in range(1, 10001, 500):
+        site.put(key, [span(i, i, name="SELECT " + prose(1000)) for i in range(first, first + 500)])
+    site.flush()
+    traces = site.cli("export", "--key", key, node=0).stdout.count(b"\n")
+    expect(traces == 10000, f"export wrote {traces} of 10000 traces")
+
+
+@bug(110)
+@pytest.mark.parametrize("command", [["search", "-n", 10000], ["export"], ["trace", f"{1:032x}"]], ids=lambda c: c[0])
+def test_a_command_asks_another_node_when_a_reply_is_cut(rig, command):
+    site = rig.quick_cluster()
+    key = site.team("a")
+    for first in range(1, 5000, 1000):
+        site.put(key, [span(trace, i, name="x" * 1500) for i in range(first, first + 1000) for trace in (1, i + 1)])
+    wire = rig.enter_context(closing(Tripwire(site.spare_port, site.port(0), 65536, site.running[0].kill)))
+    code = site.cli(*command, "--url", f"{wire.url()},{site.urls(1, 2)}", "--key", key).returncode
+    if not site.has_exited(0):
+        missed("another node answered")
+    expect(code == 0, f"{command[0]} exited with {code}")
+
+
+@bug(108)
+@takes(90)
+def test_a_rotation_that_fails_leaves_the_old_key_working(rig):
+    """The majority pauses for 5 s between the key's look-up and its change, which commits after the 503."""
+    site = rig.site(flags=["--ledger-groups", 1])
+    site.serve(0, 1, 2)
+    end = now() + 300
+    for node in range(3):  # One of them leads the group.
+        site.team(f"t{node}")
+        others = {0, 1, 2} - {node}
+        for _ in range(40):
+            old = site.at(node).admin("POST", f"/teams/t{node}/keys", {})
+            rotation = background(site.cli, "key", "rotate", f"t{node}", old["id"], "--url", site.urls(node))
+            time.sleep(random.uniform(0.004, 0.03))
+            site.pause(*others)
+            wait_for([rotation], 5.3)
+            site.resume(*others)
+            if rotation.result().returncode:
+                got = site.at(node).count(old["api_key"])
+                expect(got == 0, f"the rotation failed, and the old key gets: {got}")
+            assert site.ready(0, 1, 2)
+            if now() > end:
+                missed("no pause fell between the two steps in five minutes")

@@ -1,0 +1,242 @@
+"""Deleted and expired spans are hidden at once, and leave the disks and the bucket in the stated time."""
+
+import os
+import time
+from contextlib import closing
+
+from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig.clock import FastClock
+from rig.files import holding, overwrite
+from rig.otlp import DAY, NOW, SECOND, blob, random_words, span
+from rig.proxies import HOLD, StoreProxy
+
+FIRST, LATER = b"zqcanaryofthedeletedtrace", b"zqcanaryofthelaterdeletion"
+
+
+def in_bucket(site, text):
+    # An index may share the first letters of a word with its neighbour.
+    return holding(site.store_folder(), text[8:])
+
+
+def put_a_later_segment(site, key, trace):
+    site.put(key, [span(trace, trace, name=LATER), *(span(i, i) for i in range(trace + 1, trace + 29))])
+    site.flush()
+
+
+def expect_both_erased(site, key, later_trace, first_wait, later_wait):
+    assert in_bucket(site, FIRST) and in_bucket(site, LATER), "the scan must see the text before the deletion"
+    site.delete(key, 1)
+    site.erased("acme", first_wait)
+    site.delete(key, later_trace)
+    done = site.erased("acme", later_wait)
+    first, later = in_bucket(site, FIRST), in_bucket(site, LATER)
+    expect(done or not first, f"deletions are done: {done}; the first trace is in {first}, the later one in {later}")
+
+
+@bug(67)
+@takes(160, cores=2)
+def test_a_span_with_a_giant_name_is_erased(rig):
+    """Nodes of 1 GiB acknowledge a name of 63 MiB, and have too little memory to rewrite its segment."""
+    site = rig.quick_cluster()
+    key = site.team("acme")
+    site.put(key, [span(1, 1, {"a": FIRST}, name=random_words((63 << 20) // 6, 5))])
+    site.flush()
+    put_a_later_segment(site, key, 2)
+    expect_both_erased(site, key, 2, 60, 70)
+
+
+@bug(67)
+@takes(230, cores=4)
+def test_nodes_erase_from_a_segment_that_larger_nodes_merged(rig):
+    """690 MB of text become one segment on nodes of 4 GiB, which then restart with 1 GiB. It needs 3 GB of disk."""
+    site = rig.quick_cluster(memory="4GiB")
+    key = site.team("acme")
+    site.put(key, [span(1, 1, name=FIRST)])
+
+    def send(sender):
+        for n in range(sender, 230, 3):
+            site.put(key, [span(n + 2, 100 * n + i + 2, {"text": random_words(20000, 2)}) for i in range(50)])
+
+    side_by_side(3, send)
+    site.flush()
+    site.compact(200)
+    put_a_later_segment(site, key, 10**6)
+    site.memory = "1GiB"
+    for node in range(3):
+        site.stop(node)
+        site.serve(node)
+    expect_both_erased(site, key, 10**6, 30, 75)
+
+
+@bug(68)
+@takes(160)
+def test_an_upload_that_a_kill_broke_off_keeps_no_deleted_text(rig):
+    site = rig.cluster(fail=0)
+    key, store = site.team("acme"), site.store_folder()
+    for n in range(1, 33):
+        site.put(key, [span(1, n, blob("screenshot", os.urandom(500_000) + FIRST + os.urandom(500_000)))])
+    sealer = max(range(3), key=lambda node: site.at(node).metric("tidewrack_tail_bytes"))
+    flush = background(site.flush)
+
+    def has_a_part():
+        return any("1" in files for _, _, files in os.walk(store / ".partial"))
+
+    wait(lambda: flush.done() or has_a_part(), 200, step=0.002)
+    site.kill(sealer)
+    site.serve(sealer)
+    flush.result()
+    site.flush()
+    site.delete(key, 1)
+    site.erased("acme", 100)
+    site.admin("DELETE", "/teams/acme")
+    wait(lambda: not holding(store, FIRST), 130, step=2)
+    left = holding(store, FIRST)
+    expect(not left, f"after the trace and then its team were deleted, its text is in {left}")
+
+
+@bug(68)
+@takes(465)
+def test_a_late_upload_does_not_bring_deleted_text_back(rig):
+    """A segment's PUT gets no answer and is sent again. The first copy arrives after its trace has been erased."""
+    site = rig.site(seeds=1, flags=["--ledger-groups", 1], fail=0)
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    site.serve(0, bucket=proxy.url("/live"))
+    key, seen = site.team("acme"), set()
+    time.sleep(215)  # The sweeps that follow a start would hide the fault.
+
+    def hold_first_copies(method, target):
+        if method == "PUT" and "/data/" in target and target not in seen:
+            seen.add(target)
+            return HOLD
+
+    proxy.rule = hold_first_copies
+    site.put(key, [span(1, 1, {"secret": "canary" + os.urandom(20).hex()})])
+    site.flush()
+    proxy.rule = lambda *_: None
+    site.delete(key, 1)
+    assert site.erased("acme", 120)
+    assert proxy.release(), "no upload was held"
+    gone = wait(lambda: not site.objects(containing="data/"), 240)
+    expect(gone, f"up to 240 s after the deletion was done, the bucket has {list(site.objects(containing='data/'))}")
+
+
+@bug(69)
+@takes(130)
+def test_a_deleted_team_leaves_the_journals_within_about_a_minute(rig):
+    """A journal file goes only when every team's extent in it is sealed, and others write to it for 55 s more."""
+    site = rig.cluster(flags=["--seal-after", "60s"])
+    key, others = site.team("acme"), site.teams(12)
+
+    def journals():
+        return sum(bool(holding(site.folder(node) / "journal", FIRST)) for node in range(3))
+
+    site.put(key, [span(1, 1, {"prompt": FIRST})])
+    began = now()
+    site.put(others[0], [span(1, 1)])
+    assert wait(lambda: journals() >= 2, 30)
+    site.admin("DELETE", "/teams/acme")
+    deleted = now()
+    for n, other in enumerate(others[1:]):
+        sleep_until(began + (55 if n else 25))
+        site.put(other, [span(1, 1)])
+    wait(lambda: not journals(), deleted + 90 - now())
+    expect(not journals(), f"{now() - deleted:.0f} s after the team's deletion, {journals()} journals have its text")
+
+
+@bug(69)
+@takes(370)
+def test_segments_that_expire_in_a_long_outage_leave_the_bucket_after_it(rig):
+    """The ledger keeps the names of retired objects for five minutes, and the outage is longer. That takes 12 minutes
+    by the nodes' clocks, which run at twice the speed."""
+    site = rig.site(disk_cache="256MiB", flags=["--seal-after", "5s"], latency="15-50")
+    clock = FastClock(2)
+    site.serve(0, 1, 2, under=clock.command)
+    key = site.team("acme")
+    site.retain("acme", 60)
+    clock.sleep(235)  # The sweeps that follow a start would hide the fault.
+    site.put(key, [span(1, 1, name=FIRST, start=clock.time_ns() - 45 * SECOND)])
+    site.flush()
+    if not in_bucket(site, FIRST):
+        missed("the span expired before its seal")
+    site.outage(True)
+    clock.sleep(335)
+    site.outage(False)
+    gone = wait(lambda: not in_bucket(site, FIRST), 140 / clock.speed)
+    expect(gone, f"up to 140 s after the bucket came back, the expired span is in {in_bucket(site, FIRST)}")
+
+
+@bug(111)
+@takes(400)
+def test_restarts_do_not_keep_a_mended_segment_from_being_erased(rig):
+    """A damaged segment is tried again after five minutes. A node restarts every 40 s, for six minutes."""
+    site = rig.cluster(fail=0, flags=["--memory-cache", 0])
+    key = site.team("acme")
+    site.put(key, [span(1 + i % 2, i + 1, {"text": os.urandom(500).hex()}) for i in range(2000)])
+    site.flush()
+    _, segment = site.largest_object()
+    whole = segment.read_bytes()
+    overwrite(segment, 1000, bytes(len(whole) - 2000))
+    if not wait(lambda: site.trace(key, 1, seconds=0) and site.status("acme")["damaged_objects"], 60):
+        missed("caches hid the damage")
+    overwrite(segment, 0, whole)
+    site.delete(key, 1)
+    began = now()
+
+    def is_mended():
+        team = site.status("acme")
+        return not team["damaged_objects"] and not team["deletions_pending"]
+
+    for turn in range(9):
+        if wait(is_mended, 40, step=1):
+            break
+        site.stop(turn % 3)
+        site.serve(turn % 3)
+    damaged = site.status("acme")["damaged_objects"]
+    expect(not damaged, f"{now() - began:.0f} s after the segment was put back, these count as damaged: {damaged}")
+
+
+@bug(93)
+@takes(100)
+def test_spans_that_expired_during_a_stop_are_hidden_after_it(rig):
+    """Two teams keep 20 s, and all nodes are down for 60 s. Then one team's retention is lifted."""
+    site = rig.cluster(fail=0)
+    keys = {name: site.team(name) for name in ("acme", "lifted")}
+    began = time.time_ns()
+    for name, key in keys.items():
+        site.retain(name, 20)
+        site.put(key, [span(1, i + 1, start=began + i * SECOND) for i in range(30)])
+    site.kill(0, 1, 2)
+    time.sleep(60)
+    site.serve(0, 1, 2)
+    back = now()
+    time.sleep(5)
+    late = site.post(keys["acme"], [span(2, 1, start=began + 25 * SECOND)])
+    site.retain("lifted", None)
+    wait(lambda: site.count(keys["acme"]) == 0, 120)
+    lag, kept, taken = now() - back, site.count(keys["lifted"]), late.ok and not late.data
+    expect(
+        lag <= 10 and not kept and not taken,
+        f"expired spans were visible for {lag:.0f} s; lifting kept {kept}; one past retention was taken: {taken}",
+    )
+
+
+@bug(96, strict=True)
+@takes(100)
+def test_status_counts_no_deleted_expired_or_replaced_spans(rig):
+    site = rig.cluster(fail=0)
+    keys = {name: site.team(name) for name in ("deleted", "expired", "replaced")}
+    # Too few of these expire for a rewrite.
+    site.put(keys["expired"], [span(i + 1, 1, start=NOW - i * 30 * DAY // 1000) for i in range(1000)])
+    site.flush()
+    site.put(keys["deleted"], [span(1 + i % 2, i + 1) for i in range(200)])
+    for end in (1, 2, 3):
+        site.put(keys["replaced"], [span(1, i, start=NOW - 40 * DAY, end=NOW + end) for i in range(1, 101)])
+    site.delete(keys["deleted"], 1)
+    for name in ("expired", "replaced"):
+        site.retain(name, 29 * 86400)
+    wrong = {}
+    for pause in (15, 75):
+        time.sleep(pause)
+        seen = {name: (site.status(name)["spans"], site.count(key)) for name, key in keys.items()}
+        wrong |= {name: pair for name, pair in seen.items() if pair[0] != pair[1]}
+    expect(not wrong, f"status and search differ: {wrong}")

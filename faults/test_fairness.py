@@ -1,0 +1,188 @@
+"""One team's load costs other teams little, and a burst is served at the pace of its bottleneck."""
+
+import itertools
+import os
+import random
+import socket
+import threading
+import time
+from collections import deque
+
+from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes
+from rig.client import PROTOBUF, raw_post
+from rig.load import Quiet, flood
+from rig.otlp import prose, random_ids, request, span
+
+
+@bug(80)
+@takes(80, cores=4)
+def test_a_burst_that_fills_the_link_to_the_store_is_answered(network, rig):
+    """600 searches come within 3 s, obey their hints, and give up after 30 s. The link carries 25 MB/s."""
+    site, asks = rig.cluster(disk_cache="0", flags=["--memory-cache", "2MB", "--segment-max-spans", 500]), []
+    for key in site.teams(20):
+        texts = [f"{prose(150)} {os.urandom(1500).hex(' ', 6)}" for _ in range(1500)]
+        for first in range(0, 1500, 500):
+            site.put(key, [span(i + 1, i + 1, {"text": texts[i]}) for i in range(first, first + 500)])
+        asks += [(key, " ".join(texts[i].split()[146:152]), i + 1) for i in random.sample(range(1500), 40)]
+    site.flush()
+    time.sleep(3)
+    random.shuffle(asks)
+    network.narrow(site.store_port(), 25)
+    began = now()
+
+    def is_answered(i):
+        key, phrase, wanted = asks[i]
+        sleep_until(began + 3 * i / 600)
+        end = now() + 30
+        while now() < end:
+            reply = site.search(key, q=f'"{phrase}"')
+            if reply.ok:
+                assert [int(hit["span_id"], 16) for hit in reply.json["hits"]] == [wanted], "a wrong answer"
+                return True
+            time.sleep(reply.retry_after)
+        return False
+
+    failed = side_by_side(600, is_answered).count(False)
+    expect(not failed, f"{failed} of 600 searches failed after 30 s of retries; the burst took {now() - began:.0f} s")
+
+
+def slowdown_beside_searches(rig, site, search, at_once):
+    """By what factor a team that floods with this search raises the median of others."""
+    key = site.team("loud")
+    site.put(key, [span(i, i, {"text": prose(200)}) for i in range(1, 501)])
+    quiet, sent = Quiet(rig, site), raw_post("/v1/search", key, search)
+    time.sleep(4)
+    before = quiet.median_ms(3)
+    statuses = flood(rig, site, lambda _: sent, at_once, 12)
+    time.sleep(6)
+    during = quiet.median_ms(5.5)
+    print("the flood got", statuses())
+    time.sleep(1)
+    return during / max(before, quiet.median_ms(3))
+
+
+@bug(82)
+@takes(45, cores=8, load_cores=2)
+def test_searches_that_never_reach_a_door_do_not_slow_other_teams(rig):
+    """They have 30,000 `fields`, and get a 400. Each node has cores of its own."""
+    factor = slowdown_beside_searches(rig, rig.cluster(apart=True), {"q": "a", "fields": ["a"] * 30000}, 48)
+    expect(factor <= 2, f"others' median was {factor:.1f}x of unloaded")
+
+
+@bug(88)
+@takes(45, cores=4, load_cores=2)
+def test_a_flood_of_valid_searches_does_not_slow_other_teams(rig):
+    """Three nodes share two cores."""
+    factor = slowdown_beside_searches(rig, rig.cluster(), {"q": "a"}, 600)
+    expect(factor <= 2, f"others' median was {factor:.1f}x of unloaded")
+
+
+@bug(83)
+@takes(40, cores=6, load_cores=3)
+def test_a_flood_of_small_writes_does_not_slow_other_teams(rig):
+    """One span a request, 600 at a time. Three nodes share three cores."""
+    site, mark = rig.cluster(), 0x1122334455667788
+    quiet = Quiet(rig, site)
+    time.sleep(3)
+    sent = raw_post("/v1/traces", site.team("loud"), request([span(mark, 1, {"text": prose(200)})]))
+    before = quiet.median_ms(3)
+    statuses = flood(rig, site, lambda n: sent.replace(mark.to_bytes(8, "big"), n.to_bytes(8, "big")), 600, 11)
+    time.sleep(4)
+    during = quiet.median_ms(6)
+    expect(during <= 2 * before, f"others' median went from {before:.1f} to {during:.1f} ms; replies: {statuses()}")
+
+
+@bug(84)
+@takes(60, cores=3)
+def test_a_slow_download_gets_no_reads_of_other_teams_refused(rig):
+    """A client takes a trace of 150 MB at 1 MB/s, and its reader keeps the memory of the chunks that it has fetched."""
+    site = rig.cluster()
+    slow, other, node, text = site.team("slow"), site.team("other"), site.at(0), prose(8000)
+    for first in range(0, 3000, 100):
+        site.put(slow, [span(7, i + 1, {"input.value": f"{i} {text}"}) for i in range(first, first + 100)])
+    site.put(other, [span(1, 1, {"output.value": prose(3_000_000)})])
+    site.put(other, [span(3, 1, {"output.value": prose(750_000)})])
+    site.put(other, [span(2, i + 2, {"text": f"small {prose(20)}"}) for i in range(10_000)])
+    site.flush()
+    reads = {
+        "a span of 20 MB": lambda: node.once("GET", f"/v1/traces/{1:032x}/spans/{1:016x}", other, headers=PROTOBUF),
+        "its values": lambda: node.once("GET", f"/v1/traces/{1:032x}/spans/{1:016x}/values", other),
+        "a span of 5 MB": lambda: node.once("GET", f"/v1/traces/{3:032x}/spans/{1:016x}", other, headers=PROTOBUF),
+        "a trace of 10,000 small spans": lambda: node.trace(other, 2, seconds=0),
+        "a search for 10,000 hits": lambda: node.search(other, q="small", limit=10_000),
+        "a search for 20": lambda: node.search(other, q="small"),
+    }
+
+    def works(read):
+        reply = read()
+        time.sleep(reply.retry_after if reply.status == 429 else 0)
+        return reply.ok
+
+    def refused_three_times():
+        return [name for name, read in reads.items() if not sum(works(read) for _ in range(3))]
+
+    def download():
+        while data := link.recv(16384):
+            time.sleep(len(data) / 1_000_000)
+
+    if before := refused_three_times():
+        missed(f"even without the download these are refused: {before}")
+    link = rig.enter_context(socket.socket())
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+    link.connect(("127.0.0.1", site.port(0)))
+    link.sendall(f"GET /v1/traces/{7:032x} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {slow}\r\n\r\n".encode())
+    background(download)
+    time.sleep(10)
+    refused = refused_three_times()
+    expect(not refused, f"beside the download, another team was refused at every try: {refused}")
+
+
+@bug(85)
+@takes(60, cores=4)
+def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
+    """Six teams send spans of 20 MB of random ids beside nine quiet ones, and a node is killed."""
+    site = rig.cluster()
+    loud, quiet, live = site.teams(6, "loud"), site.teams(9, "quiet"), site.at(0, 1)
+    texts, stop = [random_ids(20_000_000) for _ in range(6)], threading.Event()
+    waits, stale, acknowledged = deque(), [], dict.fromkeys(quiet, 0)
+
+    def send_giants(key):
+        for n in itertools.count(1):
+            body = request([span(n, n, {"output.value": f"{n} {texts[n % 6]}"})])
+            while not stop.is_set() and not live.post(key, body).ok:
+                time.sleep(1)
+            if stop.is_set():
+                return
+            live.search(key, q=texts[0][:16])
+
+    def use_quietly(key, writes):
+        for n in itertools.count(1):
+            began, had, spans = now(), acknowledged[key], [span(n, n, {"text": f"quiet {prose(50)}"})]
+            while True:
+                reply = live.post(key, spans) if writes else live.search(key, q="quiet", count=True)
+                waits.append(now() - began)
+                if reply.ok:
+                    break
+                if stop.wait(0.5):
+                    return
+            if writes:
+                acknowledged[key] += 1
+            elif reply.json["total"] < had:
+                stale.append((had, reply.json["total"]))
+            if stop.wait(0.2):
+                return
+
+    users = [background(use_quietly, key, writes) for key in quiet for writes in (True, False)]
+    time.sleep(3)
+    for key in loud:
+        background(send_giants, key)
+    time.sleep(15)
+    peak = site.peak_mib(2)
+    site.kill(2)
+    time.sleep(24)
+    peak = max(peak, site.peak_mib(0), site.peak_mib(1))
+    stop.set()
+    for user in users:
+        user.result()
+    assert not stale, f"counts lacked acknowledged spans: {stale}"
+    expect(max(waits) <= 3 and peak <= 1024, f"a quiet team waited {max(waits):.1f} s; the peak was {peak} MiB")

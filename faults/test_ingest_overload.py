@@ -1,0 +1,106 @@
+"""Ingest keeps up with a load that it can take, and recovers from a backlog."""
+
+import os
+import time
+
+from rig import background, bug, expect, now, sleep_until, takes
+from rig.client import raw_post
+from rig.load import Fleet, flood
+from rig.otlp import prose, request, span
+
+
+@bug(81)
+@takes(90, cores=3)
+def test_a_seal_does_not_wait_for_its_own_teams_merge(rig):
+    """A node of two cores has one thread for upkeep. One extent is sealed alone, and one beside a merge."""
+    site = rig.single(memory="4GiB", disk_cache="256MiB")
+    key, traces = site.team("a"), iter(range(1, 10**6))
+
+    def send_and_seal():
+        for _, n in zip(range(30), traces):
+            site.put(key, [span(n, 20 * n + i, {"text": os.urandom(20_000).hex(" ", 3)}) for i in range(20)])
+        return now(), site.flush()
+
+    for _ in range(9):
+        send_and_seal()
+    site.merged(100)
+    _, alone = send_and_seal()
+    site.merged(100)
+    site.admin("POST", "/compact", {})
+    time.sleep(1.5)
+    began, beside = send_and_seal()
+    site.merged(100)
+    merge = now() - began
+    expect(
+        beside <= max(2.8 * alone, 0.85 * merge),
+        f"a seal took {alone:.1f} s alone, and {beside:.1f} s beside a merge that ended after {merge:.1f} s",
+    )
+
+
+@bug(81)
+@takes(130, cores=9, load_cores=3)
+def test_one_team_keeps_its_rate_when_its_large_merges_begin(rig):
+    """At first, 110 MB/s keep each of six nodes at about 0.65 cores."""
+    site = rig.cluster(6, apart=True, memory="2GiB", disk_cache="50MB", flags=["--memory-cache", "70MB"])
+    fleet = Fleet(site, "--teams", 1, "--connections", 2000, "--rate", "110MB", "--seconds", 100)
+    rows = [row for row in fleet.rows(130, through=10) if 10 <= row.second < 100]
+    least, p99 = min(row.megabytes_a_second for row in rows), max(row.p99_ms for row in rows)
+    expect(least >= 0.8 * 110 or p99 <= 5000, f"of 110 MB/s, the worst 10 s saved {least}; the worst p99 was {p99} ms")
+
+
+@bug(81)
+@takes(120, cores=9, load_cores=3)
+def test_the_backlog_of_a_freeze_ends_soon_after_it(rig):
+    """Two of six nodes are frozen for 20 s, at about four fifths of the rate that all can take."""
+    site = rig.cluster(6, apart=True, disk_cache="100MB")
+    fleet = Fleet(site, "--teams", 60, "--connections", 1500, "--rate", "75MB", "--seconds", 90)
+    sleep_until(fleet.began + 15)
+    site.pause(1, 4)
+    sleep_until(fleet.began + 35)
+    site.resume(1, 4)
+    row = next(row for row in fleet.rows(130, through=60) if row.second >= 60)
+    expect(row.p99_ms <= 10_000, f"25-35 s after the nodes came back: {row}")
+
+
+@bug(113)
+@takes(90, cores=4)
+def test_overlapping_large_requests_get_no_small_ones_refused(rig):
+    """Four senders of 9 MB, which are staged, keep the ledger's floor from rising beside 20,000 tiny spans a second."""
+    site, mark = rig.cluster(fail=0), 0x7171717171717171
+    key, text = site.team("acme"), prose(30000)[:100_000]
+    small = request([span(mark, i) for i in range(1, 2001)])
+    large = request([span(1, i, {"text": text}) for i in range(1, 91)])
+    began, sent, refused = now(), 0, []
+
+    def send_large():
+        while now() < began + 80:
+            if not site.post(key, large).ok:
+                time.sleep(0.1)
+
+    senders = [background(send_large) for _ in range(4)]
+    while now() < began + 80:
+        sleep_until(began + sent / 10)
+        sent += 1
+        if not site.post(key, small.replace(mark.to_bytes(8, "big"), os.urandom(8))).ok:
+            refused.append(round(now() - began))
+    for sender in senders:
+        sender.result()
+    expect(not refused, f"{len(refused)} of {sent} small requests were refused, at seconds {sorted(set(refused))}")
+
+
+@bug(88)
+@takes(45, cores=2)
+def test_starved_nodes_do_not_take_each_other_for_dead(rig):
+    """Eight nodes that expect two cores each share one, under a flood of writes. No node or link fails."""
+    site, mark = rig.cluster(8), 0x1122334455667788
+    sent = raw_post(
+        "/v1/traces", site.team("loud"), request([span(mark, i, {"text": prose(2000)}) for i in range(1, 21)])
+    )
+
+    def verdicts_of_death():
+        return sum(site.log(node).count("gone silent") for node in range(8))
+
+    before = verdicts_of_death()
+    statuses = flood(rig, site, lambda n: sent.replace(mark.to_bytes(8, "big"), n.to_bytes(8, "big")), 200, 30)()
+    taken = verdicts_of_death() - before
+    expect(not taken, f"nodes took a peer for dead {taken} times; the flood got {statuses}")

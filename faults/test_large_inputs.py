@@ -1,0 +1,158 @@
+"""What is large but valid is saved in bounded memory and space, and can be read back."""
+
+import http.client
+import time
+from contextlib import closing
+
+from rig import bug, expect, missed, now, side_by_side, takes
+from rig.api import ADMIN
+from rig.client import open_trace
+from rig.otlp import attribute, field, prose, random_ids, random_words, request, span
+from rig.proxies import Link
+
+
+@bug(36)
+@takes(60, cores=4)
+def test_giant_spans_through_gateways_keep_nodes_within_their_memory(rig):
+    """Sixteen teams each send a span of 63 MB, with as much in its resource and its scope. Half send to gateways."""
+    value, resource, scope = (random_ids(63_000_000) for _ in range(3))
+    spans = [field(1, attribute("blob", scope, 3)), span(1, 1, {"output.value": value})]
+    body = request(spans, resource=attribute("blob", resource, 1))
+    site = rig.cluster(flags=["--replicas", 3])
+    site.serve(3, 4, 5, flags=["--roles", "gateway"])
+    keys, end = site.teams(16), now() + 40
+    time.sleep(3)
+
+    def peaks():
+        return [site.peak_mib(node) for node in range(6)]
+
+    def send(i):
+        target = site if i % 2 else site.at(3 + i // 2 % 3)
+        while now() < end and max(peaks()) <= 1024 and target.post(keys[i], body).status not in (200, 400, 413):
+            time.sleep(1)
+
+    side_by_side(16, send)
+    time.sleep(2)
+    expect(max(peaks()) <= 1024, f"the nodes' peaks in MiB, writers first: {peaks()}")
+
+
+@bug(37)
+@takes(30)
+def test_a_long_service_name_is_not_stored_for_each_span(rig):
+    body = request([span(i, i) for i in range(1, 10001)], service="s" * 20000)
+    site = rig.cluster(latency="1-5", fail=0)
+    site.ask("POST", "/v1/traces", site.team("acme"), body)
+    site.flush()
+    team = site.status("acme")
+    expect(
+        team["stored_bytes"] <= (16 << 20) + 4 * len(body) and not team["unsealed_bytes"],
+        f"a request of {len(body)} bytes is stored as {team['stored_bytes']}; {team['unsealed_bytes']} are not sealed",
+    )
+
+
+@bug(38)
+@takes(50)
+def test_a_trace_with_many_resources_can_be_read(rig):
+    """Each of 3,000 small spans has a resource of 24 kB of its own."""
+
+    def process(i):
+        resource = attribute("process.pid", i, 1) + attribute("process.command_args", prose(3840)[:24000], 1)
+        return request([span(7, i + 1, {"step": i})], "agent", resource)
+
+    def spans_read(node):
+        reply = site.at(node).trace(key, 7, as_json=True, seconds=30)
+        return reply.data.count(b'"spanId"') if reply.ok else reply
+
+    site = rig.cluster(latency="1-5", fail=0)
+    key = site.team("agents")
+    for first in range(0, 3000, 50):
+        site.put(key, b"".join(process(i) for i in range(first, first + 50)))
+    got = [spans_read(node) for node in range(3)]
+    site.flush()
+    site.compact()
+    got += [spans_read(node) for node in range(3)]
+    expect(got == [3000] * 6, f"each node's read, before and after the seal: {got}")
+
+
+@bug(38)
+@takes(30)
+def test_spans_with_wide_maps_pass_between_nodes(rig):
+    """Each span is far within the limit on repetition that is meant for clients, but 200 of them are not."""
+    entries = b"".join(attribute(f"k{j}", 1, 1) for j in range(1000))
+    wide = field(9, field(1, "x" * 200) + field(2, field(6, entries)))
+    site = rig.quick_cluster()
+    site.serve(3, flags=["--roles", "gateway"])
+    key, gateway = site.team("a"), site.at(3)
+    for i in range(1, 201):
+        gateway.put(key, [span(7, i, wide)])
+    read = gateway.trace(key, 7, seconds=20)
+    spans = [span(8, i, wide) for i in range(1, 201)] + [
+        span(8, i, {"text": "word " * 400_000}) for i in range(1000, 1005)
+    ]
+    write = gateway.ask("POST", "/v1/traces", key, request(spans), seconds=20)
+    expect(read.ok and write.ok, f"the gateway answered the read with {read.status}, and the write with {write}")
+
+
+@bug(75)
+@takes(30)
+def test_the_grpc_exporter_delivers_a_large_span_from_afar(rig):
+    """A stream's window stays at 64 KiB, so 20 MB take 320 round trips of 40 ms, past the SDK's 10 s."""
+    # Imported late: gRPC starts threads, which the tests that fork must not inherit.
+    from opentelemetry.exporter.otlp.proto.grpc.trace_exporter import OTLPSpanExporter as Grpc
+    from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter as Http
+    from opentelemetry.sdk.trace import TracerProvider
+
+    site = rig.quick_cluster()
+    link = rig.enter_context(closing(Link(site.spare_port, site.port(0), delay=0.02)))
+    key, text = site.team("a"), (prose(100_000) * 40)[:20_000_000]
+    headers = {"authorization": f"Bearer {key}"}
+
+    def is_saved(name, exporter):
+        one = TracerProvider().get_tracer("x").start_span(name, attributes={"output.value": text})
+        one.end()
+        exporter.export([one])
+        exporter.shutdown()
+        return site.count(key, name=name) == 1
+
+    if not is_saved("http", Http(link.url("/v1/traces"), headers=headers)):
+        missed("this machine is too slow for the HTTP exporter too")
+    expect(is_saved("grpc", Grpc(link.url(), insecure=True, headers=headers)), "the gRPC exporter must deliver it too")
+
+
+@takes(45)
+def test_deleting_a_trace_breaks_no_download_of_another(rig):
+    """An id that never existed is deleted, and the log is sealed, while a client reads 120 MB."""
+    site = rig.quick_cluster()
+    key, text = site.team("acme"), prose(180000)
+    for n in range(1, 121):
+        site.put(key, [span(1, n, {"text": text})])
+    reply, got, broken = open_trace(site.port(0), key, 1), 0, None
+    if reply.status != 200:
+        missed(f"the read got {reply.status}")
+    try:
+        got += len(reply.read(1 << 20))
+        site.delete(key, 0xDEAD)
+        site.flush()
+        while part := reply.read(1 << 20):
+            got += len(part)
+            time.sleep(0.15)
+    except (OSError, http.client.HTTPException) as error:
+        broken = error
+    expect(not broken, f"{got >> 20} of {120 * len(text) >> 20} MiB were read; the reply ended with {broken!r}")
+
+
+@bug(88)
+@takes(90, cores=2)
+def test_giant_spans_of_distinct_words_are_found_and_read_in_time(rig):
+    """Four spans of 64 MB, on three nodes that share a core. The client gives each read 30 s, before and after a seal."""
+    site = rig.cluster()
+    key = site.team("a")
+    for n in range(1, 5):
+        site.put(key, [span(n, n, {"input.value": random_words(64_000_000 // 6, 5) + b"needle in haystack"})])
+    for state in ("saved", "sealed"):
+        began = now()
+        found = site.count(key, '"needle in haystack"', seconds=30)
+        expect(found == 4 and now() - began < 30, f"{state}: after {now() - began:.0f} s a count gives {found}")
+        read = site.trace(key, 1, seconds=30)
+        expect(read.ok and read.seconds < 30, f"{state}: the trace's read got {read.status} in {read.seconds:.0f} s")
+        site.ask("POST", "/v1/admin/flush", ADMIN, {})

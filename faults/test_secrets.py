@@ -1,0 +1,77 @@
+"""Keys, tokens and spans reach only those who may have them."""
+
+import json
+import time
+from contextlib import closing
+
+from rig import bug, expect, wait
+from rig.api import PATIENCE
+from rig.otlp import span
+from rig.proxies import Link, StoreProxy
+
+
+def test_revoked_keys_do_not_open_mcp(rig):
+    """Neither on a node that has seen them before, nor on a gateway, which sends its searches on."""
+    site = rig.quick_cluster()
+    site.serve(3, flags=["--roles", "gateway"])
+    node, gateway = site.at(0), site.at(3)
+    site.team("acme")
+    of_deleted_team, made = site.team("gone"), site.admin("POST", "/teams/acme/keys", {"scope": "read"})
+    keys = [made["api_key"], of_deleted_team]
+    assert all(each.mcp(key, "tools/list").ok for each in (node, gateway) for key in keys)
+    site.admin("DELETE", f"/teams/acme/keys/{made['id']}")
+    site.admin("DELETE", "/teams/gone")
+    time.sleep(5)
+    hello = {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": {"name": "a", "version": "1"}}
+    replies = [reply for key in keys for reply in (node.mcp(key, "initialize", **hello), node.mcp(key, "tools/list"))]
+    replies += [gateway.mcp(keys[0], "tools/call", name="search", arguments={}) for _ in range(5)]
+    expect(not any(reply.ok for reply in replies), f"revoked keys got {[reply.status for reply in replies]}")
+
+
+@bug(65)
+def test_by_default_spans_cannot_be_read_between_nodes(rig):
+    """Node 2 binds another address than the one that it names, and a link between the two sees what it is sent."""
+    site, secret, seen = rig.site(latency="0", fail=0), b"zqcanaryofaprivateprompt", []
+    port = site.peer_port(2)
+    rig.enter_context(closing(Link(port, port, watch=seen.append, target_host="127.0.0.2")))
+    site.start(2, flags=["--host", "127.0.0.1", "--bind", "127.0.0.2"])
+    site.serve(0, 1)
+    key = site.team("acme")
+
+    def is_readable():
+        site.put(key, [span(1, 1, {"prompt": secret})])
+        return secret in b"".join(seen)
+
+    readable = wait(is_readable, 10)
+    assert seen, "nothing passed the link"
+    expect(not readable, f"a span's text can be read on the link: {readable}")
+
+
+@bug(65, strict=True)
+def test_the_store_of_up_refuses_other_keys_than_its_own(rig):
+    site = rig.site()
+    described = site.dir / "up/cluster.json"
+    site.start_up()
+    assert wait(described.exists, PATIENCE) and site.ready(0)
+    cluster = json.loads(described.read_text())
+    assert site.ask("POST", "/v1/admin/flush", cluster["admin_token"], {}).ok
+    argv = cluster["nodes"][0]["argv"]
+    site.env |= {"AWS_ACCESS_KEY_ID": "another", "AWS_SECRET_ACCESS_KEY": "not-the-key-of-this-store"}
+    code = site.cli("backup", "--store-url", argv[argv.index("--store-url") + 1], "--to", site.bucket).returncode
+    site.stop("up")
+    expect(code != 0, f"a backup of its bucket with another key exited with {code}")
+
+
+@bug(66, strict=True)
+def test_a_session_token_stays_out_of_the_log(rig):
+    """S3 repeats the token in its error when it has expired."""
+    site, token = rig.site(seeds=1, latency="0", fail=0), "zqcanaryofthesessiontoken"
+    site.env["AWS_SESSION_TOKEN"] = token
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    site.serve(0, bucket=proxy.url("/live"))
+    site.put(site.team("acme"), [span(1, 1)])
+    error = f"<Code>ExpiredToken</Code><Message>The provided token has expired.</Message><Token-0>{token}</Token-0>"
+    proxy.rule = lambda *_: (400, f"<Error>{error}</Error>".encode())
+    assert wait(lambda: "ExpiredToken" in site.log(0), PATIENCE), "the node never named the error"
+    leaked = wait(lambda: token in site.log(0), 10)
+    expect(not leaked, f"the token is in the log: {leaked}")

@@ -1,0 +1,118 @@
+"""A node starts, and stops, without an operator's help, also after a mistake or a fault."""
+
+import http.client
+import struct
+import threading
+import time
+import zlib
+from signal import SIGTERM
+
+from rig import bug, expect, missed, takes, wait
+from rig.api import PATIENCE
+from rig.client import open_trace
+from rig.files import flip_bit, holding, overwrite
+from rig.otlp import batch, blob, span
+
+
+@bug(61)
+@takes(40)
+def test_a_cluster_is_founded_once_a_mistyped_seed_is_corrected(rig):
+    site = rig.site()
+    site.start(0, 1, 2, seeds=[0, 1, 3])
+    time.sleep(4)
+    site.kill(0, 1, 2)
+    site.wipe(0, 1, 2)
+    site.start(0, 1, 2)
+    expect(site.ready(0, 1, 2, seconds=30), f"with the right seeds: {site.readiness()}")
+
+
+@bug(61, strict=True)
+def test_up_forgets_a_store_url_that_it_refused(rig):
+    site = rig.site()
+    folder = site.dir / "up"
+
+    def serves(*more):
+        site.start_up(*more)
+        assert wait(
+            lambda: site.has_exited("up") or (folder / "cluster.json").exists() and site.readiness().ok, PATIENCE
+        )
+        served = not site.has_exited("up")
+        site.stop("up")
+        return served
+
+    assert serves()
+    assert not serves("--store-url", site.store_url("other"))
+    expect(serves(), f"a plain `up` then says: {site.log('up').splitlines()[-1]}")
+
+
+@bug(109)
+@takes(80)
+def test_a_node_restarts_without_its_seed_while_the_bucket_is_down(rig):
+    """The seed was drained, as the documents allow, and the node has no vote in the root group."""
+    site, later = rig.single(flags=["--replicas", 3, "--ledger-groups", 2]), range(1, 6)
+    site.serve(*later)
+    site.put(site.team("acme"), batch(1, 10))
+    site.must("drain", f"127.0.0.1:{site.peer_port(0)}", node=1)
+    site.kill(0)
+    time.sleep(15)
+    outsiders = [node for node in later if not any(site.folder(node).glob("root/*.log"))]
+    node = outsiders[0] if outsiders else missed("every node votes in the root group")
+    site.kill("store0", node)
+    site.start(node)
+    expect(site.ready(node, seconds=40), f"after at most 40 s: {site.at(node).readiness()}")
+
+
+@bug(112)
+@takes(30)
+def test_a_torn_ledger_frame_is_no_damage_whatever_ids_it_holds(rig):
+    """The trace id looks like an empty frame. The tear is zeros from the last 8 bytes of its frame on."""
+    trace = bytes(8) + struct.pack("<I", zlib.crc32(bytes(8))) + b"tail"
+    site = rig.single(latency="0", fail=0)
+    key, ledger = site.team("acme"), site.folder(0) / "ledger"
+    site.put(key, [span(1, i) for i in range(1, 101)])
+    time.sleep(0.5)
+    site.put(key, [span(int.from_bytes(trace, "big"), 1)])
+    site.kill(0)
+    logs = [ledger / name for name in holding(ledger, trace) if name.endswith(".log")]
+    path = logs[0] if logs else missed("the commit is in a snapshot already")
+    log, end = path.read_bytes(), 0
+    while end < log.index(trace):
+        end += 12 + struct.unpack_from("<I", log, end)[0]
+    assert end <= len(log), "frames are no longer a length, 8 more bytes of header, and the content"
+    overwrite(path, end - 8, bytes(len(log) - end + 8))
+    site.start(0)
+    expect(site.ready(0, seconds=25), f"at most 25 s after a torn write: {site.readiness()}")
+
+
+@bug(40)
+@takes(140)
+def test_an_empty_node_recovers_beside_one_with_damaged_snapshots(rig):
+    site = rig.cluster(5, latency="0", fail=0)
+    site.put(site.team("acme"), [span(1, 1)])
+    for snapshot in site.folder(4).glob("*/*.snapshot"):
+        flip_bit(snapshot, 40)
+    site.kill(0)
+    site.wipe(0)
+    site.start(0)
+    expect(site.ready(*range(5), seconds=130), f"the empty node after at most 130 s: {site.at(0).readiness()}")
+
+
+@bug(97, strict=True)
+@takes(30)
+def test_a_stopping_node_finishes_a_trace_that_is_being_read(rig):
+    """The reader takes a steady 2 MB/s."""
+    site = rig.cluster(fail=0)
+    key = site.team("acme")
+    for first in range(1, 481, 40):
+        site.put(key, [span(1, i, blob("blob", bytes(100_000))) for i in range(first, first + 40)])
+    reply, got, cut = open_trace(site.port(0), key, 1), 0, None
+    if reply.status != 200:
+        missed(f"the read got {reply.status}")
+    threading.Timer(1, site.send, [SIGTERM, 0]).start()
+    try:
+        while part := reply.read(200_000):
+            got += len(part)
+            time.sleep(0.1)
+    except (OSError, http.client.HTTPException) as error:
+        cut = error
+    expect(not cut, f"{got // 10**6} of 48 MB were read; the reply ended with {cut!r}")

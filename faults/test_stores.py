@@ -1,0 +1,99 @@
+"""Each of a cluster's stores is checked and watched."""
+
+import time
+
+from rig import expect, missed, takes, wait
+from rig.api import ADMIN
+from rig.otlp import batch
+
+
+def right_and_mistyped_lists(site):
+    return [f"{site.store_url('a/traces')},{site.store_url(second)}" for second in ("b/traces", "b/trcaes")]
+
+
+def fill_teams(site, count):
+    keys = site.teams(count)
+    for key in keys:
+        site.put(key, batch(1, 10))
+    return keys
+
+
+@takes(50)
+def test_a_founder_with_a_mistyped_store_list_hides_no_segments(rig):
+    site = rig.site(disk_cache="0")
+    site.bucket, typo = right_and_mistyped_lists(site)
+    site.start(0, 1)
+    site.start(2, bucket=typo)
+    site.ready(0, 1, 2, seconds=20)
+    time.sleep(8)
+    if not site.readiness().ok:  # The mistake was noticed, so the operator corrects it.
+        site.kill(0, 1, 2)
+        site.start(0, 1, 2)
+        expect(site.ready(0, 1, 2), f"with the typo corrected: {site.readiness()}")
+    keys = fill_teams(site, 16)
+    site.flush()
+    site.stop(0, 1, 2)
+    site.start(0, 1, 2)
+    site.ready(0, 1, 2, seconds=60)
+    lacking = sum(site.count(key, "hello", seconds=10) != 10 for key in keys)
+    expect(not lacking, f"with the typo corrected, {lacking} of 16 teams can't read their flushed spans")
+
+
+@takes(60)
+def test_a_mistyped_store_list_in_an_upgrade_does_not_lock_out_the_right_one(rig):
+    earlier, site = rig.format_2(), rig.site(disk_cache="0")
+    site.bucket, typo = right_and_mistyped_lists(site)
+    site.serve(0, 1, 2, binary=earlier)
+    keys = fill_teams(site, 8)
+    site.flush()
+    site.stop(0, 1, 2)
+    site.start(0, 1, 2, bucket=typo)
+    if site.ready(0, 1, 2, seconds=10):
+        time.sleep(10)
+    site.kill(0, 1, 2)
+    site.start(0, 1, 2)
+    is_ready = site.ready(0, 1, 2, seconds=60)
+    served = sum(site.count(key, "hello", seconds=5 * is_ready) == 10 for key in keys)
+    expect(served == 8, f"with the right list, {served} of 8 teams are served")
+
+
+@takes(20, cores=3)
+def test_flush_is_refused_in_time_while_the_second_store_is_down(rig):
+    site = rig.site()
+    site.start_store(1)
+    site.bucket = f"{site.store_url('a')},{site.store_url('b', 1)}"
+    site.serve(0, 1, 2)
+    keys = site.teams(8)
+    site.flush()
+    for key in keys:
+        site.put(key, batch(1, 10))
+    site.outage(True, store=1)
+    reply = site.once("POST", "/v1/admin/flush", ADMIN, {}, timeout=150)
+    expect(reply.seconds <= 6, f"flush got {reply}")
+
+
+@takes(35)
+def test_nodes_notice_that_the_second_bucket_was_emptied(rig):
+    site = rig.site()
+    site.bucket = f"{site.store_url('a')},{site.store_url('b')}"
+    site.serve(0, 1, 2)
+    key = site.team("acme")
+    site.put(key, batch(1, 10))
+    site.flush()
+    time.sleep(6)
+    site.empty_bucket("b")
+    time.sleep(15)
+    ready, write = [site.at(node).readiness().status for node in range(3)], site.post(key, batch(100, 10))
+    expect(200 not in ready and not write.ok, f"15 s later /readyz gives {ready}, and a write gets {write}")
+
+
+@takes(20)
+def test_a_cluster_without_its_bucket_refuses_to_delete_a_team(rig):
+    site = rig.single()
+    site.put(site.team("acme"), batch(1, 10))
+    time.sleep(6)
+    site.empty_bucket()
+    if not wait(lambda: site.readiness().status == 503, 60):
+        missed("the node did not notice")
+    reply = site.once("DELETE", "/v1/admin/teams/acme", ADMIN)
+    expect(not reply.ok, f"the deletion got {reply}")
