@@ -65,6 +65,9 @@ pub struct Account {
     /// Counts the times that its retention was set.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub retentions: u64,
+    /// Exact resends above the floor that lost to their sealed copies. A late commit must not undo those either.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub repeats: Recent,
     /// The changes that led to the view. They only shorten answers, so snapshots leave them out.
     #[serde(skip)]
     changes: VecDeque<Arc<Change>>,
@@ -200,7 +203,7 @@ impl Account {
 
     /// How many identities and marks the team keeps in the group's memory.
     pub fn held(&self) -> u64 {
-        (self.recent.len() + self.view.marks.len()) as u64
+        (self.recent.len() + self.repeats.len() + self.view.marks.len()) as u64
             + self.staged.values().map(|staged| staged.spans).sum::<u64>()
     }
 
@@ -254,6 +257,7 @@ impl Account {
         }
         if self.floor > before {
             self.recent.forget_through(self.floor);
+            self.repeats.forget_through(self.floor);
         }
     }
 

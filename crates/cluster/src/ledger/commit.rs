@@ -1,13 +1,13 @@
-//! Committing a request: the one step that makes its spans visible, and settles each against earlier copies.
+//! Committing a request: the one step that makes its spans visible.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewrack_index::Mark;
 use tidewrack_mesh::Addr;
 
 use super::{
     Advice, Change, Content, Done, Extent, Part, Refusal,
     account::{Account, Staged},
+    settle::{Fate, Settled},
 };
 
 /// A team's writes are refused while it has more unsealed extents than this for each of its writers.
@@ -61,7 +61,7 @@ impl Account {
     }
 
     pub fn advice(&self) -> Advice {
-        Advice { floor: self.floor, layout: self.view.layout, ..self.spread.advice() }
+        Advice { floor: self.floor, layout: self.view.layout, sequence: self.view.sequence, ..self.spread.advice() }
     }
 
     pub fn stage(
@@ -107,27 +107,54 @@ impl Account {
         &mut self,
         request: u64,
         key: &[u8; 32],
-        mut parts: Vec<Arc<Part>>,
-        staged: usize,
+        (mut parts, staged): (Vec<Arc<Part>>, usize),
+        seen: Option<u64>,
         context: Context,
     ) -> Result<Done, Refusal> {
         if let Some(retain_from) = self.judged_by(request) {
             return Ok(Done::Saved { advice: self.advice(), retain_from });
         }
-        let admitted = self.staged.contains_key(&request);
-        let earlier = self.unstage(request);
-        if earlier.len() != staged {
-            return Err(Refusal::Gone);
+        let earlier = self.staged.get(&request).map(|stage| &stage.parts);
+        let (is_admitted, is_whole) = (earlier.is_some(), earlier.map_or(0, BTreeMap::len) == staged);
+        parts.extend(earlier.into_iter().flat_map(BTreeMap::values).cloned());
+        let allowed = if is_whole { self.may_commit(key, &parts, is_admitted, context) } else { Err(Refusal::Gone) };
+        let Some(settled) = allowed.map(|()| self.settle(&parts, seen)).transpose() else {
+            return Ok(Done::Overtaken(self.advice()));
+        };
+        self.unstage(request);
+        let Settled { fates, marks } = settled?;
+
+        self.spread.inflow += parts.iter().map(|part| part.bytes).sum::<u64>();
+        let (saved, mut batches) = (self.view.sequence + 1, Vec::new());
+        for (part, fates) in parts.into_iter().zip(fates) {
+            let those = |wanted| Vec::from_iter(fates.iter().map(|&fate| fate == wanted));
+            let void = Content { bytes: part.bytes, ..Content::NONE };
+            batches.push((part.extent, part.batch, if fates.contains(&Fate::Stands) { part.content() } else { void }));
+            if fates.contains(&Fate::Repeats) {
+                self.repeats.add(saved, part.clone(), &those(Fate::Repeats));
+            }
+            self.recent.add(saved, part, &those(Fate::Stands));
         }
-        parts.extend(earlier);
+        self.change(Change::Commit(batches, marks));
+        self.remember(request);
+        Ok(Done::Saved { advice: self.advice(), retain_from: self.view.settings.retain_from })
+    }
+
+    fn may_commit(
+        &self,
+        key: &[u8; 32],
+        parts: &[Arc<Part>],
+        is_admitted: bool,
+        context: Context,
+    ) -> Result<(), Refusal> {
         self.check_key(key)?;
         if !self.view.settings.lost.is_empty() {
             return Err(Refusal::Repairing);
         }
-        if !admitted {
+        if !is_admitted {
             self.has_room(context)?;
         }
-        for part in &parts {
+        for part in parts {
             let extent = self.view.extents.get(&part.extent).filter(|extent| !extent.closed).ok_or(Refusal::Gone)?;
             if extent.saved.get(part.batch as usize).is_some_and(|&saved| saved != 0) {
                 return Err(Refusal::Gone);
@@ -136,47 +163,6 @@ impl Account {
                 return Err(Refusal::Stale);
             }
         }
-
-        self.spread.inflow += parts.iter().map(|part| part.bytes).sum::<u64>();
-        let (saved, mut marks) = (self.view.sequence + 1, Vec::new());
-        // A request has each identity once, so its parts are settled against earlier requests only.
-        let stood: Vec<_> = parts.iter().map(|part| self.settle(part, saved, &mut marks)).collect();
-        let mut batches = Vec::new();
-        for (part, stood) in parts.into_iter().zip(stood) {
-            let content =
-                if stood.contains(&true) { part.content() } else { Content { bytes: part.bytes, ..Content::NONE } };
-            batches.push((part.extent, part.batch, content));
-            self.recent.add(saved, part, &stood);
-        }
-        marks.shrink_to_fit();
-        self.change(Change::Commit(batches, marks));
-        self.remember(request);
-        Ok(Done::Saved { advice: self.advice(), retain_from: self.view.settings.retain_from })
-    }
-
-    /// Marks the loser wherever a span of the part meets an earlier copy, and says which of its spans stand.
-    fn settle(&self, part: &Part, saved: u64, marks: &mut Vec<Mark>) -> Vec<bool> {
-        let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());
-        let spans = (0..).zip(&part.spans).zip(self.recent.standing(part));
-        let stood: Vec<_> = spans
-            .map(|((index, &(key, version)), recent)| {
-                let sealed = sealed.next_if(|(at, _)| *at == index).map(|&(_, copy)| copy);
-                if key.start < self.view.settings.retain_from {
-                    return false;
-                }
-                let earlier = recent.or(sealed).filter(|copy| key.start >= self.view.settings.cutoff_for(copy.saved));
-                // An exact resend loses: nobody can tell, and its mark retires at the next seal with no rewrite.
-                let loses = self.deleted.contains(&key.trace)
-                    || earlier.is_some_and(|copy| copy.version.end > version.end || copy.version == version);
-                let loser = if loses { Some(saved) } else { earlier.map(|copy| copy.saved) };
-                marks.extend(loser.map(|loser| Mark { key, saved: loser, replaced: saved }));
-                !loses
-            })
-            .collect();
-        // The batch will be void. Otherwise a large request that is sent again would take a mark for every span.
-        if !stood.contains(&true) {
-            marks.truncate(before);
-        }
-        stood
+        Ok(())
     }
 }

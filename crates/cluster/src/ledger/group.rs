@@ -233,8 +233,8 @@ impl Ledger {
                 account.unstage(request);
                 Ok(Done::Plain)
             }
-            TeamCommand::Commit { request, key, parts, staged } => {
-                account.commit(request, &key, parts, staged, context)
+            TeamCommand::Commit { request, key, parts, staged, seen } => {
+                account.commit(request, &key, (parts, staged), seen, context)
             }
             TeamCommand::Delete { key, trace } => account.delete(&key, trace, is_full),
             TeamCommand::Begin(job) => account.begin(job),

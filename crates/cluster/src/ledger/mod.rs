@@ -21,6 +21,7 @@ pub mod revision;
 pub mod room;
 pub mod root;
 pub mod rule;
+mod settle;
 mod spread;
 pub mod v1;
 mod view;

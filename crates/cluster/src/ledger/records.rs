@@ -100,6 +100,9 @@ pub enum TeamCommand {
         key: [u8; 32],
         parts: Vec<Arc<Part>>,
         staged: usize,
+        /// A sequence number that the team had reached when this was proposed. Released formats have none.
+        #[serde(with = "tidewrack_index::stored::since_4")]
+        seen: Option<u64>,
     },
     Delete {
         key: [u8; 32],
@@ -227,6 +230,8 @@ pub enum Done {
         advice: Advice,
         retain_from: u64,
     },
+    /// The commit changed nothing, since it would undo a request that it had not seen. It may be proposed again.
+    Overtaken(Advice),
 }
 
 /// What a team's next write should know.
@@ -242,6 +247,8 @@ pub struct Advice {
     pub floor: u64,
     /// Tells them when there are new segments to check against.
     pub layout: u64,
+    /// Of its last commit.
+    pub sequence: u64,
 }
 
 /// Why a command changed nothing, or a query has no answer.

@@ -16,6 +16,8 @@ struct Team {
     id: TeamId,
     batches: u32,
     requests: u64,
+    /// What its commits say they have seen, if not all.
+    seen: Option<Option<u64>>,
 }
 
 fn key(span: u64) -> SpanKey {
@@ -34,9 +36,14 @@ impl Team {
     fn new() -> Self {
         let mut ledger = Ledger::new(0, 1);
         let Ok(Done::Id(id)) = ledger.apply(Command::CreateTeam { name: "acme".into(), nonce: 1 }) else { panic!() };
-        let mut team = Self { ledger, id: id as TeamId, batches: 0, requests: 0 };
+        let mut team = Self { ledger, id: id as TeamId, batches: 0, requests: 0, seen: None };
         team.run(TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: true }).unwrap();
         team
+    }
+
+    /// Its commits are as the last release logged them, in which every exact resend loses.
+    fn of_format_3() -> Self {
+        Self { seen: Some(None), ..Self::new() }
     }
 
     fn run(&mut self, command: TeamCommand) -> Result<Done, Refusal> {
@@ -75,7 +82,8 @@ impl Team {
 
     fn commit(&mut self, part: Part) -> Result<Done, Refusal> {
         self.requests += 1;
-        self.run(TeamCommand::Commit { request: self.requests, key: KEY, parts: vec![Arc::new(part)], staged: 0 })
+        let seen = self.seen.unwrap_or(Some(self.view().sequence));
+        self.run(TeamCommand::Commit { request: self.requests, key: KEY, parts: vec![Arc::new(part)], staged: 0, seen })
     }
 
     fn save(&mut self, extent: u64, span: u64, version: Version) -> Result<Done, Refusal> {
@@ -108,7 +116,7 @@ impl Team {
 
 #[test]
 fn the_later_end_stands_and_then_the_later_copy() {
-    let mut team = Team::new();
+    let mut team = Team::of_format_3();
     let extent = team.open();
     for (end, text) in [(5, 1), (9, 2), (5, 1), (9, 2), (9, 3)] {
         team.save(extent, 1, version(end, text)).unwrap();
@@ -119,8 +127,41 @@ fn the_later_end_stands_and_then_the_later_copy() {
 }
 
 #[test]
-fn a_resend_takes_marks_only_beside_spans_that_stand() {
+fn an_exact_resend_stands_until_its_copy_is_sealed() {
     let mut team = Team::new();
+    let extent = team.open();
+    for (end, text) in [(5, 1), (9, 2), (5, 1), (9, 2), (9, 3)] {
+        team.save(extent, 1, version(end, text)).unwrap();
+    }
+    assert_eq!(team.marks(), [(1, 2), (2, 4), (4, 5)]);
+    assert_eq!(team.view().extents[&extent].visible(), [1, 2, 0, 4, 5]);
+    team.seal(extent);
+    let extent = team.open();
+    team.save(extent, 1, version(9, 3)).unwrap();
+    assert_eq!((team.marks().len(), team.view().extents[&extent].sequences().count()), (3, 0));
+}
+
+#[test]
+fn a_commit_undoes_no_request_that_it_has_not_seen() {
+    for is_resend in [false, true] {
+        let mut team = Team::new();
+        let first = team.open();
+        team.save(first, 1, version(5, 1)).unwrap();
+        team.seal(first);
+        let second = team.open();
+        team.save(second, 1, version(5, if is_resend { 1 } else { 2 })).unwrap();
+        let before = team.view();
+        team.seen = Some(Some(1));
+        assert!(matches!(team.save(second, 1, version(5, 3)), Ok(Done::Overtaken(Advice { sequence: 2, .. }))));
+        assert_eq!(team.view(), before);
+        // A later end stands in any order.
+        assert!(matches!(team.save(second, 1, version(6, 3)), Ok(Done::Saved { .. })));
+    }
+}
+
+#[test]
+fn a_resend_takes_marks_only_beside_spans_that_stand() {
+    let mut team = Team::of_format_3();
     let extent = team.open();
     let spans = |count| (0..count).map(|span| (key(span), version(5, 1))).collect();
     let (first, again, more) = (team.part(extent, spans(2)), team.part(extent, spans(2)), team.part(extent, spans(3)));
@@ -134,7 +175,7 @@ fn a_resend_takes_marks_only_beside_spans_that_stand() {
 
 #[test]
 fn large_parts_are_settled_like_small_ones() {
-    let mut team = Team::new();
+    let mut team = Team::of_format_3();
     let extent = team.open();
     for text in [1, 1, 2] {
         let part = team.part(extent, (0..1_000).map(|span| (key(span), version(5, text))).collect());
@@ -182,7 +223,7 @@ fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
     let parts = vec![Arc::new(team.part(last, vec![(key(2), version(7, 1))]))];
     team.run(TeamCommand::Stage { request: 99, spans: 1, parts }).unwrap();
     assert_eq!(team.view().sequence, 3, "staging shows nothing");
-    team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1 }).unwrap();
+    team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1, seen: Some(0) }).unwrap();
     assert_eq!(team.marks(), [(1, 3), (2, 4)]);
 }
 
@@ -193,8 +234,13 @@ fn a_request_commits_whole_and_once() {
     let parts =
         [(open, 1), (closed, 2)].map(|(extent, span)| Arc::new(team.part(extent, vec![(key(span), version(1, 1))])));
     team.run(TeamCommand::Close { extent: closed }).unwrap();
-    let commit =
-        |request, parts: &[_], staged| TeamCommand::Commit { request, key: KEY, parts: parts.to_vec(), staged };
+    let commit = |request, parts: &[_], staged| TeamCommand::Commit {
+        request,
+        key: KEY,
+        parts: parts.to_vec(),
+        staged,
+        seen: Some(0),
+    };
     assert_eq!(team.run(commit(1, &parts, 0)), Err(Refusal::Gone));
     assert_eq!(team.run(commit(2, &parts[..1], 1)), Err(Refusal::Gone), "its staged part has expired");
     assert_eq!(team.view().sequence, 0);
@@ -206,7 +252,7 @@ fn a_request_commits_whole_and_once() {
 
 #[test]
 fn a_job_swaps_only_while_it_holds_its_inputs_and_keeps_later_marks() {
-    let mut team = Team::new();
+    let mut team = Team::of_format_3();
     let (extent, other) = (team.open(), team.open());
     team.save(extent, 1, version(5, 1)).unwrap();
     team.save(extent, 1, version(5, 1)).unwrap();
@@ -401,7 +447,7 @@ fn a_commit_that_is_retried_is_told_the_cutoff_that_judged_it() {
     team.run(retain(Some(1_000), 100)).unwrap();
     let extent = team.open();
     let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 1))]))];
-    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0 };
+    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(0) };
     for nonce in [101, 102] {
         assert!(matches!(team.run(commit.clone()), Ok(Done::Saved { retain_from: 4_000, .. })));
         team.run(retain(None, nonce)).unwrap();

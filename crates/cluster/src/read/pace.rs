@@ -51,6 +51,10 @@ impl Pace {
         let before = spent();
         sleep(FIRST_LOOK - WARM_UP).await;
         loop {
+            // A request that has missed its deadline, as on a node that was paused, has no pace to go by.
+            if work.deadline() <= Instant::now() {
+                return Late::Stalled.into();
+            }
             let done = self.done.load(Relaxed);
             let left = (self.began.elapsed() - WARM_UP).mul_f64(self.all.saturating_sub(done) as f64 / done as f64);
             if work.arrived().elapsed() + left > LONGEST_READ {

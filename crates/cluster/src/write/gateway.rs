@@ -291,11 +291,19 @@ impl Attempt {
     /// Returns the cutoff of retention that the spans were judged by.
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<u64> {
         let began = Instant::now();
-        let commit = TeamCommand::Commit { request: self.request, key: self.caller.key, staged, parts };
-        let Done::Saved { advice, retain_from } = self.writing.ledger.propose(self.caller.team, commit).await? else {
-            return Err(Fault::garbled());
+        let retain_from = loop {
+            let (request, key, seen) = (self.request, self.caller.key, Some(self.gate.advice.lock().sequence));
+            let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen };
+            match self.writing.ledger.propose(self.caller.team, commit).await? {
+                Done::Saved { advice, retain_from } => {
+                    *self.gate.advice.lock() = advice;
+                    break retain_from;
+                }
+                // Its client is still waiting, so it may come after what has overtaken it.
+                Done::Overtaken(advice) => *self.gate.advice.lock() = advice,
+                _ => return Err(Fault::garbled()),
+            }
         };
-        *self.gate.advice.lock() = advice;
         if began.elapsed() > SLOW {
             tracing::debug!(group = self.writing.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }

@@ -1,7 +1,9 @@
 //! Sending a span again never makes a second one, and never brings back one that was replaced or deleted.
 
+use tidewrack_cluster::Roles;
+
 use super::*;
-use crate::{bucket::Verb, spans::trace};
+use crate::{bucket::Verb, history::NEVER, spans::trace};
 
 #[test]
 fn racing_resends_leave_one_copy() {
@@ -115,5 +117,56 @@ fn a_commit_that_is_proposed_twice_counts_once() {
         world.save_via(&other, &[Version { name: 1, ..span(1) }]).await;
         assert_eq!(world.spans().await, [Version { name: 1, ..span(1) }, span(2)]);
         assert_eq!(world.total("write_retries"), 0);
+    });
+}
+
+/// The gateway's commit is held up until its client has been refused, and has saved a later copy with the same end.
+#[test]
+fn a_commit_that_arrives_after_its_refusal_replaces_no_later_copy() {
+    for (is_sealed, [first, later]) in [false, true].map(|it| (it, [1, 2].map(|name| Version { name, ..span(1) }))) {
+        play(3, calm(), async |world| {
+            let gateway = world.add_machine();
+            gateway.roles.set(Roles { ingest: false, search: false, compact: false, ledger: false });
+            world.start_all().await;
+            wait(1_500).await;
+            world.save_via(&gateway, &[if is_sealed { later } else { span(2) }]).await;
+            if is_sealed {
+                world.flush().await;
+                world.save_via(&gateway, &[span(2)]).await;
+            }
+            let addr = gateway.addr.clone();
+            world.sim.intercept(move |message| {
+                let is_commit = is(message, Service::TeamGroups) && message.from == addr && message.body.len() > 150;
+                only_if(is_commit && !message.is_reply, Verdict::Hold)
+            });
+            assert!(!world.write(TEAM, &gateway, &[first]).await);
+            world.save_via(&world.machines()[0], &[later]).await;
+            world.let_everything_pass();
+            wait(1_000).await;
+            assert_eq!(world.spans().await, [later, span(2)]);
+        });
+    }
+}
+
+/// The log's holders vote in no group. They are lost, and others take the resend before the operator gives them up.
+#[test]
+fn a_resend_outlives_the_loss_of_the_copy_that_it_repeats() {
+    let roles = Roles { ingest: false, ..calm().roles };
+    play(3, Config { replicas: Some(3), roles, ..calm() }, async |world| {
+        let add_tier = async || {
+            let tier = [(); 3].map(|()| world.add_machine());
+            tier.iter().for_each(|machine| machine.roles.set(Roles { ingest: true, ledger: false, ..roles }));
+            tier.iter().for_each(|machine| world.boot(machine));
+            wait(5_000).await;
+            tier
+        };
+        let holders = add_tier().await;
+        world.save(TEAM, &[span(1)]).await;
+        holders.iter().for_each(|machine| world.switch_off(machine));
+        world.clients.history(TEAM).writes.iter_mut().for_each(|write| write.acknowledged = NEVER);
+        add_tier().await;
+        world.save(TEAM, &[span(1)]).await;
+        world.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
+        assert_eq!(world.spans().await, [span(1)]);
     });
 }

@@ -1,0 +1,73 @@
+//! Which copy of a span stands: the one with the later end, and then the one that is saved last.
+//!
+//! Only that last rule depends on the order of commits. A commit may arrive long after its client was refused and has gone
+//! on, so it says what it had seen, and replaces a copy of equal end only if it had seen that.
+
+use std::{cell::LazyCell, sync::Arc};
+
+use tidewrack_index::Mark;
+
+use super::{Part, account::Account};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    Stands,
+    Loses,
+    /// It loses to an equal copy, which the client has thus asked for once more.
+    Repeats,
+}
+
+/// What a request would do if it were the next.
+pub struct Settled {
+    /// For each span of each part.
+    pub fates: Vec<Vec<Fate>>,
+    /// They name the loser wherever a span meets an earlier copy.
+    pub marks: Vec<Mark>,
+}
+
+impl Account {
+    /// `None` if it would undo a request after the one `seen`. Without that number it follows the rules of formats 2 and 3.
+    /// A request has each identity once, so its parts are settled against earlier requests only.
+    pub(super) fn settle(&self, parts: &[Arc<Part>], seen: Option<u64>) -> Option<Settled> {
+        let (settings, saved) = (&self.view.settings, self.view.sequence + 1);
+        let sealed_through = LazyCell::new(|| self.view.sealed_through());
+        let (mut all_fates, mut marks) = (Vec::new(), Vec::new());
+        for part in parts {
+            let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());
+            let (repeats, mut fates) = (LazyCell::new(|| self.repeats.standing(part)), Vec::new());
+            for ((index, &(key, version)), recent) in (0..).zip(&part.spans).zip(self.recent.standing(part)) {
+                let sealed = sealed.next_if(|(at, _)| *at == index).map(|&(_, copy)| copy);
+                if key.start < settings.retain_from {
+                    fates.push(Fate::Loses);
+                    continue;
+                }
+                let earlier = recent.or(sealed).filter(|copy| key.start >= settings.cutoff_for(copy.saved));
+                let fate = match (earlier, seen) {
+                    _ if self.deleted.contains(&key.trace) => Fate::Loses,
+                    (Some(copy), _) if copy.version.end > version.end => Fate::Loses,
+                    (Some(copy), None) if copy.version == version => Fate::Loses,
+                    // Losing costs no rewrite. But an unsealed copy may be lost with its holders, and the resend must outlive that.
+                    (Some(copy), Some(_)) if copy.version == version && copy.saved <= *sealed_through => Fate::Repeats,
+                    (Some(copy), Some(seen)) if copy.version.end == version.end && copy.version != version => {
+                        let mut sent = repeats[index as usize].into_iter().chain([copy]);
+                        if sent.any(|copy| copy.saved > seen) {
+                            return None;
+                        }
+                        Fate::Stands
+                    }
+                    _ => Fate::Stands,
+                };
+                let loser = if fate == Fate::Stands { earlier.map(|copy| copy.saved) } else { Some(saved) };
+                marks.extend(loser.map(|loser| Mark { key, saved: loser, replaced: saved }));
+                fates.push(fate);
+            }
+            // The batch will be void. Otherwise a large request that is sent again would take a mark for every span.
+            if !fates.contains(&Fate::Stands) {
+                marks.truncate(before);
+            }
+            all_fates.push(fates);
+        }
+        marks.shrink_to_fit();
+        Some(Settled { fates: all_fates, marks })
+    }
+}
