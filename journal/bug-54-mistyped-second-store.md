@@ -8,10 +8,13 @@ mistyped list was adopted, and the right one refused for good.
 **Cause.** The mark that ties the endpoints together follows from the charter, so rivals wrote the same one to different endpoints. And an
 endpoint without the `place` of an earlier release passed as unclaimed.
 
-**Fix.** Each further endpoint gets a random id, and the first records their list with one conditional put. Founders do that before they
-found any group. If the first endpoint has a place, all must.
+**Fix.** Each further endpoint gets a random id. Each founder leaves a record that names its list of those, and none founds a group until
+all have named the same. That list is then fixed on the first endpoint. If the first endpoint has a place, all must.
+
+**Set aside.** Letting the first founder's list win, which was the first attempt: if that one had the typo, the right list was refused for
+good.
 
 **Cost.** None.
 
-**Tests.** `of_two_founders_with_different_lists_only_one_gets_in` and `an_upgrade_takes_no_endpoint_that_the_earlier_release_did_not_use`
-in `bucket/tests.rs`.
+**Tests.** `a_founders_mistyped_list_is_never_adopted` and `an_upgrade_takes_no_endpoint_that_the_earlier_release_did_not_use` in
+`bucket/tests.rs`.

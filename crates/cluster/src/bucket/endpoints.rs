@@ -5,6 +5,7 @@
 //! endpoints of a cluster and of its backup have the same place. And the first lists the ids of the others, since rival
 //! founders with different lists leave the same mark.
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewrack_engine::{Store, StoreError};
 use xxhash_rust::xxh3::xxh3_64;
@@ -83,36 +84,62 @@ pub async fn fit(store: &Store) -> Result<Fit, StoreError> {
     })
 }
 
-/// Succeeds if the list is the cluster's, which it claims if nobody has.
-pub async fn settle(store: &Store, charter: &Charter, random: u64) -> Outcome<()> {
+/// Succeeds if the list is the cluster's, which it claims if nobody has. That is so only after an upgrade, where the
+/// places rule out a rival's list, and once founders have [agreed](agree_as_founder).
+pub async fn settle(store: &Store, charter: &Charter) -> Outcome<()> {
     match fit(store).await? {
         Fit::Right => Ok(()),
-        Fit::Unclaimed if claim(store, charter, random).await? => Ok(()),
+        Fit::Unclaimed if claim(store, charter, charter.id).await? => Ok(()),
         _ => Err(Fault::unavailable(OUT_OF_ORDER)),
     }
+}
+
+/// Settles a new cluster's list once every founder has shown the same. So one founder's slip is never adopted.
+pub async fn agree_as_founder(
+    store: &Store,
+    charter: &Charter,
+    random: u64,
+    (seat, seats): (usize, usize),
+) -> Outcome<()> {
+    if store.each_endpoint().len() > 1
+        && fit(store).await? == Fit::Unclaimed
+        && let Some((_, ids)) = claim_others(store, charter, random).await?
+    {
+        let list = charter.name(&format!("lists/{:016x}/", xxh3_64(&encode(&ids))));
+        store.create_named(&format!("{list}{seat}"), Bytes::new()).await?;
+        if store.list_named(&list).await?.len() < seats {
+            return Err(Fault::unavailable("waiting for every seed to start with the same list of store URLs"));
+        }
+    }
+    settle(store, charter).await
 }
 
 /// Makes a list that is not [`Fit::Wrong`] the right one for the stored charter. False if a rival got there first.
 pub async fn claim(store: &Store, charter: &Charter, random: u64) -> Result<bool, StoreError> {
     let count = store.each_endpoint().len();
     if count > 1 {
-        let (mark, ids) = futures::try_join!(read(store, MARK), read::<Vec<u64>>(store, IDS))?;
-        let (mark, ids) = (mark.unwrap_or(mark_of(charter)), ids.unwrap_or_default());
-        let claim_other = async |(at, endpoint): (usize, Store)| {
-            if !agree(&endpoint, MARK, &mark).await? || !agree(&endpoint, PLACE, &(at, count)).await? {
-                return Ok(None);
-            }
-            // One that was emptied gets its id again.
-            endpoint.create_named(ID, encode(ids.get(at - 1).unwrap_or(&random))).await?;
-            get::<u64>(&endpoint, ID).await
-        };
-        let ids = try_join_all(store.each_endpoint().enumerate().skip(1).map(claim_other)).await?;
-        let Some(ids) = ids.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
+        let Some((mark, ids)) = claim_others(store, charter, random).await? else { return Ok(false) };
         if !agree(store, IDS, &ids).await? || !agree(store, MARK, &mark).await? {
             return Ok(false);
         }
     }
     agree(store, PLACE, &(0, count)).await
+}
+
+/// Claims all endpoints but the first, which binds nobody yet. Returns their mark and their ids.
+async fn claim_others(store: &Store, charter: &Charter, random: u64) -> Result<Option<(u64, Vec<u64>)>, StoreError> {
+    let (mark, ids) = futures::try_join!(read(store, MARK), read::<Vec<u64>>(store, IDS))?;
+    let (mark, ids, count) = (mark.unwrap_or(mark_of(charter)), ids.unwrap_or_default(), store.each_endpoint().len());
+    let claim = async |(at, endpoint): (usize, Store)| {
+        if !agree(&endpoint, MARK, &mark).await? || !agree(&endpoint, PLACE, &(at, count)).await? {
+            return Ok(None);
+        }
+        // One that was emptied gets its id again.
+        endpoint.create_named(ID, encode(ids.get(at - 1).unwrap_or(&random))).await?;
+        get::<u64>(&endpoint, ID).await
+    };
+    let ids = try_join_all(store.each_endpoint().enumerate().skip(1).map(claim)).await?;
+    Ok(ids.into_iter().collect::<Option<_>>().map(|ids| (mark, ids)))
 }
 
 /// Nodes that claim a list at once agree on it. It stays when a restore replaces the charter.

@@ -66,8 +66,7 @@ impl Bucket {
         if checked.is_none_or(|at| at.elapsed() > BUCKET_CHECK) {
             self.confirm().await?;
             if checked.is_none() {
-                // The list is unclaimed only after an upgrade, and then its places rule out a rival's.
-                endpoints::settle(&self.store, &self.charter, self.charter.id).await?;
+                endpoints::settle(&self.store, &self.charter).await?;
             }
             *checked = Some(Instant::now());
         }

@@ -9,6 +9,7 @@
 //! | `id`, `ids` | at each endpoint but the first, a number of its own; at the first, the list of those |
 //! | `epochs/{number}` | a random number; it claims that epoch for one `accept-loss` or `restore` |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
+//! | `{cluster}/lists/{hash}/{seat}` | nothing; it says which list of several endpoints a founder has |
 //! | `{cluster}/voters` | the root group's voters, for nodes whose seeds are all gone; it may be out of date |
 //! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |
 //! | `{cluster}/roll-call`, `{cluster}/present` | while `restore` asks whether a node runs: a random number, and the answer |

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     deed::Deed,
-    endpoints::{Fit, claim, fit},
+    endpoints::{Fit, agree_as_founder, fit},
     *,
 };
 
@@ -35,13 +35,16 @@ async fn founded(store: &Store) -> Charter {
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_two_founders_with_different_lists_only_one_gets_in() {
+async fn a_founders_mistyped_list_is_never_adopted() {
     let [first, second, mistyped, third] = &[(); 4].map(|()| endpoint());
-    let (one, other) = (over(&[first, second, third]), over(&[first, mistyped, third]));
-    let charter = founded(&one).await;
-    let claims = futures::try_join!(claim(&one, &charter, 1), claim(&other, &charter, 2)).unwrap();
-    let fits = futures::try_join!(fit(&one), fit(&other)).unwrap();
-    assert!(claims.0 != claims.1 && (fits.0 == Fit::Right, fits.1 == Fit::Right) == claims, "{claims:?} {fits:?}");
+    let (right, wrong) = (over(&[first, second, third]), over(&[first, mistyped, third]));
+    let charter = founded(&right).await;
+    let found = async |store, seat: usize| agree_as_founder(store, &charter, seat as u64, (seat, 3)).await.is_ok();
+    for _ in 0..2 {
+        assert_eq!([found(&wrong, 0).await, found(&right, 1).await, found(&right, 2).await], [false; 3]);
+    }
+    assert_eq!(futures::join!(found(&right, 0), found(&wrong, 0)), (true, false));
+    assert_eq!((found(&right, 1).await, found(&wrong, 1).await), (true, false));
 }
 
 #[tokio::test(start_paused = true)]

@@ -81,10 +81,11 @@ impl Members {
         if !bucket::agree(store, &self.charter.name("founders"), &founders).await? {
             return Err(Fault::unavailable("the cluster is being founded with other seeds; give every node the same"));
         }
+        let seat = (founders.partition_point(|founder| *founder < self.cx.me), founders.len());
         let (states, epoch, ()) = futures::try_join!(
             self.charter.first_states(store),
             bucket::epochs::last(store).err_into(),
-            bucket::endpoints::settle(store, &self.charter, self.cx.random.number()),
+            bucket::endpoints::agree_as_founder(store, &self.charter, self.cx.random.number(), seat),
         )?;
         for (group, checkpoint) in (0..).zip(states) {
             self.ledger.groups.found(group, &founders, Ledger::restored(group, groups, epoch, checkpoint));
