@@ -200,7 +200,7 @@ impl Reading {
         let (Reserved(mut response, _), payload) = self.cx.delegate(node, (work, work.past()), call).await?;
         work.charge_remote(response.remote);
         if !payload.is_empty() {
-            response.spans = work.run(async move { otlp::parse(payload) }).await.map_err(Fault::elsewhere)?.spans;
+            response.spans = work.run(async move { otlp::parse_saved(payload) }).await.map_err(Fault::elsewhere)?;
         }
         Ok(response)
     }

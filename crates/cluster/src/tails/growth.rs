@@ -6,6 +6,9 @@ use tidewrack_engine::{Charge, Engine, Overloaded, Permit, Share, Work};
 use tidewrack_index::Tail;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+/// Indexing a byte of text takes as much memory as so many of field names.
+pub const NAMES_PER_BYTE: usize = 4;
+
 /// Held until the tail has been weighed.
 #[expect(dead_code, reason = "they are held to be dropped")]
 pub enum Turn {

@@ -19,7 +19,7 @@ use std::{
 
 pub use copy::Records;
 use growth::Growth;
-pub use growth::Turn;
+pub use growth::{NAMES_PER_BYTE, Turn};
 use parking_lot::Mutex;
 pub use pinned::{InUse, Lender, Pinned};
 use prometheus_client::metrics::gauge::Gauge;

@@ -10,7 +10,7 @@ use tidewrack_index::Tail;
 use tidewrack_mesh::Journal;
 use tokio::time::timeout;
 
-use super::{InUse, Pinned, SharedTail, Tails, stream};
+use super::{NAMES_PER_BYTE, Turn, InUse, Pinned, SharedTail, Tails, stream};
 use crate::{
     base::{
         Context,
@@ -73,6 +73,8 @@ impl Replica {
             if is_behind && records.is_empty() {
                 return Err(Fault::elsewhere("the extent has left the journal"));
             }
+            let names = records.iter().map(|record| Tail::entry_bytes(record)).sum::<usize>() / NAMES_PER_BYTE;
+            let unpacking = self.turn_to_replay(&held, names).await;
             let (known, shared) = (tail.text_bytes(), held.clone());
             let replayed = work.run(async move {
                 for record in &records {
@@ -85,13 +87,9 @@ impl Replica {
                 Ok(tail)
             });
             tail = replayed.await?;
-            let text = tail.text_bytes() - known;
-            held.waiting.store(self.tails.growth.is_giant(text), Ordering::Relaxed);
-            let _turn = self.tails.growth.sure_turn(text).await;
-            if self.tails.growth.is_giant(text) {
-                timeout(GIANT_PATIENCE, self.tails.below_ceiling(|| !self.tails.has_giant())).await.ok();
-                held.waiting.store(false, Ordering::Relaxed);
-            }
+            self.tails.weigh(&held, &tail);
+            drop(unpacking);
+            let _turn = self.turn_to_replay(&held, tail.text_bytes() - known).await;
             let indexed = work.run(async move {
                 tail.index().await;
                 tail
@@ -100,5 +98,15 @@ impl Replica {
             self.tails.weigh(&held, &tail);
         }
         Ok(())
+    }
+
+    async fn turn_to_replay(&self, held: &SharedTail, text: usize) -> Turn {
+        held.waiting.store(self.tails.growth.is_giant(text), Ordering::Relaxed);
+        let turn = self.tails.growth.sure_turn(text).await;
+        if self.tails.growth.is_giant(text) {
+            timeout(GIANT_PATIENCE, self.tails.below_ceiling(|| !self.tails.has_giant())).await.ok();
+            held.waiting.store(false, Ordering::Relaxed);
+        }
+        turn
     }
 }

@@ -64,7 +64,7 @@ impl Packed {
         let ordinary = || {
             let protobuf = self.inflate().filter(|protobuf| protobuf.len() == self.inflated)?;
             otlp::count_spans(&protobuf).ok().filter(|&spans| spans <= most)?;
-            let otlp::Request { mut spans, losses } = otlp::parse(protobuf.into()).ok()?;
+            let otlp::Request { mut spans, losses, .. } = otlp::parse(protobuf.into()).ok()?;
             let repeats = split::settle(&mut spans);
             (losses.is_empty() && !spans.is_empty()).then_some((spans, repeats))
         };

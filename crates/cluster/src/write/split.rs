@@ -3,13 +3,14 @@
 use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
 use tidewrack_mesh::Addr;
-use tidewrack_spans::{TraceId, otlp::Span};
+use tidewrack_spans::{TraceId, otlp::{Origin, Span}};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::limits::PART_BYTES;
 use crate::{
     ledger::Advice,
     members::{Placement, mix},
+    tails::NAMES_PER_BYTE,
 };
 
 /// A larger span holds its lane for tens or hundreds of milliseconds. So such spans have lanes of their own, whose
@@ -61,6 +62,21 @@ pub fn router(slots: &[Slot]) -> impl Fn(TraceId) -> usize + use<> {
     }
 }
 
+/// How many bytes of text a span counts for, without its origin.
+fn span_weight(span: &Span) -> usize {
+    span.body.len() + span.names as usize / NAMES_PER_BYTE
+}
+
+fn origin_weight(origin: &Origin) -> usize {
+    origin.resource.len() + origin.scope.len() + origin.names as usize / NAMES_PER_BYTE
+}
+
+/// How many bytes of text a part counts for when it is indexed.
+pub fn weight(spans: &[Span]) -> usize {
+    let runs = spans.chunk_by(|a, b| Arc::ptr_eq(&a.origin, &b.origin));
+    runs.map(|run| origin_weight(&run[0].origin) + run.iter().map(span_weight).sum::<usize>()).sum()
+}
+
 /// Splits settled spans among the slots, of which there must be one at least.
 pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan> {
     let slot_of = router(slots);
@@ -71,7 +87,7 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan>
             let slot = slot_of(span.key.trace);
             let next = origins.len() as u32;
             (
-                (slot as u32, span.body.len() > LARGE_SPAN.0),
+                (slot as u32, span_weight(span) > LARGE_SPAN.0),
                 *origins.entry(Arc::as_ptr(&span.origin)).or_insert(next),
                 at,
             )
@@ -79,23 +95,26 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan>
         .collect();
     order.sort_unstable();
 
-    let (mut plans, mut last) = (Vec::<PartPlan>::new(), None);
+    let (mut plans, mut last, mut weight) = (Vec::<PartPlan>::new(), None, 0);
     for (slot, origin, at) in order {
         let span = &spans[at as usize];
         let origin_bytes = span.origin.resource.len() + span.origin.scope.len();
-        let added = span.body.len() + if last == Some((slot, origin)) { 0 } else { origin_bytes };
+        let (is_new, shared) = (usize::from(last != Some((slot, origin))), origin_weight(&span.origin));
+        let added = span_weight(span) + is_new * shared;
         // A huge origin would otherwise be sent again with every span.
         let fits =
-            |plan: &&mut PartPlan| plan.spans.len() < part_spans && plan.bytes + added <= PART_BYTES + origin_bytes;
+            |plan: &&mut PartPlan| plan.spans.len() < part_spans && weight + added <= PART_BYTES + shared;
         match plans.last_mut().filter(|_| last.is_some_and(|(last, _)| last == slot)).filter(fits) {
             Some(plan) => {
                 plan.spans.push(at);
-                plan.bytes += added;
+                plan.bytes += span.body.len() + is_new * origin_bytes;
+ weight += added;
             }
             None => {
                 let (Slot { node, lane }, large) = (slots[slot.0 as usize].clone(), slot.1);
                 let slot = Slot { node, lane: if large { lane | LARGE_SPAN.1 } else { lane } };
                 plans.push(PartPlan { slot, spans: vec![at], bytes: span.body.len() + origin_bytes });
+                weight = span_weight(span) + shared;
             }
         }
         last = Some((slot, origin));
@@ -112,6 +131,14 @@ pub mod tests {
         body.extend([bytes as u8 | 0x80, (bytes >> 7) as u8 | 0x80, (bytes >> 14) as u8]);
         body.resize(body.len() + bytes, b'x');
         Span::new(Arc::default(), body.into()).expect("it is a span with a long name")
+    }
+
+    #[test]
+    fn a_part_is_sized_by_the_names_that_its_spans_make() {
+        let spans = Vec::from_iter((1..=10).map(|id| Span { names: 6 << 20, ..span(id, 20_000) }));
+        let plans = split(&spans, &[Slot { node: "a".into(), lane: 1 }], 100);
+        assert_eq!(Vec::from_iter(plans.iter().map(|plan| plan.spans.len())), [2; 5]);
+        assert!(weight(&spans[..2]) > 3 << 20);
     }
 
     #[test]

@@ -64,5 +64,5 @@ pub fn unpack(form: Form, payload: Bytes, most: usize) -> Outcome<(Vec<Span>, Ve
         Form::Zstd(bytes) => zstd::bulk::decompress(&payload, bytes).map_err(Fault::elsewhere)?.into(),
         Form::Original(codec, inflated) => return Packed { codec, bytes: payload, inflated }.unpack(most),
     };
-    Ok((otlp::parse(protobuf).map_err(Fault::elsewhere)?.spans, Vec::new()))
+    Ok((otlp::parse_saved(protobuf).map_err(Fault::elsewhere)?, Vec::new()))
 }

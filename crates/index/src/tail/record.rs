@@ -26,7 +26,7 @@ use super::frames::{Frame, Frames, LONGEST_STRETCH, stretches};
 use super::{Batch, SpanEntry, Tail, Text, Texts, Values};
 use crate::Result;
 use crate::budget::Pace;
-use crate::codec::{self, Cursor, MAX_RAW_BYTES, after_step, corrupt, put_bytes, put_len, put_varint, step};
+use crate::codec::{self, Cursor, after_step, corrupt, put_bytes, put_len, put_varint, step};
 use crate::form::Form;
 use crate::names::NameList;
 use crate::recipe::{Kinds, SKELETON};
@@ -98,6 +98,12 @@ impl Batch {
 }
 
 impl Tail {
+    /// What a log record says that its entries take once they are unpacked. They are long only if its field names are.
+    pub fn entry_bytes(record: &[u8]) -> usize {
+        let mut record = Cursor(record);
+        record.byte().and_then(|_| record.u32()).and_then(|_| record.u32()).unwrap_or(0) as usize
+    }
+
     /// Reads the next batch, and checks every number that could make the tail panic later.
     pub(super) async fn read_record(&self, record: &[u8]) -> Result<Batch> {
         let (mut record, number, pace) = (Cursor(record), self.batches(), &mut Pace::default());
@@ -233,7 +239,7 @@ async fn unpack_texts(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<(Vec<u
     for _ in 0..stretches {
         texts.extend_from_slice(loose.take(record.u32()? as usize)?);
         let (start, len, zstd) = (texts.len(), record.u32()? as usize, record.bytes()?);
-        if len > LONGEST_STRETCH || start > MAX_RAW_BYTES {
+        if len > LONGEST_STRETCH || u32::try_from(start + len).is_err() {
             return Err(corrupt("a log record is too long"));
         }
         codec::decompress(zstd, len, &mut texts)?;
@@ -258,9 +264,6 @@ async fn pack(raw: &[u8], out: &mut Vec<u8>, pace: &mut Pace) {
 
 async fn unpack(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<Vec<u8>> {
     let len = record.u32()? as usize;
-    if len > MAX_RAW_BYTES {
-        return Err(corrupt("a log record is too long"));
-    }
     // It grows with the frames that do decompress, so a false length allocates little.
     let mut raw = Vec::new();
     while raw.len() < len {
@@ -272,4 +275,20 @@ async fn unpack(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<Vec<u8>> {
         pace.spent(part).await;
     }
     Ok(raw)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Format 3 acknowledged records with up to 3 GiB of field names.
+    #[test]
+    fn entries_of_over_a_gib_are_unpacked() {
+        let (frames, mut frame, mut packed) = ((1 << 30) / FRAME + 1, Vec::new(), Vec::new());
+        codec::compress(&[7; FRAME], LEVEL, &mut frame);
+        put_len(&mut packed, frames * FRAME);
+        (0..frames).for_each(|_| put_bytes(&mut packed, &frame));
+        let raw = futures::executor::block_on(unpack(&mut Cursor(&packed), &mut Pace::default()));
+        assert_eq!(raw.map(|raw| raw.len()).ok(), Some(frames * FRAME));
+    }
 }

@@ -15,6 +15,8 @@ pub struct Report {
     pub growth: usize,
     /// Roughly how many bytes of field names its nested values have beyond those that were sent.
     pub expansion: u64,
+    /// The same for the names that the index would store, once they are repaired.
+    pub names: u64,
 }
 
 pub fn check(message: Message, bytes: &[u8]) -> Result<Report, Invalid> {
@@ -27,14 +29,20 @@ pub fn check(message: Message, bytes: &[u8]) -> Result<Report, Invalid> {
 /// which is only compared, so it weighs far less.
 const ENTRY_WEIGHT: u64 = 64;
 
+/// The values in a message, which repeat any key above it.
+#[derive(Default)]
+struct Nested {
+    entries: u64,
+    elements: u64,
+}
+
 impl Report {
-    /// Returns the weight of the values in the message: how often a key above it gets repeated.
-    fn message(&mut self, message: Message, bytes: &[u8], depth: u32) -> Result<u64, Invalid> {
+    fn message(&mut self, message: Message, bytes: &[u8], depth: u32) -> Result<Nested, Invalid> {
         if message == Message::AnyValue && depth > MAX_NESTING {
             return Err(Invalid::TooDeep);
         }
         let depth = depth + u32::from(message.nests());
-        let (mut seen, mut weight, mut key_len) = (0u32, 0, 0);
+        let (mut seen, mut nested, mut key_len, mut repaired_len) = (0u32, Nested::default(), 0, 0);
         let mut fields = Fields(bytes);
         while let Some(field) = fields.try_next()? {
             let Some(spec) = message.field(field.number) else { continue };
@@ -47,33 +55,40 @@ impl Report {
                 seen |= bit;
             }
             match spec.kind {
-                Kind::Message(inner) => weight += self.message(inner, field.bytes, depth)?,
+                Kind::Message(inner) => {
+                    let Nested { entries, elements } = self.message(inner, field.bytes, depth)?;
+                    nested = Nested { entries: nested.entries + entries, elements: nested.elements + elements };
+                }
                 Kind::Text => {
-                    self.text(field.bytes);
+                    repaired_len = self.text(field.bytes) as u64;
                     key_len = field.bytes.len() as u64;
                 }
                 _ => {}
             }
             match message {
-                Message::Array => weight += 1,
-                Message::KeyValueList => weight += ENTRY_WEIGHT,
+                Message::Array => nested.elements += 1,
+                Message::KeyValueList => nested.entries += 1,
                 _ => {}
             }
         }
         if message == Message::KeyValue {
+            let weight = nested.entries * ENTRY_WEIGHT + nested.elements;
+            self.names = self.names.saturating_add(repaired_len.saturating_mul(nested.entries));
             self.expansion = self.expansion.saturating_add(key_len.saturating_mul(weight) / ENTRY_WEIGHT);
         }
-        Ok(weight)
+        Ok(nested)
     }
 
+    /// Returns its length as UTF-8.
     #[inline]
-    fn text(&mut self, bytes: &[u8]) {
+    fn text(&mut self, bytes: &[u8]) -> usize {
         // Keys and most values are too short for SIMD to pay.
         if (bytes.len() < 64 && bytes.is_ascii()) || simdutf8::basic::from_utf8(bytes).is_ok() {
-            return;
+            return bytes.len();
         }
         self.needs_repair = true;
         let repaired: usize = super::repair::lossy(bytes).map(str::len).sum();
         self.growth += repaired.saturating_sub(bytes.len());
+        repaired
     }
 }

@@ -7,8 +7,9 @@ use super::{
     schema::{Kind, Message},
     span::combine,
     values::key_value,
-    wire::{FIXED32, FIXED64, Fields, VARINT, Varint, child, children, field_len, put_header},
+    wire::{FIXED32, FIXED64, Fields, VARINT, Varint, child, children, field_len, offset, put_header},
 };
+use crate::SpanId;
 
 const EVENT_NAME: &str = "event.name";
 
@@ -18,8 +19,22 @@ pub fn seed(origin: &Origin) -> u64 {
     combine(hash(Message::ResourceLogs, &origin.resource), hash(Message::ScopeLogs, &origin.scope)) as u64
 }
 
-/// The Span message for a LogRecord in normal form.
-pub fn as_span(record: &[u8], seed: u64) -> Result<Vec<u8>, &'static str> {
+/// What is known of a log record beside its span.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Record {
+    /// Of the record and its origin. It must never change, or a record sent again would make a second span.
+    pub(super) hash: u64,
+}
+
+impl Record {
+    /// Its id, if so many equal ones come before it in its request.
+    pub fn id(&self, earlier: u32) -> SpanId {
+        SpanId(self.hash.wrapping_add(earlier.into()).max(1).to_be_bytes())
+    }
+}
+
+/// The Span message for a LogRecord in normal form, with the id of the first of its kind.
+pub fn as_span(record: &[u8], seed: u64) -> Result<(Vec<u8>, Record), &'static str> {
     let int = |number| Fields(record).find(|field| field.number == number).map_or(0, |field| field.int);
     let (trace, parent) = (child(record, 9), child(record, 10));
     if trace.iter().all(|&byte| byte == 0) {
@@ -27,11 +42,11 @@ pub fn as_span(record: &[u8], seed: u64) -> Result<Vec<u8>, &'static str> {
     }
     let time = if int(1) == 0 { int(11) } else { int(1) };
     // The id comes first, so that its buffer is freed before the span's is made.
-    let id = id(record, seed);
+    let known = Record { hash: hash(record, seed) };
 
     let mut span = Vec::with_capacity(record.len() + 128);
     put_bytes(&mut span, 1, trace);
-    put_bytes(&mut span, 2, &id);
+    put_bytes(&mut span, 2, &known.id(0).0);
     // The record is still worth having if what it names can't be a span.
     put_bytes(&mut span, 4, if parent.len() == 8 { parent } else { &[] });
     put_bytes(&mut span, 5, name(record));
@@ -49,7 +64,13 @@ pub fn as_span(record: &[u8], seed: u64) -> Result<Vec<u8>, &'static str> {
     }
     put(&mut span, 10, VARINT, &Varint::new(int(7)));
     put(&mut span, 16, FIXED32, &(int(8) as u32).to_le_bytes());
-    Ok(span)
+    Ok((span, known))
+}
+
+/// Changes the id of a span that [`as_span`] has made.
+pub fn set_id(span: &mut [u8], id: SpanId) {
+    let at = offset(span, child(span, 2));
+    span[at..][..id.0.len()].copy_from_slice(&id.0);
 }
 
 /// The event's name, from wherever the sender's version of OTLP has it.
@@ -68,9 +89,8 @@ fn named_by_attribute(record: &[u8]) -> &[u8] {
     attribute.map_or(&[], |(_, value)| child(value, 1))
 }
 
-/// A hash of the record and its origin. It must never change, or a record sent again would make a second span.
 /// The order of fields, and whether empty ones are written, differ between encoders and don't count at any depth.
-fn id(record: &[u8], seed: u64) -> [u8; 8] {
+fn hash(record: &[u8], seed: u64) -> u64 {
     let (mut by_number, mut buffer) = ([0; 12], Vec::new());
     for field in Fields(record) {
         let Some(spec) = Message::LogRecord.field(field.number) else { continue };
@@ -85,8 +105,7 @@ fn id(record: &[u8], seed: u64) -> [u8; 8] {
             _ => xxh3_64_with_seed(field.bytes, *hash ^ field.int),
         };
     }
-    let hash = xxh3_64_with_seed(by_number.map(u64::to_le_bytes).as_flattened(), seed);
-    hash.max(1).to_be_bytes()
+    xxh3_64_with_seed(by_number.map(u64::to_le_bytes).as_flattened(), seed)
 }
 
 /// A number, which like any encoder it leaves out if that is zero.

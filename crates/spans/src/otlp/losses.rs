@@ -15,12 +15,14 @@ pub struct Losses {
     pub cause: Option<String>,
     /// The distinct names of ignored JSON members. One past [`NAMED`] stands for any more.
     ignored: Vec<Vec<u8>>,
+    /// Likewise the numbers of protobuf fields that could not be kept, each with what it was a field of.
+    unknown: Vec<(u32, &'static str)>,
 }
 
 impl Losses {
     /// Whether everything was kept.
     pub fn is_empty(&self) -> bool {
-        self.rejected == 0 && self.ignored.is_empty()
+        self.rejected == 0 && self.ignored.is_empty() && self.unknown.is_empty()
     }
 
     /// Counts some rejected spans.
@@ -38,10 +40,17 @@ impl Losses {
         }
     }
 
+    pub(super) fn ignore_field(&mut self, number: u32, message: &'static str) {
+        if self.unknown.len() <= NAMED && !self.unknown.contains(&(number, message)) {
+            self.unknown.push((number, message));
+        }
+    }
+
     /// Adds those of a later stage or part of the same request.
     pub fn add(&mut self, later: Losses) {
         self.reject(later.rejected, later.cause.unwrap_or_default());
         later.ignored.iter().for_each(|name| self.ignore(name));
+        later.unknown.into_iter().for_each(|(number, message)| self.ignore_field(number, message));
     }
 }
 
@@ -52,14 +61,15 @@ impl fmt::Display for Losses {
             let which = if self.rejected == 1 { "" } else { ", the first" };
             clauses.push(format!("{} rejected{which} because {cause}", self.rejected));
         }
-        if !self.ignored.is_empty() {
-            let names = self.ignored.iter().take(NAMED).map(|name| format!("{:?}", String::from_utf8_lossy(name)));
-            let more = if self.ignored.len() > NAMED { " and more" } else { "" };
-            clauses.push(format!(
-                "unknown or repeated JSON members were ignored: {}{more}",
-                Vec::from_iter(names).join(", ")
-            ));
-        }
+        let members = self.ignored.iter().map(|name| format!("{:?}", String::from_utf8_lossy(name)));
+        clauses.extend(listed("unknown or repeated JSON members", members));
+        let fields = self.unknown.iter().map(|(number, message)| format!("{number} of {message}"));
+        clauses.extend(listed("unknown protobuf fields", fields));
         f.write_str(&clauses.join("; "))
     }
+}
+
+fn listed(what: &str, names: impl ExactSizeIterator<Item = String>) -> Option<String> {
+    let more = if names.len() > NAMED { " and more" } else { "" };
+    (names.len() > 0).then(|| format!("{what} were ignored: {}{more}", Vec::from_iter(names.take(NAMED)).join(", ")))
 }

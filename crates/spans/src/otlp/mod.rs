@@ -7,8 +7,10 @@
 //! one member at most. Nearly every message arrives that way and is not touched. Everything that reads a span later
 //! relies on that form, and stays free of panics if it is given something else.
 
+mod allowance;
 mod canonical;
 mod check;
+mod copies;
 mod input;
 mod json;
 mod log;
@@ -22,10 +24,12 @@ mod wire;
 
 use std::borrow::Cow;
 
+pub use copies::Copies;
 pub use input::SPARE_BYTES;
 pub use json::{JsonReader, JsonWriter, json_to_protobuf, read_json, write_json};
+pub use log::Record;
 pub use losses::Losses;
-pub use request::{Parser, Request, count_spans, encode, parse, parse_as};
+pub use request::{Parser, Request, count_spans, encode, parse, parse_as, parse_file, parse_saved};
 pub use span::{Origin, Span};
 pub use values::{STATUS_MESSAGE, Value, Values};
 
@@ -71,6 +75,12 @@ pub enum Invalid {
          more than 16 MiB plus 4 times its size"
     )]
     TooRepetitive,
+    /// No node of the least memory could index one of the spans beside the rest of its request.
+    #[error(
+        "the field names of one span and its resource (outer.inner for each nested value) come to more than {0} MiB, \
+         which is the most for a span and a request of these sizes"
+    )]
+    TooManyNames(u64),
     /// A span that OTLP partial success would count.
     #[error("{0}")]
     Span(Cow<'static, str>),

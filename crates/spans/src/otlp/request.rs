@@ -5,14 +5,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{
-    Invalid, Losses, MAX_REQUEST_BYTES, MAX_SPAN_BYTES, Origin, Signal, Span,
-    check::check,
+    Invalid, Losses, MAX_SPAN_BYTES, Origin, Record, Signal, Span,
+    allowance::Allowance,
+    check::{Report, check},
+    copies::{Copies, Mirrors},
     input::Input,
     log,
     repair::repair,
-    schema::Message,
-    span::{by_resource, by_scope},
-    wire::{BYTES, Fields, field_len, put_header},
+    schema::{LIBRARIES, Message},
+    span::{Normal, by_resource, by_scope},
+    wire::{BYTES, Field, Fields, field_len, put_header},
 };
 
 /// The number of `resource_spans` in a request.
@@ -24,8 +26,6 @@ const MIN_SPAN_BYTES: usize = 18;
 /// About a millisecond of work, counting each message as [`MESSAGE_COST`] more bytes.
 const STEP_BYTES: usize = 1 << 20;
 const MESSAGE_COST: usize = 128;
-/// A resource up to this size may be shared by any number of scopes.
-const FREE_RESOURCE_BYTES: usize = 1024;
 
 /// The outcome of reading a request.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -34,10 +34,16 @@ pub struct Request {
     pub spans: Vec<Span>,
     /// The others.
     pub losses: Losses,
+    /// For logs, one for each span.
+    pub records: Vec<Record>,
+    /// For logs in a file, the LogRecord message of each span.
+    pub originals: Vec<Bytes>,
 }
 
 /// A message, or why the spans that need it are rejected.
 type Usable<T> = Result<T, Flaw>;
+/// A message's normal form, unless it has that already, and what checking it found.
+type Checked = (Option<Vec<u8>>, Report);
 
 #[derive(Clone, Copy, thiserror::Error, Debug)]
 enum Flaw {
@@ -49,16 +55,24 @@ enum Flaw {
     Ids(&'static str),
 }
 
+/// Where a request comes from.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Client,
+    File,
+    Node,
+}
+
 /// How many spans [`parse`] can return at most. It looks at no span's content.
 pub fn count_spans(protobuf: &[u8]) -> Result<usize, Invalid> {
     let mut count = 0;
     let mut groups = Fields(protobuf);
-    while let Some(group) = next_child(&mut groups, GROUPS)? {
-        let mut scopes = Fields(group);
-        while let Some(scope) = next_child(&mut scopes, CHILDREN)? {
-            let mut spans = Fields(scope);
-            while let Some(span) = next_child(&mut spans, CHILDREN)? {
-                count += usize::from(span.len() >= MIN_SPAN_BYTES);
+    while let Some(group) = next_child(&mut groups, GROUPS, false)? {
+        let mut scopes = Fields(group.bytes);
+        while let Some(scope) = next_child(&mut scopes, CHILDREN, true)? {
+            let mut spans = Fields(scope.bytes);
+            while let Some(span) = next_child(&mut spans, CHILDREN, false)? {
+                count += usize::from(span.bytes.len() >= MIN_SPAN_BYTES);
             }
         }
     }
@@ -72,57 +86,72 @@ pub fn parse(protobuf: Bytes) -> Result<Request, Invalid> {
 
 /// Reads a whole request at once.
 pub fn parse_as(signal: Signal, protobuf: Bytes) -> Result<Request, Invalid> {
-    let mut parser = Parser::new(signal, protobuf)?;
-    loop {
-        if let Some(request) = parser.step()? {
-            return Ok(request);
-        }
-    }
+    Parser::new(signal, protobuf)?.finish()
+}
+
+/// Reads a document of any size, whose spans will be sent in several requests.
+pub fn parse_file(signal: Signal, protobuf: Bytes) -> Result<Request, Invalid> {
+    let allowance = Allowance::of_document(protobuf.len());
+    Parser::start(signal, Source::File, Some(allowance), Input::Sliced(protobuf)).finish()
+}
+
+/// Reads what [`encode`] wrote. Those spans were let in before, so no limit for clients applies, however they are grouped now.
+pub fn parse_saved(protobuf: Bytes) -> Result<Vec<Span>, Invalid> {
+    let request = Parser::start(Signal::Traces, Source::Node, None, Input::Sliced(protobuf)).finish()?;
+    request.losses.cause.map_or(Ok(request.spans), |cause| Err(Invalid::Span(cause.into())))
 }
 
 /// Reads a request in short steps, so that its caller can share the CPU and account for memory in between.
 pub struct Parser {
     signal: Signal,
+    source: Source,
+    allowance: Option<Allowance>,
     input: Input,
     /// The bytes that are left of the current ScopeSpans, after those of its ResourceSpans, and after those of the request.
     spans: usize,
     scopes: usize,
     groups: usize,
-    resource: Usable<Bytes>,
+    resource: Usable<Normal>,
     origin: Usable<Arc<Origin>>,
     /// What it adds to the ids of log records.
     seed: u64,
+    copies: Copies,
+    /// Set while the resource has both kinds of children.
+    mirrors: Option<Mirrors>,
+    in_library: bool,
     request: Request,
-    /// The request's size, had its UTF-8 been valid.
-    size: usize,
-    expansion_left: u64,
     allocated: usize,
 }
 
 impl Parser {
-    /// Starts on a request.
+    /// Starts on a client's request.
     pub fn new(signal: Signal, protobuf: Bytes) -> Result<Parser, Invalid> {
-        let size = protobuf.len();
-        if size > MAX_REQUEST_BYTES {
-            return Err(Invalid::TooLarge);
-        }
-        Ok(Parser {
-            signal,
-            input: Input::new(signal, protobuf),
-            spans: 0,
-            scopes: 0,
-            groups: size,
-            resource: Ok(Bytes::new()),
-            origin: Ok(Arc::default()),
-            seed: 0,
-            request: Request::default(),
-            size,
-            expansion_left: (16 << 20) + 4 * size as u64,
-            allocated: 0,
-        })
+        let allowance = Allowance::of_request(protobuf.len())?;
+        Ok(Parser::start(signal, Source::Client, Some(allowance), Input::new(signal, protobuf)))
     }
 
-    /// The bytes that the spans read so far take beside the request itself.
+    fn start(signal: Signal, source: Source, allowance: Option<Allowance>, input: Input) -> Parser {
+        Parser {
+            signal,
+            source,
+            allowance,
+            spans: 0,
+            scopes: 0,
+            groups: input.len(),
+            input,
+            resource: Ok(Normal::default()),
+            origin: Ok(Arc::default()),
+            seed: 0,
+            copies: Copies::default(),
+            mirrors: None,
+            in_library: false,
+            request: Request::default(),
+            allocated: 0,
+        }
+    }
+
+    /// The bytes that the spans read so far take beside the request itself. What it keeps for each log record is
+    /// left out, since that is gone before they are sorted, which takes about as much.
     pub fn memory(&self) -> usize {
         self.allocated
     }
@@ -135,18 +164,34 @@ impl Parser {
         Ok(is_read?.then(|| std::mem::take(&mut self.request)))
     }
 
+    fn finish(mut self) -> Result<Request, Invalid> {
+        loop {
+            if let Some(request) = self.step()? {
+                return Ok(request);
+            }
+        }
+    }
+
+    /// Whether a resource's [`LIBRARIES`] are read. Earlier releases saved them as a part of the resource, and there they stay.
+    fn reads_libraries(&self) -> bool {
+        self.source != Source::Node
+    }
+
     fn read(&mut self, input: &mut Input) -> Result<bool, Invalid> {
-        let mut work = 0;
+        let (mut work, libraries) = (0, self.reads_libraries());
         while work < STEP_BYTES {
             work += MESSAGE_COST;
-            if let Some(len) = enter_child(input, &mut self.spans, CHILDREN)? {
+            if let Some((_, len)) = enter_child(input, &mut self.spans, CHILDREN, false)? {
                 work += len;
                 self.span(input, len)?;
-            } else if let Some(len) = enter_child(input, &mut self.scopes, CHILDREN)? {
+            } else if let Some((number, len)) = enter_child(input, &mut self.scopes, CHILDREN, libraries)? {
+                self.in_library = number == LIBRARIES;
                 work += self.scope(input, len)?;
-            } else if let Some(len) = enter_child(input, &mut self.groups, GROUPS)? {
+            } else if let Some((_, len)) = self.enter_group(input)? {
                 self.resource = self.header(Message::ResourceSpans, input, len)?;
-                work += self.resource.as_ref().map_or(0, Bytes::len);
+                work += self.resource.as_ref().map_or(0, |resource| resource.bytes.len());
+                let has = |number| Fields(&input[..len]).any(|field| field.number == number);
+                self.mirrors = (self.signal == Signal::Logs && has(LIBRARIES) && has(CHILDREN)).then(Mirrors::default);
                 self.scopes = len;
             } else {
                 return Ok(true);
@@ -155,19 +200,33 @@ impl Parser {
         Ok(false)
     }
 
+    fn enter_group(&mut self, input: &mut Input) -> Result<Option<(u32, usize)>, Invalid> {
+        for field in Fields(&input[..self.groups]).take_while(|field| field.number != GROUPS) {
+            self.request.losses.ignore_field(field.number, "the request");
+        }
+        enter_child(input, &mut self.groups, GROUPS, false)
+    }
+
+    /// Names the unknown fields of a message that is not kept as it is.
+    fn ignore_unknown(&mut self, message: Message, bytes: &[u8], subject: &'static str) {
+        for field in Fields(bytes).filter(|field| message.field(field.number).is_none()) {
+            self.request.losses.ignore_field(field.number, subject);
+        }
+    }
+
     /// Returns how many bytes it read.
     fn scope(&mut self, input: &Input, len: usize) -> Result<usize, Invalid> {
         let scope = self.header(Message::ScopeSpans, input, len)?;
         self.spans = len;
         let (resource, scope) = match (self.resource.clone(), scope) {
-            (Ok(resource), Ok(scope)) => (resource, scope),
+            (Ok(resource), Ok(scope)) => (resource, scope.bytes),
             (Err(flaw), _) | (_, Err(flaw)) => {
                 self.origin = Err(flaw);
                 return Ok(0);
             }
         };
-        self.expand(resource.len().saturating_sub(FREE_RESOURCE_BYTES) as u64)?;
-        let work = resource.len() + scope.len();
+        self.allow(|allowance| allowance.share(&resource.bytes))?;
+        let work = resource.bytes.len() + scope.len();
         // The origin, its reference counts, and those of its two buffers.
         self.allocated += size_of::<Origin>() + 64;
         let origin = Origin::checked(resource, scope);
@@ -178,43 +237,69 @@ impl Parser {
 
     /// Takes the next `len` bytes, which are a span or a log record.
     fn span(&mut self, input: &mut Input, len: usize) -> Result<(), Invalid> {
-        let span = if self.signal == Signal::Logs {
-            self.log_record(input, len)?
-        } else {
-            let body = self.normal(Message::Span, input, len)?;
-            input.advance(len);
-            body
-        };
-        let span = span.and_then(|body| Span::checked(self.origin.clone()?, body).map_err(Flaw::Ids));
-        match span {
+        if self.signal == Signal::Logs {
+            return self.log_record(input, len);
+        }
+        let body = self.normal(Message::Span, input, len)?;
+        input.advance(len);
+        self.add(body).map(drop)
+    }
+
+    /// Returns whether it was valid.
+    fn add(&mut self, body: Usable<Normal>) -> Result<bool, Invalid> {
+        match body.and_then(|body| Span::checked(self.origin.clone()?, body).map_err(Flaw::Ids)) {
             Ok(span) => {
+                self.allow(|allowance| allowance.admit(&span))?;
                 self.allocated += size_of::<Span>();
                 self.request.spans.push(span);
+                Ok(true)
             }
-            Err(flaw) => self.request.losses.reject(1, flaw),
+            Err(flaw) => {
+                self.request.losses.reject(1, flaw);
+                Ok(false)
+            }
+        }
+    }
+
+    fn log_record(&mut self, input: &mut Input, len: usize) -> Result<(), Invalid> {
+        let made = self.repaired(Message::LogRecord, &input[..len])?.and_then(|(repaired, report)| {
+            self.origin.as_ref().map_err(|&flaw| flaw)?;
+            let message = repaired.as_deref().unwrap_or(&input[..len]);
+            let (span, record) = log::as_span(message, self.seed).map_err(Flaw::Ids)?;
+            self.ignore_unknown(Message::LogRecord, message, subject(Message::LogRecord));
+            Ok((within_limit(Message::LogRecord, span)?, record, report))
+        });
+        let original = (self.source == Source::File).then(|| input.keep(len, &mut self.allocated));
+        input.advance(len);
+        let (mut span, record, report) = match made {
+            Ok(made) => made,
+            Err(flaw) => return self.add(Err(flaw)).map(drop),
+        };
+        if self.mirrors.as_mut().is_some_and(|mirrors| mirrors.has_had(&record, self.in_library)) {
+            return Ok(());
+        }
+        log::set_id(&mut span, self.copies.next(&record));
+        let body = Normal::new(input.store(span, &mut self.allocated), &report);
+        if self.add(Ok(body))? {
+            self.request.records.push(record);
+            self.request.originals.extend(original);
         }
         Ok(())
     }
 
-    fn log_record(&mut self, input: &mut Input, len: usize) -> Result<Usable<Bytes>, Invalid> {
-        let span = self.repaired(Message::LogRecord, &input[..len])?.and_then(|repaired| {
-            self.origin.as_ref().map_err(|&flaw| flaw)?;
-            log::as_span(repaired.as_deref().unwrap_or(&input[..len]), self.seed).map_err(Flaw::Ids)
-        });
-        input.advance(len);
-        let span = span.and_then(|span| within_limit(Message::LogRecord, span));
-        Ok(span.map(|span| input.store(span, &mut self.allocated)))
-    }
-
     /// A message without its children, in normal form.
-    fn header(&mut self, message: Message, input: &Input, whole: usize) -> Result<Usable<Bytes>, Invalid> {
-        let bytes = &input[..whole];
+    fn header(&mut self, message: Message, input: &Input, whole: usize) -> Result<Usable<Normal>, Invalid> {
+        let (bytes, is_resource) = (&input[..whole], message == Message::ResourceSpans);
+        let libraries = is_resource && self.reads_libraries();
         let (mut fields, mut len, mut leading) = (Fields(bytes), 0, None);
         while let Some(field) = fields.try_next()? {
-            match field.number {
-                CHILDREN => leading = leading.or(Some(len)),
-                _ => len += field.raw.len(),
+            match is_child(&field, CHILDREN, libraries) {
+                true => leading = leading.or(Some(len)),
+                false => len += field.raw.len(),
             }
+        }
+        if leading.is_none() {
+            self.ignore_unknown(message, bytes, if is_resource { "a resource's group" } else { "a scope's group" });
         }
         if len > MAX_SPAN_BYTES {
             return Ok(Err(Flaw::TooLarge(subject(message))));
@@ -223,24 +308,27 @@ impl Parser {
             return self.normal(message, input, len);
         }
         let mut copy = Vec::with_capacity(len);
-        Fields(bytes).filter(|field| field.number != CHILDREN).for_each(|field| copy.extend_from_slice(field.raw));
+        let own = Fields(bytes).filter(|field| !is_child(field, CHILDREN, libraries));
+        own.for_each(|field| copy.extend_from_slice(field.raw));
         self.allocated += len;
         self.normal(message, &Input::Sliced(copy.into()), len)
     }
 
     /// The message in the next `len` bytes, in normal form.
-    fn normal(&mut self, message: Message, input: &Input, len: usize) -> Result<Usable<Bytes>, Invalid> {
-        Ok(self.repaired(message, &input[..len])?.map(|repaired| match repaired {
-            None => input.keep(len, &mut self.allocated),
-            Some(repaired) => {
-                self.allocated += repaired.capacity();
-                repaired.into()
-            }
+    fn normal(&mut self, message: Message, input: &Input, len: usize) -> Result<Usable<Normal>, Invalid> {
+        Ok(self.repaired(message, &input[..len])?.map(|(repaired, report)| {
+            let bytes = match repaired {
+                None => input.keep(len, &mut self.allocated),
+                Some(repaired) => {
+                    self.allocated += repaired.capacity();
+                    repaired.into()
+                }
+            };
+            Normal::new(bytes, &report)
         }))
     }
 
-    /// A message's normal form, unless it has that already.
-    fn repaired(&mut self, message: Message, bytes: &[u8]) -> Result<Usable<Option<Vec<u8>>>, Invalid> {
+    fn repaired(&mut self, message: Message, bytes: &[u8]) -> Result<Usable<Checked>, Invalid> {
         let too_large = Ok(Err(Flaw::TooLarge(subject(message))));
         if bytes.len() > MAX_SPAN_BYTES {
             return too_large;
@@ -253,20 +341,16 @@ impl Parser {
         if bytes.len() + report.growth > MAX_SPAN_BYTES {
             return too_large;
         }
-        self.expand(report.expansion)?;
+        self.allow(|allowance| allowance.expand(report.expansion))?;
         if !report.needs_repair {
-            return Ok(Ok(None));
+            return Ok(Ok((None, report)));
         }
-        self.size += report.growth;
-        if self.size > MAX_REQUEST_BYTES {
-            return Err(Invalid::TooLarge);
-        }
-        Ok(within_limit(message, repair(message, bytes, report.growth)).map(Some))
+        self.allow(|allowance| allowance.grow(report.growth))?;
+        Ok(within_limit(message, repair(message, bytes, report.growth)).map(|repaired| (Some(repaired), report)))
     }
 
-    fn expand(&mut self, bytes: u64) -> Result<(), Invalid> {
-        self.expansion_left = self.expansion_left.checked_sub(bytes).ok_or(Invalid::TooRepetitive)?;
-        Ok(())
+    fn allow(&mut self, charge: impl FnOnce(&mut Allowance) -> Result<(), Invalid>) -> Result<(), Invalid> {
+        self.allowance.as_mut().map_or(Ok(()), charge)
     }
 }
 
@@ -284,25 +368,31 @@ fn subject(message: Message) -> &'static str {
     }
 }
 
+/// Whether a field has this number, or else holds an instrumentation library, if those are wanted.
 #[inline]
-fn next_child<'a>(fields: &mut Fields<'a>, number: u32) -> Result<Option<&'a [u8]>, Invalid> {
+fn is_child(field: &Field, number: u32, libraries: bool) -> bool {
+    field.number == number || libraries && field.number == LIBRARIES && field.wire == BYTES
+}
+
+#[inline]
+fn next_child<'a>(fields: &mut Fields<'a>, number: u32, libraries: bool) -> Result<Option<Field<'a>>, Invalid> {
     while let Some(field) = fields.try_next()? {
         match field.wire {
-            _ if field.number != number => {}
-            BYTES => return Ok(Some(field.bytes)),
+            _ if !is_child(&field, number, libraries) => {}
+            BYTES => return Ok(Some(field)),
             _ => return Err(Invalid::Protobuf("a field has the wrong wire type")),
         }
     }
     Ok(None)
 }
 
-/// Moves to the start of the next child within `left` bytes, and returns its length. `left` no longer includes the child.
-fn enter_child(input: &mut Input, left: &mut usize, number: u32) -> Result<Option<usize>, Invalid> {
+/// Moves to the start of the next child within `left` bytes, and returns its number and length. `left` no longer includes the child.
+fn enter_child(input: &mut Input, left: &mut usize, number: u32, libraries: bool) -> Result<Option<(u32, usize)>, Invalid> {
     let mut fields = Fields(&input[..*left]);
-    let len = next_child(&mut fields, number)?.map(<[u8]>::len);
+    let child = next_child(&mut fields, number, libraries)?.map(|field| (field.number, field.bytes.len()));
     let after = fields.0.len();
-    input.advance(std::mem::replace(left, after) - after - len.unwrap_or(0));
-    Ok(len)
+    input.advance(std::mem::replace(left, after) - after - child.map_or(0, |(_, len)| len));
+    Ok(child)
 }
 
 /// Writes spans as an ExportTraceServiceRequest, in which neighbours share their resource and scope. Several outputs,

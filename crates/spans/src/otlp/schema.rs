@@ -187,6 +187,12 @@ const LOG_RECORD: &[Spec] = &[
     one(11, "observedTimeUnixNano", Kind::Fixed64),
     one(12, "eventName", Kind::Text),
 ];
+/// Where OTLP 0.15 to 0.18 may have a resource's scopes. Earlier versions have only the names in JSON.
+pub const LIBRARIES: u32 = 1000;
+const OLDER_RESOURCE_SPANS: &[Spec] = &[many(LIBRARIES, "instrumentationLibrarySpans", Message::ScopeSpans)];
+const OLDER_RESOURCE_LOGS: &[Spec] = &[many(LIBRARIES, "instrumentationLibraryLogs", Message::ScopeLogs)];
+const LIBRARY: Spec = one(1, "instrumentationLibrary", Kind::Message(Message::Scope));
+const OLDER_SCOPE_LOGS: &[Spec] = &[LIBRARY, many(2, "logs", Message::LogRecord)];
 const KEY_VALUE: &[Spec] = &[one(1, "key", Kind::Text), one(2, "value", Kind::Message(Message::AnyValue))];
 const ANY_VALUE: &[Spec] = &[
     one(1, "stringValue", Kind::Text),
@@ -223,6 +229,17 @@ impl Message {
             Message::AnyValue => ANY_VALUE,
             Message::Array => ARRAY,
             Message::KeyValueList => KEY_VALUE_LIST,
+        }
+    }
+
+    /// The further members that earlier versions of OTLP gave it in JSON.
+    pub fn older_fields(self) -> &'static [Spec] {
+        match self {
+            Message::ResourceSpans => OLDER_RESOURCE_SPANS,
+            Message::ResourceLogs => OLDER_RESOURCE_LOGS,
+            Message::ScopeSpans => &[LIBRARY],
+            Message::ScopeLogs => OLDER_SCOPE_LOGS,
+            _ => &[],
         }
     }
 

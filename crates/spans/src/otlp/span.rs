@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     Invalid,
-    check::check,
+    check::{Report, check},
     repair::repair,
     schema::Message,
     values::{Value, Values, key_value},
@@ -25,6 +25,8 @@ pub struct Origin {
     pub resource: Bytes,
     /// The ScopeSpans message without its `spans`.
     pub scope: Bytes,
+    /// Like [`Span::names`].
+    pub names: u32,
     service: Range<usize>,
     digest: OnceLock<u128>,
 }
@@ -32,15 +34,15 @@ pub struct Origin {
 impl Origin {
     /// Checks both messages, and puts them in normal form if they aren't.
     pub fn new(resource: Bytes, scope: Bytes) -> Result<Origin, Invalid> {
-        let resource = normal(Message::ResourceSpans, resource)?;
-        Ok(Origin::checked(resource, normal(Message::ScopeSpans, scope)?))
+        let resource = Normal::of(Message::ResourceSpans, resource)?;
+        Ok(Origin::checked(resource, Normal::of(Message::ScopeSpans, scope)?.bytes))
     }
 
-    pub(super) fn checked(resource: Bytes, scope: Bytes) -> Origin {
-        let names = children(child(&resource, 1), 1).map(key_value).filter(|(key, _)| *key == "service.name");
-        let name = names.filter_map(|(_, value)| children(value, 1).next()).next();
+    pub(super) fn checked(Normal { bytes: resource, names }: Normal, scope: Bytes) -> Origin {
+        let services = children(child(&resource, 1), 1).map(key_value).filter(|(key, _)| *key == "service.name");
+        let name = services.filter_map(|(_, value)| children(value, 1).next()).next();
         let service = name.map_or(0..0, |name| offset(&resource, name)..offset(&resource, name) + name.len());
-        Origin { resource, scope, service, digest: OnceLock::new() }
+        Origin { resource, scope, names, service, digest: OnceLock::new() }
     }
 
     /// The resource's first `service.name` that is a string; empty without one.
@@ -73,7 +75,7 @@ impl PartialEq for Origin {
 impl Eq for Origin {}
 
 /// One span as it was sent, with the few fields that everything needs read out.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct Span {
     /// Its identity.
     pub key: SpanKey,
@@ -87,16 +89,26 @@ pub struct Span {
     pub origin: Arc<Origin>,
     /// The Span message in normal form: a slice of the request, unless that needed repair.
     pub body: Bytes,
+    /// About how many bytes the `outer.inner` names of its nested values add to it in the index.
+    pub names: u32,
 }
+
+impl PartialEq for Span {
+    fn eq(&self, other: &Span) -> bool {
+        self.body == other.body && self.origin == other.origin
+    }
+}
+
+impl Eq for Span {}
 
 impl Span {
     /// Checks a Span message, and puts it in normal form if it isn't.
     pub fn new(origin: Arc<Origin>, body: Bytes) -> Result<Span, Invalid> {
-        Span::checked(origin, normal(Message::Span, body)?).map_err(|cause| Invalid::Span(cause.into()))
+        Span::checked(origin, Normal::of(Message::Span, body)?).map_err(|cause| Invalid::Span(cause.into()))
     }
 
     /// The error is the cause for OTLP partial success.
-    pub(super) fn checked(origin: Arc<Origin>, body: Bytes) -> Result<Span, &'static str> {
+    pub(super) fn checked(origin: Arc<Origin>, Normal { bytes: body, names }: Normal) -> Result<Span, &'static str> {
         let (mut trace, mut span, mut parent): (&[u8], &[u8], &[u8]) = (&[], &[], &[]);
         let (mut start, mut end, mut code) = (0, 0, 0);
         for field in Fields(&body) {
@@ -127,7 +139,7 @@ impl Span {
             2 => Status::Error,
             _ => Status::Unset,
         };
-        Ok(Span { key: SpanKey { start, trace, span }, end, parent, status, origin, body })
+        Ok(Span { key: SpanKey { start, trace, span }, end, parent, status, origin, body, names })
     }
 
     /// Its name.
@@ -171,9 +183,23 @@ impl Span {
     }
 }
 
-fn normal(message: Message, bytes: Bytes) -> Result<Bytes, Invalid> {
-    let report = check(message, &bytes)?;
-    Ok(if report.needs_repair { repair(message, &bytes, report.growth).into() } else { bytes })
+/// A message in normal form.
+#[derive(Clone, Default)]
+pub(super) struct Normal {
+    pub bytes: Bytes,
+    /// See [`Span::names`].
+    pub names: u32,
+}
+
+impl Normal {
+    pub fn new(bytes: Bytes, report: &Report) -> Normal {
+        Normal { bytes, names: report.names.try_into().unwrap_or(u32::MAX) }
+    }
+
+    fn of(message: Message, bytes: Bytes) -> Result<Normal, Invalid> {
+        let report = check(message, &bytes)?;
+        Ok(Normal::new(if report.needs_repair { repair(message, &bytes, report.growth).into() } else { bytes }, &report))
+    }
 }
 
 pub(super) fn combine(first: u128, second: u128) -> u128 {

@@ -84,3 +84,25 @@ fn a_large_request_takes_many_steps_and_reports_its_memory() {
     assert!(steps >= 5);
     assert!(parser.memory() >= 5000 * 3000);
 }
+
+/// A map whose field names come to so many MiB.
+fn names(key: &[u8], mib: usize) -> Vec<u8> {
+    let entries = field(1, &attribute("k", Value::IntValue(1)).encode_to_vec()).repeat((mib << 20) / key.len());
+    [field(1, key), field(2, &field(6, &entries))].concat()
+}
+
+#[test]
+fn a_span_borrows_no_more_names_from_its_request_than_a_node_can_hold() {
+    let span = |attribute: &[u8]| [span_with(vec![]).encode_to_vec(), field(9, attribute)].concat();
+    let padding = field(2, &span_with(vec![attribute("k", Value::BytesValue(vec![0; 50 << 20]))]).encode_to_vec());
+    let is_taken = |resource: &[u8], attribute: &[u8]| {
+        let spans = [field(2, &span(attribute)), padding.repeat(2)].concat();
+        parse(field(1, &[field(1, &field(1, resource)), field(2, &spans)].concat())).is_ok()
+    };
+    let key = [b'k'; 2000];
+    assert!(is_taken(&[], &names(&key, 200)) && is_taken(&names(&key, 200), &[]));
+    assert!(!is_taken(&[], &names(&key, 400)));
+    assert!(!is_taken(&names(&key, 200), &names(&key, 200)));
+    // Each byte of this key becomes three.
+    assert!(!is_taken(&[], &names(&[0xff; 2000], 200)));
+}

@@ -184,3 +184,16 @@ fn spans_take_the_place_of_their_records() {
     assert!(request.spans == Vec::from_iter(each_alone));
     assert!(parser.memory() < len / 10, "{} bytes beside {len}", parser.memory());
 }
+
+#[test]
+fn equal_records_in_one_request_are_as_many_spans() {
+    let keys = |resources: usize, scopes: usize, records: usize| {
+        let scope_logs = vec![ScopeLogs { log_records: vec![record(); records], ..Default::default() }; scopes];
+        let resource_logs = vec![ResourceLogs { scope_logs, ..Default::default() }; resources];
+        let request = otlp::parse_as(Signal::Logs, ExportLogsServiceRequest { resource_logs }.encode_to_vec().into());
+        Vec::from_iter(request.unwrap().spans.iter().map(|span| span.key))
+    };
+    let all = keys(1, 1, 12);
+    assert_eq!(std::collections::HashSet::<_>::from_iter(&all).len(), 12);
+    assert_eq!([keys(2, 3, 2), keys(12, 1, 1), keys(1, 1, 1)], [&all[..], &all, &all[..1]]);
+}

@@ -4,5 +4,6 @@ mod json;
 mod limits;
 mod logs;
 mod losses;
+mod older;
 mod protobuf;
 mod samples;

@@ -42,7 +42,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if args.span_id.is_some() {
         let reply = client.send(Method::GET, &path, |request| request.header(header::ACCEPT, "application/x-protobuf"));
-        return otlp::parse(reply.await?.bytes().await?)?.spans.iter().try_for_each(print_values);
+        return otlp::parse_saved(reply.await?.bytes().await?)?.iter().try_for_each(print_values);
     }
     let reply = client.send(Method::GET, &path, |request| request.query(&[("view", "outline")])).await?;
     let Outline { spans, .. } = super::client::json(reply).await?;

@@ -88,3 +88,18 @@ fn export_writes_each_matching_trace_whole_and_once() {
     assert_eq!(succeeds(cluster.run(&["export", "heron", "--status", "error"])), "");
     assert!(fails(cluster.run(&["export", "\"unclosed"])).contains("quote"));
 }
+
+#[test]
+fn import_saves_equal_log_records_of_one_request_as_as_many_spans() {
+    let cluster = Cluster::new("1");
+    let record = json!({"traceId": TRACE, "body": {"stringValue": "heron"}});
+    let group = json!({"scopeLogs": [{"logRecords": [record, record]}]});
+    let json = json!({"resourceLogs": [group, group, group]}).to_string();
+    // A file of protobuf is read a resource at a time.
+    cluster.write("protobuf", read_json(Signal::Logs, json.clone().into()).unwrap().0);
+    cluster.write("twice", format!("{json}\n{json}\n"));
+    for name in ["protobuf", "twice", "protobuf"] {
+        succeeds(cluster.run(&["import", name]));
+        assert_eq!(total(&cluster, "heron"), 6, "{name}");
+    }
+}

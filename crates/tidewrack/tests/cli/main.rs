@@ -83,7 +83,7 @@ fn import_names_bad_lines_and_keeps_the_order_of_copies() {
     for expected in [
         "bad.jsonl: line 2: not OTLP JSON",
         "line 4: 1 rejected because a span id",
-        "line 5: this JSON is not",
+        "line 5: this is not OTLP",
         &pretty,
     ] {
         assert!(complaints.contains(expected), "{expected} is not in {complaints}");

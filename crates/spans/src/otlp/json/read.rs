@@ -128,6 +128,7 @@ impl JsonReader {
     fn close(&mut self, frame: Frame) {
         self.frames.pop();
         let Frame::Object { message, start, .. } = frame else { return };
+        let from = self.units.last().map_or(0, |unit| unit.from);
         if (message.is_group() || message.is_item()) && !self.close_unit() {
             return;
         }
@@ -135,7 +136,7 @@ impl JsonReader {
         match message {
             Message::Request | Message::LogsRequest => {}
             // An empty one says nothing, and would be longer than its JSON.
-            _ if message.is_group() && len == 0 => self.buffer.truncate(start - PADDED_PREFIX - 1),
+            _ if message.is_group() && len == 0 => self.buffer.truncate(from),
             _ if message.is_group() => {
                 for (i, byte) in self.buffer.output_from(start - PADDED_PREFIX)[..PADDED_PREFIX].iter_mut().enumerate()
                 {
@@ -160,7 +161,8 @@ impl JsonReader {
 
     fn member(&mut self, message: Option<Message>) -> Result<(), Invalid> {
         let key = self.buffer.scratch_string()?;
-        let spec = message.and_then(|message| find(message.fields(), self.buffer.slice(key.clone())));
+        let among = |fields| find(fields, self.buffer.slice(key.clone()));
+        let spec = message.and_then(|message| among(message.fields()).or_else(|| among(message.older_fields())));
         if message.is_some() && spec.is_none() {
             self.losses.ignore(self.buffer.slice(key));
         }
@@ -247,7 +249,10 @@ impl JsonReader {
 
     /// The tag of a length-delimited field, and one byte for its length.
     fn header(&mut self, spec: &Spec) {
-        self.buffer.put(&[Varint::tag(spec.number, spec.kind.wire())[0], 0]);
+        match *Varint::tag(spec.number, spec.kind.wire()) {
+            [tag] => self.buffer.put(&[tag, 0]),
+            ref longer => self.buffer.put(&[longer, &[0]].concat()),
+        }
     }
 
     /// Returns the decoded length.

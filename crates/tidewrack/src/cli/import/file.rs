@@ -66,6 +66,11 @@ impl<'a> Documents<'a> {
         Ok(Documents::Records(BufReader::with_capacity(BUFFER, Box::new(plain)), framing, 0))
     }
 
+    /// Whether they are parts of one request.
+    pub fn are_parts(&self) -> bool {
+        matches!(self, Documents::Records(_, Framing::Fields, _))
+    }
+
     /// How far it has got.
     pub fn place(&self) -> Place {
         match self {

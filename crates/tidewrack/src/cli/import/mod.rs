@@ -19,7 +19,7 @@ use file::{Document, Documents};
 use indicatif::{ProgressBar, ProgressStyle};
 use parse::Parsed;
 pub use sender::Sender;
-use tidewrack_spans::otlp::Losses;
+use tidewrack_spans::otlp::{Copies, Losses};
 use tokio::{
     sync::mpsc,
     task::{JoinHandle, spawn_blocking},
@@ -61,7 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
             let (groups, mut parsed) = mpsc::channel(GROUPS_AHEAD);
             let (source, counter, before) = (path.clone(), progress.clone(), (bytes, problems));
             let reader = spawn_blocking(move || read(&source, &counter, &groups));
-            let mut ignored = Losses::default();
+            let (mut ignored, mut copies) = (Losses::default(), Copies::default());
             while let Some(group) = parsed.recv().await {
                 let group = group.await?;
                 bytes += group.bytes;
@@ -72,7 +72,8 @@ pub async fn run(args: Args) -> Result<()> {
                         progress.suspend(|| note(&format!("{}: {place}: {problem}", path.display())));
                     }
                 }
-                for span in group.spans {
+                for (mut span, record) in group.items {
+                    record.iter().filter(|_| group.are_parts).for_each(|record| copies.renumber(&mut span, record));
                     sender.push(span).await?;
                 }
                 progress.set_message(count(sender.saved(), "span"));
@@ -130,7 +131,7 @@ fn read(path: &Path, progress: &ProgressBar, groups: &mpsc::Sender<JoinHandle<Pa
     let mut documents = Documents::open(progress.wrap_read(file))?;
     let mut ended = false;
     while !ended {
-        let (mut group, mut bytes, mut parsed) = (Vec::new(), 0, Parsed::default());
+        let (mut group, mut bytes, mut parsed) = (Vec::new(), 0, Parsed { are_parts: documents.are_parts(), ..Parsed::default() });
         let mut broken = None;
         while bytes < GROUP_BYTES && !ended {
             match documents.next() {

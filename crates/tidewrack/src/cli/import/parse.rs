@@ -4,20 +4,25 @@ use std::io::Read;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use tidewrack_spans::otlp::{self, Invalid, Losses, Signal, Span};
+use tidewrack_spans::otlp::{self, Invalid, Losses, Record, Signal, Span};
 
 use super::file::{self, Document, Place};
 
 /// A record is one batch of the Collector's, so one that inflates past this is damaged.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
 
+/// A span, with what is known of the log record that it stands for, if it does.
+pub type Item = (Span, Option<Record>);
+
 /// What some documents held.
 #[derive(Default)]
 pub struct Parsed {
-    pub spans: Vec<Span>,
+    pub items: Vec<Item>,
     pub problems: Vec<(Place, String)>,
     /// The unknown members of those whose spans were all read. OTLP allows them, so they are only a warning.
     pub ignored: Losses,
+    /// Whether they are parts of one request, which is the whole file.
+    pub are_parts: bool,
     /// Their size without compression.
     pub bytes: u64,
 }
@@ -29,15 +34,16 @@ impl Parsed {
             Place::Record(_) => self.record(&bytes).map_err(|error| (place, error.to_string())),
         };
         match outcome {
-            Ok(otlp::Request { spans, losses }) => {
+            Ok(otlp::Request { spans, losses, records, .. }) => {
                 if losses.rejected > 0 {
                     self.problems.push((place, losses.to_string()));
                 } else if spans.is_empty() && !losses.is_empty() {
-                    self.problems.push((place, format!("this JSON is not OTLP traces or logs; {losses}")));
+                    self.problems.push((place, format!("this is not OTLP traces or logs; {losses}")));
                 } else {
                     self.ignored.add(losses);
                 }
-                self.spans.extend(spans);
+                let mut records = records.into_iter();
+ self.items.extend(spans.into_iter().map(|span| (span, records.next())));
             }
             Err(problem) => self.problems.push(problem),
         }
@@ -52,7 +58,7 @@ impl Parsed {
         }
         self.bytes += len;
         let protobuf = Bytes::from(plain);
-        let mut request = either_signal(Signal::Traces, |signal| parse_any_size(signal, protobuf.clone()))?;
+        let mut request = either_signal(Signal::Traces, |signal| otlp::parse_file(signal, protobuf.clone()))?;
         if request.spans.is_empty() && request.losses.rejected > 0 {
             let cause = request.losses.cause.take().unwrap_or_default();
             request.losses.cause = Some(format!("it has no usable spans or log records, and may be metrics ({cause})"));
@@ -66,7 +72,7 @@ impl Parsed {
         let is_logs = matches!(first_member, Some(b"resourceLogs" | b"resource_logs"));
         either_signal(if is_logs { Signal::Logs } else { Signal::Traces }, |signal| {
             let (protobuf, mut losses) = otlp::read_json(signal, json.to_vec())?;
-            let request = parse_any_size(signal, protobuf.into())?;
+            let request = otlp::parse_file(signal, protobuf.into())?;
             losses.add(request.losses);
             Ok(otlp::Request { losses, ..request })
         })
@@ -95,20 +101,4 @@ fn locate(invalid: Invalid, json: &[u8], start: Place) -> (Place, String) {
     let lines = memchr::memchr_iter(b'\n', before).count() as u64;
     let column = before.iter().rev().take_while(|&&byte| byte != b'\n').count() + 1;
     (Place::Line(line + lines), format!("not OTLP JSON: {problem} at byte {column}"))
-}
-
-/// An exported trace may be larger than any request. It is then read one ResourceSpans at a time.
-fn parse_any_size(signal: Signal, mut protobuf: Bytes) -> Result<otlp::Request, Invalid> {
-    if protobuf.len() <= otlp::MAX_REQUEST_BYTES {
-        return otlp::parse_as(signal, protobuf);
-    }
-    let mut whole = otlp::Request::default();
-    while let Some(mut field) = protobuf.get(1..) {
-        let length = prost::decode_length_delimiter(&mut field).map_err(|_| Invalid::TooLarge)?;
-        let end = protobuf.len() - field.len().saturating_sub(length);
-        let part = otlp::parse_as(signal, protobuf.split_to(end))?;
-        whole.spans.extend(part.spans);
-        whole.losses.add(part.losses);
-    }
-    Ok(whole)
 }
