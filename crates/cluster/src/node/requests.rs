@@ -1,7 +1,7 @@
 //! The requests of a team's clients. Each is handed to the part that serves it.
 
 use tidewrack_engine::{Overloaded, Work};
-use tidewrack_spans::{SpanId, TraceId, otlp::Span};
+use tidewrack_spans::{SpanId, TraceId, otlp::{Record, Span}};
 
 use super::Node;
 use crate::{Caller, Error, FieldCursor, Packed, Scope, SearchReply, SearchRequest, TraceReader, write::Writing};
@@ -63,6 +63,17 @@ impl Node {
     pub async fn ingest(&self, caller: &Caller, work: &Work, spans: Vec<Span>) -> Result<u64, Error> {
         self.0.bucket.is_kept()?;
         self.0.writing.ingest(caller, work, spans).await
+    }
+
+    /// The same for the spans of log records, which come in the same order as their `records`.
+    pub async fn ingest_logs(
+        &self,
+        caller: &Caller,
+        work: &Work,
+        spans: Vec<Span>,
+        records: Vec<Record>,
+    ) -> Result<u64, Error> {
+        self.ingest(caller, work, self.0.reading.without_former(caller, work, spans, records).await?).await
     }
 
     /// The same for a request that is still compressed, which only its writer then decodes. `None` means that nothing

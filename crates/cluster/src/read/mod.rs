@@ -9,6 +9,7 @@ mod cursor;
 mod directories;
 mod early_snippets;
 mod fields;
+mod former;
 mod gathered;
 mod hedge;
 mod keeper;
@@ -50,6 +51,7 @@ pub struct Reading {
     replica: Arc<Replica>,
 
     witnesses: fields::Witnesses,
+    earlier: former::Earlier,
     routes: route::Routes,
     /// The bytes in the temporary files of searches.
     spilled: Arc<std::sync::atomic::AtomicU64>,
@@ -68,6 +70,7 @@ impl Reading {
             replica: replica.clone(),
 
             witnesses: fields::Witnesses::default(),
+            earlier: former::Earlier::default(),
             routes: route::Routes::default(),
             spilled: Arc::default(),
             coordinating: hedge::Usual::default(),

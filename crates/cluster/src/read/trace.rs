@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use futures::FutureExt;
 use tidewrack_engine::{Permit, Share, Work};
 use tidewrack_index::{Filter, Hit, Order, Search};
-use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
+use tidewrack_spans::{SpanId, SpanKey, TraceId, otlp::Span, query::Query};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -30,6 +30,9 @@ const AHEAD: usize = 8;
 /// What a span takes beside its bytes.
 const SPAN_MEMORY: u64 = 512;
 
+/// Takes the hits that are not to be read out of a page.
+type Sieve = Box<dyn FnMut(&mut Vec<(u32, Hit)>) + Send + Sync>;
+
 /// The spans of one trace, oldest first, all of one snapshot. It fails if the rest of them is no longer there.
 pub struct TraceReader {
     snapshot: Arc<Snapshot>,
@@ -43,6 +46,9 @@ pub struct TraceReader {
     is_doubted: bool,
     /// The size of the origins of the last chunk, once there has been one. Each chunk has its own copy of them.
     origins: Option<usize>,
+    /// The most spans in a chunk. No hit tells how large its origin is, so this follows the chunks before.
+    most: usize,
+    sieve: Sieve,
 }
 
 impl Reading {
@@ -55,20 +61,27 @@ impl Reading {
         span: Option<SpanId>,
     ) -> Result<TraceReader> {
         let filter = Filter { trace: Some(trace), span, ..Filter::default() };
-        Ok(TraceReader {
-            snapshot: Arc::new(work.within(Snapshot::take(self, caller, work, None)).await??),
-            search: plain_search(Query::And(Vec::new()), filter, Order::Oldest, PAGE),
+        let snapshot = work.within(Snapshot::take(self, caller, work, None)).await??;
+        Ok(TraceReader::new(snapshot, Query::And(Vec::new()), filter, Box::new(|_| ())))
+    }
+}
+
+impl TraceReader {
+    pub(super) fn new(snapshot: Snapshot, query: Query, filter: Filter, sieve: Sieve) -> Self {
+        Self {
+            snapshot: Arc::new(snapshot),
+            search: plain_search(query, filter, Order::Oldest, PAGE),
             located: VecDeque::new(),
             more: Some(None),
             fetching: VecDeque::new(),
             delivered: None,
             is_doubted: false,
             origins: None,
-        })
+            most: PAGE,
+            sieve,
+        }
     }
-}
 
-impl TraceReader {
     /// Reads only the last of the spans, or the last that starts at a time.
     pub async fn last(mut self, start: Option<u64>) -> Result<Option<TraceChunk>> {
         let filter = Filter {
@@ -93,7 +106,7 @@ impl TraceReader {
             unreachable!("replanning gives up")
         };
         let chunk = work.within(chunk).await??;
-        self.origins = chunk.as_ref().map(|chunk| origin_sizes(&chunk.spans).sum());
+        chunk.iter().for_each(|chunk| self.follow(&chunk.spans));
         self.deliver(chunk.as_ref().and_then(|chunk| Some(chunk.spans.last()?.key)));
         Ok(chunk)
     }
@@ -121,6 +134,13 @@ impl TraceReader {
         self.more.is_some() || !self.located.is_empty() || !self.fetching.is_empty()
     }
 
+    /// Sizes the next chunks by this one's origins. The largest would be in a chunk of any size.
+    fn follow(&mut self, spans: &[Span]) {
+        let (all, largest) = origin_sizes(spans).fold((0, 0), |(all, largest), one| (all + one, one.max(largest)));
+        let fitting = spans.len() * largest.max(CHUNK_BYTES as usize) / (all - largest).max(1);
+        (self.origins, self.most) = (Some(all), fitting.min(2 * self.most).clamp(1, PAGE));
+    }
+
     fn resume(&self) -> Work {
         if self.delivered.is_some() {
             // The time that the client took over the last chunk is not the cluster's.
@@ -134,9 +154,14 @@ impl TraceReader {
         self.snapshot.work.delivered();
     }
 
-    /// Goes back to the last span that was delivered, in a newer view.
-    async fn recover(&mut self, fault: Fault, replans: usize) -> Outcome<()> {
+    /// Goes back to the last span that was delivered.
+    fn go_back(&mut self) {
         (self.located, self.fetching, self.more) = (VecDeque::new(), VecDeque::new(), Some(self.delivered));
+    }
+
+    /// The same in a newer view.
+    async fn recover(&mut self, fault: Fault, replans: usize) -> Outcome<()> {
+        self.go_back();
         let newer = match self.delivered {
             Some(_) => self.snapshot.replan(fault, replans).await?,
             None => self.snapshot.start_again(fault, replans).await?,
@@ -163,7 +188,7 @@ impl TraceReader {
     async fn locate(&mut self) -> Outcome<()> {
         let Some(after) = self.more else { return Ok(()) };
         self.check_whole().await?;
-        let hits = loop {
+        let mut hits = loop {
             match Plan::new(&self.snapshot, Search { after, ..self.search.clone() }).page().await {
                 Err(Fault::Final(error)) if error.may_be_for_size() && self.search.limit > 1 => {
                     self.search.limit = self.search.limit.div_ceil(8);
@@ -175,14 +200,27 @@ impl TraceReader {
         if hits_memory(&hits) < CHUNK_BYTES as usize {
             self.search.limit = PAGE.min(2 * self.search.limit);
         }
+        (self.sieve)(&mut hits);
         self.located = hits.into();
         Ok(())
     }
 
     async fn fetch_next(&mut self) -> Outcome<Option<TraceChunk>> {
+        loop {
+            match self.fetch_ahead().await {
+                Err(Fault::Final(error)) if error.may_be_for_size() && self.most > 1 => {
+                    (self.origins, self.most) = (None, self.most.div_ceil(8));
+                    self.go_back();
+                }
+                chunk => return chunk,
+            }
+        }
+    }
+
+    async fn fetch_ahead(&mut self) -> Outcome<Option<TraceChunk>> {
         let ahead = if self.origins.is_some_and(|bytes| bytes as u64 <= CHUNK_BYTES) { AHEAD } else { 1 };
         while self.fetching.len() < ahead {
-            if self.located.is_empty() {
+            while self.located.is_empty() && self.more.is_some() {
                 self.locate().await?;
             }
             if self.located.is_empty() {
@@ -190,7 +228,7 @@ impl TraceReader {
             }
             let (mut count, mut bytes) = (0, 0);
             while let Some((_, hit)) =
-                self.located.get(count).filter(|(_, hit)| count == 0 || bytes + hit.size <= CHUNK_BYTES)
+                self.located.get(count).filter(|(_, hit)| count == 0 || count < self.most && bytes + hit.size <= CHUNK_BYTES)
             {
                 (count, bytes) = (count + 1, bytes + hit.size + SPAN_MEMORY);
             }

@@ -55,7 +55,9 @@ pub(super) struct FieldTally<'a> {
     /// Those of the columns, from the first batch on.
     selections: Vec<Selection>,
     /// The mixed fields of the columns. Only the whole span tells what they hold.
-    mixed: Vec<Selection>,
+    mixed: Vec<(Selection, bool)>,
+    /// The waiting spans of no duration. The flag of a mixed field says that it counts only in those.
+    instants: Vec<Owner>,
     numbers: Option<NumberTerms>,
     /// The matches that wait: a span, its origin and its trace each.
     waiting: Vec<([Owner; 2], TraceId)>,
@@ -88,6 +90,7 @@ impl<'a> FieldTally<'a> {
             columns,
             selections: Vec::new(),
             mixed: Vec::new(),
+            instants: Vec::new(),
             numbers: None,
             waiting: Vec::new(),
         })
@@ -97,6 +100,7 @@ impl<'a> FieldTally<'a> {
         self.sighter.iter_mut().for_each(|sighter| sighter.add_row(row));
         if !self.columns.is_empty() {
             self.waiting.push(([Owner::Span(row.recipe), Owner::Origin(row.origin)], row.key.trace));
+            self.instants.extend((row.end == row.key.start).then_some(Owner::Span(row.recipe)));
         }
     }
 
@@ -115,7 +119,7 @@ impl<'a> FieldTally<'a> {
 
     pub fn memory(&self) -> usize {
         let counted = |column: &Column| if let Goal::Count(counter) = &column.goal { counter.memory() } else { 0 };
-        2 * size_of_val(&self.waiting[..])
+        2 * (size_of_val(&self.waiting[..]) + size_of_val(&self.instants[..]))
             + self.columns.iter().map(counted).sum::<usize>()
             + self.sighter.as_ref().map_or(0, Sighter::memory)
     }
@@ -139,8 +143,8 @@ impl<'a> FieldTally<'a> {
         if self.selections.is_empty() {
             let selections = Selections::of_fields(reader, &self.fields(), kept).await?;
             self.selections = self.columns.iter().map(|column| selections.of(column.fields)).collect();
-            let mixed = self.columns.iter().filter_map(|column| column.fields.mixed_fields());
-            self.mixed = mixed.map(|fields| selections.of(&fields)).collect();
+            let mixed = |fields: &Fields| Some((selections.of(&fields.mixed_fields()?), fields.is_mixed_only_in_instants()));
+            self.mixed = self.columns.iter().filter_map(|column| mixed(column.fields)).collect();
         }
         let (mut matches, mut claim) = (std::mem::take(&mut self.waiting), Claim::empty(reader.io()));
         claim.grow(64 * matches.len())?;
@@ -220,13 +224,16 @@ impl<'a> FieldTally<'a> {
         owners: &[Owner],
         (claim, kept): (&mut Claim<'_, R::Io>, &mut Claim<'_, R::Io>),
     ) -> Result<(Vec<Use>, Vec<Share>, Vec<u32>)> {
+        let mut instants = std::mem::take(&mut self.instants);
+        instants.sort_unstable();
         if !reader.lists_numbers() {
             return Ok((Vec::new(), Vec::new(), (0..owners.len() as u32).collect()));
         }
         let (mut uses, mut distinct) = (Vec::<Use>::new(), HashMap::<(Vec<Range<u32>>, bool), u32>::default());
         let mut untold = Vec::new();
         let note = |owner: usize, _, runs: &[Run]| {
-            if self.mixed.iter().any(|fields| runs.iter().any(|run| fields.has(run.field))) {
+            let mut mixed = self.mixed.iter().filter(|(_, only)| !only || instants.binary_search(&owners[owner]).is_ok());
+            if mixed.any(|(fields, _)| runs.iter().any(|run| fields.has(run.field))) {
                 untold.push(owner as u32);
             }
             for value in values_of(runs) {
@@ -240,7 +247,7 @@ impl<'a> FieldTally<'a> {
             }
             Ok(())
         };
-        if self.selections.iter().chain(&self.mixed).any(|fields| !fields.is_empty()) {
+        if self.selections.iter().chain(self.mixed.iter().map(|(fields, _)| fields)).any(|fields| !fields.is_empty()) {
             reader.visit_recipes(owners, note).await?;
         }
 

@@ -7,11 +7,16 @@ use super::{
     schema::{Kind, Message},
     span::combine,
     values::key_value,
-    wire::{FIXED32, FIXED64, Fields, VARINT, Varint, child, children, field_len, offset, put_header},
+    wire::{FIXED32, FIXED64, Field, Fields, VARINT, Varint, child, children, field_len, offset, put_header},
 };
 use crate::SpanId;
 
-const EVENT_NAME: &str = "event.name";
+pub const EVENT_NAME: &str = "event.name";
+/// Fields of a record: its time and its event's name,
+pub const TIME: u32 = 1;
+pub const NAME: u32 = 12;
+/// and those that its span may not tell: the name of early versions of OTLP, and the observed time.
+pub const UNKEPT: [u32; 2] = [4, 11];
 
 /// What an origin adds to the ids of its records.
 pub fn seed(origin: &Origin) -> u64 {
@@ -24,9 +29,19 @@ pub fn seed(origin: &Origin) -> u64 {
 pub struct Record {
     /// Of the record and its origin. It must never change, or a record sent again would make a second span.
     pub(super) hash: u64,
+    /// The same without its times and names.
+    pub(super) content: u64,
+    /// The hashes of the [`UNKEPT`] fields.
+    pub(super) unkept: [u64; 2],
 }
 
 impl Record {
+    pub(super) fn new(hashes: Hashes, seed: u64, start: u64) -> Record {
+        let content = [TIME, NAME].iter().chain(&UNKEPT).fold(hashes, |hashes, &number| hashes.with(number, 0));
+        let unkept = UNKEPT.map(|number| hashes.0[number as usize - 1]);
+        Record { hash: hashes.sum(seed), content: content.sum(seed ^ start), unkept }
+    }
+
     /// Its id, if so many equal ones come before it in its request.
     pub fn id(&self, earlier: u32) -> SpanId {
         SpanId(self.hash.wrapping_add(earlier.into()).max(1).to_be_bytes())
@@ -42,7 +57,7 @@ pub fn as_span(record: &[u8], seed: u64) -> Result<(Vec<u8>, Record), &'static s
     }
     let time = if int(1) == 0 { int(11) } else { int(1) };
     // The id comes first, so that its buffer is freed before the span's is made.
-    let known = Record { hash: hash(record, seed) };
+    let known = Record::new(Hashes::canonical(Fields(record)), seed, time);
 
     let mut span = Vec::with_capacity(record.len() + 128);
     put_bytes(&mut span, 1, trace);
@@ -89,23 +104,47 @@ fn named_by_attribute(record: &[u8]) -> &[u8] {
     attribute.map_or(&[], |(_, value)| child(value, 1))
 }
 
-/// The order of fields, and whether empty ones are written, differ between encoders and don't count at any depth.
-fn hash(record: &[u8], seed: u64) -> u64 {
-    let (mut by_number, mut buffer) = ([0; 12], Vec::new());
-    for field in Fields(record) {
-        let Some(spec) = Message::LogRecord.field(field.number) else { continue };
-        let Some(hash) = by_number.get_mut(field.number as usize - 1) else { continue };
-        *hash = match spec.kind {
-            Kind::Message(inner) => match canonical::rewrite(inner, field.bytes, &mut buffer) {
-                [] => continue,
-                bytes => xxh3_64_with_seed(bytes, *hash),
-            },
-            Kind::Id(_) if field.bytes.iter().all(|&byte| byte == 0) => continue,
-            _ if field.int == 0 && field.bytes.is_empty() => continue,
-            _ => xxh3_64_with_seed(field.bytes, *hash ^ field.int),
-        };
+/// A hash for each field of a record, by its number.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Hashes([u64; 12]);
+
+impl Hashes {
+    /// The order of fields, and whether empty ones are written, differ between encoders and don't count at any depth.
+    pub fn canonical<'a>(fields: impl Iterator<Item = Field<'a>>) -> Hashes {
+        let (mut hashes, mut buffer) = (Hashes([0; 12]), Vec::new());
+        for field in fields {
+            match Message::LogRecord.field(field.number).map(|spec| spec.kind) {
+                Some(Kind::Message(inner)) => {
+                    hashes.add(field.number, 0, canonical::rewrite(inner, field.bytes, &mut buffer));
+                }
+                Some(Kind::Id(_)) if field.bytes.iter().all(|&byte| byte == 0) => {}
+                _ => hashes.add(field.number, field.int, field.bytes),
+            }
+        }
+        hashes
     }
-    xxh3_64_with_seed(by_number.map(u64::to_le_bytes).as_flattened(), seed)
+
+    /// Of the bytes as they were sent, which is what format 2 hashed.
+    pub fn literal<'a>(fields: impl Iterator<Item = Field<'a>>) -> Hashes {
+        let mut hashes = Hashes([0; 12]);
+        fields.for_each(|field| hashes.add(field.number, field.int, field.bytes));
+        hashes
+    }
+
+    pub fn add(&mut self, number: u32, int: u64, bytes: &[u8]) {
+        if let Some(hash) = self.0.get_mut(number as usize - 1).filter(|_| int != 0 || !bytes.is_empty()) {
+            *hash = xxh3_64_with_seed(bytes, *hash ^ int);
+        }
+    }
+
+    pub fn with(mut self, number: u32, hash: u64) -> Hashes {
+        self.0[number as usize - 1] = hash;
+        self
+    }
+
+    pub fn sum(&self, seed: u64) -> u64 {
+        xxh3_64_with_seed(self.0.map(u64::to_le_bytes).as_flattened(), seed)
+    }
 }
 
 /// A number, which like any encoder it leaves out if that is zero.

@@ -11,6 +11,7 @@ mod allowance;
 mod canonical;
 mod check;
 mod copies;
+mod former;
 mod input;
 mod json;
 mod log;
@@ -25,6 +26,7 @@ mod wire;
 use std::borrow::Cow;
 
 pub use copies::Copies;
+pub use former::Resends;
 pub use input::SPARE_BYTES;
 pub use json::{JsonReader, JsonWriter, json_to_protobuf, read_json, write_json};
 pub use log::Record;

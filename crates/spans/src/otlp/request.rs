@@ -248,8 +248,11 @@ impl Parser {
     /// Returns whether it was valid.
     fn add(&mut self, body: Usable<Normal>) -> Result<bool, Invalid> {
         match body.and_then(|body| Span::checked(self.origin.clone()?, body).map_err(Flaw::Ids)) {
-            Ok(span) => {
+            Ok(mut span) => {
                 self.allow(|allowance| allowance.admit(&span))?;
+                if self.source == Source::Client && span.tell_apart() {
+                    self.allocated += span.body.len();
+                }
                 self.allocated += size_of::<Span>();
                 self.request.spans.push(span);
                 Ok(true)

@@ -26,6 +26,7 @@ pub struct Field<'a> {
 }
 
 /// The fields of a message. As an iterator it ends at the first broken one, which suits checked messages.
+#[derive(Clone)]
 pub struct Fields<'a>(pub &'a [u8]);
 
 impl<'a> Fields<'a> {

@@ -121,6 +121,8 @@ pub(super) enum Keys {
     Events,
     /// Those that hold its name.
     EventNames,
+    /// A span's name, which is all that some log records have of their event's.
+    Name,
     /// Those that say what kind of work a span is.
     Kinds,
     /// Those that may hold a model's answer as JSON text.
@@ -139,6 +141,7 @@ impl Keys {
             Keys::ToolNames => field == "tool" || is_covered(TOOL_NAMES),
             Keys::Events => is_covered(EVENT_KEYS),
             Keys::EventNames => matches!(field, "name" | "event.name"),
+            Keys::Name => field == "name",
             Keys::Kinds => KIND_KEYS.contains(&field),
             Keys::Answers => ANSWER_KEYS.contains(&field) || RESULT_KEYS.contains(&field),
             Keys::ToolSpans => {
@@ -193,9 +196,15 @@ impl Fields {
         self.mixed().map(Fields::of_keys)
     }
 
+    /// Whether it takes from those only in spans of no duration.
+    pub fn is_mixed_only_in_instants(&self) -> bool {
+        self.mixed() == Some(Keys::Name)
+    }
+
     pub(super) fn mixed(&self) -> Option<Keys> {
         match self.name.as_str() {
             "input" | "output" => Some(Keys::Events),
+            "event.name" => Some(Keys::Name),
             "tool" => Some(if self.is_names() { Keys::ToolSpanNames } else { Keys::ToolSpans }),
             _ => None,
         }

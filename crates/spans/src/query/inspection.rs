@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Comparison, Equality, Fields, Pattern, Phrase, Query};
+use super::{Comparison, Equality, Fields, Pattern, Phrase, Query, fields::Keys};
 use crate::otlp::{STATUS_MESSAGE, Value};
 
 /// An `OR` of more inspections of the same fields than this becomes one, so that a span is read once for them all.
@@ -87,7 +87,12 @@ impl Inspection {
             _ => return None,
         };
         let mixed = fields.mixed().and_then(|_| Inspection::of_leaf(leaf))?;
-        Some(Inspection { guard: fields.guard(|keys| mixed.test.implied(keys)), ..mixed })
+        let mut guard = fields.guard(|keys| mixed.test.implied(keys));
+        if fields.mixed() == Some(Keys::Name) {
+            // Today's log records have their name in both fields, and need not be read.
+            guard = Query::And(vec![guard, Query::Not(Box::new(leaf.clone()))]);
+        }
+        Some(Inspection { guard, ..mixed })
     }
 
     /// The branches of an `OR` for some phrases, or some equalities, in the same fields.

@@ -130,6 +130,7 @@ impl Fields {
                 in_events,
                 both(keys, has(Keys::Kinds, &["tool"])),
             ]),
+            Some(Keys::Name) => within(Fields::of_keys(Keys::Name)),
             _ => in_events,
         }
     }
@@ -227,6 +228,10 @@ impl<'a> Picker<'a> {
         if let Some(field) = self.values.new_field() {
             let mixed = |fields: &Fields| {
                 let span = self.span.filter(|_| fields.may_take_from(field))?;
+                if fields.mixed() == Some(Keys::Name) {
+                    let is_own = matches!(self.value, Value::Text { text, .. } if std::ptr::eq(text, span.name()));
+                    return (is_own && span.is_former_event()).then_some(Share::All);
+                }
                 let (name, kind) = *self.about.get_or_init(|| (span.name(), Kind::of(span)));
                 Setting { field, event: self.values.event_name().unwrap_or(name), kind }.share(fields)
             };

@@ -106,3 +106,11 @@ fn a_span_borrows_no_more_names_from_its_request_than_a_node_can_hold() {
     // Each byte of this key becomes three.
     assert!(!is_taken(&[], &names(&[0xff; 2000], 200)));
 }
+
+#[test]
+fn spans_that_were_let_in_are_read_again_however_they_are_grouped() {
+    let alone = wrap(&[[span_with(vec![]).encode_to_vec(), field(9, &names(&[b'k'; 2000], 10))].concat()]);
+    let spans = vec![parse(alone).unwrap().spans.remove(0); 5];
+    assert_eq!(parse(otlp::encode(&spans)), Err(Invalid::TooRepetitive));
+    assert_eq!(otlp::parse_saved(otlp::encode(&spans).into()), Ok(spans));
+}

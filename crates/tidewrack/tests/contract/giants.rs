@@ -105,3 +105,23 @@ fn more_traces_than_one_pass_holds_are_counted_and_paged() {
     let second = team.search(with(search, json!({"cursor": first["next_cursor"]})));
     assert_eq!((first["total"].as_u64(), numbers(&second["hits"])), (Some(TRACES), vec![3, 4]));
 }
+
+#[test]
+fn a_trace_of_small_spans_with_large_resources_is_read() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let team = cluster.team();
+    let group = |number| {
+        let mut group = protobuf_request(vec![protobuf_text(1, number, "small")]).resource_spans.remove(0);
+        group.schema_url = format!("{number:8}").repeat(3_000);
+        group
+    };
+    for first in (1..=3_000).step_by(500) {
+        let request = ExportTraceServiceRequest { resource_spans: (first..first + 500).map(group).collect() };
+        eventually("room", || (team.export(PROTOBUF, "identity", request.encode_to_vec()).status == 200).then_some(()));
+    }
+    cluster.fresh_and_sealed(|| {
+        let read = team.call(Method::GET, &trace_path(1), |request| request.header("accept", PROTOBUF));
+        assert_eq!(read.status, 200, "{}", read.text());
+        assert_eq!(ExportTraceServiceRequest::decode(read.body).unwrap().resource_spans.len(), 3_000);
+    });
+}

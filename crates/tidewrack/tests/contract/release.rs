@@ -12,12 +12,15 @@ use std::{
     process::Command,
 };
 
+use opentelemetry_proto::tonic::{common::v1::KeyValue, trace::v1 as trace};
+use prost::Message;
+use reqwest::Method;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
     client::*,
-    cluster::{Cluster, Ports, Process, eventually, up_argv},
+    cluster::{BINARY, Cluster, Ports, Process, eventually, up_argv},
 };
 
 /// A node's peer port is its identity, so the sample needs the ports that it was made with.
@@ -33,7 +36,11 @@ fn first_request() -> [Value; 3] {
 }
 
 fn start(dir: &Path) -> (Process, Cluster) {
-    let ports = Ports::claim_within(BASE_PORT..BASE_PORT + 1);
+    start_at(BASE_PORT, dir)
+}
+
+fn start_at(base_port: u16, dir: &Path) -> (Process, Cluster) {
+    let ports = Ports::claim_within(base_port..base_port + 1);
     (Process::spawn(&up_argv(dir, &ports, &OPTIONS), &Value::Null, None), Cluster::attach(dir.into(), ports))
 }
 
@@ -97,6 +104,57 @@ fn resume(sample: &Path) {
     admin.post("/v1/admin/compact", json!({})).ok();
     eventually("one segment", || (admin.get("/v1/admin/status").ok()["teams"]["acme"]["segments"] == 1).then_some(()));
     check();
+}
+
+/// Format 2 saved the sample's two requests, of which the first is sealed. Each has four records, whose ids depended on
+/// how they are written.
+#[test]
+fn log_records_of_format_2_are_found_by_event_name_and_never_doubled() {
+    let sample = committed_sample(2).with_file_name("logs-v2");
+    let dir = copy_of(&sample);
+    let (_up, cluster) = start_at(13_216, dir.path());
+    let team = cluster.client(&fs::read_to_string(sample.join("api-key")).unwrap());
+    let as_sent = fs::read_to_string(sample.join("requests.json")).unwrap();
+    let post = |logs: &Value| {
+        team.call(Method::POST, "/v1/logs", |request| request.header("content-type", JSON).body(logs.to_string())).ok();
+    };
+    let send = |requests: &str| {
+        let requests: Vec<Value> = serde_json::from_str(requests).unwrap();
+        requests.iter().for_each(post);
+    };
+    let tidy = as_sent.replace(r#""scope": {}, "#, "").replace(r#""spanId": "0000000000000000", "#, "");
+    // It has all of a record's shape, but is none.
+    let alike = trace::Span {
+        attributes: vec![KeyValue { key: "body".into(), ..KeyValue::default() }],
+        name: "gen_ai.choice".into(),
+        trace_id: vec![3; 16],
+        span_id: vec![3; 8],
+        ..trace::Span::default()
+    };
+    assert_eq!(team.export(PROTOBUF, "identity", protobuf_request(vec![alike]).encode_to_vec()).status, 200);
+
+    cluster.fresh_and_sealed(|| {
+        send(&as_sent);
+        send(&tidy);
+        assert_eq!(team.count("heron"), 8);
+        let queries = ["@event.name:choice", "@event.name:=gen_ai.choice", "@event.name:REGEX(\"^gen\")", "@event.name:log"];
+        assert_eq!(queries.map(|q| team.count(q)), [4, 4, 4, 0]);
+        let counts = &team.search(json!({"count_by": ["@event.name"]}))["counts"]["@event.name"];
+        assert_eq!(counts, &json!([{"value": "gen_ai.choice", "count": 4}]));
+    });
+
+    std::fs::write(dir.path().join("again.json"), &as_sent).unwrap();
+    let import = Command::new(BINARY).args(["import", "again.json", "--dir", ".", "--key", &team.key]).current_dir(&dir).output();
+    assert!(import.unwrap().status.success());
+    assert_eq!(team.count("heron"), 8);
+
+    // A record that was observed at another time is another, and so is an equal one in the same request.
+    send(&as_sent.replace("1000004321", "1000004322"));
+    assert_eq!(team.count("heron"), 10);
+    let mut twice: Value = serde_json::from_str::<Value>(&as_sent).unwrap()[0].clone();
+    twice["resourceLogs"] = json!([twice["resourceLogs"][0], twice["resourceLogs"][0]]);
+    (0..2).for_each(|_| post(&twice));
+    assert_eq!(team.count("heron"), 14);
 }
 
 #[test]

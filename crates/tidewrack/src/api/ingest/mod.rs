@@ -96,7 +96,12 @@ async fn save(team: &Team, work: &Work, body: Vec<u8>, format: Format, mut hold:
     let body = Vec::from(body);
     let decoding = async move { decode(body, format, (&node, &inner), &mut hold).await.map(|request| (request, hold)) };
     let (request, _hold) = if large { work.run(decoding).await } else { work.step(decoding).await }?;
-    Ok(response(request.losses, team.node().ingest(&team.caller, work, request.spans).await?))
+    let otlp::Request { spans, losses, records, .. } = request;
+    let expired = match format.signal {
+        Signal::Traces => team.node().ingest(&team.caller, work, spans).await,
+        Signal::Logs => team.node().ingest_logs(&team.caller, work, spans, records).await,
+    };
+    Ok(response(losses, expired?))
 }
 
 fn response(mut losses: Losses, expired: u64) -> ExportResponse {

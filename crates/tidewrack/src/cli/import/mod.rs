@@ -73,8 +73,12 @@ pub async fn run(args: Args) -> Result<()> {
                     }
                 }
                 for (mut span, record) in group.items {
-                    record.iter().filter(|_| group.are_parts).for_each(|record| copies.renumber(&mut span, record));
-                    sender.push(span).await?;
+                    record.iter().filter(|_| group.are_parts).for_each(|(record, _)| copies.renumber(&mut span, record));
+                    // Only the cluster can tell whether it has a record under a former id. It would number later copies anew.
+                    match record.filter(|(record, _)| record.id(0) == span.key.span) {
+                        Some((_, original)) => sender.push_record(span, original).await?,
+                        None => sender.push(span).await?,
+                    }
                 }
                 progress.set_message(count(sender.saved(), "span"));
             }

@@ -11,8 +11,8 @@ use super::file::{self, Document, Place};
 /// A record is one batch of the Collector's, so one that inflates past this is damaged.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
 
-/// A span, with what is known of the log record that it stands for, if it does.
-pub type Item = (Span, Option<Record>);
+/// A span, with the log record that it stands for and that one's message, if it does.
+pub type Item = (Span, Option<(Record, Bytes)>);
 
 /// What some documents held.
 #[derive(Default)]
@@ -34,7 +34,7 @@ impl Parsed {
             Place::Record(_) => self.record(&bytes).map_err(|error| (place, error.to_string())),
         };
         match outcome {
-            Ok(otlp::Request { spans, losses, records, .. }) => {
+            Ok(otlp::Request { spans, losses, records, originals }) => {
                 if losses.rejected > 0 {
                     self.problems.push((place, losses.to_string()));
                 } else if spans.is_empty() && !losses.is_empty() {
@@ -42,7 +42,7 @@ impl Parsed {
                 } else {
                     self.ignored.add(losses);
                 }
-                let mut records = records.into_iter();
+                let mut records = records.into_iter().zip(originals);
  self.items.extend(spans.into_iter().map(|span| (span, records.next())));
             }
             Err(problem) => self.problems.push(problem),

@@ -11,7 +11,7 @@ use prost::Message;
 use reqwest::{Method, header};
 use tidewrack_spans::{
     SpanKey,
-    otlp::{self, Losses, Span},
+    otlp::{self, Losses, Signal, Span},
 };
 use tokio::task::JoinHandle;
 
@@ -23,11 +23,21 @@ const BATCH_SPANS: usize = 10_000;
 /// How many spans a batch had, and those that the node rejected.
 type Sent = Result<(u64, Losses)>;
 
+/// Spans that wait for more. For logs, each has its record in place of its body, so that they are encoded as logs.
+#[derive(Default)]
+struct Batch {
+    spans: Vec<Span>,
+    keys: HashSet<SpanKey>,
+    bytes: usize,
+    /// How many were pushed.
+    count: u64,
+}
+
 pub struct Sender {
     client: Client,
     concurrency: usize,
-    batch: Vec<Span>,
-    batch_bytes: usize,
+    /// By signal.
+    batches: [Batch; 2],
     /// Oldest first.
     in_flight: VecDeque<(HashSet<SpanKey>, JoinHandle<Sent>)>,
     saved: u64,
@@ -39,8 +49,7 @@ impl Sender {
         Sender {
             client,
             concurrency,
-            batch: Vec::new(),
-            batch_bytes: 0,
+            batches: Default::default(),
             in_flight: VecDeque::new(),
             saved: 0,
             refused: Losses::default(),
@@ -58,32 +67,48 @@ impl Sender {
     }
 
     pub async fn push(&mut self, span: Span) -> Result<()> {
-        let shares_origin = self.batch.last().is_some_and(|last| last.origin == span.origin);
-        self.batch_bytes +=
+        self.add(Signal::Traces, span).await
+    }
+
+    /// Sends a log record in place of its span.
+    pub async fn push_record(&mut self, span: Span, record: Bytes) -> Result<()> {
+        self.add(Signal::Logs, Span { body: record, ..span }).await
+    }
+
+    async fn add(&mut self, signal: Signal, span: Span) -> Result<()> {
+        let batch = &mut self.batches[signal as usize];
+        batch.count += 1;
+        // In one request, a record that is sent again would be a second span.
+        if !batch.keys.insert(span.key) && signal == Signal::Logs {
+            return Ok(());
+        }
+        let shares_origin = batch.spans.last().is_some_and(|last| last.origin == span.origin);
+        batch.bytes +=
             span.body.len() + if shares_origin { 0 } else { span.origin.resource.len() + span.origin.scope.len() };
-        self.batch.push(span);
-        if self.batch_bytes >= BATCH_BYTES || self.batch.len() >= BATCH_SPANS {
-            self.dispatch().await?;
+        batch.spans.push(span);
+        if batch.bytes >= BATCH_BYTES || batch.spans.len() >= BATCH_SPANS {
+            self.dispatch(signal).await?;
         }
         Ok(())
     }
 
     /// Returns once every span pushed is saved.
     pub async fn flush(&mut self) -> Result<()> {
-        if !self.batch.is_empty() {
-            self.dispatch().await?;
+        for signal in [Signal::Traces, Signal::Logs] {
+            if self.batches[signal as usize].count > 0 {
+                self.dispatch(signal).await?;
+            }
         }
         self.wait_while(|sender| !sender.in_flight.is_empty()).await
     }
 
-    async fn dispatch(&mut self) -> Result<()> {
-        let keys: HashSet<SpanKey> = self.batch.iter().map(|span| span.key).collect();
+    async fn dispatch(&mut self, signal: Signal) -> Result<()> {
+        let Batch { spans, keys, count, .. } = std::mem::take(&mut self.batches[signal as usize]);
         self.wait_while(|Sender { in_flight, concurrency, .. }| {
             in_flight.len() >= *concurrency || in_flight.iter().any(|(earlier, _)| !earlier.is_disjoint(&keys))
         })
         .await?;
-        self.batch_bytes = 0;
-        self.in_flight.push_back((keys, tokio::spawn(send(self.client.clone(), std::mem::take(&mut self.batch)))));
+        self.in_flight.push_back((keys, tokio::spawn(send(self.client.clone(), signal, spans, count))));
         Ok(())
     }
 
@@ -99,10 +124,10 @@ impl Sender {
     }
 }
 
-async fn send(client: Client, spans: Vec<Span>) -> Sent {
-    let count = spans.len() as u64;
+async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> Sent {
+    let path = [if signal == Signal::Logs { "logs" } else { "traces" }];
     let body = Bytes::from(tokio::task::spawn_blocking(move || zstd::bulk::compress(&otlp::encode(&spans), 1)).await??);
-    let reply = client.send(Method::POST, &["traces"], |request| {
+    let reply = client.send(Method::POST, &path, |request| {
         let request = request.header(header::CONTENT_TYPE, "application/x-protobuf");
         request.header(header::CONTENT_ENCODING, "zstd").body(body.clone())
     });
