@@ -43,6 +43,12 @@ const COLUMNS: usize = 11;
 const IDS: usize = 32;
 const BLOCK_ROWS: Threshold = Threshold::new(128, 4);
 const BLOCK_LABEL_BYTES: usize = 16 << 10;
+/// Each block has a copy of its rows' services. With longer ones than this it goes on until its rows take as much as those,
+const LONG_SERVICE: usize = 256;
+/// or until either come to this.
+const GROWN_BLOCK: usize = 4 << 20;
+/// About what a row takes in its block.
+const ROW_BYTES: usize = 64;
 const ORIGIN_BLOCK_ROWS: Threshold = Threshold::new(2 << 10, 6);
 const TRACE_BLOCK_ROWS: Threshold = Threshold::new(1024, 2);
 
@@ -58,6 +64,8 @@ pub(crate) struct RowWriter {
     traces: Vec<u8>,
     trace_numbers: HashMap<TraceId, u64>,
     labels: Names,
+    /// Of the long services among them, and of the rest.
+    service_bytes: usize,
     label_bytes: usize,
     origins: Vec<u32>,
     recipes: Vec<u32>,
@@ -72,6 +80,10 @@ impl RowWriter {
     pub const ROW_MEMORY: usize = 2 * (4 + 4 + 8 + 8 + 2);
 
     pub fn push(&mut self, writer: &mut SegmentWriter<impl Output>, row: &Row) {
+        let has_long_service = row.service.len() > LONG_SERVICE;
+        if has_long_service && self.service_bytes >= GROWN_BLOCK && self.labels.find(row.service).is_none() {
+            self.end_block(&mut writer.tables);
+        }
         let block = writer.tables.blocks(Table::Rows);
         let next_trace = self.trace_numbers.len() as u64;
         let trace = *self.trace_numbers.entry(row.key.trace).or_insert(next_trace);
@@ -84,7 +96,8 @@ impl RowWriter {
         for (column, label) in [(NAME, row.name), (SERVICE, row.service)] {
             let known = self.labels.list.len();
             columns[column] = self.labels.id(label).into();
-            self.label_bytes += if self.labels.list.len() > known { label.len() } else { 0 };
+            let bytes = if column == SERVICE && has_long_service { &mut self.service_bytes } else { &mut self.label_bytes };
+            *bytes += if self.labels.list.len() > known { label.len() } else { 0 };
         }
         columns[START] = row.key.start;
         columns[DURATION] = row.end.wrapping_sub(row.key.start);
@@ -115,7 +128,8 @@ impl RowWriter {
         (segment.first_saved, segment.last_saved) =
             (segment.first_saved.min(row.saved), segment.last_saved.max(row.saved));
         segment.last_replaced = segment.last_replaced.max(row.replaced);
-        if self.grid.len() == BLOCK_ROWS.get() || self.label_bytes >= BLOCK_LABEL_BYTES {
+        let is_full = self.grid.len() >= BLOCK_ROWS.get() || self.label_bytes >= BLOCK_LABEL_BYTES;
+        if is_full && self.grid.len() * ROW_BYTES + self.label_bytes >= self.service_bytes.min(GROWN_BLOCK) {
             self.end_block(&mut writer.tables);
         }
     }
@@ -145,7 +159,7 @@ impl RowWriter {
         self.grid.clear();
         self.traces.clear();
         self.trace_numbers.clear();
-        (self.labels, self.label_bytes) = (Names::default(), 0);
+        (self.labels, self.service_bytes, self.label_bytes) = (Names::default(), 0, 0);
     }
 
     /// Writes the derived tables. Returns the first and last row of each of the origins.

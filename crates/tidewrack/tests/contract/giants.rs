@@ -125,3 +125,19 @@ fn a_trace_of_small_spans_with_large_resources_is_read() {
         assert_eq!(ExportTraceServiceRequest::decode(read.body).unwrap().resource_spans.len(), 3_000);
     });
 }
+
+#[test]
+fn long_service_names_are_stored_in_proportion_to_what_was_sent() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (name, team) = cluster.named_team();
+    let services = ["a", "b"].map(|letter| letter.repeat(100_000));
+    for (first, service) in (1..).zip(&services) {
+        let spans = (first..=4_000).step_by(2).map(|at| with(span(1, at, "small"), json!({"name": format!("step {at}")})));
+        team.export(JSON, "identity", document(service, spans).to_string()).ok();
+    }
+    cluster.flush();
+    let stored = cluster.admin().get("/v1/admin/status").ok()["teams"][&name]["stored_bytes"].as_u64().unwrap();
+    assert!(stored < 4 << 20, "{stored} bytes");
+    let counts = &team.search(json!({"limit": 0, "count_by": ["service"]}))["counts"]["service"];
+    assert!(*counts == json!(services.map(|service| json!({"value": service, "count": 2_000}))));
+}
