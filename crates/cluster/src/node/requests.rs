@@ -1,7 +1,10 @@
 //! The requests of a team's clients. Each is handed to the part that serves it.
 
 use tidewrack_engine::{Overloaded, Work};
-use tidewrack_spans::{SpanId, TraceId, otlp::{Record, Span}};
+use tidewrack_spans::{
+    SpanId, TraceId,
+    otlp::{Record, Span},
+};
 
 use super::Node;
 use crate::{Caller, Error, FieldCursor, Packed, Scope, SearchReply, SearchRequest, TraceReader, write::Writing};

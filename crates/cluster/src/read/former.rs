@@ -64,8 +64,10 @@ impl Reading {
                 write.extend_to(work.deadline());
                 let saved = &mut *saved.lock();
                 hits.retain(|(_, hit)| {
-                    let alike = &keys[keys.partition_point(|key| *key < SpanKey { span: SpanId::default(), ..hit.key })..];
-                    let is_alike = alike.first().is_some_and(|it| (it.start, it.trace) == (hit.key.start, hit.key.trace));
+                    let alike =
+                        &keys[keys.partition_point(|key| *key < SpanKey { span: SpanId::default(), ..hit.key })..];
+                    let is_alike =
+                        alike.first().is_some_and(|it| (it.start, it.trace) == (hit.key.start, hit.key.trace));
                     let is_sent = is_alike && alike.binary_search(&hit.key).is_ok();
                     saved.extend(is_sent.then_some(hit.key));
                     is_alike && !is_sent && hit.end == hit.key.start

@@ -227,8 +227,10 @@ impl TraceReader {
                 break;
             }
             let (mut count, mut bytes) = (0, 0);
-            while let Some((_, hit)) =
-                self.located.get(count).filter(|(_, hit)| count == 0 || count < self.most && bytes + hit.size <= CHUNK_BYTES)
+            while let Some((_, hit)) = self
+                .located
+                .get(count)
+                .filter(|(_, hit)| count == 0 || count < self.most && bytes + hit.size <= CHUNK_BYTES)
             {
                 (count, bytes) = (count + 1, bytes + hit.size + SPAN_MEMORY);
             }

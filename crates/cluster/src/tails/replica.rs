@@ -10,7 +10,7 @@ use tidewrack_index::Tail;
 use tidewrack_mesh::Journal;
 use tokio::time::timeout;
 
-use super::{NAMES_PER_BYTE, Turn, InUse, Pinned, SharedTail, Tails, stream};
+use super::{InUse, NAMES_PER_BYTE, Pinned, SharedTail, Tails, Turn, stream};
 use crate::{
     base::{
         Context,

@@ -3,7 +3,10 @@
 use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
 use tidewrack_mesh::Addr;
-use tidewrack_spans::{TraceId, otlp::{Origin, Span}};
+use tidewrack_spans::{
+    TraceId,
+    otlp::{Origin, Span},
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::limits::PART_BYTES;
@@ -102,13 +105,12 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan>
         let (is_new, shared) = (usize::from(last != Some((slot, origin))), origin_weight(&span.origin));
         let added = span_weight(span) + is_new * shared;
         // A huge origin would otherwise be sent again with every span.
-        let fits =
-            |plan: &&mut PartPlan| plan.spans.len() < part_spans && weight + added <= PART_BYTES + shared;
+        let fits = |plan: &&mut PartPlan| plan.spans.len() < part_spans && weight + added <= PART_BYTES + shared;
         match plans.last_mut().filter(|_| last.is_some_and(|(last, _)| last == slot)).filter(fits) {
             Some(plan) => {
                 plan.spans.push(at);
                 plan.bytes += span.body.len() + is_new * origin_bytes;
- weight += added;
+                weight += added;
             }
             None => {
                 let (Slot { node, lane }, large) = (slots[slot.0 as usize].clone(), slot.1);

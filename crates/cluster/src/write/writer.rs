@@ -19,6 +19,7 @@ use super::{
     Writing,
     extent::{Claim, OwnExtent},
     limits::{GIANT_PART, LARGE_PART},
+    split,
     wire::{self, Content, Form},
 };
 use crate::{
@@ -200,7 +201,7 @@ impl Writing {
             }
         };
         let opening = began.elapsed() - waited;
-        let turn = self.tails.turn_to_grow(work, write.bytes).await?;
+        let turn = self.tails.turn_to_grow(work, split::weight(spans)).await?;
         let waited = began.elapsed() - opening;
         // A task of its own, because a batch that was begun must reach the tail and the replicas even if its caller
         // leaves: the batches after it refer to its text.
@@ -221,7 +222,7 @@ impl Writing {
         let (own, held, began) = (claim.own.clone(), claim.held.clone(), Instant::now());
         // The tail is locked for writing only in short steps, so that its searches never wait for a large span.
         let (writing, shared) = (self.clone(), (own.clone(), held.tail.clone(), work.clone()));
-        let large = spans.iter().map(|span| span.body.len()).sum::<usize>() > LARGE_PART;
+        let large = split::weight(&spans) > LARGE_PART;
         let added = step_unless(large, &work, async move {
             let (own, tail, work) = shared;
             let (prepared, draft) = tail.read().await.prepare(&spans).await;

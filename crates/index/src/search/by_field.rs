@@ -143,7 +143,8 @@ impl<'a> FieldTally<'a> {
         if self.selections.is_empty() {
             let selections = Selections::of_fields(reader, &self.fields(), kept).await?;
             self.selections = self.columns.iter().map(|column| selections.of(column.fields)).collect();
-            let mixed = |fields: &Fields| Some((selections.of(&fields.mixed_fields()?), fields.is_mixed_only_in_instants()));
+            let mixed =
+                |fields: &Fields| Some((selections.of(&fields.mixed_fields()?), fields.is_mixed_only_in_instants()));
             self.mixed = self.columns.iter().filter_map(|column| mixed(column.fields)).collect();
         }
         let (mut matches, mut claim) = (std::mem::take(&mut self.waiting), Claim::empty(reader.io()));
@@ -232,7 +233,8 @@ impl<'a> FieldTally<'a> {
         let (mut uses, mut distinct) = (Vec::<Use>::new(), HashMap::<(Vec<Range<u32>>, bool), u32>::default());
         let mut untold = Vec::new();
         let note = |owner: usize, _, runs: &[Run]| {
-            let mut mixed = self.mixed.iter().filter(|(_, only)| !only || instants.binary_search(&owners[owner]).is_ok());
+            let mut mixed =
+                self.mixed.iter().filter(|(_, only)| !only || instants.binary_search(&owners[owner]).is_ok());
             if mixed.any(|(fields, _)| runs.iter().any(|run| fields.has(run.field))) {
                 untold.push(owner as u32);
             }

@@ -96,7 +96,8 @@ impl RowWriter {
         for (column, label) in [(NAME, row.name), (SERVICE, row.service)] {
             let known = self.labels.list.len();
             columns[column] = self.labels.id(label).into();
-            let bytes = if column == SERVICE && has_long_service { &mut self.service_bytes } else { &mut self.label_bytes };
+            let bytes =
+                if column == SERVICE && has_long_service { &mut self.service_bytes } else { &mut self.label_bytes };
             *bytes += if self.labels.list.len() > known { label.len() } else { 0 };
         }
         columns[START] = row.key.start;

@@ -390,7 +390,12 @@ fn next_child<'a>(fields: &mut Fields<'a>, number: u32, libraries: bool) -> Resu
 }
 
 /// Moves to the start of the next child within `left` bytes, and returns its number and length. `left` no longer includes the child.
-fn enter_child(input: &mut Input, left: &mut usize, number: u32, libraries: bool) -> Result<Option<(u32, usize)>, Invalid> {
+fn enter_child(
+    input: &mut Input,
+    left: &mut usize,
+    number: u32,
+    libraries: bool,
+) -> Result<Option<(u32, usize)>, Invalid> {
     let mut fields = Fields(&input[..*left]);
     let child = next_child(&mut fields, number, libraries)?.map(|field| (field.number, field.bytes.len()));
     let after = fields.0.len();

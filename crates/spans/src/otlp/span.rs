@@ -198,7 +198,10 @@ impl Normal {
 
     fn of(message: Message, bytes: Bytes) -> Result<Normal, Invalid> {
         let report = check(message, &bytes)?;
-        Ok(Normal::new(if report.needs_repair { repair(message, &bytes, report.growth).into() } else { bytes }, &report))
+        Ok(Normal::new(
+            if report.needs_repair { repair(message, &bytes, report.growth).into() } else { bytes },
+            &report,
+        ))
     }
 }
 

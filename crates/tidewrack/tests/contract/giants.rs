@@ -132,7 +132,8 @@ fn long_service_names_are_stored_in_proportion_to_what_was_sent() {
     let (name, team) = cluster.named_team();
     let services = ["a", "b"].map(|letter| letter.repeat(100_000));
     for (first, service) in (1..).zip(&services) {
-        let spans = (first..=4_000).step_by(2).map(|at| with(span(1, at, "small"), json!({"name": format!("step {at}")})));
+        let spans =
+            (first..=4_000).step_by(2).map(|at| with(span(1, at, "small"), json!({"name": format!("step {at}")})));
         team.export(JSON, "identity", document(service, spans).to_string()).ok();
     }
     cluster.flush();

@@ -137,14 +137,18 @@ fn log_records_of_format_2_are_found_by_event_name_and_never_doubled() {
         send(&as_sent);
         send(&tidy);
         assert_eq!(team.count("heron"), 8);
-        let queries = ["@event.name:choice", "@event.name:=gen_ai.choice", "@event.name:REGEX(\"^gen\")", "@event.name:log"];
+        let queries =
+            ["@event.name:choice", "@event.name:=gen_ai.choice", "@event.name:REGEX(\"^gen\")", "@event.name:log"];
         assert_eq!(queries.map(|q| team.count(q)), [4, 4, 4, 0]);
         let counts = &team.search(json!({"count_by": ["@event.name"]}))["counts"]["@event.name"];
         assert_eq!(counts, &json!([{"value": "gen_ai.choice", "count": 4}]));
     });
 
     std::fs::write(dir.path().join("again.json"), &as_sent).unwrap();
-    let import = Command::new(BINARY).args(["import", "again.json", "--dir", ".", "--key", &team.key]).current_dir(&dir).output();
+    let import = Command::new(BINARY)
+        .args(["import", "again.json", "--dir", ".", "--key", &team.key])
+        .current_dir(&dir)
+        .output();
     assert!(import.unwrap().status.success());
     assert_eq!(team.count("heron"), 8);
 

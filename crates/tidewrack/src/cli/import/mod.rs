@@ -73,7 +73,10 @@ pub async fn run(args: Args) -> Result<()> {
                     }
                 }
                 for (mut span, record) in group.items {
-                    record.iter().filter(|_| group.are_parts).for_each(|(record, _)| copies.renumber(&mut span, record));
+                    record
+                        .iter()
+                        .filter(|_| group.are_parts)
+                        .for_each(|(record, _)| copies.renumber(&mut span, record));
                     // Only the cluster can tell whether it has a record under a former id. It would number later copies anew.
                     match record.filter(|(record, _)| record.id(0) == span.key.span) {
                         Some((_, original)) => sender.push_record(span, original).await?,
@@ -135,7 +138,8 @@ fn read(path: &Path, progress: &ProgressBar, groups: &mpsc::Sender<JoinHandle<Pa
     let mut documents = Documents::open(progress.wrap_read(file))?;
     let mut ended = false;
     while !ended {
-        let (mut group, mut bytes, mut parsed) = (Vec::new(), 0, Parsed { are_parts: documents.are_parts(), ..Parsed::default() });
+        let (mut group, mut bytes, mut parsed) =
+            (Vec::new(), 0, Parsed { are_parts: documents.are_parts(), ..Parsed::default() });
         let mut broken = None;
         while bytes < GROUP_BYTES && !ended {
             match documents.next() {

@@ -43,7 +43,7 @@ impl Parsed {
                     self.ignored.add(losses);
                 }
                 let mut records = records.into_iter().zip(originals);
- self.items.extend(spans.into_iter().map(|span| (span, records.next())));
+                self.items.extend(spans.into_iter().map(|span| (span, records.next())));
             }
             Err(problem) => self.problems.push(problem),
         }
