@@ -139,6 +139,6 @@ fn long_service_names_are_stored_in_proportion_to_what_was_sent() {
     cluster.flush();
     let stored = cluster.admin().get("/v1/admin/status").ok()["teams"][&name]["stored_bytes"].as_u64().unwrap();
     assert!(stored < 4 << 20, "{stored} bytes");
-    let counts = &team.search(json!({"limit": 0, "count_by": ["service"]}))["counts"]["service"];
+    let counts = &team.search(json!({"limit": 0, "count_by": ["service"]}))["counts"]["service"]["values"];
     assert!(*counts == json!(services.map(|service| json!({"value": service, "count": 2_000}))));
 }

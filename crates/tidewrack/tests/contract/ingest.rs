@@ -74,9 +74,11 @@ fn an_unreadable_value_costs_one_span_and_ignored_members_are_named() {
     );
     assert_eq!(team.find(json!({})), [3, 1]);
 
-    let old = document("agent", [span(1, 5, "x")]).to_string().replace("scopeSpans", "instrumentationLibrarySpans");
-    let warning = &team.export(JSON, "identity", old).ok()["partialSuccess"];
-    assert!(warning["errorMessage"].as_str().unwrap().contains("instrumentationLibrarySpans"), "{warning}");
+    let under = |member| document("agent", [span(1, 5, "x")]).to_string().replace("scopeSpans", member);
+    let warning = &team.export(JSON, "identity", under("futureSpans")).ok()["partialSuccess"];
+    assert!(warning["errorMessage"].as_str().unwrap().contains("futureSpans"), "{warning}");
+    assert_eq!(team.export(JSON, "identity", under("instrumentationLibrarySpans")).ok(), json!({}));
+    assert_eq!(team.find(json!({})), [5, 3, 1]);
 }
 
 #[test]
