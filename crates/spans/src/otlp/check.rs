@@ -29,6 +29,10 @@ pub fn check(message: Message, bytes: &[u8]) -> Result<Report, Invalid> {
 /// which is only compared, so it weighs far less.
 const ENTRY_WEIGHT: u64 = 64;
 
+/// A log record is compressed in frames that hold few copies of a longer key. So its names may take their memory once more
+/// there and on their way to the replicas, and count twice.
+const LONG_KEY: u64 = 64 << 10;
+
 /// The values in a message, which repeat any key above it.
 #[derive(Default)]
 struct Nested {
@@ -73,7 +77,8 @@ impl Report {
         }
         if message == Message::KeyValue {
             let weight = nested.entries * ENTRY_WEIGHT + nested.elements;
-            self.names = self.names.saturating_add(repaired_len.saturating_mul(nested.entries));
+            let each = if repaired_len > LONG_KEY { 2 * repaired_len } else { repaired_len };
+            self.names = self.names.saturating_add(each.saturating_mul(nested.entries));
             self.expansion = self.expansion.saturating_add(key_len.saturating_mul(weight) / ENTRY_WEIGHT);
         }
         Ok(nested)

@@ -103,6 +103,7 @@ fn a_span_borrows_no_more_names_from_its_request_than_a_node_can_hold() {
     assert!(is_taken(&[], &names(&key, 200)) && is_taken(&names(&key, 200), &[]));
     assert!(!is_taken(&[], &names(&key, 400)));
     assert!(!is_taken(&names(&key, 200), &names(&key, 200)));
+    assert!(!is_taken(&[], &names(&[b'k'; 1 << 20], 200)));
     // Each byte of this key becomes three.
     assert!(!is_taken(&[], &names(&[0xff; 2000], 200)));
 }

@@ -126,6 +126,10 @@ async fn decode(
     let mut losses = Losses::default();
     if format.json {
         (body, losses) = convert(format.signal, body).await?;
+        // The limit on a span's names counts on a request taking no more than its protobuf.
+        if buffer > otlp::MAX_SPAN_BYTES {
+            body.shrink_to(body.len() + otlp::SPARE_BYTES);
+        }
     }
     let spans = otlp::count_spans(&body)?;
     let need = buffer + Node::ingest_memory(body.len(), spans);
