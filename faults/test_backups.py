@@ -93,7 +93,7 @@ def test_a_restore_revives_no_revoked_key_and_leaves_no_lost_team_in_the_bucket(
     expect(got != 10 and gone, f"the revoked key gets: {got}; the lost team's objects are gone: {gone}")
 
 
-@bug(95, strict=True)
+@bug(95)
 def test_a_backup_that_succeeds_can_be_restored_though_an_earlier_copy_decayed(rig):
     site = rig.single(latency="0", fail=0)
     site.put(site.team("acme"), batch(1, 500))

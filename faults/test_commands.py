@@ -78,7 +78,7 @@ def test_a_command_asks_another_node_when_a_reply_is_cut(rig, command):
         site.put(key, [span(trace, i, name="x" * 1500) for i in range(first, first + 1000) for trace in (1, i + 1)])
     wire = rig.enter_context(closing(Tripwire(site.spare_port, site.port(0), 65536, site.running[0].kill)))
     code = site.cli(*command, "--url", f"{wire.url()},{site.urls(1, 2)}", "--key", key).returncode
-    if not site.has_exited(0):
+    if not wait(lambda: site.has_exited(0), 20):
         missed("another node answered")
     expect(code == 0, f"{command[0]} exited with {code}")
 

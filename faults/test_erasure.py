@@ -154,7 +154,7 @@ def test_segments_that_expire_in_a_long_outage_leave_the_bucket_after_it(rig):
     key = site.team("acme")
     site.retain("acme", 60)
     clock.sleep(235)  # The sweeps that follow a start would hide the fault.
-    site.put(key, [span(1, 1, name=FIRST, start=clock.time_ns() - 45 * SECOND)])
+    site.post(key, [span(1, 1, name=FIRST, start=clock.time_ns() - 45 * SECOND)])
     site.flush()
     if not in_bucket(site, FIRST):
         missed("the span expired before its seal")

@@ -91,15 +91,17 @@ def test_overlapping_large_requests_get_no_small_ones_refused(rig):
 @bug(88)
 @takes(45, cores=2)
 def test_starved_nodes_do_not_take_each_other_for_dead(rig):
-    """Eight nodes that expect two cores each share one, under a flood of writes. No node or link fails."""
+    """Eight nodes that expect two cores each share one with 30 busy programs, under a flood of writes. None fails."""
     site, mark = rig.cluster(8), 0x1122334455667788
     sent = raw_post(
         "/v1/traces", site.team("loud"), request([span(mark, i, {"text": prose(2000)}) for i in range(1, 21)])
     )
 
     def verdicts_of_death():
-        return sum(site.log(node).count("gone silent") for node in range(8))
+        return sum(site.log(node).count("is unreachable") for node in range(8))
 
+    for n in range(30):
+        site.spawn(f"busy{n}", site.lane.node_cores, ["sh", "-c", "while :; do :; done"])
     before = verdicts_of_death()
     statuses = flood(rig, site, lambda n: sent.replace(mark.to_bytes(8, "big"), n.to_bytes(8, "big")), 200, 30)()
     taken = verdicts_of_death() - before

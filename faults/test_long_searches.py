@@ -3,7 +3,7 @@
 import random
 import time
 
-from rig import background, bug, expect, missed, takes
+from rig import background, bug, expect, missed, now, takes
 from rig.otlp import prose, random_words, span
 
 
@@ -105,7 +105,10 @@ def test_the_search_command_gets_an_answer_that_takes_over_30_seconds(rig):
     site = rig.quick_cluster(cores=1)
     key = site.team("a")
     seconds = grow_until_a_count_takes(site, key, 39).seconds
+    began = now()
     done = site.cli("search", SLOW, "-n", 0, "--url", site.urls(0, 1, 2), "--key", key)
+    if done.returncode == 0 and now() - began < 30:
+        missed("this time the search took under 30 s")
     expect(b"no answer" not in done.stderr, f"the API answered in {seconds:.0f} s; the command says {done.stderr}")
 
 

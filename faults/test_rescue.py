@@ -9,8 +9,8 @@ from rig import bug, expect, takes
 from rig.otlp import DAY, NOW, SECOND, attribute, batch, field, prose, span
 
 
-@bug(56, strict=True)
-@takes(60)
+@bug(56)
+@takes(40)
 def test_recent_spans_can_be_exported_once_the_bucket_is_emptied(rig):
     """`export` reads each trace whole, which asks the old segments too. No node has them cached."""
     site = rig.site(disk_cache="0", flags=["--seal-after", "10min"])

@@ -4,7 +4,7 @@ import json
 import time
 from contextlib import closing
 
-from rig import bug, expect, wait
+from rig import background, bug, expect, wait
 from rig.api import PATIENCE
 from rig.otlp import span
 from rig.proxies import Link, StoreProxy
@@ -72,6 +72,7 @@ def test_a_session_token_stays_out_of_the_log(rig):
     site.put(site.team("acme"), [span(1, 1)])
     error = f"<Code>ExpiredToken</Code><Message>The provided token has expired.</Message><Token-0>{token}</Token-0>"
     proxy.rule = lambda *_: (400, f"<Error>{error}</Error>".encode())
+    background(site.flush)
     assert wait(lambda: "ExpiredToken" in site.log(0), PATIENCE), "the node never named the error"
     leaked = wait(lambda: token in site.log(0), 10)
     expect(not leaked, f"the token is in the log: {leaked}")

@@ -3,7 +3,7 @@
 import time
 
 from rig import expect, missed, takes, wait
-from rig.api import ADMIN
+from rig.api import ADMIN, PATIENCE
 from rig.otlp import batch
 
 
@@ -24,19 +24,24 @@ def test_a_founder_with_a_mistyped_store_list_hides_no_segments(rig):
     site.bucket, typo = right_and_mistyped_lists(site)
     site.start(0, 1)
     site.start(2, bucket=typo)
-    site.ready(0, 1, 2, seconds=20)
+
+    def is_refused(node):
+        return site.has_exited(node) or b"URLs" in site.at(node).readiness().data
+
+    assert wait(lambda: site.ready(0, 1, 2, seconds=0) or any(map(is_refused, range(3))), PATIENCE)
     time.sleep(8)
-    if not site.readiness().ok:  # The mistake was noticed, so the operator corrects it.
+    if any(map(is_refused, range(3))):
+        # The operator gives all the list that got in first.
+        site.bucket = site.bucket if is_refused(2) else typo
         site.kill(0, 1, 2)
-        site.start(0, 1, 2)
-        expect(site.ready(0, 1, 2), f"with the typo corrected: {site.readiness()}")
+        site.serve(0, 1, 2)
     keys = fill_teams(site, 16)
     site.flush()
     site.stop(0, 1, 2)
     site.start(0, 1, 2)
     site.ready(0, 1, 2, seconds=60)
     lacking = sum(site.count(key, "hello", seconds=10) != 10 for key in keys)
-    expect(not lacking, f"with the typo corrected, {lacking} of 16 teams can't read their flushed spans")
+    expect(not lacking, f"with one list for all, {lacking} of 16 teams can't read their flushed spans")
 
 
 @takes(60)
@@ -93,7 +98,7 @@ def test_a_cluster_without_its_bucket_refuses_to_delete_a_team(rig):
     site.put(site.team("acme"), batch(1, 10))
     time.sleep(6)
     site.empty_bucket()
-    if not wait(lambda: site.readiness().status == 503, 60):
+    if not wait(lambda: b"bucket" in site.readiness().data, 60):
         missed("the node did not notice")
     reply = site.once("DELETE", "/v1/admin/teams/acme", ADMIN)
     expect(not reply.ok, f"the deletion got {reply}")
