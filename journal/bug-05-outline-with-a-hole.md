@@ -13,7 +13,9 @@ Each page was a search of its own with a cursor, and a later page hides what has
 ## Fix
 
 Both now hold one snapshot for the whole request. The outline uses the trace reader, so there is one check in place of two. After a move, that looks for the last span that it delivered: a deletion takes
-all of a trace and expiry its oldest spans, so the rest is there if that one is. A list of fields breaks off if its data has moved and the newer view hides more.
+all of a trace and expiry its oldest spans, so the rest is there if that one is. A list of fields is gathered whole, in a temporary file, before its first page is sent.
+
+At first it read each page only when the client wanted it, and broke off if its data had moved and the cutoff too. A model tester showed that this broke long lists for any team with a retention.
 
 ## Cost
 

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`scenarios::snapshots::a_count_on_a_node_that_was_frozen_is_not_refused_for_good` in the simulation.
+`a_scan_on_a_node_that_was_frozen_is_not_refused_for_good` in `read/pace.rs`. A scenario in the simulation came first, but passed without the fix, since its held read failed sooner.

@@ -57,7 +57,7 @@ impl Reading {
             let mut listed = listed.clone();
             if request.by_trace && request.order == Order::Oldest {
                 let page = reply.hits.iter().map(|(hit, _)| hit).collect();
-                listed = listed.after(&snapshot, &request.filter, page).boxed().await?;
+                listed = listed.after(&snapshot, &search, page).boxed().await?;
             }
             let next_cursor = Some(signer.sign(&Cursor { snapshot: snapshot.sequence, after: last.key, listed }));
             Ok(SearchReply { next_cursor, stats: snapshot.stats(), ..reply })

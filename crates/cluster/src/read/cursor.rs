@@ -2,6 +2,7 @@
 //!
 //! The text is the format and a dash, then hex of postcard and of 16 bytes of keyed BLAKE3. Formats 1 and 2 had only the hex.
 //! A new format may match by other rules, so it can't go on with an earlier one's pages.
+//! One that names many traces follows a dot, and what is before that is a cursor too, which may expire sooner.
 //! A cursor pins nothing, because every copy of a
 //! span carries the sequence numbers that saved and replaced it.
 
@@ -39,10 +40,12 @@ impl Signer {
     pub fn sign(&self, cursor: &Cursor) -> String {
         let mut bytes = postcard::to_stdvec(cursor).expect("a cursor is plain numbers");
         bytes.extend(self.signature(&bytes));
-        format!("{FORMAT}-{}", hex::encode(bytes))
+        let shorter = cursor.listed.shortened().map(|listed| self.sign(&Cursor { listed, ..*cursor }) + ".");
+        format!("{}{FORMAT}-{}", shorter.unwrap_or_default(), hex::encode(bytes))
     }
 
     pub fn open(&self, text: &str) -> Result<Cursor> {
+        let text = text.rsplit('.').next().unwrap_or(text);
         let (format, signed) = text.split_once('-').unwrap_or(("0", text));
         let bytes = hex::decode(signed).unwrap_or_default();
         let format = format.parse().unwrap_or(u8::MAX);

@@ -13,10 +13,10 @@ use tidewrack_index::{Filter, Order};
 use tidewrack_spans::{SpanKey, query::Query};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Reading, coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot};
+use super::{Reading, coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot, spill::Block};
 use crate::{
     Caller, CountBy, Result, SearchRequest,
-    base::fault::Outcome,
+    base::fault::{Fault, Outcome},
     ledger::{Sealed, TeamId},
 };
 
@@ -24,11 +24,19 @@ use crate::{
 const FIELDS_AT_ONCE: usize = 16;
 const WITNESSES: usize = 20_000;
 
-/// Where a page of a team's fields starts. It holds the first page's snapshot, so it serves one request only.
+/// Where a page of a team's fields starts.
 #[derive(Clone, Default)]
 pub struct FieldCursor {
-    snapshot: Option<Arc<Snapshot>>,
     first: String,
+    /// The later pages of a request, last first, in its snapshot's temporary file.
+    gathered: Option<(Arc<Snapshot>, Vec<Block>)>,
+}
+
+impl FieldCursor {
+    /// The start of a request for the fields that don't sort before `first`.
+    pub fn at(first: String) -> Self {
+        Self { first, gathered: None }
+    }
 }
 
 /// For each field that was lately asked for, by team and hash, a span that had it.
@@ -65,23 +73,38 @@ impl Reading {
     ) -> Result<(Vec<String>, Option<FieldCursor>)> {
         let (reading, caller, inner) = (self.clone(), *caller, work.clone());
         let page = async move {
-            let page = async |snapshot: Arc<Snapshot>| {
-                let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()));
-                let operation = Operation::Fields { first: cursor.first.clone(), room: snapshot.room_for_keys() };
-                let (names, cut) = snapshot.scatter(operation, &[extents, segments].concat()).await?.fields.into_page();
-                let next = cut.map(|first| FieldCursor { snapshot: Some(snapshot), first });
-                Ok((names.into_iter().map(|(name, _)| name).collect(), next))
+            let (snapshot, mut pages) = match cursor.gathered {
+                Some(gathered) => gathered,
+                None => Snapshot::read(&reading, &caller, &inner, None, |it| it.gather_fields(&cursor.first)).await?,
             };
-            match &cursor.snapshot {
-                Some(snapshot) => snapshot.step(page).await,
-                None => Snapshot::read(&reading, &caller, &inner, None, page).await,
-            }
+            let page = snapshot.scratch.read(pages.pop().ok_or_else(Fault::garbled)?)?;
+            let next =
+                (!pages.is_empty()).then(|| FieldCursor { first: String::new(), gathered: Some((snapshot, pages)) });
+            Outcome::Ok((postcard::from_bytes(&page).map_err(Fault::elsewhere)?, next))
         };
         Ok(work.within(work.run(page)).await??)
     }
 }
 
 impl Snapshot {
+    /// All pages are read before the first is sent. A client may take long over them, and the snapshot would not last.
+    async fn gather_fields(self: Arc<Self>, first: &str) -> Outcome<(Arc<Self>, Vec<Block>)> {
+        let (mut pages, mut next) = (Vec::new(), Some(first.to_owned()));
+        while let Some(first) = &next {
+            let page = async |snapshot: Arc<Self>| {
+                let (extents, segments) = snapshot.sources(&snapshot.retained(&Filter::default()));
+                let operation = Operation::Fields { first: first.clone(), room: snapshot.room_for_keys() };
+                Ok(snapshot.scatter(operation, &[extents, segments].concat()).await?.fields.into_page())
+            };
+            let (names, cut) = self.step(page).await?;
+            let names = Vec::from_iter(names.into_iter().map(|(name, _)| name));
+            pages.push(self.scratch.write(&postcard::to_stdvec(&names).expect("names are plain data"))?);
+            next = cut.inspect(|_| self.work.delivered());
+        }
+        pages.reverse();
+        Ok((self, pages))
+    }
+
     /// The fields that the request names and that no span of the snapshot has.
     pub(super) async fn unknown_fields(self: &Arc<Self>, request: &SearchRequest) -> Outcome<Vec<String>> {
         let (witnesses, team) = (&self.reading.witnesses.0, self.current.view.team);

@@ -24,8 +24,10 @@ const REACH: u64 = 22 * 60 * 1_000_000_000;
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Listed {
-    /// Listed traces that may have spans past the cursor, in order.
+    /// Listed traces that may have matches past the cursor, in order.
     open: Vec<TraceId>,
+    /// Where the first hit of those started, or earlier.
+    named: Option<u64>,
     /// Where the first hit started whose trace is open too, but found no room.
     unnamed: Option<u64>,
 }
@@ -40,23 +42,29 @@ impl Listed {
         }
     }
 
+    /// The same without its names, if they are many.
+    pub fn shortened(&self) -> Option<Self> {
+        (self.open.len() > FEW).then(|| Self { unnamed: self.named, ..Self::default() })
+    }
+
     pub fn has(&self, hit: &Hit) -> bool {
         self.open.binary_search(&hit.key.trace).is_ok()
     }
 
     /// What is listed after one more page.
-    pub async fn after(mut self, snapshot: &Arc<Snapshot>, filter: &Filter, mut page: Vec<&Hit>) -> Outcome<Self> {
+    pub async fn after(mut self, snapshot: &Arc<Snapshot>, search: &Search, mut page: Vec<&Hit>) -> Outcome<Self> {
         let Some(last) = page.last().map(|hit| hit.key.start).filter(|_| self.unnamed.is_none()) else {
             return Ok(self);
         };
         if self.open.len() + page.len() > FEW {
             let mut traces = Vec::from_iter(self.open.iter().copied().chain(page.iter().map(|hit| hit.key.trace)));
             traces.sort_unstable();
+            let among = Query::InTraces(Traces::Among(traces[..].into()));
             let search = &Search {
-                filter: Filter { start: last, ..filter.clone() },
+                filter: Filter { start: last, ..search.filter.clone() },
                 order: Order::Oldest,
                 by_trace: true,
-                ..Search::new(Query::InTraces(Traces::Among(traces[..].into())), traces.len())
+                ..Search::new(Query::And(vec![among, search.query.within_spans()]), traces.len())
             };
             let going_on = move |snapshot: Arc<Snapshot>| async move {
                 let hits = Plan::new(&snapshot, search.clone()).page().await?;
@@ -68,6 +76,7 @@ impl Listed {
             page.retain(|hit| going_on.binary_search(&hit.key.trace).is_ok());
         }
         let cutoff = snapshot.cutoff();
+        self.named = self.named.filter(|_| !self.open.is_empty()).or(page.first().map(|hit| hit.key.start));
         for hit in page {
             let may_expire = cutoff > 0 && hit.key.start < cutoff.saturating_add(REACH);
             if self.open.len() >= if may_expire { MOST } else { FEW } {

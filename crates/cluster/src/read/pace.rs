@@ -68,3 +68,19 @@ impl Pace {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_scan_on_a_node_that_was_frozen_is_not_refused_for_good() {
+        let engine = crate::test_engine();
+        let (work, pace) = (engine.work(1, Class::Search), Pace::new([0, 0].into_iter(), 1));
+        let freeze = async {
+            sleep(2 * WARM_UP).await;
+            tokio::time::advance(LONGEST_READ).await;
+        };
+        assert_eq!(tokio::join!(pace.too_slow(&engine, &work), freeze).0, Late::Stalled.into());
+    }
+}

@@ -123,10 +123,8 @@ impl Snapshot {
 
     /// Whether no span has been deleted or has expired since an earlier view.
     pub fn has_all_of(&self, earlier: &Self) -> bool {
-        let (new, old) = (&self.current.view, &earlier.current.view);
-        new.deletions == old.deletions
-            && new.settings.retain_from == old.settings.retain_from
-            && self.cutoff() == earlier.cutoff()
+        self.current.view.deletions == earlier.current.view.deletions
+            && self.cutoff() <= earlier.cutoff().max(*earlier.starts(&Filter::default()).start())
     }
 
     /// Like [`Self::replan`], for a read that has given out nothing yet. An old sequence number without what was deleted

@@ -47,7 +47,7 @@ impl Drop for Scratch {
 }
 
 #[derive(Clone, Copy)]
-struct Block {
+pub struct Block {
     at: u64,
     len: usize,
     checksum: u64,
@@ -62,7 +62,7 @@ impl Scratch {
         Self { file: Mutex::new(tempfile::spooled_tempfile_in(IN_MEMORY, folder)), len: 0.into(), all: all.clone() }
     }
 
-    fn write(&self, bytes: &[u8]) -> Outcome<Block> {
+    pub fn write(&self, bytes: &[u8]) -> Outcome<Block> {
         let mut file = self.file.lock();
         let at = file.seek(SeekFrom::End(0)).map_err(disk_fault)?;
         if at > MOST {
@@ -77,7 +77,7 @@ impl Scratch {
         Ok(Block { at, len: bytes.len(), checksum: xxh3_64(bytes) })
     }
 
-    fn read(&self, block: Block) -> Outcome<Vec<u8>> {
+    pub fn read(&self, block: Block) -> Outcome<Vec<u8>> {
         let (mut file, mut bytes) = (self.file.lock(), vec![0; block.len]);
         file.seek(SeekFrom::Start(block.at)).and_then(|_| file.read_exact(&mut bytes)).map_err(disk_fault)?;
         if xxh3_64(&bytes) == block.checksum { Ok(bytes) } else { Err(disk_fault(io::ErrorKind::InvalidData.into())) }

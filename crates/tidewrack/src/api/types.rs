@@ -323,8 +323,10 @@ pub struct Outline {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ValueListOptions {
-    /// How many values to pass over: the previous page's `next_skip`.
+    /// How many values to pass over.
     pub skip: Option<usize>,
+    /// The previous reply's `next_cursor`. It takes the place of `skip`, and gets a 410 if the span has been replaced since.
+    pub cursor: Option<String>,
     /// The most values to list, from 1 to 1,000. The default is 200.
     pub limit: Option<usize>,
     /// Chooses among spans with the same ids. The default is the one that started last.
@@ -338,6 +340,8 @@ pub struct ValueList {
     pub values: Vec<ValueSummary>,
     /// The `skip` of the next page. Null after the last one.
     pub next_skip: Option<usize>,
+    /// Leads there in this very copy of the span.
+    pub next_cursor: Option<String>,
 }
 
 /// One value, in short.
@@ -362,8 +366,10 @@ pub struct ValueOptions {
     pub field: String,
     /// Which of that field's values, from 0.
     pub index: Option<usize>,
-    /// The byte to start at: the previous part's `next_offset`.
+    /// The byte to start at.
     pub offset: Option<usize>,
+    /// The previous reply's `next_cursor`. It takes the place of `offset`, and gets a 410 if the span has been replaced since.
+    pub cursor: Option<String>,
     /// The most bytes to return, from 4 to 1,048,576. The default is 65,536.
     pub length: Option<usize>,
     /// Reads the value as snippets show it, with escapes decoded and colour codes dropped. Offsets are then in that text.
@@ -385,6 +391,8 @@ pub struct ValuePart {
     pub size_bytes: usize,
     /// Where the next part starts. Null at the value's end.
     pub next_offset: Option<usize>,
+    /// Leads there in this very copy of the span.
+    pub next_cursor: Option<String>,
 }
 
 /// A team to create.

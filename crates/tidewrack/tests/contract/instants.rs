@@ -47,6 +47,32 @@ fn an_outline_has_no_hole_where_spans_expire_meanwhile() {
     }
 }
 
+#[test]
+fn a_long_list_of_fields_is_whole_though_its_spans_expire_meanwhile() {
+    let (team, long) = (SHARED.named_team(), "f".repeat(2_000));
+    let field = |number| json!({"attributes": [text(&format!("{number}{long}"), "x")]});
+    team.1.save((1..=15_000).map(|number| with(aged(1, number, 2 * DAY), field(number))));
+    let list = read_while_expiring(&team, "/v1/fields").expect("it does not break off");
+    assert_eq!(
+        list["fields"].as_array().unwrap().iter().filter(|name| name.as_str().unwrap().ends_with(&long)).count(),
+        15_000
+    );
+}
+
+#[test]
+fn a_cursor_of_many_open_traces_fits_the_budget_of_an_mcp_reply() {
+    let (name, team) = SHARED.named_team();
+    retain(&name, DAY);
+    team.save(long_traces(150));
+    let (mut search, mut hits) = (json!({"group_by": "trace", "order": "oldest", "max_bytes": 4096}), 0);
+    while hits == 0 || !search["cursor"].is_null() {
+        let page = crate::mcp::call(&team, "search", search.clone());
+        hits += page["untrusted_trace_data"]["hits"].as_array().unwrap().len();
+        search["cursor"] = page["next_cursor"].clone();
+    }
+    assert_eq!(hits, 150);
+}
+
 /// Lists the team's traces, oldest first, and calls `between` after the first page.
 fn pages_by_trace(team: &Client, limit: u64, between: impl Fn()) -> Result<Vec<u64>, u16> {
     let mut search = json!({"group_by": "trace", "order": "oldest", "limit": limit});

@@ -166,3 +166,41 @@ fn a_revoked_key_opens_nothing_on_a_node_that_has_seen_it() {
         rpc(&reader, method, params).refused(401, "key");
     }
 }
+
+#[test]
+fn following_a_cursor_misses_no_field_and_joins_no_two_copies_of_a_span() {
+    let team = SHARED.team();
+    let lasting = Vec::from_iter((0..300).map(|at| format!("lasting.{}{at:03}", "x".repeat(at / 150 * 300))));
+    let copy = |fields: &[String], output: &str| {
+        let attributes = fields.iter().map(|field| text(field, "x")).chain([text("output", &output.repeat(2_000))]);
+        with(span(1, 1, ""), json!({"attributes": Vec::from_iter(attributes)}))
+    };
+    let ids = json!({"trace_id": trace_id(1), "span_id": span_id(1), "max_bytes": 4096});
+    let tools = [("list_values", ids.clone()), ("read_value", with(ids, json!({"field": "output"})))];
+    team.save([copy(&[&["draft.1".into(), "draft.2".into()], &lasting[..]].concat(), "draft ")]);
+    let whole = joined(&pages(&team, "list_values", tools[0].1.clone(), "cursor"), "values");
+    assert_eq!(whole, joined(&pages(&team, "list_values", tools[0].1.clone(), "skip"), "values"));
+    let cursors = tools.clone().map(|(tool, arguments)| call(&team, tool, arguments)["next_cursor"].clone());
+    let first = call(&team, "list_fields", json!({"max_bytes": 4096}));
+
+    team.save([copy(&lasting, "final ")]);
+    for ((tool, arguments), cursor) in tools.into_iter().zip(cursors) {
+        assert_eq!(call(&team, tool, with(arguments, json!({"cursor": cursor})))["error"]["code"], "cursor_expired");
+    }
+    let rest = pages(&team, "list_fields", json!({"cursor": first["next_cursor"]}), "cursor");
+    let mut fields: Vec<String> =
+        serde_json::from_value(joined(&[&[first[DATA].clone()], &rest[..]].concat(), "fields")).unwrap();
+    fields.retain(|field| field.starts_with("lasting"));
+    assert_eq!(fields, lasting);
+}
+
+#[test]
+fn the_words_of_a_snippet_are_found_in_either_reading() {
+    let (team, rest) = (SHARED.team(), r"f\u00fcr ".repeat(1_000));
+    team.save([span(1, 1, &format!(r#"Result: {{"to": "an M\u00fcller {rest}"}}"#))]);
+    let ids = json!({"trace_id": trace_id(1), "span_id": span_id(1), "field": "output.value", "decode": true, "max_bytes": 4096});
+    let first = call(&team, "read_value", with(ids.clone(), json!({"find": "an Müller"})));
+    let more = pages(&team, "read_value", with(ids, json!({"cursor": first["next_cursor"]})), "cursor");
+    let text = String::from_iter([&first[DATA]].into_iter().chain(&more).map(|part| part["text"].as_str().unwrap()));
+    assert_eq!(text, format!("an Müller {}\"}}", "für ".repeat(1_000)));
+}

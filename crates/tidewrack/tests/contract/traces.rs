@@ -85,8 +85,10 @@ fn values_are_listed_in_pages() {
     let list = |options: &str| team.get(&format!("{}/values?{options}", span_path(1, 1))).ok();
     let value = |field, index, size, preview: &str| json!({"field": field, "index": index, "size_bytes": size, "preview": preview});
     let middle = [value("k", 1, 2, "12"), value("k", 2, 4, "true")];
-    assert_eq!(list("skip=1&limit=2"), json!({"values": middle, "next_skip": 3}));
-    assert_eq!(list("skip=3"), json!({"values": [value("service.name", 0, 5, "agent")], "next_skip": null}));
+    let (page, cursor) = (list("skip=1&limit=2"), list("limit=3")["next_cursor"].clone());
+    assert_eq!(page, json!({"values": middle, "next_skip": 3, "next_cursor": cursor}));
+    let last = json!({"values": [value("service.name", 0, 5, "agent")], "next_skip": null, "next_cursor": null});
+    assert_eq!([list("skip=3"), list(&format!("cursor={}", cursor.as_str().unwrap()))], [last.clone(), last]);
     assert_eq!(list("")["values"][0], value("k", 0, 600, &"é".repeat(100)));
     assert_eq!(team.get(&(span_path(1, 1) + "/value?field=k&index=2")).ok()["text"], "true");
 }

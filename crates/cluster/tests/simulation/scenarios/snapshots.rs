@@ -178,21 +178,6 @@ fn a_trace_that_moves_while_it_is_read_breaks_off_only_for_its_own_deletion() {
     assert!(matches!(read_beside_deletion_of(1), Err(Error::Unavailable(_))));
 }
 
-#[test]
-fn a_count_on_a_node_that_was_frozen_is_not_refused_for_good() {
-    play(1, calm(), async |world| {
-        world.seal_each([1]).await;
-        world.bucket.hold(|verb, path| verb == Verb::Get && path.starts_with("data"));
-        world.restart_all().await;
-        let machine = world.any();
-        let freeze = async {
-            wait(2_000).await;
-            world.sim.jump_clock(&machine.addr, seconds(57));
-        };
-        assert_eq!(tokio::join!(world.spans_via(&machine), freeze).0, None);
-    });
-}
-
 /// The barrier and the store are each slow, and each within its own limit. `World::search` checks the five seconds.
 #[test]
 fn slow_steps_do_not_add_up_to_a_late_refusal() {

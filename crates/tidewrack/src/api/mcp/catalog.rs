@@ -82,7 +82,8 @@ pub fn tools() -> Vec<Tool> {
             "Lists the field names that the team's spans have, for @field: in queries.".into(),
             [
                 ("contains".to_owned(), text("Only names that contain this text, in any case.")),
-                ("skip".to_owned(), json!({"type": "integer", "description": "The previous page's next_skip."})),
+                ("skip".to_owned(), json!({"type": "integer", "description": "How many names to pass over."})),
+                ("cursor".to_owned(), text("The previous page's next_cursor.")),
             ],
             &[],
         ),

@@ -3,6 +3,7 @@
 use rmcp::model::{JsonObject, Tool};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json, value::RawValue};
+use tidewrack_cluster::FieldCursor;
 
 use crate::api::{
     error::{Error, Result},
@@ -10,7 +11,7 @@ use crate::api::{
     reply::json_len,
     search::{self, DEFAULT_LIMIT, MAX_LIMIT, keep_commonest},
     traces,
-    types::{Hit, Search, SearchResults, ValueListOptions, ValueOptions},
+    types::{Hit, Search, SearchResults, ValueListOptions, ValueOptions, ValuePart},
     values::{self, Ids},
 };
 
@@ -20,6 +21,8 @@ pub const DEFAULT_BUDGET: usize = 32_000;
 pub const MAX_BUDGET: usize = 128_000;
 /// The part of the budget for all but the data: the notice, the query as parsed, a cursor and advice.
 const FRAME_BYTES: usize = 1600;
+/// A cursor has so many bytes of a field's name.
+const NAME_IN_CURSOR: usize = 256;
 /// The JSON of a hit with empty names and no snippets is at least this long.
 const SMALLEST_HIT: usize = 200;
 const LONGEST_NAME: usize = 200;
@@ -119,9 +122,12 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
     loop {
         let (_, mut results) =
             search::run(team, Search { limit: Some(limit), hint: Some(true), ..search.clone() }).await?;
+        // A cursor by trace can be long, and then starts with a short one.
+        if let Some(cursor) = results.next_cursor.as_mut().filter(|cursor| cursor.len() > room / 2) {
+            cursor.truncate(cursor.find('.').unwrap_or(cursor.len()));
+        }
+        let room = room - results.next_cursor.as_ref().map_or(0, String::len);
         // A cursor leads on from the end of its page, so a page that doesn't fit is asked for again, shorter.
-        // A cursor by trace can be long.
-        let room = room.saturating_sub(results.next_cursor.as_ref().map_or(0, String::len)).max(room / 4);
         if let Some(fewer) = too_many(&mut results.hits, room) {
             limit = fewer;
             continue;
@@ -220,25 +226,27 @@ async fn outline(team: &Team, given: OutlineArguments, room: usize) -> Result<An
 }
 
 async fn list_values(team: &Team, ids: Ids, options: ValueListOptions, room: usize) -> Result<Answer> {
-    let skip = options.skip.unwrap_or(0);
-    let (_, mut list) = values::list(team, &ids, options).await?;
+    let (_, mut list, (skip, text)) = values::list(team, &ids, options).await?;
     list.values.iter_mut().for_each(|value| clip(&mut value.field, 1000));
     let keep = fitting(&list.values, room);
     let next_skip = if keep < list.values.len() { Some(skip + keep) } else { list.next_skip };
-    Ok(skipping(next_skip, json!({"values": list.values[..keep]})))
+    Ok(skipping(next_skip.map(|skip| (skip, text.cursor(skip))), json!({"values": list.values[..keep]})))
 }
 
 async fn read_value(team: &Team, ids: Ids, options: ValueOptions, room: usize) -> Result<Answer> {
     let length = options.length.map_or(room, |length| length.min(room));
-    let (_, mut part) = values::read(team, &ids, ValueOptions { length: Some(length), ..options }).await?;
+    let (_, mut part, text) = values::read(team, &ids, ValueOptions { length: Some(length), ..options }).await?;
     let keep = fitting_text(&part.text, room);
     if keep < part.text.len() {
         part.text.truncate(keep);
         part.next_offset = Some(part.offset + keep);
     }
+    let (ValuePart { offset, size_bytes, next_offset, .. }, cursor) =
+        (&part, part.next_offset.map(|at| text.cursor(at)));
+    let next = "For more, repeat this call with cursor = next_cursor, in place of offset and find.";
     Ok(Answer {
-        about: json!({"offset": part.offset, "size_bytes": part.size_bytes, "next_offset": part.next_offset}),
-        next: part.next_offset.map(|offset| format!("For more, repeat this call with offset = {offset} and no find.")),
+        about: json!({"offset": offset, "size_bytes": size_bytes, "next_offset": next_offset, "next_cursor": cursor}),
+        next: cursor.map(|_| next.into()),
         data: json!({"text": part.text}),
     })
 }
@@ -247,40 +255,82 @@ async fn read_value(team: &Team, ids: Ids, options: ValueOptions, room: usize) -
 struct FieldArguments {
     contains: Option<String>,
     skip: Option<usize>,
+    cursor: Option<String>,
+}
+
+/// Where a list of fields goes on: at the names that start so or sort later, but for the first few. A name may be too long
+/// for a cursor, and a count from the list's start would shift whenever fields come or go.
+struct FieldPlace {
+    start: String,
+    listed: usize,
+    /// How many names all pages so far have had.
+    before: usize,
+}
+
+impl FieldPlace {
+    /// The place of the `next` name, once these have been shown from here.
+    fn after(&self, shown: &[String], next: &str) -> FieldPlace {
+        let (start, before) =
+            (&next[..next.floor_char_boundary(NAME_IN_CURSOR)], self.before.saturating_add(shown.len()));
+        match shown.iter().rev().position(|name| !name.starts_with(start)) {
+            Some(listed) => FieldPlace { start: start.to_owned(), listed, before },
+            None => FieldPlace { start: self.start.clone(), listed: self.listed.saturating_add(shown.len()), before },
+        }
+    }
+
+    fn cursor(&self) -> String {
+        format!("{}-{}-{}", self.before, self.listed, hex::encode(&self.start))
+    }
+
+    fn from_cursor(cursor: &str) -> Option<FieldPlace> {
+        let [before, listed, start] = Vec::from_iter(cursor.split('-')).try_into().ok()?;
+        let start = String::from_utf8(hex::decode(start).ok()?).ok()?;
+        Some(FieldPlace { start, listed: listed.parse().ok()?, before: before.parse().ok()? })
+    }
 }
 
 async fn list_fields(team: &Team, given: FieldArguments, room: usize) -> Result<Answer> {
     let work = team.admit_read(true).await?;
     let (wanted, skip) = (given.contains.unwrap_or_default().to_lowercase(), given.skip.unwrap_or(0));
+    let from = match given.cursor {
+        Some(cursor) => {
+            FieldPlace::from_cursor(&cursor).ok_or_else(|| Error::invalid("that is not a cursor of fields"))?
+        }
+        None => FieldPlace { start: String::new(), listed: skip, before: skip },
+    };
     let (own, inner) = (team.clone(), work.clone());
     let page = async move {
-        let (mut fields, mut passed, mut next) = (Vec::new(), 0, Some(Default::default()));
+        let (mut fields, mut passed, mut next) = (Vec::new(), 0, Some(FieldCursor::at(from.start.clone())));
         while let Some(cursor) = next.filter(|_| fitting(&fields, room) == fields.len()) {
             let names;
             (names, next) = own.node().fields(&own.caller, &inner, cursor).await?;
             for mut field in names.into_iter().filter(|field| field.to_lowercase().contains(&wanted)) {
                 passed += 1;
                 clip(&mut field, 1000);
-                fields.extend((passed > skip).then_some(field));
+                fields.extend((passed > from.listed).then_some(field));
             }
         }
-        let keep = fitting(&fields, room);
-        Ok(skipping((keep < fields.len()).then(|| skip + keep), json!({"fields": fields[..keep]})))
+        let (shown, rest) = fields.split_at(fitting(&fields, room));
+        let next = rest.first().map(|name| from.after(shown, name)).map(|place| (place.before, place.cursor()));
+        Ok(skipping(next, json!({"fields": shown})))
     };
     team.within(&work, work.run(page)).await
 }
 
-fn skipping(next_skip: Option<usize>, data: Value) -> Answer {
-    let next = next_skip.map(|skip| format!("For more, repeat this call with skip = {skip}."));
-    Answer { about: json!({"next_skip": next_skip}), next, data }
+/// `next` is the number of items so far, and the cursor past them.
+fn skipping(next: Option<(usize, String)>, data: Value) -> Answer {
+    let (skip, cursor) = next.unzip();
+    let next = skip.map(|_| "For more, repeat this call with cursor = next_cursor, in place of skip.".into());
+    Answer { about: json!({"next_skip": skip, "next_cursor": cursor}), next, data }
 }
 
 /// Shortens hits so that any one of them fits, and returns how many do if that is not all.
 fn too_many(hits: &mut [Hit], room: usize) -> Option<usize> {
     for hit in hits.iter_mut() {
         // Three snippets with their fields, and the values that were asked for, share what a hit's other members leave.
-        let share = (room - 1000) / if hit.fields.is_empty() { 1 } else { 2 };
-        let (longest_snippet, each) = ((share / 3 - LONGEST_NAME - 40).min(2000), share / hit.fields.len().max(1));
+        let share = room.saturating_sub(1000) / if hit.fields.is_empty() { 1 } else { 2 };
+        let (longest_snippet, each) =
+            ((share / 3).saturating_sub(LONGEST_NAME + 40).clamp(100, 2000), share / hit.fields.len().max(1));
         for (name, values) in &mut hit.fields {
             clip_values(values, each.saturating_sub(json_len(name) + 20));
         }
