@@ -22,8 +22,7 @@ So every start is a recovery (`crates/mesh/src/raft/recovery.rs`), and so is eve
 | 3 | two | wait |
 | 5 | all five, at most two lost | start |
 | 5 | four, the other three proven | start |
-| 5 | four, several unproven, at most one lost | start after 10 s without change |
-| 5 | four with two lost, or fewer than four | wait |
+| 5 | four of which several are unproven or lost, or fewer than four | wait |
 
 Where it waits for good, `Groups::force` appends a membership of the survivors to the best log, 2^20 terms ahead.
 
@@ -53,12 +52,8 @@ This is an argument and a simulation, not a proof.
 
 ## What it can't see
 
-- **Four of five after a power cut.** The fifth may be the only one left of a majority whose other two disks were rolled back.
-  That is three failures, but it looks exactly like one. Refusing would make "any two may fail" false after every power cut, so
-  it waits 10 s for stragglers and goes on. This is the only place where time bears on safety, and only beyond a minority.
-- **A majority of a former voter set forgetting together.** If the voters moved, and then one old voter is rolled back to before the
-  move while another loses its pointer, the old set may start again unless a hint or the present leader's call reaches it first.
-  A lone voter is such a majority by itself: it starts from whatever disk it has, unless the damage is visible.
+A majority of a present or former voter set that forgets together, as a lone voter does by itself. The bucket now shows most such cases
+([bug 19](bug-19-old-disks-believed.md)). Four of five at first went on 10 s after a power cut, which lost spans ([bug 20](bug-20-four-of-five.md)).
 
 ## Options
 
@@ -88,7 +83,7 @@ before an upgrade:
 
 Each was removed in turn, and the tests run. Four had no failing test at first: the second look at the fence, the second voter set
 of a joint membership, the same-life check and the fence's generation. They have one now, in `tests/guards.rs`. Removing any of
-these also fails a directed test: recovery itself, the count, the grace, the count of lost disks, copying the log, adopting the
+these also fails a directed test: recovery itself, the count, the count of lost disks, copying the log, adopting the
 vote, the fence, its term floor, its inheritance, the pointer, following it, the founders' check, read-index, the order of read
 rounds, the ping before resending, the fsync and its error.
 
@@ -111,7 +106,7 @@ on another node has both a query and a command answered, over 200 seeds.
 | can't receive from its followers | 559 ms, 625 ms | 531 ms, 613 ms |
 
 On one seed each: a restarted member has caught up within 170 ms, whatever its disk, with no election. After a power cut to
-all with one disk wiped, three of three or five of five have caught up in 0.5 s, and four of five in 12 s.
+all with one disk wiped, three of three or five of five have caught up in 0.5 s.
 
 Two things were wrong at first.
 

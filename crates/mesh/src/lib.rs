@@ -10,6 +10,6 @@ pub mod sim;
 mod ticks;
 
 pub use blocking::before_blocking_work;
-pub use disk::{Appender, Disk, DiskFuture, FileInfo, LocalDisk};
+pub use disk::{Appender, Disk, DiskFuture, FileInfo, LocalDisk, read_durable};
 pub use journal::{Journal, JournalError};
 pub use net::{Addr, Handler, Lane, MAX_BODY, NetConfig, NetError, Network, Offer, SHORT_REPLY, TcpNetwork};

@@ -49,6 +49,8 @@ pub enum Service {
     Records,
     Sift,
     Census,
+    StillAsked,
+    Journaled,
 }
 
 impl Service {

@@ -10,9 +10,10 @@
 //! | `epochs/{number}` | a random number; it claims that epoch for one `accept-loss` or `restore` |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
 //! | `{cluster}/lists/{hash}/{seat}` | nothing; it says which list of several endpoints a founder has |
-//! | `{cluster}/voters` | the root group's voters, for nodes whose seeds are all gone; it may be out of date |
+//! | `{cluster}/voters-of/{group}/{number}` | a group's voters, or those it is about to get; the highest number counts |
+//! | `{cluster}/voters` | the root group's voters, as earlier releases noted them |
 //! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |
-//! | `{cluster}/roll-call`, `{cluster}/present` | while `restore` asks whether a node runs: a random number, and the answer |
+//! | `{cluster}/roll-call`, `{cluster}/present` | while a command asks whether a node runs: the question, and the answer |
 //! | `{cluster}/predecessor` | in format 3, the [`Charter`] that a restore replaced with this cluster's |
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
@@ -35,10 +36,11 @@ mod forming;
 mod guard;
 mod loss;
 pub mod restore;
-mod roll_call;
+pub mod roll_call;
 mod start;
 #[cfg(test)]
 mod tests;
+pub mod voters;
 
 use std::io;
 

@@ -16,7 +16,7 @@ use super::{
     Charter,
     deed::{Deed, Stage, Title},
     encode, endpoints, epochs, get,
-    roll_call::{LOOK_EVERY, while_stopped},
+    roll_call::{TIME_TO_ANSWER, while_stopped},
     sound,
 };
 use crate::{
@@ -96,7 +96,7 @@ async fn prepare(
         examine(store, read.clone(), asked).await.map(|examined| (read, examined))
     };
     // A cluster that is running must not be disturbed, so it gets its time to answer first.
-    let answers = sleep(LOOK_EVERY * 3 * u32::from(!before.title.charter.is_of_backup()));
+    let answers = sleep(TIME_TO_ANSWER * u32::from(!before.title.charter.is_of_backup()));
     let ((read, (checkpoints, report)), ()) = futures::try_join!(look, answers.map(Ok))?;
     if !endpoints::claim(store, &old.charter, random.number()).await? {
         return Err(overtaken());

@@ -1,23 +1,51 @@
 //! Finds out through the bucket whether any node of its cluster is running.
 //!
 //! The caller may have no way to the nodes, and an idle cluster writes nothing. So the caller leaves a record, which
-//! every node looks for. One that finds it leaves its address and takes the record away.
+//! every node looks for. One that finds it, and is not excused, leaves its address and takes the record away.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::FutureExt;
+use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Addr;
 use tokio::time::sleep;
 
-use super::{Charter, StartError, encode, get};
+use super::{Charter, Record, StartError, decode, encode, get};
 
 /// How often a node looks.
 pub const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Nodes have three looks' time to answer.
-const TIME_TO_ANSWER: Duration = LOOK_EVERY.saturating_mul(3);
+pub const TIME_TO_ANSWER: Duration = LOOK_EVERY.saturating_mul(3);
 const CALL: &str = "roll-call";
 const PRESENT: &str = "present";
+
+/// A random number that tells calls apart, and the nodes that need not answer.
+#[derive(Serialize, Deserialize)]
+struct Question(u64, BTreeSet<Addr>);
+
+impl Record for Question {
+    type Former = Self;
+}
+
+/// How a roll call ended.
+pub enum Reply {
+    Nobody,
+    Node(Addr),
+    /// Another command has made a call of its own, or a node could not leave its address.
+    Unclear,
+}
+
+/// Asks whether any node runs besides those that are `known` to.
+pub async fn anyone_but(
+    store: &Store,
+    charter: &Charter,
+    random: u64,
+    known: &BTreeSet<Addr>,
+) -> Result<Reply, StoreError> {
+    let asked = ask(store, charter, Question(random, known.clone()), std::future::ready(Ok::<_, StoreError>(())));
+    Ok(asked.await?.err().unwrap_or(Reply::Nobody))
+}
 
 /// Does `work`, and fails if a node of the cluster runs at any time until it is done.
 pub async fn while_stopped<T>(
@@ -29,28 +57,41 @@ pub async fn while_stopped<T>(
     if charter.is_of_backup() {
         return work.await;
     }
-    let (call, present) = (charter.name(CALL), charter.name(PRESENT));
+    ask(store, charter, Question(random, BTreeSet::new()), Box::pin(work)).await?.map_err(running)
+}
+
+/// Does `work` while the question stands, or gives the reply that took it away.
+async fn ask<T, E: From<StoreError>>(
+    store: &Store,
+    charter: &Charter,
+    question: Question,
+    work: impl Future<Output = Result<T, E>>,
+) -> Result<Result<T, Reply>, E> {
+    let (call, present, question) = (charter.name(CALL), charter.name(PRESENT), encode(&question));
     store.delete_named(&present).await?;
-    store.put_named(&call, encode(&random)).await?;
-    let stands = async || match get(store, &call).await? == Some(random) {
-        true => Ok(()),
-        false => Err(running(get(store, &present).await.ok().flatten().unwrap_or_default())),
+    store.put_named(&call, question.clone()).await?;
+    let stands = async || {
+        if store.get_named(&call).await?.as_ref() == Some(&question) {
+            return Ok::<_, E>(Ok(()));
+        }
+        let nodes: Vec<Addr> = get(store, &present).await.ok().flatten().unwrap_or_default();
+        Ok(Err(nodes.into_iter().next().map_or(Reply::Unclear, Reply::Node)))
     };
     let listen = async {
         loop {
             sleep(LOOK_EVERY / 4).await;
-            if let Err(refusal) = stands().await {
-                return refusal;
+            if let Err(reply) = stands().await? {
+                return Ok(Err(reply));
             }
         }
     };
     let finish = async {
         let (done, ()) = futures::try_join!(work, sleep(TIME_TO_ANSWER).map(Ok))?;
-        stands().await.map(|()| done)
+        Ok(stands().await?.map(|()| done))
     };
     let outcome = tokio::select! {
         biased;
-        refusal = listen => Err(refusal),
+        replied = listen => replied,
         outcome = finish => outcome,
     };
     store.delete_named(&call).await?;
@@ -58,8 +99,8 @@ pub async fn while_stopped<T>(
     outcome
 }
 
-fn running(nodes: Vec<Addr>) -> StartError {
-    let who = nodes.first().map_or("a node, or another restore,".into(), |node| format!("node {node}"));
+fn running(reply: Reply) -> StartError {
+    let who = if let Reply::Node(node) = reply { format!("node {node}") } else { "a node, or another restore,".into() };
     StartError::Mismatch(format!(
         "{who} is running on this bucket, so nothing was changed. A node that runs may hold spans that the bucket \
          lacks: if a majority is lost, `tidewrack accept-loss` keeps them. Otherwise run `tidewrack flush`, and stop \
@@ -69,8 +110,9 @@ fn running(nodes: Vec<Addr>) -> StartError {
 
 /// Answers the roll call, if there is one.
 pub async fn answer(store: &Store, charter: &Charter, me: &Addr) -> Result<(), StoreError> {
-    if store.get_named(&charter.name(CALL)).await?.is_some() {
-        // The address is only for the message. The answer must be given even if that can't be stored.
+    let excuses = |question: &[u8]| decode(CALL, question).is_ok_and(|Question(_, known)| known.contains(me));
+    if store.get_named(&charter.name(CALL)).await?.is_some_and(|question| !excuses(&question)) {
+        // The answer must be given even if the address can't be stored.
         store.put_named(&charter.name(PRESENT), encode(&vec![me.clone()])).await.ok();
         store.delete_named(&charter.name(CALL)).await?;
     }

@@ -270,7 +270,7 @@ impl Ledger {
         self.accounts.get(&object_maker(object).0).is_some_and(|account| !account.view.may_need(object))
     }
 
-    pub(super) fn extents(&self, holder: Option<&Addr>) -> Vec<ExtentSummary> {
+    pub fn extents(&self, holder: Option<&Addr>) -> Vec<ExtentSummary> {
         let all = self.views().flat_map(|(view, _)| view.extents.iter().map(|(&id, extent)| (view.team, id, extent)));
         all.filter(|(_, _, extent)| holder.is_none_or(|holder| extent.replicas.contains(holder)))
             .map(|(team, id, extent)| ExtentSummary {
@@ -295,6 +295,10 @@ impl Machine for Ledger {
         tidewrack_index::stored::in_format(format, decode)
     }
 
+    fn progress(&self) -> u64 {
+        self.durable
+    }
+
     fn apply(&mut self, command: Command) -> Self::Outcome {
         match command {
             Command::CreateTeam { name, nonce } => return self.create_team(name, nonce),
@@ -306,6 +310,7 @@ impl Machine for Ledger {
             Command::Room(room) => self.room = Some(room),
             Command::Leap { epoch, checkpoint } if epoch > self.epoch => self.leap(epoch, checkpoint),
             Command::Leap { .. } => {}
+            Command::Count => self.durable += 1,
             Command::Compact => self.edit_all(|account| {
                 let sealed = account.view.sealed_through();
                 account.change_settings(|settings| settings.compact_through = sealed);

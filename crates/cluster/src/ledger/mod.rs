@@ -12,6 +12,7 @@ pub mod epoch;
 mod group;
 mod identities;
 mod jobs;
+mod lineage;
 mod paged;
 pub mod policy;
 mod recent;

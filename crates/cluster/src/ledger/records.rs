@@ -51,6 +51,8 @@ pub enum Command {
         seen: Revision,
         command: Box<Command>,
     },
+    /// Asks for a new checkpoint, which commits of spans alone do not.
+    Count,
 }
 
 /// A command about one team.

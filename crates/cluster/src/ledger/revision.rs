@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::raft::Machine;
 
-use super::{Command, Done, Ledger, Refusal, TeamId, epoch::Epoch};
+use super::{Command, Done, Ledger, Refusal, TeamId, View, epoch::Epoch};
 
 /// What a command is about.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -14,11 +14,26 @@ pub enum Subject {
     /// A team's keys. Only a revocation undoes an addition.
     Keys(TeamId),
     Retention(TeamId),
+    /// One of a team's extents, which changes with each batch that is committed.
+    Extent(TeamId, u64),
+    /// The repair that a team is waiting for. A commit or a loss comes between any two.
+    Repair(TeamId),
 }
 
 /// Counts the changes to a subject. The count may go back when a loss is accepted, so it comes with its epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Revision(Epoch, u64);
+
+impl Revision {
+    pub fn epoch(self) -> Epoch {
+        self.0
+    }
+
+    /// That of [`Subject::Repair`] in a view.
+    pub fn of_repair(view: &View) -> Self {
+        Self(view.epoch(), view.sequence)
+    }
+}
 
 impl Ledger {
     pub(super) fn revision(&self, subject: Subject) -> Result<Revision, Refusal> {
@@ -26,6 +41,11 @@ impl Ledger {
             Subject::Names => (self.accounts.len() - self.names.len()) as u64,
             Subject::Keys(team) => self.living(team)?.revoked.len() as u64,
             Subject::Retention(team) => self.living(team)?.retentions,
+            Subject::Extent(team, id) => {
+                let batches = self.living(team)?.view.extents.get(&id).into_iter().flat_map(|extent| &extent.saved);
+                batches.filter(|&&saved| saved != 0).count() as u64
+            }
+            Subject::Repair(team) => return Ok(Revision::of_repair(&self.living(team)?.view)),
         };
         Ok(Revision(self.epoch, changes))
     }
@@ -59,5 +79,38 @@ mod tests {
         ledger.apply(keys(None, Some([7; 32])))?;
         assert_eq!(Ledger::restored(0, 1, 1, Some(ledger.checkpoint())).apply(add), Err(Refusal::Stale));
         Ok(())
+    }
+
+    #[test]
+    fn the_commands_of_one_loss_do_nothing_to_the_next() -> Result<(), Refusal> {
+        let mut ledger = Ledger::new(0, 1);
+        ledger.apply(Command::CreateTeam { name: "acme".into(), nonce: 1 })?;
+        let open = TeamCommand::Open { replicas: vec!["a".into()], roster: 1, nonce: 0 };
+        let Done::Id(extent) = ledger.apply(Command::Team(1, open))? else { panic!("it has no number") };
+        let commands = [
+            (Subject::Extent(1, extent), TeamCommand::GiveUp { extent, batches: 0 }),
+            (Subject::Repair(1), TeamCommand::Repaired { marks: Vec::new(), last: true }),
+        ];
+        for (subject, command) in commands {
+            let late =
+                Command::At { subject, seen: ledger.revision(subject)?, command: Box::new(Command::Team(1, command)) };
+            let mut next = Ledger::new(0, 1);
+            next.apply(Command::Leap { epoch: 1, checkpoint: Some(ledger.checkpoint()) })?;
+            assert_eq!(next.apply(late), Err(Refusal::Stale));
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_late_leap_removes_no_node_that_has_come_back() {
+        use crate::ledger::root::{Profile, RootCommand, Roster};
+
+        let mut roster = Roster::founding(&["a".into()], 1);
+        let seen_at = roster.version;
+        let nodes = vec![("a".into(), Some(Profile::default()))];
+        assert!(roster.apply(RootCommand::Liveness { seen_at, nodes, ends_drains: true }));
+        let leap = |seen_at| RootCommand::Leap { epoch: 1, lost: vec!["a".into()], voters: Vec::new(), seen_at };
+        assert!(!roster.apply(leap(Some(seen_at))));
+        assert!(roster.apply(leap(Some(roster.version))));
     }
 }

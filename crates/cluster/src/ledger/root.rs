@@ -85,6 +85,9 @@ pub enum RootCommand {
         lost: Vec<Addr>,
         /// The voters that the team groups were left with.
         voters: Vec<Vec<Addr>>,
+        /// The roster version that it was decided on, unless it is forced into the log.
+        #[serde(with = "tidewrack_index::stored::since_4")]
+        seen_at: Option<u64>,
     },
     Voters {
         seen_at: u64,
@@ -176,7 +179,9 @@ impl Machine for Roster {
                 self.pass(&node, Standing::Serving, Standing::Draining);
             }
             RootCommand::Drained(node) => self.pass(&node, Standing::Draining, Standing::Left),
-            RootCommand::Leap { epoch, lost, voters } if epoch > epoch::of(self.version) => {
+            RootCommand::Leap { epoch, lost, voters, seen_at }
+                if epoch > epoch::of(self.version) && seen_at.is_none_or(|seen| seen == self.version) =>
+            {
                 epoch::advance(&mut version, epoch);
                 for (node, member) in Arc::make_mut(&mut self.members) {
                     member.changed = version;

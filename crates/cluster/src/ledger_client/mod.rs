@@ -5,7 +5,10 @@ mod memory;
 use std::{io, sync::Arc};
 
 use futures::future::try_join_all;
-use tidewrack_mesh::{Addr, Disk, raft::Groups};
+use tidewrack_mesh::{
+    Addr, Disk,
+    raft::{Groups, Options},
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -14,7 +17,12 @@ use crate::{
         fault::{Fault, Outcome},
         peer::Service,
     },
-    ledger::{Answer, Command, Done, ExtentSummary, Ledger, Query, Refusal, TeamCommand, TeamId, View, root::Roster},
+    bucket::{Bucket, voters::Voters},
+    ledger::{
+        Answer, Command, Done, ExtentSummary, Ledger, Query, Refusal, TeamCommand, TeamId, View,
+        revision::{Revision, Subject},
+        root::Roster,
+    },
 };
 
 pub struct LedgerClient {
@@ -24,18 +32,29 @@ pub struct LedgerClient {
     /// The teams' groups, numbered from 0 up to `group_count`.
     pub groups: Groups<Ledger>,
     pub group_count: u32,
+    pub root_voters: Arc<Voters>,
+    pub group_voters: Arc<Voters>,
 }
 
 impl LedgerClient {
     /// Reopens the groups on this node's disk, without waiting for their other voters.
-    pub async fn open(cx: Arc<Context>, disk: &Arc<dyn Disk>, group_count: u32) -> io::Result<Self> {
-        let (network, log_bytes) = (&cx.network, cx.config.ledger_log_bytes);
+    pub async fn open(cx: Arc<Context>, disk: &Arc<dyn Disk>, bucket: &Arc<Bucket>) -> io::Result<Self> {
+        let witness = |of_root| Arc::new(Voters { bucket: bucket.clone(), store: cx.engine.store().clone(), of_root });
+        let [root_voters, group_voters] = [true, false].map(witness);
+        let options =
+            |witness: &Arc<Voters>| Options { log_bytes: cx.config.ledger_log_bytes, witness: Some(witness.clone()) };
         let [root, groups] = [Service::RootGroup, Service::TeamGroups].map(|service| service.number(cx.cluster));
         let (root, groups) = futures::try_join!(
-            Groups::open_with_log_bytes(disk.folder("root"), network.clone(), root, cx.random.number(), log_bytes),
-            Groups::open_with_log_bytes(disk.folder("ledger"), network.clone(), groups, cx.random.number(), log_bytes),
+            Groups::open_with(disk.folder("root"), cx.network.clone(), root, cx.random.number(), options(&root_voters)),
+            Groups::open_with(
+                disk.folder("ledger"),
+                cx.network.clone(),
+                groups,
+                cx.random.number(),
+                options(&group_voters)
+            ),
         )?;
-        Ok(Self { cx, root, groups, group_count })
+        Ok(Self { cx, root, groups, group_count: bucket.charter.groups, root_voters, group_voters })
     }
 
     pub fn start(self: &Arc<Self>) {
@@ -56,6 +75,18 @@ impl LedgerClient {
             Ok(_) | Err(Fault::Ledger(Refusal::NoTeam)) => Ok(()),
             Err(fault) => Err(fault),
         }
+    }
+
+    /// Proposes a command that does nothing once its subject is no longer as it was `seen`.
+    pub async fn propose_at(
+        &self,
+        team: TeamId,
+        subject: Subject,
+        seen: Revision,
+        command: TeamCommand,
+    ) -> Outcome<Done> {
+        let command = Command::At { subject, seen, command: Box::new(Command::Team(team, command)) };
+        Ok(self.groups.propose(self.group_of(team), command).await??)
     }
 
     /// Proposes a command that numbers something.

@@ -1,33 +1,57 @@
-//! Notes in the bucket where the root group lives. A node knows only its seeds when it starts, and they may all have
-//! been replaced since.
+//! Keeps the bucket's record of each group's voters true, and finds the root group by it. A node knows only its seeds when
+//! it starts, and they may all have been replaced since.
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
+use tidewrack_mesh::{
+    Addr,
+    raft::{Groups, Machine},
+};
 use tokio::time::sleep;
 
 use super::Members;
-use crate::bucket;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A node looks in the bucket when the root leader has not answered for this long.
 const LOST_AFTER: Duration = Duration::from_secs(3);
 
+impl Members {
+    /// Has the search for the root leader try these nodes too.
+    pub fn look_among(&self, voters: Vec<Addr>) {
+        *self.discovered.lock() = voters;
+    }
+}
+
 pub async fn tend(members: Arc<Members>) {
-    let (store, name, mut written) = (members.cx.engine.store(), members.charter.name("voters"), None);
+    let ledger = &members.ledger;
+    let note = async {
+        // Until then the groups may be founded again, and a record of these would make those look old.
+        members.formed.subscribe().wait_for(|&formed| formed).await.ok();
+        let groups = (0..ledger.group_count).map(|group| keep_noted(&ledger.groups, group));
+        futures::join!(keep_noted(&ledger.root, 0), join_all(groups));
+    };
+    let look = async {
+        loop {
+            sleep(ROUND).await;
+            if members.answered.lock().elapsed() > LOST_AFTER
+                && let Ok(Some(noted)) = ledger.root_voters.last_noted(0).await
+            {
+                members.look_among(noted.voters);
+            }
+        }
+    };
+    futures::join!(note, look);
+}
+
+async fn keep_noted<M: Machine>(groups: &Groups<M>, group: u32) {
+    let mut noted = None;
     loop {
         sleep(ROUND).await;
-        let voters = members.ledger.root.voters(0).filter(|_| members.ledger.root.leads(0));
-        if let Some(voters) = &voters
-            && written.as_ref() != Some(voters)
-            && store.put_named(&name, bucket::encode(voters)).await.is_err()
-        {
-            continue;
-        }
-        written = voters;
-        if members.answered.lock().elapsed() > LOST_AFTER
-            && let Ok(Some(voters)) = bucket::get(store, &name).await
-        {
-            *members.discovered.lock() = voters;
+        if !groups.leads(group) {
+            noted = None;
+        } else if noted.is_none() || noted != groups.settled_voters(group) {
+            noted = groups.note_voters(group).await.ok();
         }
     }
 }

@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{
-    StreamExt,
+    StreamExt, TryFutureExt,
     future::{ready, try_join_all},
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Parts;
+use super::{Parts, folder};
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::{ExtentSummary, TeamCommand},
@@ -32,6 +32,7 @@ pub(super) async fn join(parts: Arc<Parts>) {
         // The disk may be old or empty, so the node may lack batches that it once confirmed. Closing those extents
         // fixes what they hold; sealing them is the repair, or copying them while the store takes no seals.
         let mut doubtful = parts.held_extents().await;
+        parts.persist(|| folder::claim(&*parts.disk, &parts.cx.me).map_err(Fault::elsewhere)).await;
         for extents in doubtful.chunks(32) {
             let close = |held: &ExtentSummary| parts.ledger.tend(held.team, TeamCommand::Close { extent: held.extent });
             parts.persist(|| try_join_all(extents.iter().map(close))).await;
@@ -52,7 +53,7 @@ pub(super) async fn join(parts: Arc<Parts>) {
         parts.members.note_started();
         tracing::info!("joined the cluster");
     };
-    futures::join!(recover, parts.members.follow_roster());
+    futures::join!(recover, parts.members.follow_roster(), folder::remember_voters(&*parts.disk, &parts.members));
 }
 
 /// Those of the extents that there are `now` which were there `before` too.

@@ -3,6 +3,7 @@
 mod admin;
 mod census;
 mod flush;
+mod folder;
 mod join;
 mod requests;
 mod rescue;
@@ -14,7 +15,7 @@ use std::{
 
 use prometheus_client::registry::Registry;
 use tidewrack_engine::{Engine, Share};
-use tidewrack_mesh::Journal;
+use tidewrack_mesh::{Disk, Journal};
 
 use crate::{
     Config, Host, StartError,
@@ -41,6 +42,7 @@ pub struct Node(Arc<Parts>);
 /// The parts that a node's own requests go to. Only this folder sees them all.
 struct Parts {
     cx: Arc<Context>,
+    disk: Arc<dyn Disk>,
     bucket: Arc<Bucket>,
     ledger: Arc<LedgerClient>,
     members: Arc<Members>,
@@ -50,8 +52,7 @@ struct Parts {
     writing: Arc<Writing>,
     reading: Arc<Reading>,
     upkeep: Arc<Upkeep>,
-    /// Held while this node carries out an `accept-loss`.
-    rescuing: tokio::sync::Mutex<()>,
+    rescuing: rescue::Rescuing,
 }
 
 impl Node {
@@ -60,22 +61,21 @@ impl Node {
         let Host { disk, network, engine, seed, wall_clock } = host;
         let (random, memory) = (Random::new(&seed), engine.clone());
         network.set_meter(Box::new(move |bytes| Box::new(memory.charge(Share::Calls, bytes))));
+        folder::check(&*disk, network.local()).await?;
         members::check_seeds(&config, &network, None).await?;
         let establish = Charter::establish(&config, engine.store(), &disk, &random);
         let (charter, ()) = futures::try_join!(establish, Charter::check_endpoints(engine.store()))?;
         members::check_seeds(&config, &network, Some(&charter)).await?;
         charter.keep(&disk).await?;
         let cx = Context::new(config, charter.id, network, engine, wall_clock, random);
-        let (ledger, journal) = futures::try_join!(
-            LedgerClient::open(cx.clone(), &disk, charter.groups),
-            Journal::open(disk.folder("journal"))
-        )?;
+        let bucket = Arc::new(Bucket::new(charter.clone(), cx.engine.store().clone()));
+        let (ledger, journal) =
+            futures::try_join!(LedgerClient::open(cx.clone(), &disk, &bucket), Journal::open(disk.folder("journal")))?;
         let ledger = Arc::new(ledger);
         let tails = Arc::new(Tails::new(&cx.engine, cx.metrics.tail_bytes.clone()));
         let merge_memory = Worker::merge_memory(&cx.engine);
         let members =
-            Arc::new(Members::new(cx.clone(), ledger.clone(), charter.clone(), disk, journal.clone(), merge_memory));
-        let bucket = Arc::new(Bucket::new(charter, cx.engine.store().clone()));
+            Arc::new(Members::new(cx.clone(), ledger.clone(), charter, disk.clone(), journal.clone(), merge_memory));
         let views = Arc::new(Views::new(ledger.clone()));
         let replica = Arc::new(Replica::new(cx.clone(), journal, tails.clone()));
         let reading = Arc::new(Reading::new(&cx, &members, &views, &replica));
@@ -84,9 +84,12 @@ impl Node {
         let writing = Arc::new(Writing::new(&cx, &ledger, &members, &views, &replica, &checkers, &worker));
         let upkeep = Arc::new(Upkeep::new(&cx, &bucket, &ledger, &members, &views, &checkers, &worker, &writing));
         let rescuing = Default::default();
-        let parts = Arc::new(Parts { cx, bucket, ledger, members, views, replica, writing, reading, upkeep, rescuing });
+        let parts =
+            Arc::new(Parts { cx, disk, bucket, ledger, members, views, replica, writing, reading, upkeep, rescuing });
 
         parts.cx.serve::<rescue::AcceptLoss>(&parts);
+        parts.cx.serve::<rescue::StillAsked>(&parts);
+        parts.cx.serve::<rescue::Journaled>(&parts.replica);
         parts.cx.serve::<census::Census>(&parts);
         parts.cx.serve::<Records>(&parts.replica);
         let writing = parts.writing.clone();

@@ -29,6 +29,7 @@ pub async fn lead(upkeep: Arc<Upkeep>) {
             led.entry(group).or_insert_with(|| {
                 let (mut duties, cleared) = (JoinSet::new(), Arc::new(collector::Cleared::default()));
                 duties.spawn(upkeep.cx.tasks.watched(tick(upkeep.clone(), group)));
+                duties.spawn(upkeep.cx.tasks.watched(count_commits(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(planner::plan(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(purge::purge(upkeep.clone(), group, cleared.clone())));
                 duties.spawn(upkeep.cx.tasks.watched(collector::collect(upkeep.clone(), group, cleared)));
@@ -37,6 +38,19 @@ pub async fn lead(upkeep: Arc<Upkeep>) {
             });
         }
         sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// Has the next checkpoint list the latest commits. If every voter is lost, the holders' batches count only as far as that does.
+async fn count_commits(upkeep: Arc<Upkeep>, group: u32) {
+    let mut counted = Vec::new();
+    loop {
+        sleep(TICK).await;
+        let unsealed = upkeep.ledger.led_views(group).into_iter().filter(|view| view.sealed_through() < view.sequence);
+        let now = Vec::from_iter(unsealed.map(|view| (view.team, view.sequence)));
+        if now != counted && (now.is_empty() || upkeep.ledger.groups.propose(group, Command::Count).await.is_ok()) {
+            counted = now;
+        }
     }
 }
 

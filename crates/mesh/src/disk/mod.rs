@@ -71,3 +71,22 @@ pub trait Disk: Send + Sync {
     /// A folder inside this one, which is created when it is first written to.
     fn folder(&self, name: &str) -> Arc<dyn Disk>;
 }
+
+/// A whole file, or no bytes if there is none.
+pub(crate) async fn read_or_empty(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
+    match disk.read(name, 0..u64::MAX).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
+        result => result,
+    }
+}
+
+/// A whole file that will outlast a power loss, or no bytes if there is none. One that is found at a start may be only in
+/// the page cache: the last process may have died before its sync, or the folder may just have been copied.
+pub async fn read_durable(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
+    let synced = disk.sync(name).await;
+    let content = read_or_empty(disk, name).await?;
+    if synced.is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+        disk.write_atomic(name, content.clone()).await?;
+    }
+    Ok(content)
+}

@@ -17,6 +17,8 @@ pub struct Fence {
     admitted: Option<BTreeSet<Addr>>,
     /// For each node that once was, the last term in which it must get no vote or acknowledgment.
     floors: BTreeMap<Addr, u64>,
+    /// The same for all nodes. An override ends the terms up to its own with this.
+    closed_through: u64,
     /// Counts the times that the fence was raised.
     generation: u64,
 }
@@ -28,11 +30,17 @@ impl Fence {
         self.generation += 1;
     }
 
+    /// Gives nobody a vote or an acknowledgment up to this term.
+    pub fn close_through(&mut self, term: u64) {
+        self.closed_through = self.closed_through.max(term);
+    }
+
     /// Becomes at least as strict as another member's fence.
     pub fn inherit(&mut self, other: &Fence) {
         if let Some(admitted) = &other.admitted {
             self.raise(admitted);
         }
+        self.close_through(other.closed_through);
         for (node, floor) in &other.floors {
             self.lift_floor(node, *floor);
         }
@@ -41,7 +49,7 @@ impl Fence {
     /// The term that this node's requests must be above, or `None` while it is fenced off.
     pub fn floor(&self, node: &Addr) -> Option<u64> {
         let admitted = self.admitted.as_ref().is_none_or(|admitted| admitted.contains(node));
-        admitted.then(|| self.floors.get(node).copied().unwrap_or(0))
+        admitted.then(|| self.floors.get(node).copied().unwrap_or(0).max(self.closed_through))
     }
 
     pub fn generation(&self) -> u64 {

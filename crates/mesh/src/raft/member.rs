@@ -11,14 +11,15 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::fence::Fence;
+use super::force::Order;
 use super::node::Node;
-use super::recovery::Order;
 use super::route::Route;
 use super::running::Running;
 use super::store::Store;
 use super::survey::{REPORT_LIMIT, Report, Standing, Survey};
 use super::types::Meta;
 use super::wire::{Link, Refusal, Request, refuse};
+use super::witness::Heard;
 use super::{Machine, recovery};
 use crate::{Addr, Lane};
 
@@ -31,6 +32,7 @@ pub struct Member<M: Machine> {
     pub node: Arc<Node<M>>,
     pub link: Link,
     pub fence: Mutex<Fence>,
+    pub heard: Heard,
     route: Arc<Route>,
     status: Mutex<Status<M>>,
     overrides: mpsc::Sender<Override>,
@@ -72,7 +74,8 @@ impl<M: Machine> Member<M> {
         let waiting = "it is starting".to_owned();
         let status = Status { store: None, running: None, waiting, founding: None, contact: (None, Instant::now()) };
         let (link, status) = (route.link.clone(), Mutex::new(status));
-        let member = Arc::new(Member { node, link, fence: Mutex::default(), route, status, overrides });
+        let member =
+            Arc::new(Member { node, link, fence: Mutex::default(), heard: Heard::default(), route, status, overrides });
         (member.clone(), async move { member.supervise(orders).await })
     }
 
@@ -202,7 +205,7 @@ impl<M: Machine> Member<M> {
         self.status.lock().store = Some((store.clone(), self.node.fresh_number()));
         if let Some(Override(order, done)) = order {
             tracing::warn!(group = self.link.group, voters = ?order.voters, "an operator has forced new voters on a Raft group");
-            _ = done.send(recovery::impose::<M>(&store, order).await);
+            _ = done.send(order.impose::<M>(&store).await);
         }
         let work = async {
             recovery::recover(self, &store).await?;
@@ -212,6 +215,7 @@ impl<M: Machine> Member<M> {
             tokio::select! {
                 biased;
                 Refusal(cause) = running.keep_house(&self.route, self.node.opened) => Err(Exit::Failed(cause)),
+                cause = running.until_outdated(&self.heard) => Err(Exit::Failed(cause)),
                 settled = self.watch_membership(&running) => Err(Exit::Removed(settled)),
             }
         };

@@ -6,13 +6,16 @@
 //! | module | job |
 //! |---|---|
 //! | `node`, `member` | which groups live here, and each one's cycle of loading, recovering, running and failing |
-//! | `survey`, `fence`, `recovery` | when a starting member may vote again, and the override for a lost majority |
+//! | `survey`, `fence`, `recovery` | when a starting member may vote again |
+//! | `witness`, `replay` | the check against a record that outlives the disks |
+//! | `force` | the override for a lost majority |
 //! | `running`, `departures`, `reconfigure` | commands, queries, compaction and changes of voters |
 //! | `log`, `format`, `store`, `state` | storage |
 //! | `wire`, `peer`, `quorum`, `serve`, `route` | messages, and finding the leader |
 
 mod departures;
 mod fence;
+mod force;
 mod format;
 mod log;
 mod member;
@@ -21,6 +24,7 @@ mod peer;
 mod quorum;
 mod reconfigure;
 mod recovery;
+mod replay;
 mod route;
 mod running;
 mod serve;
@@ -31,6 +35,7 @@ mod survey;
 mod tests;
 mod types;
 mod wire;
+mod witness;
 
 use std::fmt::Debug;
 use std::io;
@@ -41,9 +46,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{Addr, Disk, Network};
+pub use force::{Left, Remains};
 use node::Node;
 use running::Running;
 use wire::{Errand, Refusal};
+pub use witness::{Seating, Testimony, Witness};
 
 /// What passes to and from a [`Machine`].
 pub trait Message: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + 'static {}
@@ -66,6 +73,11 @@ pub trait Machine: Default + Clone + Serialize + DeserializeOwned + Send + Sync 
     /// Decodes a command or a snapshot that was stored in `format`, which is 2 or later and may lack some fields.
     fn in_format<T>(_format: u8, decode: impl FnOnce() -> T) -> T {
         decode()
+    }
+
+    /// A number that never falls, by which a [`Witness`] can tell that a state is old.
+    fn progress(&self) -> u64 {
+        0
     }
 
     /// Applies a committed command.
@@ -114,6 +126,15 @@ pub struct Unavailable {
 /// The memory at which a group's log is folded into a snapshot, unless half its last snapshot is more.
 pub const LOG_BYTES: usize = 4 << 20;
 
+/// How a node keeps its groups.
+#[derive(Clone)]
+pub struct Options {
+    /// In place of [`LOG_BYTES`].
+    pub log_bytes: usize,
+    /// Without one, a majority of old disks passes for current.
+    pub witness: Option<Arc<dyn Witness>>,
+}
+
 /// All groups of one machine type on this node. They stop when the last clone is dropped.
 #[derive(Clone)]
 pub struct Groups<M: Machine>(Arc<Owner<M>>);
@@ -131,18 +152,18 @@ impl<M: Machine> Groups<M> {
     ///
     /// `seed` must differ from one start to the next.
     pub async fn open(disk: Arc<dyn Disk>, net: Arc<dyn Network>, service: u16, seed: u64) -> io::Result<Self> {
-        Self::open_with_log_bytes(disk, net, service, seed, LOG_BYTES).await
+        Self::open_with(disk, net, service, seed, Options { log_bytes: LOG_BYTES, witness: None }).await
     }
 
-    /// Like [`Groups::open`], with another value for [`LOG_BYTES`].
-    pub async fn open_with_log_bytes(
+    /// Like [`Groups::open`], with other options.
+    pub async fn open_with(
         disk: Arc<dyn Disk>,
         net: Arc<dyn Network>,
         service: u16,
         seed: u64,
-        log_bytes: usize,
+        options: Options,
     ) -> io::Result<Self> {
-        let node = Node::open(disk, net.clone(), service, seed, log_bytes).await?;
+        let node = Node::open(disk, net.clone(), service, seed, options).await?;
         net.serve(service, serve::handler(&node));
         Ok(Groups(Arc::new(Owner(node))))
     }
@@ -202,7 +223,7 @@ impl<M: Machine> Groups<M> {
 
     /// On the leader, makes these the voters, while the group serves. After a failure it can be called again.
     ///
-    /// Newcomers copy the state first, and those removed delete theirs.
+    /// Newcomers copy the state first, then the witness is told of them, and those removed delete theirs.
     pub async fn reconfigure(&self, group: u32, voters: &[Addr]) -> Result<(), Unavailable> {
         let change = async { self.running(group)?.reconfigure(voters.iter().cloned().collect()).await };
         change.await.map_err(unavailable(group))
@@ -213,24 +234,6 @@ impl<M: Machine> Groups<M> {
         if let Ok(running) = self.running(group) {
             running.hand_over(to).await;
         }
-    }
-
-    /// The override for a majority that is lost for good: makes the voters that answer and have a copy the only
-    /// voters, from the best of their logs, and returns them. It can be called on any node that has hints.
-    ///
-    /// Commands that only the lost voters held are lost, and those voters must not still be running somewhere out of
-    /// reach. The group applies `first` before any new command. If no copy is left, it starts again on this node from
-    /// `fallback`. A group that has a working leader is left alone.
-    ///
-    /// `epoch` must be higher than that of any earlier override, and two must not run at once.
-    pub async fn force(
-        &self,
-        group: u32,
-        epoch: u16,
-        first: &M::Command,
-        fallback: &M,
-    ) -> Result<Vec<Addr>, Unavailable> {
-        recovery::force(self.node(), group, epoch, first, fallback).await.map_err(unavailable(group))
     }
 
     /// Whether this node hosts the group, has passed recovery, is in touch with a leader and has applied its log.

@@ -12,16 +12,17 @@ use tokio::time::Instant;
 use super::member::Member;
 use super::route::Route;
 use super::state::SnapshotRoom;
-use super::store::read_or_empty;
 use super::types::{Meta, Runtime};
 use super::wire::Link;
-use super::{Machine, format};
-use crate::{Disk, Network};
+use super::{Machine, Options, Witness, format};
+use crate::disk::read_or_empty;
+use crate::{Disk, Network, read_durable};
 
 pub struct Node<M: Machine> {
     pub disk: Arc<dyn Disk>,
     pub room: SnapshotRoom,
     pub log_bytes: usize,
+    pub witness: Option<Arc<dyn Witness>>,
     pub opened: Instant,
     pub net: Arc<dyn Network>,
     service: u16,
@@ -43,12 +44,14 @@ impl<M: Machine> Node<M> {
         net: Arc<dyn Network>,
         service: u16,
         seed: u64,
-        log_bytes: usize,
+        Options { log_bytes, witness }: Options,
     ) -> io::Result<Arc<Node<M>>> {
         let (mut removed, mut hosted) = (BTreeMap::new(), Vec::new());
         for file in disk.list().await? {
             let Some(group) = format::group_of(&file.name) else { continue };
             if file.name == format::removed_name(group) {
+                // A disk that fails must not keep the node from starting, or from pointing on while it runs.
+                _ = read_durable(&*disk, &file.name).await;
                 let decoded = format::decode_snapshot(&read_or_empty(&*disk, &file.name).await?)?;
                 removed.extend(decoded.map(|(settled, ())| (group, settled)));
             } else if [format::log_name(group), format::snapshot_name(group)].contains(&file.name) {
@@ -61,6 +64,7 @@ impl<M: Machine> Node<M> {
             disk,
             room: SnapshotRoom::default(),
             log_bytes,
+            witness,
             opened: Instant::now(),
             net,
             service,

@@ -61,7 +61,12 @@ impl<M: Machine> Running<M> {
             if voters.iter().any(|node| current.get_node(node).is_none()) {
                 self.change(ChangeMembers::AddNodes(voters.iter().map(|node| (node.clone(), ())).collect())).await?;
             }
-            self.await_catch_up(&voters, &current.voter_ids().collect()).await?;
+            let old = current.voter_ids().collect();
+            self.await_catch_up(&voters, &old).await?;
+            // The old voters may all be rolled back to before this, and must then learn whom to ask.
+            if !voters.is_subset(&old) {
+                self.note(voters.iter().cloned().collect()).await?;
+            }
             self.change(ChangeMembers::ReplaceAllVoters(voters.clone())).await?;
         }
         // These are left over from attempts that were given up.

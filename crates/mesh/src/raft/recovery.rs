@@ -6,67 +6,57 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use openraft::EntryPayload;
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::log::Log;
 use super::member::{Exit, Member};
-use super::node::Node;
 use super::store::{Store, offload};
-use super::survey::{Standing, Survey, Verdict};
-use super::types::{Command, Entry, LeaderId, LogId, Meta, is_genesis, later_vote, only_voters, vote_for_nobody};
+use super::survey::{Survey, Verdict};
+use super::types::{Entry, LeaderId, LogId, Meta, is_genesis, later_vote, only_voters};
 use super::wire::{self, Link, Refusal, Request, refuse};
+use super::witness::Hearing;
 use super::{Machine, format, state};
 use crate::{Addr, Lane};
 
-/// How long a silent voter is waited for when it could be the only one to remember something. Nodes that come back
-/// from one power cut do so at different times.
-const GRACE: Duration = Duration::from_secs(10);
 /// A node with no copy gives up when no member has called it for this long.
 const ABANDONED: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-const FETCH_LIMIT: Duration = Duration::from_secs(30);
-/// An override jumps this many terms, to be above any that the lost voters reached unseen. Each epoch starts
-/// at a multiple of the second, which is above all that earlier overrides made, even if nobody remembers them.
-const FORCE_TERMS: (u64, u64) = (1 << 20, 1 << 32);
+pub const FETCH_LIMIT: Duration = Duration::from_secs(30);
 
 /// Returns once the store is safe to run Raft on.
 pub async fn recover<M: Machine>(member: &Member<M>, store: &Store) -> Result<(), Exit> {
     let mut pause = FIRST_PAUSE;
-    let mut unchanged = (Vec::new(), Instant::now());
+    let mut hearing = Hearing::new(member.node.witness.clone(), member.link.group, member.heard.clone());
     loop {
         if let Some((founders, initial)) = member.take_founding()
             && store.read(|held| held.last().is_none())
         {
             found(store, founders, initial).await?;
         }
-        let survey = Survey::explore(&member.link, member.leads()).await;
-        if unchanged.0 != survey.lives() {
-            unchanged = (survey.lives(), Instant::now());
-        }
-        let allows = |verdict| match verdict {
-            Verdict::Start => Ok(Ok(())),
-            Verdict::StartAfterGrace(_) if unchanged.1.elapsed() >= GRACE => Ok(Ok(())),
-            Verdict::StartAfterGrace(cause) | Verdict::Wait(cause) => Ok(Err(Refusal(cause))),
-            Verdict::Removed(settled) => Err(Exit::Removed(settled)),
+        let survey = Survey::explore(&member.link, member.leads().into_iter().chain(hearing.leads()).collect()).await;
+        let mut allows = |survey: &Survey| match (survey.verdict(), hearing.judge(survey)) {
+            (Verdict::Start, progress) => Ok(progress),
+            (Verdict::Wait(cause), _) => Ok(refuse(cause)),
+            (Verdict::Removed(settled), _) => Err(Exit::Removed(settled)),
         };
-        let mut ready = allows(survey.verdict())?;
-        if ready.is_ok() {
-            ready = refuse("its members are restarting");
-            if let Some(survey) = survey.confirm(&member.link).await {
-                ready = allows(survey.verdict())?;
-                if ready.is_ok() {
-                    ready = catch_up(member, store, &survey).await;
-                }
-            }
-        }
-        let Err(Refusal(cause)) = ready else { return Ok(()) };
+        let ready = match allows(&survey)? {
+            Ok(_) => match survey.confirm(&member.link).await {
+                Some(survey) => allows(&survey)?.map(|progress| (survey, progress)),
+                None => refuse("its members are restarting"),
+            },
+            Err(refusal) => Err(refusal),
+        };
+        let recover = async {
+            let (survey, progress) = ready?;
+            catch_up(member, store, &survey).await?;
+            let _room = member.node.room.lock().await;
+            hearing.require::<M>(store, progress).await
+        };
+        let Err(Refusal(cause)) = recover.await else { return Ok(()) };
         if store.read(|held| held.last().is_none()) && member.since_contact() > ABANDONED {
             return Err(Exit::Abandoned);
         }
@@ -78,7 +68,7 @@ pub async fn recover<M: Machine>(member: &Member<M>, store: &Store) -> Result<()
 
 /// Saves a group's first state. There is no log file yet, so the store still counts as lost: a founder that was wiped
 /// and founds again is just a member with the oldest possible disk.
-async fn found<M: Machine>(store: &Store, founders: BTreeSet<Addr>, initial: M) -> io::Result<()> {
+pub async fn found<M: Machine>(store: &Store, founders: BTreeSet<Addr>, initial: M) -> io::Result<()> {
     let (meta, file) = offload(move || {
         // Naming the entry after its content lets founders that disagree settle on one.
         let digest = crc32fast::hash(&wire::encode(&(&founders, &initial))?);
@@ -133,7 +123,7 @@ async fn copy_more<M: Machine>(member: &Member<M>, store: &Store, donor: &Addr, 
     Ok(())
 }
 
-/// Copies a node's snapshot file. If that is replaced midway the checksum fails, and the caller tries again.
+/// Copies a node's snapshot file. If that is damaged or replaced midway the checksum fails, and the caller tries again.
 pub async fn fetch_snapshot(link: &Link, from: &Addr) -> Result<(Meta, Bytes), Refusal> {
     let mut file = BytesMut::new();
     loop {
@@ -143,67 +133,11 @@ pub async fn fetch_snapshot(link: &Link, from: &Addr) -> Result<(Meta, Bytes), R
         file.extend_from_slice(&chunk);
         if chunk.is_empty() || file.len() >= length as usize {
             let file = file.freeze();
-            return Ok((state::decode::<()>(file.clone()).await?.0, file));
+            let decoded = state::decode::<()>(file.clone()).await;
+            if decoded.is_err() {
+                link.call::<()>(from, Lane::Bulk, FETCH_LIMIT, Request::CheckSnapshot).await?;
+            }
+            return Ok((decoded?.0, file));
         }
     }
-}
-
-/// An operator's override, for the member that carries it out.
-#[derive(Serialize, Deserialize)]
-pub struct Order {
-    pub voters: BTreeSet<Addr>,
-    term: u64,
-    /// The encoded command that goes before any new one.
-    first: Bytes,
-    /// The encoded state to start from, if no copy is left.
-    fallback: Option<Bytes>,
-}
-
-/// Has the member with the best log make the surviving voters the only ones, and returns them.
-pub async fn force<M: Machine>(
-    node: &Arc<Node<M>>,
-    group: u32,
-    epoch: u16,
-    first: &M::Command,
-    fallback: &M,
-) -> Result<Vec<Addr>, Refusal> {
-    let route = node.route(group);
-    let survey = Survey::explore(&route.link, route.leads()).await;
-    if let Some(leader) = survey.reports.values().find(|report| report.leading) {
-        return Ok(leader.membership.voter_ids().collect());
-    }
-    let survives = |node: &Addr| survey.reports.get(node).is_some_and(|report| report.standing != Standing::Lost);
-    let (holder, voters, fallback) = match survey.best() {
-        Some((holder, best)) => (holder, best.membership.voter_ids().filter(survives).collect(), None),
-        None => {
-            node.host(group);
-            (&survey.me, BTreeSet::new(), Some(wire::encode(fallback)?))
-        }
-    };
-    let voters: BTreeSet<Addr> = voters.into_iter().chain([holder.clone()]).collect();
-    let logged = survey.best().and_then(|(_, best)| best.last.as_ref()).map(|id| id.leader_id.term);
-    let seen = survey.latest_vote().map(|vote| vote.leader_id.term).max(logged).unwrap_or(0);
-    let term = (seen + FORCE_TERMS.0).max(u64::from(epoch) * FORCE_TERMS.1);
-    let order = Order { voters: voters.clone(), term, first: wire::encode(first)?, fallback };
-    route.link.call::<()>(holder, Lane::Bulk, FETCH_LIMIT, Request::Force(order)).await?;
-    Ok(voters.into_iter().collect())
-}
-
-/// Ends the log with the order's command and voters, in a term that makes it the best log of all.
-pub async fn impose<M: Machine>(store: &Store, Order { voters, term, first, fallback }: Order) -> io::Result<()> {
-    if let Some(fallback) = fallback.filter(|_| store.read(|held| held.last().is_none())) {
-        found(store, voters.clone(), wire::decode::<M>(&fallback)?).await?;
-    }
-    let mut log = store.read(|held| held.log.clone());
-    let vote = vote_for_nobody(term);
-    if log.last().is_none_or(|last| last.leader_id.term >= term) {
-        return Err(io::Error::other("the log has changed since the override was planned"));
-    }
-    for payload in
-        [EntryPayload::Normal(Command::new(&first, format::VERSION)), EntryPayload::Membership(voters.into())]
-    {
-        log.push(Entry { log_id: LogId::new(vote.leader_id.clone(), log.next_index()), payload });
-    }
-    log.vote = later_vote(log.vote, Some(vote));
-    store.adopt(log).await
 }

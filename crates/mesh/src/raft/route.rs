@@ -1,7 +1,7 @@
 //! A group from a client's side: where its leader is, and calls that follow the leader as it moves.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,11 +19,14 @@ const PATIENCE: Duration = Duration::from_millis(2800);
 const SUSPICION: Duration = Duration::from_millis(250);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const ONE_FIRST: Duration = Duration::from_millis(20);
 /// How long a node holds back its answer, waiting for news of a leader. So news spreads at once, with few calls.
 const HOLD: Duration = Duration::from_millis(400);
 
 pub struct Route {
     pub link: Link,
+    /// The number of the override that this node is waiting for.
+    pub ticket: Mutex<Weak<u64>>,
     leader: watch::Sender<Option<LeaderId>>,
     known: Mutex<Known>,
 }
@@ -39,11 +42,15 @@ struct Known {
 
 impl Route {
     pub fn new(link: Link) -> Arc<Route> {
-        Arc::new(Route { link, leader: Default::default(), known: Default::default() })
+        Arc::new(Route { link, ticket: Default::default(), leader: Default::default(), known: Default::default() })
     }
 
     pub fn set_hints(&self, hints: Vec<Addr>) {
         self.known.lock().hints = hints;
+    }
+
+    pub fn add_hints(&self, hints: impl IntoIterator<Item = Addr>) {
+        self.known.lock().hints.extend(hints);
     }
 
     /// The nodes that may know about the group.
@@ -134,6 +141,7 @@ impl Route {
     pub async fn ask(self: &Arc<Self>, errand: Errand) -> Result<Bytes, Refusal> {
         let mut cause = Refusal("no leader is known".to_owned());
         let attempts = async {
+            self.ask_one_first().await;
             let (mut tried, mut pause) = (None, FIRST_PAUSE);
             loop {
                 // A new leader refuses for its first few milliseconds, so it is worth retrying quickly again.
@@ -165,6 +173,20 @@ impl Route {
         while self.news(leader, wait).await == *leader {
             self.search();
             wait = LONGEST_PAUSE;
+        }
+    }
+
+    /// A node that has just started asks one lead before it asks all, or a crowd of them would swamp the voters.
+    async fn ask_one_first(self: &Arc<Self>) {
+        if self.leader.borrow().is_some() {
+            return;
+        }
+        let (me, net) = (self.link.me(), &self.link.net);
+        let others = Vec::from_iter(self.leads().into_iter().filter(|node| node != me && !net.suspect(node)));
+        let lot = crc32fast::hash(me.as_str().as_bytes()) as usize + self.link.group as usize;
+        if let Some(at) = lot.checked_rem(others.len()) {
+            self.start_inquiry(others[at].clone());
+            self.news(&None, ONE_FIRST).await;
         }
     }
 

@@ -12,7 +12,6 @@ use openraft::{Config, Instant as _, LogIdOptionExt, LogIndexOptionExt, Raft, Re
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::Machine;
 use super::departures::{self, Proposal, next_tick};
 use super::log::weight;
 use super::node::Node;
@@ -23,6 +22,7 @@ use super::state::State;
 use super::store::Store;
 use super::types::{Command, Metrics, Types};
 use super::wire::{self, Link, Refusal, refuse};
+use super::{Machine, Witness};
 use crate::Addr;
 
 const HEARTBEAT_MS: u64 = 100;
@@ -55,6 +55,7 @@ pub struct Running<M: Machine> {
     pub reconfiguring: tokio::sync::Mutex<()>,
     pub complaints: Complaints,
     pub quorum: Arc<Quorum>,
+    pub witness: Option<Arc<dyn Witness>>,
     store: Store,
     log_bytes: usize,
     /// The end of the log that recovery left.
@@ -111,6 +112,7 @@ impl<M: Machine> Running<M> {
             reconfiguring: Default::default(),
             complaints,
             quorum,
+            witness: node.witness.clone(),
             store: store.clone(),
             log_bytes: node.log_bytes,
             recovered: store.read(|held| held.last().index()),
@@ -176,12 +178,17 @@ impl<M: Machine> Running<M> {
 
     pub async fn query(&self, query: &[u8]) -> Result<Bytes, Refusal> {
         let query = wire::decode(query)?;
+        self.pass_barrier().await?;
+        Ok(wire::encode(&self.state.read(|machine| machine.answer(&query)))?)
+    }
+
+    /// Returns once the state holds every command that was committed before the call.
+    pub async fn pass_barrier(&self) -> Result<(), Refusal> {
         let (barrier, passed) = oneshot::channel();
         if self.barriers.try_send(barrier).is_err() {
             return refuse("too many queries are waiting");
         }
-        passed.await??;
-        Ok(wire::encode(&self.state.read(|machine| machine.answer(&query)))?)
+        passed.await?
     }
 
     /// Sends heartbeats at whole intervals from `epoch`, keeps the log short, and tells this node's clients of each

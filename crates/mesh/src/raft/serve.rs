@@ -7,10 +7,11 @@ use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteResponse};
 use serde::Serialize;
 
+use super::force::Order;
 use super::member::Member;
 use super::node::Node;
 use super::running::Running;
-use super::state::Snapshot;
+use super::state::{self, Snapshot};
 use super::store::BATCH_WEIGHT;
 use super::survey::{REPORT_LIMIT, Report};
 use super::types::{Entry, LogId, Membership, Meta, Types, Vote, vote_for_nobody};
@@ -64,13 +65,19 @@ impl<M: Machine> Call<M> {
             }
             Request::Install(vote, meta) => reply(Box::pin(self.install(vote, meta)).await),
             Request::Survey(heard) => reply(self.report(heard)),
+            Request::Close(term) => {
+                self.member().iter().for_each(|member| member.fence.lock().close_through(term));
+                reply(self.report(None))
+            }
             Request::OwnTerm => reply(Ok(self.own_term())),
             Request::Entries(after) => reply(self.entries(&after)),
             Request::Chunk(offset) => reply(self.chunk(offset).await),
             Request::Snapshot => {
                 reply(self.member().and_then(|member| Ok(member.store()?.read(|held| held.snapshot.clone()))))
             }
-            Request::Force(order) => reply(async { self.member()?.force(order).await }.await),
+            Request::Force(order) => reply(self.force(order).await),
+            Request::Ticket => reply(Ok(self.node.route(self.group).ticket.lock().upgrade().map(|ticket| *ticket))),
+            Request::CheckSnapshot => reply(self.check_snapshot().await),
         }
     }
 
@@ -150,6 +157,26 @@ impl<M: Machine> Call<M> {
         let snapshot = Snapshot { meta: wanted, snapshot: Box::pin(async { Ok(file) }) };
         let response = running.raft.install_full_snapshot(vote.clone(), snapshot).await?;
         Ok(self.fenced(&member, &vote)?.map_or(response, SnapshotResponse::new))
+    }
+
+    async fn force(&self, order: Order) -> Result<(), Refusal> {
+        let member = self.member()?;
+        order.check(&member, &self.from).await?;
+        member.force(order).await
+    }
+
+    /// Writes a damaged snapshot anew from memory. A member that isn't running has no more than its files, and loads them again.
+    async fn check_snapshot(&self) -> Result<(), Refusal> {
+        let member = self.member()?;
+        let store = member.store()?;
+        if let Err(damage) = state::decode::<()>(store.snapshot_file().await?).await {
+            tracing::warn!(group = self.group, %damage, "another node could not copy a Raft group from this one");
+            match member.running() {
+                Ok(running) => running.raft.trigger().snapshot().await?,
+                Err(_) => store.end(damage.to_string()),
+            }
+        }
+        Ok(())
     }
 
     fn report(&self, heard: Option<BTreeSet<Addr>>) -> Result<Report, Refusal> {

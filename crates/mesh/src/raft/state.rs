@@ -45,6 +45,22 @@ fn decode_intact<M: DeserializeOwned>(file: &[u8]) -> io::Result<(Meta, M)> {
     format::decode_snapshot(file)?.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a snapshot is damaged"))
 }
 
+/// The machine in a snapshot file, and the former one if it is converted from that.
+pub fn decode_machine<M: Machine>(file: &[u8]) -> io::Result<(Meta, Option<M::Former>, M)> {
+    if format::version(file) == format::FORMER {
+        let (meta, former) = decode_intact::<M::Former>(file)?;
+        let machine = former.convert();
+        return Ok((meta, Some(former), machine));
+    }
+    M::in_format(format::version(file), || decode_intact(file)).map(|(meta, machine)| (meta, None, machine))
+}
+
+/// A command of format 2 or later.
+pub fn decode_command<M: Machine>(command: &Command) -> io::Result<M::Command> {
+    let (bytes, format) = command.open();
+    M::in_format(format, || wire::decode(bytes))
+}
+
 impl<M: Machine> State<M> {
     /// The state before any entry. openraft installs the store's snapshot as it starts.
     pub fn new(store: Store, room: SnapshotRoom) -> State<M> {
@@ -113,8 +129,7 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
                     let (machine, is_large) = (self.machine.clone(), command.0.len() > LARGE_COMMAND);
                     let apply = move || {
                         // Skipping a command that others understand would fork the state, so this member stops instead.
-                        let (bytes, format) = command.open();
-                        let command = M::in_format(format, || wire::decode(bytes))?;
+                        let command = decode_command::<M>(&command)?;
                         Ok(machine.write().apply(command))
                     };
                     let outcome = if is_large { offload(apply).await } else { apply() }?;
@@ -151,13 +166,8 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
 
     async fn install_snapshot(&mut self, meta: &Meta, file: SnapshotFile) -> io::Result<()> {
         let file = file.await?;
-        let (former, machine) = if format::version(&file) == format::FORMER {
-            let (_, former) = decode::<M::Former>(file.clone()).await?;
-            offload(move || Ok((former.convert(), former))).await.map(|(machine, former)| (Some(former), machine))?
-        } else {
-            let file = file.clone();
-            (None, offload(move || M::in_format(format::version(&file), || decode_intact::<M>(&file))).await?.1)
-        };
+        let decoded = file.clone();
+        let (_, former, machine) = offload(move || decode_machine::<M>(&decoded)).await?;
         if self.store.read(|held| held.snapshot != *meta) {
             self.store.save_snapshot(meta, file).await?;
         }

@@ -19,7 +19,8 @@ use tokio::time::Instant;
 use super::format::{self, Record};
 use super::log::{Log, weight};
 use super::types::{Entry, LogId, Membership, Meta, Types, Vote, is_genesis, later_vote};
-use crate::{Appender, Disk};
+use crate::disk::read_or_empty;
+use crate::{Appender, Disk, read_durable};
 
 /// The weight at which a batch of entries for another node is cut.
 pub const BATCH_WEIGHT: usize = 1 << 20;
@@ -33,14 +34,6 @@ pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + S
     match Handle::current().runtime_flavor() {
         RuntimeFlavor::CurrentThread => work(),
         _ => crate::blocking::spawn(work).await,
-    }
-}
-
-/// A whole file, or no bytes if there is none.
-pub async fn read_or_empty(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
-    match disk.read(name, 0..u64::MAX).await {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
-        result => result,
     }
 }
 
@@ -104,7 +97,8 @@ impl Store {
     /// Reads whatever is valid in a group's files. Nothing may be logged before [`Store::adopt`].
     pub async fn load(disk: Arc<dyn Disk>, group: u32) -> io::Result<Store> {
         let log_file = read_or_empty(&*disk, &format::log_name(group)).await?;
-        let snapshot_file = read_or_empty(&*disk, &format::snapshot_name(group)).await?;
+        // The log is written anew before it is relied on, but the snapshot is kept.
+        let snapshot_file = read_durable(&*disk, &format::snapshot_name(group)).await?;
         let held = offload(move || {
             let (mut log, whole) = format::decode_log(&log_file)?;
             let (snapshot, ()) = format::decode_snapshot(&snapshot_file)?.unwrap_or_default();

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::fence::Fence;
 use super::types::{LogId, Membership, Meta, Vote, is_genesis, later_vote, names};
-use super::wire::{Link, Request};
+use super::wire::{Link, Refusal, Request, refuse};
+use super::witness::{Seating, position};
 use crate::{Addr, Lane};
 
 /// A report is made from memory, so a node that takes longer is as good as cut off.
@@ -60,8 +61,6 @@ impl Report {
 #[derive(Debug, PartialEq)]
 pub enum Verdict {
     Start,
-    /// Start if nobody else turns up. That is safe as long as the silent and the forgetful are a minority together.
-    StartAfterGrace(String),
     Wait(String),
     /// The group has committed a membership without this node.
     Removed(Meta),
@@ -79,10 +78,16 @@ impl Survey {
         let mut survey = Survey { me: link.me().clone(), reports: BTreeMap::new() };
         let mut asked = nodes;
         asked.insert(link.me().clone());
-        let mut calls: FuturesUnordered<_> = asked.iter().map(|node| ask(link, node.clone(), None)).collect();
+        let mut calls: FuturesUnordered<_> =
+            asked.iter().map(|node| ask(link, node.clone(), Request::Survey(None))).collect();
         while let Some(reply) = calls.next().await {
             let Some((node, report)) = reply else { continue };
-            calls.extend(report.mentions().filter(|node| asked.insert(node.clone())).map(|node| ask(link, node, None)));
+            calls.extend(
+                report
+                    .mentions()
+                    .filter(|node| asked.insert(node.clone()))
+                    .map(|node| ask(link, node, Request::Survey(None))),
+            );
             survey.reports.insert(node, report);
         }
         survey
@@ -92,13 +97,23 @@ impl Survey {
     /// same life, which shows that there was one instant at which all their reports held.
     pub async fn confirm(&self, link: &Link) -> Option<Survey> {
         let heard: BTreeSet<Addr> = self.reports.keys().cloned().collect();
-        let calls = heard.iter().map(|node| ask(link, node.clone(), Some(heard.clone())));
+        self.again(link, || Request::Survey(Some(heard.clone()))).await
+    }
+
+    /// Has those who answered end every term up to this one, and report again in the same life. So whatever they have
+    /// helped to commit is in those reports, or in a later term.
+    pub async fn close_through(&self, link: &Link, term: u64) -> Option<Survey> {
+        self.again(link, || Request::Close(term)).await
+    }
+
+    async fn again(&self, link: &Link, request: impl Fn() -> Request) -> Option<Survey> {
+        let calls = self.reports.keys().map(|node| ask(link, node.clone(), request()));
         let reports: BTreeMap<_, _> = futures::future::join_all(calls).await.into_iter().flatten().collect();
         let again = Survey { me: self.me.clone(), reports };
         (again.lives() == self.lives()).then_some(again)
     }
 
-    pub fn lives(&self) -> Vec<(Addr, u64)> {
+    fn lives(&self) -> Vec<(Addr, u64)> {
         self.reports.iter().map(|(node, report)| (node.clone(), report.life)).collect()
     }
 
@@ -112,12 +127,41 @@ impl Survey {
         self.reports.iter().filter(|(_, report)| report.last.is_some()).max_by_key(rank)
     }
 
+    /// A member that leads a majority.
+    pub fn leader(&self) -> Option<(&Addr, &Report)> {
+        self.reports.iter().find(|(_, report)| report.leading)
+    }
+
+    /// Whether enough voters are running to elect a leader.
+    pub fn has_majority(&self) -> bool {
+        let runs = |node: &&Addr| self.reports.get(node).is_some_and(|report| report.standing == Standing::Proven);
+        let is_enough = |voters: &BTreeSet<Addr>| voters.iter().filter(runs).count() > voters.len() / 2;
+        self.best().is_some_and(|(_, best)| best.membership.get_joint_config().iter().all(is_enough))
+    }
+
+    /// How many voters are starting from files that look whole.
+    pub fn unproven(&self) -> usize {
+        let is_unproven = |node: &Addr| self.reports.get(node).is_some_and(|it| it.standing == Standing::Unproven);
+        self.best().map_or(0, |(_, best)| best.membership.voter_ids().filter(is_unproven).count())
+    }
+
+    pub fn has_running(&self) -> bool {
+        self.reports.values().any(|report| report.standing == Standing::Proven)
+    }
+
     pub fn latest_vote(&self) -> Option<Vote> {
         self.reports.values().map(|report| report.vote.clone()).fold(None, later_vote)
     }
 
-    /// The committed position that leaves this node out, if nothing in its own log or the best could bring it back.
+    /// The committed position that leaves this node out, once the group is seen to work without this node's copy.
+    /// That the copy does not name this node proves nothing: it may be another address's, and be needed there.
     pub fn removal(&self) -> Option<Meta> {
+        let is_spare = self.reports.get(&self.me)?.last.is_none() || self.leader().is_some();
+        self.exclusion().filter(|_| is_spare)
+    }
+
+    /// The committed position that leaves this node out, if nothing in its own log or the best could bring it back.
+    fn exclusion(&self) -> Option<Meta> {
         let own = self.reports.get(&self.me)?;
         let settled = self.settled()?;
         let listed = |membership: &Membership| membership.get_node(&self.me).is_some();
@@ -129,6 +173,14 @@ impl Survey {
     pub fn verdict(&self) -> Verdict {
         if let Some(settled) = self.removal() {
             return Verdict::Removed(settled);
+        }
+        if let Some(settled) = self.exclusion() {
+            let voters = names(&Vec::from_iter(settled.last_membership.voter_ids()));
+            return Verdict::Wait(format!(
+                "this node, {}, is none of its voters {voters}, and none of them leads it. If the data folder was one \
+                 of theirs, start it under that address",
+                self.me
+            ));
         }
         let Some((_, best)) = self.best().filter(|_| self.reports.contains_key(&self.me)) else {
             return Verdict::Wait("no node that answers has a copy of it".to_owned());
@@ -142,16 +194,27 @@ impl Survey {
         if is_genesis(&best.last) && self.reports.values().all(|report| report.standing == Standing::Lost) {
             return self.founding_verdict(best);
         }
-        let mut verdict = Verdict::Start;
         // In the middle of a change of voters, both the old and the new must be accounted for.
-        for voters in best.membership.get_joint_config() {
-            match self.count(voters, is_genesis(&best.last)) {
-                Verdict::Start => {}
-                later @ Verdict::StartAfterGrace(_) => verdict = later,
-                never => return never,
-            }
+        let (configs, is_new) = (best.membership.get_joint_config(), is_genesis(&best.last));
+        configs
+            .iter()
+            .map(|voters| self.count(voters, is_new))
+            .find(|verdict| *verdict != Verdict::Start)
+            .unwrap_or(Verdict::Start)
+    }
+
+    /// Refuses if the best log ends before a seating, or if the voters that it announces may have a better one.
+    pub fn accounts_for(&self, seating: &Seating) -> Result<(), Refusal> {
+        let Some((_, best)) = self.best() else { return Ok(()) };
+        let voters = BTreeSet::from_iter(seating.voters.iter().cloned());
+        let may_follow = position(best.membership.log_id()) <= seating.at;
+        if position(&best.last) < seating.at || (may_follow && self.count(&voters, false) != Verdict::Start) {
+            return refuse(format!(
+                "the bucket shows that {} may have a newer log than any that answers",
+                names(&voters)
+            ));
         }
-        verdict
+        Ok(())
     }
 
     fn settled(&self) -> Option<&Meta> {
@@ -176,10 +239,10 @@ impl Survey {
         let (silent, lost) = (standing(None), standing(Some(Standing::Lost)));
         let doubtful = lost.len() + standing(Some(Standing::Unproven)).len();
         let majority = voters.len() / 2 + 1;
-        // How many of the doubtful may really have forgotten, if at most `disks` disks fail at a time.
-        let is_safe = |disks: usize| silent.len() + lost.len().max(doubtful.min(disks)) < majority;
         let minority = if voters.len() == 2 { 1 } else { voters.len() - majority };
-        if is_safe(minority) || (is_new && silent.is_empty()) {
+        // How many of the doubtful may really have forgotten, if only a minority of disks fails at a time.
+        let forgetful = lost.len().max(doubtful.min(minority));
+        if silent.len() + forgetful < majority || (is_new && silent.is_empty()) {
             return Verdict::Start;
         }
         let mut causes = Vec::new();
@@ -189,12 +252,11 @@ impl Survey {
         if !lost.is_empty() {
             causes.push(format!("the copy on {} is missing or damaged", names(lost.iter().copied())));
         }
-        let cause = format!("of its {} voters, {}", voters.len(), causes.join(", and "));
-        if is_safe(1) { Verdict::StartAfterGrace(cause) } else { Verdict::Wait(cause) }
+        Verdict::Wait(format!("of its {} voters, {}", voters.len(), causes.join(", and ")))
     }
 }
 
-async fn ask(link: &Link, node: Addr, heard: Option<BTreeSet<Addr>>) -> Option<(Addr, Report)> {
-    let report = link.call(&node, Lane::Control, REPORT_LIMIT, Request::Survey(heard)).await.ok()?;
+async fn ask(link: &Link, node: Addr, request: Request) -> Option<(Addr, Report)> {
+    let report = link.call(&node, Lane::Control, REPORT_LIMIT, request).await.ok()?;
     Some((node, report))
 }

@@ -12,7 +12,7 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::recovery::Order;
+use super::force::Order;
 use super::types::{LeaderId, LogId, Membership, Meta, Types, Vote};
 use crate::{Addr, Lane, Network};
 
@@ -54,6 +54,12 @@ pub enum Request {
     Relay(Errand),
     /// Asks which snapshot the receiver has.
     Snapshot,
+    /// Asks for the number of the override that the receiver is waiting for, if any.
+    Ticket,
+    /// Says that a copy of the receiver's snapshot file did not pass its checksum.
+    CheckSnapshot,
+    /// Asks for a report, after ending every term up to this one.
+    Close(u64),
 }
 
 /// What a client wants of a leader, encoded.

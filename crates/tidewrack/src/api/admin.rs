@@ -199,7 +199,7 @@ async fn drain(Admin(node): Admin, JsonBody(request): JsonBody<Drain>) -> Result
     responses((status = OK, body = LossReport))
 )]
 async fn accept_loss(Admin(node): Admin, JsonBody(request): JsonBody<AcceptLoss>) -> Result<Json<LossReport>> {
-    let accept = node.accept_loss(request.confirm);
+    let accept = node.accept_loss_giving_up(request.confirm, request.give_up_groups.into_iter().collect());
     let report = if request.confirm { logged("accept loss".into(), accept).await? } else { accept.await? };
     Ok(Json(LossReport { report }))
 }

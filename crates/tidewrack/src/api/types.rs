@@ -554,6 +554,9 @@ pub struct Drain {
 pub struct AcceptLoss {
     /// Without it nothing changes, and the report says what would be lost.
     pub confirm: bool,
+    /// Ledger groups that go on even though their checkpoints are missing or corrupt, and may lose flushed spans.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub give_up_groups: Vec<u32>,
 }
 
 /// What the override loses.

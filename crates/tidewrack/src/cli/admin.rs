@@ -60,6 +60,9 @@ pub enum Command {
         /// Do it. Without this, it only says what would be lost
         #[arg(long)]
         yes: bool,
+        /// Go on though this ledger group's checkpoint is missing or corrupt, which may lose flushed spans. Repeatable
+        #[arg(long = "give-up-group", value_name = "NUMBER")]
+        give_up_groups: Vec<u32>,
         #[command(flatten)]
         admin: AsAdmin,
     },
@@ -139,9 +142,10 @@ pub async fn run(command: Command) -> Result<()> {
             admin.connect()?.patient().post::<Done>(&["admin", "drain"], &Drain { node: node.clone() }).await?;
             print(&format!("{} is drained, and can be switched off.", line(&node)))
         }
-        Command::AcceptLoss { yes, admin } => {
+        Command::AcceptLoss { yes, give_up_groups, admin } => {
             let client = admin.connect()?.patient();
-            let reply: LossReport = client.post(&["admin", "accept-loss"], &AcceptLoss { confirm: yes }).await?;
+            let reply: LossReport =
+                client.post(&["admin", "accept-loss"], &AcceptLoss { confirm: yes, give_up_groups }).await?;
             terminal::print_text(&reply.report)?;
             ensure!(yes, "nothing was changed; add --yes to accept this");
             Ok(())

@@ -50,7 +50,7 @@ fn make(dir: &Path) {
     let created = cluster.admin().post("/v1/admin/teams", json!({"name": "acme"})).ok();
     let team = cluster.client(created["api_key"].as_str().unwrap());
     let objects = || fs::read_dir(dir.join("store/tidewrack")).unwrap().flatten();
-    eventually("the list of voters", || objects().find(|file| file.file_name().to_string_lossy().ends_with("voters")));
+    eventually("the list of voters", || objects().find(|file| file.file_name().to_string_lossy().contains("voters")));
     team.save(first_request());
     cluster.flush();
     team.save([finished(2, "replaced at last"), span(1, 4, "unsealed 你好")]);

@@ -9,7 +9,10 @@ use tidewrack_spans::SpanKey;
 use crate::{
     base::fault::Outcome,
     duplicates::sealed_copies,
-    ledger::{TeamCommand, TeamId},
+    ledger::{
+        TeamCommand, TeamId,
+        revision::{Revision, Subject},
+    },
     upkeep::Upkeep,
 };
 
@@ -44,9 +47,13 @@ impl Upkeep {
             !superseded || mark.saved == mark.replaced
         };
         let void: Vec<_> = doubtful.into_iter().filter(void).collect();
+        let seen = Revision::of_repair(&view);
+        let repaired = |marks, last| {
+            self.ledger.propose_at(team, Subject::Repair(team), seen, TeamCommand::Repaired { marks, last })
+        };
         for marks in void.chunks(MARKS_PER_RECORD) {
-            self.ledger.propose(team, TeamCommand::Repaired { marks: marks.to_vec(), last: false }).await?;
+            repaired(marks.to_vec(), false).await?;
         }
-        self.ledger.propose(team, TeamCommand::Repaired { marks: Vec::new(), last: true }).await.map(drop)
+        repaired(Vec::new(), true).await.map(drop)
     }
 }

@@ -1,5 +1,9 @@
 //! After a loss is accepted, nothing that a survivor remembers of the lost end is mistaken for something new.
 
+mod folders;
+mod old_disks;
+mod rescues;
+
 use futures::future::join_all;
 
 use super::*;
@@ -28,6 +32,27 @@ impl World {
         self.boot(&machines[0]);
         wait(2_000).await;
         self.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
+    }
+
+    fn cut_the_power(&self) {
+        self.machines().iter().for_each(|machine| self.sim.power_loss(&machine.addr));
+    }
+
+    /// Asks one node once.
+    async fn accept_loss_via(&self, via: &Machine, confirmed: bool) -> tidewrack_cluster::Result<String> {
+        via.ask(async move |node| node.accept_loss(confirmed).await).await.unwrap()
+    }
+
+    /// Checks for 20 s that these nodes are not ready, and neither answer a search nor take a write.
+    async fn assert_nobody_serves(&self, machines: &[Rc<Machine>]) {
+        let until = self.sim.now() + seconds(20);
+        while self.sim.now() < until {
+            for machine in machines {
+                assert_eq!(self.spans_via(machine).await, None, "{} answers", machine.addr);
+                assert!(!self.write(TEAM, machine, &[]).await && machine.ready().is_err(), "{} serves", machine.addr);
+            }
+            wait(200).await;
+        }
     }
 }
 

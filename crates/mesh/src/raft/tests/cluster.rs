@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::Addr;
 use crate::raft::wire::{self, Envelope, Request};
-use crate::raft::{Groups, Machine, Unavailable};
+use crate::raft::{Groups, Machine, Options, Unavailable};
 use crate::sim::{Message, Process, Sim, Verdict};
 
 pub const GROUP: u32 = 7;
@@ -103,7 +103,8 @@ impl Cluster {
     /// Starts a node, killing its earlier process.
     pub async fn boot(&self, node: usize) {
         let process = self.sim.boot(&addr(node));
-        let open = Groups::open_with_log_bytes(process.disk(), process.net(), 1, self.sim.rng().bits(), LOG_BYTES);
+        let options = Options { log_bytes: LOG_BYTES, witness: None };
+        let open = Groups::open_with(process.disk(), process.net(), 1, self.sim.rng().bits(), options);
         let groups = process.run(open).await.unwrap().unwrap();
         groups.set_hints(GROUP, self.hints.clone());
         self.nodes.lock().insert(node, (process, groups));
@@ -153,7 +154,10 @@ impl Cluster {
 
     pub fn force(&self, node: usize) -> impl Future<Output = Result<Vec<Addr>, Unavailable>> + use<> {
         let (first, fallback) = ((OVERRIDDEN, bytes::Bytes::new()), List { numbers: vec![7], ..List::default() });
-        self.on(node, |groups| async move { groups.force(GROUP, 1, &first, &fallback).await })
+        self.on(node, |groups| async move {
+            let remains = groups.inspect(GROUP, &Default::default(), |_, _| true).await?;
+            groups.force(&remains, 1, &first, &fallback).await
+        })
     }
 
     pub fn is_caught_up(&self, node: usize) -> bool {

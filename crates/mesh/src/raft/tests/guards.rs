@@ -39,7 +39,6 @@ fn verdict(configs: &[std::ops::Range<usize>], standings: &str) -> &'static str 
     let survey = Survey { me: addr(0), reports: heard.map(|(node, letter)| (addr(node), report(letter))).collect() };
     match survey.verdict() {
         Verdict::Start => "start",
-        Verdict::StartAfterGrace(_) => "grace",
         Verdict::Wait(_) => "wait",
         Verdict::Removed(_) => "removed",
     }
@@ -49,8 +48,7 @@ fn verdict(configs: &[std::ops::Range<usize>], standings: &str) -> &'static str 
 fn the_silent_and_the_forgetful_must_be_fewer_than_a_majority() {
     let cases = [
         ("start", &["U", "UP", "LP", "UPP", "UUU", "LUU", "UPP-", "UPPP-", "LPPP-", "UUUUU", "LLUUU"][..]),
-        ("grace", &["UUPP-", "UUUU-", "LUUU-"]),
-        ("wait", &["L", "U-", "UP-", "LLP", "UPP--", "LLPP-", "LLLPP"]),
+        ("wait", &["L", "U-", "UP-", "LLP", "UPP--", "LLPP-", "LLLPP", "UUPP-", "UUUU-", "LUUU-"]),
     ];
     for (expected, surveys) in cases {
         for standings in surveys {

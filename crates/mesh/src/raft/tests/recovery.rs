@@ -219,10 +219,10 @@ async fn power_cut_with_two_bad_disks(sim: Sim, wipe: bool) -> Cluster {
 }
 
 #[test]
-fn two_old_disks_give_the_last_node_time_to_come_back() {
+fn two_old_disks_wait_for_the_last_node_however_long() {
     Sim::run(8, async |sim| {
         let cluster = power_cut_with_two_bad_disks(sim, false).await;
-        pass_ms(8000).await;
+        pass_ms(60_000).await;
         cluster.boot(2).await;
         assert_eq!(cluster.list(3).await, Ok(vec![1]));
     });
@@ -242,8 +242,8 @@ fn two_empty_disks_wait_for_the_last_node_however_long() {
 }
 
 #[test]
-fn service_returns_after_a_power_cut_with_three_of_three_or_four_of_five() {
-    for (voters, back) in [(1, 1), (3, 3), (5, 5), (5, 4)] {
+fn service_returns_after_a_power_cut_once_every_voter_is_back() {
+    for voters in [1, 3, 5] {
         Sim::run(10, async |sim| {
             let cluster = Cluster::found(sim.clone(), voters, voters).await;
             cluster.lead_from(voters - 1).await;
@@ -253,11 +253,11 @@ fn service_returns_after_a_power_cut_with_three_of_three_or_four_of_five() {
                 sim.disk(&addr(0)).wipe();
             }
             let began = sim.now();
-            for node in 0..back {
+            for node in 0..voters {
                 cluster.boot(node).await;
             }
-            cluster.settle(0..back).await;
-            println!("{back} of {voters} back: all caught up after {:?}", sim.now() - began);
+            cluster.settle(0..voters).await;
+            println!("{voters} voters: all caught up after {:?}", sim.now() - began);
             assert_eq!(cluster.list(0).await, Ok((0..100).collect()));
         });
     }
@@ -372,4 +372,74 @@ fn the_override_keeps_the_best_surviving_log() {
         cluster.until("dropped copies", || (0..3).all(|node| !cluster.has_copy(node))).await;
         assert_eq!(cluster.add(0, 100).await, Ok(101));
     });
+}
+
+#[test]
+fn an_override_that_arrives_after_its_caller_has_given_up_does_nothing() {
+    Sim::run(15, async |sim| {
+        let cluster = Cluster::found(sim.clone(), 3, 4).await;
+        cluster.lead_from(1).await;
+        cluster.add(0, 1).await.unwrap();
+        pass_ms(300).await;
+        sim.partition(&addrs([0, 3]), &addrs([1, 2]));
+        pass_ms(2000).await;
+        let order = std::sync::Arc::new(parking_lot::Mutex::new(None));
+        let caught = order.clone();
+        cluster.intercept(move |seen| match seen.request {
+            request @ Request::Force(_) => {
+                *caught.lock() = Some(request);
+                Verdict::Lose
+            }
+            _ => Verdict::Pass,
+        });
+        assert!(cluster.force(3).await.is_err());
+        cluster.add(1, 2).await.unwrap();
+        cluster.intercept(|_| Verdict::Pass);
+        let (link, order) = (cluster.groups(3).node().route(GROUP).link.clone(), order.lock().take().unwrap());
+        _ = link.call::<()>(&addr(0), crate::Lane::Bulk, Duration::from_secs(5), order).await;
+        pass_ms(2000).await;
+        sim.heal();
+        pass_ms(5000).await;
+        assert_eq!(cluster.list(0).await, Ok(vec![1, 2]));
+    });
+}
+
+#[test]
+fn a_damaged_snapshot_on_a_running_member_keeps_nobody_from_recovering() {
+    Sim::run(16, async |sim| {
+        let cluster = Cluster::found(sim.clone(), 3, 3).await;
+        cluster.add_all(0, 0..200).await;
+        pass_ms(1000).await;
+        for node in [1, 2] {
+            sim.disk(&addr(node)).overwrite("7.snapshot", b"damaged".to_vec());
+        }
+        cluster.boot_wiped(0).await;
+        cluster.settle([0]).await;
+        assert_eq!(cluster.groups(0).local(GROUP).unwrap().numbers.len(), 200);
+    });
+}
+
+#[test]
+fn an_override_erases_nothing_that_a_majority_commits_between_two_leaders() {
+    for delay_ms in (0..1500).step_by(100) {
+        Sim::run(17, async |sim| {
+            let cluster = Cluster::found(sim.clone(), 5, 6).await;
+            cluster.lead_from(0).await;
+            cluster.intercept(
+                |seen| if matches!(seen.request, Request::Force(_)) { Verdict::Hold } else { Verdict::Pass },
+            );
+            sim.pause(&addr(0));
+            pass_ms(delay_ms / 5).await;
+            let force = cluster.force(5);
+            pass_ms(delay_ms).await;
+            // The holder of the best log hears nothing of what the others go on with.
+            sim.partition(&[addr(4)], &addrs(0..4));
+            cluster.add_all(1, 0..3).await;
+            cluster.intercept(|_| Verdict::Pass);
+            _ = force.await;
+            sim.heal();
+            pass_ms(5000).await;
+            assert!(cluster.list(1).await.unwrap().starts_with(&[0, 1, 2]), "after {delay_ms} ms");
+        });
+    }
 }

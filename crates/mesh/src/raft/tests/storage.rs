@@ -87,15 +87,16 @@ fn any_damage_to_a_snapshot_is_noticed() {
 #[test]
 fn a_file_of_a_later_version_is_left_alone() {
     Sim::run(2, async |sim| {
-        let mut file = [1, crc32fast::hash(&[4])].map(u32::to_le_bytes).concat();
+        let version = crate::raft::format::VERSION;
+        let mut file = [1, crc32fast::hash(&[version + 1])].map(u32::to_le_bytes).concat();
         file.extend(crc32fast::hash(&file).to_le_bytes());
-        file.push(4);
+        file.push(version + 1);
         let cluster = Cluster::found(sim.clone(), 3, 3).await;
         sim.crash(&addr(0));
         sim.disk(&addr(0)).overwrite("7.log", file.clone());
         cluster.boot(0).await;
         cluster.add_all(1, 0..200).await;
-        assert!(cluster.waiting_for(0).contains("its format is later than version 3"));
+        assert!(cluster.waiting_for(0).contains(&format!("its format is later than version {version}")));
         assert_eq!(sim.disk(&addr(0)).files()["7.log"], file);
     });
 }

@@ -89,6 +89,7 @@ fn a_restored_cluster_waits_for_a_groups_first_state() {
     play(1, calm(), async |world| {
         world.seal_each([1]).await;
         world.stop_all();
+        let old = named(&world.bucket, "checkpoints").await;
         world.try_restore().await.unwrap();
         let put_back = take_away(&world.bucket, named(&world.bucket, "/restored/").await).await;
         let new = world.newcomers(1, calm(), &world.bucket);
@@ -98,7 +99,9 @@ fn a_restored_cluster_waits_for_a_groups_first_state() {
         put_back.await;
         assert_eq!(new.spans().await, [span(1)]);
         wait(5_000).await;
-        assert_eq!(named(&world.bucket, "checkpoints").await.len(), 1, "the old cluster's are deleted");
+        // The new cluster may be replacing its own.
+        let left = named(&world.bucket, "checkpoints").await;
+        assert!(!left.is_empty() && !old.iter().any(|path| left.contains(path)), "the old cluster's are deleted");
     });
 }
 

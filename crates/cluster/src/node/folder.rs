@@ -1,0 +1,67 @@
+//! What a data folder says of its node. Each file is text, followed by its XXH3-64.
+//!
+//! | file | holds |
+//! |---|---|
+//! | `address` | The peer address under which its votes and its copies of extents count. A folder gets it once the groups have answered the node, so one that is new, damaged or of an earlier release may have none. |
+//! | `voters` | The root group's voters as the node last knew them, one a line. Its seeds may be gone, and the bucket down. |
+
+use std::{io, time::Duration};
+
+use tidewrack_mesh::{Addr, Disk, read_durable};
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{StartError, members::Members};
+
+const ADDRESS: &str = "address";
+const VOTERS: &str = "voters";
+const ROUND: Duration = Duration::from_secs(1);
+
+/// Refuses another node's folder. Otherwise it makes sure of the small files at its top, which may just have been copied.
+pub async fn check(disk: &dyn Disk, me: &Addr) -> Result<(), StartError> {
+    if let Some(owner) = read(disk, ADDRESS).await?.filter(|owner| owner != me.as_str()) {
+        return Err(StartError::Mismatch(format!(
+            "the data folder belongs to node {owner}, and this node's peer address is {me}, so nothing was changed. Start it \
+             with that --host and --peer-port, or give this node its own folder or an empty one"
+        )));
+    }
+    for file in disk.list().await? {
+        // Whatever else an operator keeps there need not be writable.
+        disk.sync(&file.name).await.ok();
+    }
+    Ok(())
+}
+
+/// Makes the folder this node's.
+pub async fn claim(disk: &dyn Disk, me: &Addr) -> io::Result<()> {
+    if read(disk, ADDRESS).await?.is_none() {
+        write(disk, ADDRESS, me.as_str()).await?;
+    }
+    Ok(())
+}
+
+/// Tells a starting node where the root group was, and keeps that up to date.
+pub async fn remember_voters(disk: &dyn Disk, members: &Members) {
+    let mut kept = read(disk, VOTERS).await.ok().flatten().unwrap_or_default();
+    members.look_among(kept.lines().map(Addr::from).collect());
+    loop {
+        sleep(ROUND).await;
+        let placement = members.placement();
+        let Some(voters) = placement.roster.voters.last().filter(|_| placement.roster.version > 0) else { continue };
+        let now = Vec::from_iter(voters.iter().map(Addr::as_str)).join("\n");
+        if now != kept && write(disk, VOTERS, &now).await.is_ok() {
+            kept = now;
+        }
+    }
+}
+
+async fn write(disk: &dyn Disk, name: &str, text: &str) -> io::Result<()> {
+    disk.write_atomic(name, [text.as_bytes(), &xxh3_64(text.as_bytes()).to_le_bytes()].concat().into()).await
+}
+
+/// `None` if the file is missing or damaged.
+async fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<String>> {
+    let file = read_durable(disk, name).await?;
+    let sound = file.split_last_chunk().filter(|(text, sum)| xxh3_64(text).to_le_bytes() == **sum);
+    Ok(sound.map(|(text, _)| String::from_utf8_lossy(text).into_owned()))
+}

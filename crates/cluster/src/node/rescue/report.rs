@@ -1,0 +1,81 @@
+//! What `accept-loss` tells the operator.
+
+use std::{collections::BTreeSet, fmt::Display};
+
+use tidewrack_mesh::Addr;
+
+use super::look::{Plan, Source};
+
+/// What going on would do.
+pub fn foresee(plan: &Plan) -> String {
+    format!(
+        "Nodes that don't answer: {}.\n\
+         Going on removes them from the cluster, so they must be stopped for good, and their data folders never used \
+         again. Open cursors expire.\n{}\
+         It would give up {} unsealed batches that the ledger lists and no remaining node holds.",
+        list(&plan.silent),
+        sources(plan),
+        plan.missing
+    )
+}
+
+/// What going on has done.
+pub fn tell(plan: &Plan, lost: u32) -> String {
+    format!(
+        "Removed nodes: {}.\n{}Gave up {lost} unsealed batches that the ledger lists and no remaining node holds.",
+        list(&plan.silent),
+        sources(plan)
+    )
+}
+
+/// Why it does not do what the operator may think it would.
+pub fn more_are_silent(plan: &Plan, unnamed: &BTreeSet<Addr>) -> String {
+    format!(
+        "nothing was changed, because the last report did not name {}, from which there is no answer now. Bring that \
+         back, or run this again to accept the following.\n{}",
+        list(unnamed),
+        foresee(plan)
+    )
+}
+
+/// Why it can't go on.
+pub fn damage(groups: &BTreeSet<u32>) -> String {
+    let options = String::from_iter(groups.iter().map(|group| format!(" --give-up-group {group}")));
+    format!(
+        "nothing was changed, because the bucket's checkpoint is missing or corrupt for ledger groups {}, and may have \
+         teams and flushed spans that no remaining node knows of. Put it back from a bucket version. Failing that, \
+         add{options} to go on with what the remaining nodes have, which may be nothing",
+        list(groups)
+    )
+}
+
+fn sources(plan: &Plan) -> String {
+    let kinds = [
+        (Source::Majority, "kept their majority"),
+        (Source::Log, "go on from a remaining node's log"),
+        (Source::Checkpoint, "go on from their checkpoints"),
+        (Source::Damaged, "go on without their checkpoints, and may lose flushed spans and whole teams"),
+    ];
+    let mut lines = String::new();
+    for (groups, fate) in kinds.map(|(source, fate)| (plan.from(source), fate)) {
+        if !groups.is_empty() {
+            lines += &format!("Ledger groups that {fate}: {}.\n", list(&groups));
+        }
+    }
+    if plan.from(Source::Majority).len() < plan.groups.len() {
+        lines += "What a group without its majority acknowledged after that log or checkpoint can't be known, and is lost: \
+                  unflushed spans, and changes to teams, keys and deletions. So a revoked key or a deleted trace may be back.\n";
+    }
+    if plan.unlisted > 0 {
+        lines += &format!(
+            "That includes {} batches which remaining nodes hold, but which no log or checkpoint that is left lists. They may \
+             have been acknowledged, so have clients send their last spans again.\n",
+            plan.unlisted
+        );
+    }
+    lines
+}
+
+fn list(items: &BTreeSet<impl Display>) -> String {
+    if items.is_empty() { "none".into() } else { Vec::from_iter(items.iter().map(ToString::to_string)).join(", ") }
+}

@@ -1,0 +1,147 @@
+//! Finds every node that still runs, though this one may be new or empty, and know only its seeds.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tidewrack_mesh::{
+    Addr,
+    raft::{Left, Remains},
+};
+
+use super::Parts;
+use crate::{
+    Error,
+    base::{
+        fault::{Fault, Outcome},
+        peer::{Call, Service},
+    },
+    bucket::roll_call::{self, Reply},
+    ledger::{
+        ExtentSummary,
+        root::{Roster, Standing},
+    },
+    tails::{Replica, stream},
+    write::Holds,
+};
+
+/// Asks a node how many batches it holds of each extent.
+#[derive(Serialize, Deserialize)]
+pub struct Journaled;
+
+impl Call for Journaled {
+    const SERVICE: Service = Service::Journaled;
+    type Server = Replica;
+    type Reply = Vec<(u128, u32)>;
+
+    async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let journal = &replica.journal;
+        Ok((journal.streams().into_iter().map(|stream| (stream, journal.len(stream))).collect(), Vec::new()))
+    }
+}
+
+pub struct Roll<'a> {
+    parts: &'a Parts,
+    pub answering: BTreeSet<Addr>,
+    /// From the best copy of the root group, or else this node's.
+    pub roster: Roster,
+}
+
+impl<'a> Roll<'a> {
+    /// Asks the `known` nodes, and all that this node, the bucket's records of voters or the root group name.
+    pub async fn of_known(parts: &'a Parts, known: &BTreeSet<Addr>) -> Outcome<Self> {
+        let (ledger, roster) = (&parts.ledger, parts.members.placement().roster.clone());
+        let noted = (0..ledger.group_count).map(|group| ledger.group_voters.last_noted(group));
+        let noted = try_join_all(Vec::from_iter(noted.chain([ledger.root_voters.last_noted(0)]))).await?;
+        let mut nodes = BTreeSet::from_iter(noted.into_iter().flatten().flat_map(|noted| noted.voters));
+        nodes.extend(known.iter().chain(&parts.cx.config.seeds).chain(roster.members.keys()).cloned());
+        let mut roll = Self { parts, answering: [parts.cx.me.clone()].into(), roster };
+        roll.ask(nodes).await;
+        roll.inspect_root().await?;
+        Ok(roll)
+    }
+
+    /// Says whether any of them answers that had not before.
+    pub async fn ask(&mut self, nodes: BTreeSet<Addr>) -> bool {
+        let (cx, before) = (&self.parts.cx, self.answering.len());
+        let answers = async |node: Addr| cx.call(&node, &Holds(0)).await.is_ok().then_some(node);
+        let answers = Vec::from_iter((&nodes - &self.answering).into_iter().map(answers));
+        self.answering.extend(join_all(answers).await.into_iter().flatten());
+        self.answering.len() > before
+    }
+
+    /// Reads the roster, and asks its members. They may have a better one.
+    pub async fn inspect_root(&mut self) -> Outcome<Remains<Roster>> {
+        let root = &self.parts.ledger.root;
+        loop {
+            let remains = root.inspect(0, &self.answering, |_, _| true).await?;
+            match &remains.left {
+                Left::Working => self.roster = root.query(0, ()).await?,
+                Left::Log { state, .. } => self.roster = state.clone(),
+                Left::Nothing => {}
+            }
+            let named = self.roster.members.keys().chain(&remains.voters).cloned().collect();
+            if !self.ask(named).await {
+                return Ok(remains);
+            }
+        }
+    }
+
+    /// Adds the nodes that nobody has named, and refuses if one runs out of reach: it may be part of a working majority.
+    pub async fn call_through_bucket(&mut self) -> Outcome<()> {
+        let (cx, charter) = (&self.parts.cx, &self.parts.bucket.charter);
+        loop {
+            match roll_call::anyone_but(cx.engine.store(), charter, cx.random.number(), &self.answering).await? {
+                Reply::Nobody => return Ok(()),
+                Reply::Node(node) if !self.answering.contains(&node) => {
+                    if !self.ask([node.clone()].into()).await {
+                        return Err(Fault::Final(Error::Invalid(format!(
+                            "node {node} is running, and answers through the bucket, but {} can't reach it, so nothing was \
+                             changed. Reconnect it, which loses nothing, or stop it for good",
+                            cx.me
+                        ))));
+                    }
+                    self.inspect_root().await?;
+                }
+                _ => return Err(Fault::unavailable("another command or a nameless node disturbed the roll call")),
+            }
+        }
+    }
+
+    /// The node that carries the command out, wherever it was sent.
+    pub fn first(&self) -> &Addr {
+        self.answering.iter().find(|node| !self.has_left(node)).unwrap_or(&self.parts.cx.me)
+    }
+
+    /// The members that don't answer, and those of `voters`.
+    pub fn silent<'v>(&'v self, voters: impl Iterator<Item = &'v Addr>) -> BTreeSet<Addr> {
+        let members = self.roster.members.keys().chain(voters).filter(|node| !self.has_left(node));
+        members.filter(|node| !self.answering.contains(node)).cloned().collect()
+    }
+
+    fn has_left(&self, node: &Addr) -> bool {
+        self.roster.members.get(node).is_some_and(|member| member.standing == Standing::Left)
+    }
+
+    /// For each extent in the journals of the nodes that answer, the most batches that one of them holds.
+    pub async fn journaled(&self) -> Outcome<BTreeMap<u128, u32>> {
+        let calls = Vec::from_iter(self.answering.iter().map(|node| self.parts.cx.call(node, &Journaled)));
+        let mut most = BTreeMap::new();
+        for (stream, batches) in try_join_all(calls).await?.concat() {
+            most.entry(stream).and_modify(|most| *most = batches.max(*most)).or_insert(batches);
+        }
+        Ok(most)
+    }
+
+    /// How many of an extent's batches a node that answers holds.
+    pub async fn batches_left(&self, held: &ExtentSummary) -> Outcome<u32> {
+        let holds = Holds(stream(held.team, held.extent));
+        let holders = held.replicas.iter().filter(|node| self.answering.contains(node));
+        let lengths = Vec::from_iter(holders.map(|node| self.parts.cx.call(node, &holds)));
+        Ok(try_join_all(lengths).await?.into_iter().max().unwrap_or(0))
+    }
+}
