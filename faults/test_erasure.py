@@ -240,3 +240,22 @@ def test_status_counts_no_deleted_expired_or_replaced_spans(rig):
         seen = {name: (site.status(name)["spans"], site.count(key)) for name, key in keys.items()}
         wrong |= {name: pair for name, pair in seen.items() if pair[0] != pair[1]}
     expect(not wrong, f"status and search differ: {wrong}")
+
+
+@bug(115)
+@takes(20)
+def test_a_cursor_by_trace_lasts_while_its_first_spans_expire(rig):
+    """3,000 traces begin just above the cutoff, and each has a later span. They are paged oldest first."""
+    site = rig.quick_cluster()
+    key = site.team("a")
+    site.retain("a", 3600)
+    start = time.time_ns() - 3596 * SECOND
+    site.post(key, [span(i + 1, n + 1, start=start + n * 600 * SECOND + i * 1000) for i in range(3000) for n in (0, 1)])
+    ask = {"group_by": "trace", "order": "oldest", "limit": 2500}
+    first = site.search(key, **ask)
+    if not first.ok or len(first.json["hits"]) < 2500 or not wait(lambda: site.count(key) == 3000, 90):
+        missed("the spans were not saved and listed in time")
+    second = site.ask("POST", "/v1/search", key, {**ask, "cursor": first.json["next_cursor"]})
+    expect(second.ok, f"the second page got {second}")
+    traces = [hit["trace_id"] for page in (first, second) for hit in page.json["hits"]]
+    expect(len(traces) == len(set(traces)) == 3000, f"the pages have {len(traces)} hits of {len(set(traces))} traces")

@@ -4,6 +4,8 @@ import http.client
 import time
 from contextlib import closing
 
+import pytest
+
 from rig import bug, expect, missed, now, side_by_side, takes
 from rig.client import open_trace
 from rig.otlp import attribute, field, prose, random_ids, request, span
@@ -35,10 +37,15 @@ def test_giant_spans_through_gateways_keep_nodes_within_their_memory(rig):
     expect(max(peaks()) <= 1024, f"the nodes' peaks in MiB, writers first: {peaks()}")
 
 
-@bug(37)
-@takes(30)
-def test_a_long_service_name_is_not_stored_for_each_span(rig):
-    body = request([span(i, i) for i in range(1, 10001)], service="s" * 20000)
+@pytest.mark.parametrize(
+    ("services", "length", "spans"),
+    [(1, 20_000, 10_000), pytest.param(5, 1_000_000, 200, marks=bug(37))],
+    ids=["one", "five_in_turn"],
+)
+def test_long_service_names_are_not_stored_for_each_span(rig, services, length, spans):
+    body = b"".join(
+        request([span(i, i) for i in range(n + 1, spans + 1, services)], str(n) * length) for n in range(services)
+    )
     site = rig.cluster(latency="1-5", fail=0)
     site.ask("POST", "/v1/traces", site.team("acme"), body)
     site.flush()
@@ -49,7 +56,6 @@ def test_a_long_service_name_is_not_stored_for_each_span(rig):
     )
 
 
-@bug(38)
 @takes(50)
 def test_a_trace_with_many_resources_can_be_read(rig):
     """Each of 3,000 small spans has a resource of 24 kB of its own."""
@@ -73,7 +79,6 @@ def test_a_trace_with_many_resources_can_be_read(rig):
     expect(got == [3000] * 6, f"each node's read, before and after the seal: {got}")
 
 
-@bug(38)
 @takes(30)
 def test_spans_with_wide_maps_pass_between_nodes(rig):
     """Each span is far within the limit on repetition that is meant for clients, but 200 of them are not."""

@@ -6,6 +6,9 @@ import time
 from rig import background, bug, expect, missed, now, takes
 from rig.otlp import prose, random_words, span
 
+SLOW = 'REGEX("[a-m][a-z ]{40}[n-z]{14}[a-z ]{40}[a-m]")'
+"""It matches none of the text here, and is dear from either end: about a second for a megabyte."""
+
 
 def statuses(site, key, tries, **search):
     seen = []
@@ -24,15 +27,14 @@ def test_a_lone_pattern_does_not_wait_behind_itself(rig):
     site = rig.cluster(flags=["--segment-max-spans", 50])
     key, seeded = site.team("a"), random.Random(1)
 
-    def text(i):
-        return f"✓ {prose(1800, seeded)}" + f" {'f' * 40}" * (i % 1000 == 7)
-
     for first in range(0, 6000, 200):
-        site.put(key, [span(i // 10 + 1, i + 1, {"output.value": text(i)}) for i in range(first, first + 200)])
+        site.put(
+            key, [span(i // 10 + 1, i + 1, {"output.value": prose(120, seeded)}) for i in range(first, first + 200)]
+        )
     site.flush()
     site.merged(30)
     time.sleep(2)
-    seen = statuses(site, key, 6, q=r'REGEX("\b\w{40}\b")', count=True)
+    seen = statuses(site, key, 6, q=SLOW, count=True)
     expect(seen.count(429) <= 3, f"alone on an idle cluster the search got {seen}")
 
 
@@ -56,7 +58,7 @@ def test_a_lone_count_of_tool_calls_does_not_wait_behind_itself(rig):
 def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
     """It starts with the few segments that are slow to match, and takes the hundreds of others to cost the same."""
     site, seeded = rig.cluster(flags=["--segment-max-spans", 50]), random.Random(1)
-    key, history = site.team("a"), f"✓ {prose(9000, seeded)}"
+    key, history = site.team("a"), prose(1500, seeded)
 
     def statement():
         return {"db.statement": prose(150, seeded) + seeded.randbytes(600).hex()}
@@ -68,11 +70,8 @@ def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
         site.put(key, [span(first, i + 1, {"input.value": f"{history} turn {i}"}) for i in range(first, first + 50)])
     site.flush()
     site.merged(30)
-    seen = statuses(site, key, 3, q=r'@input:REGEX("\b\w+\b.{0,100}\b[A-Z0-9]{20}\b")', count=True, limit=0)
+    seen = statuses(site, key, 3, q=f"@input:{SLOW}", count=True, limit=0)
     expect(400 not in seen, f"the count got {seen}")
-
-
-SLOW = " OR ".join(rf'REGEX("[a-m][a-z ]{{{n}}}[n-z]\d")' for n in range(40, 48))
 
 
 def slow_count(site, key):
@@ -115,10 +114,10 @@ def test_the_search_command_gets_an_answer_that_takes_over_30_seconds(rig):
 @bug(87)
 @takes(90, cores=3)
 def test_a_long_count_does_not_start_again_for_a_deletion(rig):
-    """Its pattern reads 90 MB of text. Meanwhile a trace of one span is deleted, and the log is sealed."""
+    """Its pattern reads 9 MB of text. Meanwhile a trace of one span is deleted, and the log is sealed."""
     site = rig.cluster()
-    key, q = site.team("acme"), '"the one report" OR TRACE(@text:REGEX("[a-m].{16}[n-z][a-m][0-9 ]{2}"))'
-    for n in range(30):
+    key, q = site.team("acme"), f'"the one report" OR TRACE(@text:{SLOW})'
+    for n in range(3):
         site.put(key, [span(n + 10, 100 * n + i + 10, {"text": random_words(5000, 5)}) for i in range(100)])
     site.flush()
     site.merged(60)

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from rig import bug, expect
+from rig import expect
 from rig.otlp import NOW, SECOND, span
 
 LASTING = {f"llm.input_messages.{i}.message.{part}": "x" for i in range(500) for part in ("role", "content")}
@@ -13,7 +13,7 @@ FINISHED = {**LASTING, "output.value": "final " * 8000}
 IDS = {"trace_id": f"{1:032x}", "span_id": f"{1:016x}"}
 
 
-def pages_across_a_replacement(site, tool, member, step, **arguments):
+def pages_across_a_replacement(site, tool, member, **arguments):
     """Follows `next`, and finishes the running span after the first page. None if the tool says that it changed."""
     key, got = site.team("a"), []
     site.put(key, [span(1, 1, RUNNING)])
@@ -29,27 +29,24 @@ def pages_across_a_replacement(site, tool, member, step, **arguments):
             return got
         if len(got) == 1:
             site.put(key, [span(1, 1, FINISHED, end=NOW + SECOND)])
-        arguments |= {"cursor": page["next_cursor"]} if "next_cursor" in page else {step: page[f"next_{step}"]}
+        arguments["cursor"] = page["next_cursor"]
 
 
-@bug(104, strict=True)
 @pytest.mark.parametrize("member", ["fields", "values"])
 def test_following_next_misses_no_field_that_was_there_throughout(rig, member):
     arguments = IDS if member == "values" else {}
-    pages = pages_across_a_replacement(rig.quick_cluster(), f"list_{member}", member, "skip", **arguments)
+    pages = pages_across_a_replacement(rig.quick_cluster(), f"list_{member}", member, **arguments)
     if pages is not None:
         listed = {item["field"] if member == "values" else item for page in pages for item in page}
         expect(listed >= set(LASTING), f"{len(set(LASTING) - listed)} fields that both copies have were missed")
 
 
-@bug(104, strict=True)
 def test_read_value_does_not_join_two_copies_of_a_span(rig):
-    pages = pages_across_a_replacement(rig.quick_cluster(), "read_value", "text", "offset", field="output.value", **IDS)
+    pages = pages_across_a_replacement(rig.quick_cluster(), "read_value", "text", field="output.value", **IDS)
     if pages is not None:
         expect("".join(pages) in (RUNNING["output.value"], FINISHED["output.value"]), "the text must be one copy's")
 
 
-@bug(107, strict=True)
 def test_read_value_finds_the_words_of_a_snippet(rig):
     """The match is in the value's second reading: JSON after a prefix."""
     site = rig.single(latency="0", fail=0)
