@@ -132,6 +132,16 @@ impl Engine {
         self.0.memory.total().used + self.0.reader.memory.bytes()
     }
 
+    /// Has the disk cache keep this much of its disk free, and shrink if that takes it.
+    pub fn leave_disk_free(&self, bytes: u64) {
+        self.0.reader.disk.iter().for_each(|cache| cache.leave_free(bytes));
+    }
+
+    /// What the disk cache holds.
+    pub fn disk_cache_bytes(&self) -> u64 {
+        self.0.reader.disk.as_ref().map_or(0, DiskCache::bytes)
+    }
+
     /// Has the pool's threads call `chore` after each slice of work. Only the first one given counts.
     pub fn after_each_slice(&self, chore: fn()) {
         self.0.pool.iter().for_each(|pool| pool.after_each_slice(chore));

@@ -103,7 +103,7 @@ impl Writer<'_> {
             &reads,
         )?;
         self.counters(("store_bytes", "Bytes of pages moved."), "direction", &[("read", &store.bytes)])?;
-        let (disk, disk_limit) = reader.disk.as_ref().map_or((0, 0), |disk| (disk.bytes(), disk.capacity));
+        let (disk, disk_limit) = reader.disk.as_ref().map_or((0, 0), |disk| (disk.bytes(), disk.capacity()));
         let used = [("memory", reader.memory.bytes() as f64), ("disk", disk as f64)];
         self.family(MetricType::Gauge, ("cache_bytes", "What each cache holds."), "cache", used)?;
         let limits = [("memory", reader.memory.capacity() as f64), ("disk", disk_limit as f64)];

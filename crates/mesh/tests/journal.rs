@@ -165,6 +165,7 @@ async fn it_is_full_while_the_disk_still_has_room() {
     disk.set_free_bytes(10 << 20);
     let handle = disk.open();
     let journal = Journal::open(handle.clone()).await.unwrap();
+    journal.leave_free(4 << 20);
     let mut saved = 0;
     while journal.append(1, saved, large(MB)).await != Err(JournalError::Full) {
         saved += 1;

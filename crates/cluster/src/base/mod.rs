@@ -9,6 +9,7 @@ pub mod metrics;
 pub mod objects;
 pub mod peer;
 pub mod random;
+pub mod space;
 mod tasks;
 
 use std::sync::{Arc, atomic::AtomicBool};
@@ -16,7 +17,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 use tidewrack_engine::Engine;
 use tidewrack_mesh::{Addr, Network};
 
-use self::{delegate::Delegated, metrics::Metrics, random::Random, tasks::Tasks};
+use self::{delegate::Delegated, metrics::Metrics, random::Random, space::Space, tasks::Tasks};
 use crate::Config;
 
 /// Who this node is, and its means to compute, tell the time and call its peers. It knows nothing of teams or members.
@@ -30,6 +31,7 @@ pub struct Context {
     pub wall_clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     pub random: Random,
     pub metrics: Metrics,
+    pub space: Arc<Space>,
     pub tasks: Tasks,
     pub stopping: AtomicBool,
     delegated: Delegated,
@@ -44,7 +46,7 @@ impl Context {
         wall_clock: Arc<dyn Fn() -> u64 + Send + Sync>,
         random: Random,
     ) -> Arc<Self> {
-        let (me, (metrics, tasks, stopping, delegated)) = (network.local().clone(), Default::default());
+        let (me, (metrics, space, tasks, stopping, delegated)) = (network.local().clone(), Default::default());
         let cx = Arc::new(Self {
             config,
             cluster,
@@ -54,6 +56,7 @@ impl Context {
             wall_clock,
             random,
             metrics,
+            space,
             tasks,
             stopping,
             delegated,

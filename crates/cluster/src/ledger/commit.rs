@@ -54,9 +54,13 @@ impl Account {
         Done::Plain
     }
 
-    fn has_room(&self, context: Context) -> Result<(), Refusal> {
+    pub fn has_too_many_extents(&self) -> bool {
         let unsealed = self.view.extents.values().filter(|extent| !extent.saved.is_empty()).count();
-        let full = self.held() > context.allowance || unsealed > EXTENTS_PER_WRITER * self.spread.extents();
+        unsealed > EXTENTS_PER_WRITER * self.spread.extents()
+    }
+
+    fn has_room(&self, context: Context) -> Result<(), Refusal> {
+        let full = self.held() > context.allowance || self.has_too_many_extents();
         if full { Err(Refusal::Backlog) } else { Ok(()) }
     }
 

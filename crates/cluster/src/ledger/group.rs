@@ -324,6 +324,8 @@ impl Machine for Ledger {
         Ok(match query {
             Query::View { team, since } => account(team)?.view_since(*since),
             Query::Key { team, key } => Answer::Key(account(team)?.check_key(key)?),
+            // A gateway asks after each refusal. What it wrote now would only fill the journals.
+            Query::Advice { team } if self.living(*team)?.has_too_many_extents() => return Err(Refusal::Backlog),
             Query::Advice { team } => Answer::Advice(self.living(*team)?.advice()),
             Query::Find { name } => Answer::Find(self.names.get(name).ok_or(Refusal::NoTeam)?.0),
             Query::Teams(caps) => Answer::Teams(self.views().map(|(view, _)| status(view, caps)).collect()),

@@ -5,22 +5,24 @@
 //!
 //! | It can't | It | The others |
 //! |---|---|---|
-//! | reach the bucket, or finish a write to its disk | sends back work that needs the bucket, and hands over what it leads. It still votes and holds logs | pass it over |
-//! | get CPU time | hands over what it leads | pass it over |
+//! | reach or write to the bucket, or finish a write to its disk | sends back work that needs the bucket, and hands over what it leads. It still votes and holds logs | pass it over |
+//! | get CPU time, or find room for its journal | hands over what it leads | pass it over |
 //! | pass large messages to half of its peers | withdraws from the network, since any call or connection may get stuck | take it for down |
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+mod probe;
+
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt,
-    future::{join_all, select_ok, try_join_all},
+    StreamExt,
+    future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, Unanswered};
-use tidewrack_mesh::{Addr, Lane};
+use tidewrack_mesh::{Addr, JournalError, Lane};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
@@ -28,6 +30,7 @@ use tokio::{
 
 use super::{Members, Placement, mix};
 use crate::{
+    Roles,
     base::{
         fault::{Fault, Outcome},
         peer::{Call, Service, frame},
@@ -61,6 +64,9 @@ const MOST_DOUBTS: u32 = 3;
 /// Work that a sick node finishes within this time did not need the bucket.
 const GRACE: Duration = Duration::from_millis(20);
 
+/// A node is out of room once its journal may not grow by the ledger's reserve divided by the first. A witness needs the second.
+const ROOM: (u64, u64) = (16, 4);
+
 /// What a node tests.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Test {
@@ -68,43 +74,50 @@ pub enum Test {
     Links,
     /// That this endpoint of the store answers.
     Bucket(usize),
-    /// That no write to the journal is stuck.
+    /// That this endpoint lets it write. It is tried only once a real write has been forbidden.
+    Permission(usize),
+    /// That writes to its disk neither fail nor are stuck.
     Disk,
+    /// That its journal may grow.
+    Room,
     /// That a task which wakes gets to run.
     Cpu,
 }
 
-/// The tests that this node fails alone, each with what operators are told.
 #[derive(Default)]
-pub struct Health(watch::Sender<BTreeMap<Test, String>>);
+pub struct Health {
+    /// The tests that this node fails alone, each with what operators are told.
+    failing: watch::Sender<BTreeMap<Test, String>>,
+    probe: probe::Probe,
+}
 
 impl Health {
     /// Why the node is sick, if it is.
     pub fn sickness(&self) -> Option<String> {
-        self.0.borrow().values().next().cloned()
+        self.failing.borrow().values().next().cloned()
     }
 
     pub fn is_sick(&self) -> bool {
-        !self.0.borrow().is_empty()
+        !self.failing.borrow().is_empty()
     }
 
     /// Fails if the node can't reach the bucket, and others can. A hung disk counts too, since what passes to or from the
     /// bucket goes through the journal or the disk cache.
     pub fn has_bucket(&self) -> Outcome<()> {
-        let failing = self.0.borrow();
-        let cause = failing.iter().find(|(test, _)| matches!(test, Test::Bucket(_) | Test::Disk));
+        let failing = self.failing.borrow();
+        let cause = failing.iter().find(|(test, _)| matches!(test, Test::Bucket(_) | Test::Permission(_) | Test::Disk));
         cause.map_or(Ok(()), |(_, cause)| Err(Fault::elsewhere(cause)))
     }
 
     /// Returns once the node falls sick or recovers.
     pub async fn changed(&self) {
-        self.0.subscribe().changed().await.ok();
+        self.failing.subscribe().changed().await.ok();
     }
 
     /// Does work that may need the bucket, but sends it elsewhere if it is still waiting while this node has none.
     pub async fn needing_bucket<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
         let lost = async {
-            let mut news = self.0.subscribe();
+            let mut news = self.failing.subscribe();
             loop {
                 if self.has_bucket().is_ok() {
                     news.changed().await.ok();
@@ -124,7 +137,7 @@ impl Health {
 
     /// Returns whether that is news.
     fn note(&self, test: Test, cause: Option<String>) -> bool {
-        self.0.send_if_modified(|failing| match cause {
+        self.failing.send_if_modified(|failing| match cause {
             Some(cause) => failing.insert(test, cause).is_none(),
             None => failing.remove(&test).is_some(),
         })
@@ -154,28 +167,42 @@ impl Call for Witness {
     const SERVICE: Service = Service::Test;
     const LANE: Lane = Lane::Probe;
     type Server = Members;
-    type Reply = ();
+    type Reply = bool;
 
-    async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+    async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(bool, Vec<u8>)> {
         let Self(test, read) = self;
-        if test == Test::Disk && members.journal.stalled_for() > HUNG / 3 {
-            return Err(Fault::elsewhere("this disk is slow too"));
-        }
+        let has_margin = match test {
+            Test::Disk => members.disk_delay() <= HUNG / 3,
+            Test::Room => members.cx.space.has_room_for_journal(ROOM.1),
+            _ => true,
+        };
         let tries = 0..if matches!(test, Test::Bucket(_)) { WITNESS_READS } else { 1 };
-        try_join_all(tries.map(|_| members.try_once(test, members.witnesses(), read.clone(), test.patience().1)))
-            .await?;
-        Ok(((), Vec::new()))
+        let tries = tries.map(|_| members.try_once(test, members.witnesses(), read.clone(), test.patience().1));
+        Ok((has_margin && try_join_all(tries).await.is_ok(), Vec::new()))
     }
 }
 
+pub fn start(members: &Arc<Members>) {
+    let (tasks, endpoints) = (&members.cx.tasks, 0..members.cx.engine.store().each_endpoint().len());
+    let tests = endpoints.flat_map(|at| [Test::Bucket(at), Test::Permission(at)]);
+    for test in tests.chain([Test::Links, Test::Disk, Test::Room, Test::Cpu]) {
+        tasks.keep_running(watch(members.clone(), test));
+    }
+    tasks.keep_running(probe::run(members.clone()));
+    tasks.keep_running(stand_aside(members.clone()));
+}
+
 /// Tests the node for as long as it runs.
-pub async fn watch(members: Arc<Members>, test: Test) {
+async fn watch(members: Arc<Members>, test: Test) {
     loop {
         sleep(if matches!(test, Test::Bucket(_)) { QUIET } else { EVERY }).await;
         while let Some(due) = members.last_pass(test).map(|at| at + QUIET).filter(|&due| due > Instant::now()) {
             sleep_until(due).await;
         }
         if members.witnesses().is_empty() {
+            continue;
+        }
+        if matches!(test, Test::Permission(at) if members.endpoint(at).is_ok_and(|it| !it.has_forbidden_a_write())) {
             continue;
         }
         let failure = Mutex::new(None);
@@ -188,9 +215,9 @@ pub async fn watch(members: Arc<Members>, test: Test) {
 }
 
 /// Keeps a sick node from leading, while others can.
-pub async fn stand_aside(members: Arc<Members>) {
+async fn stand_aside(members: Arc<Members>) {
     loop {
-        members.health.0.subscribe().wait_for(|failing| !failing.is_empty()).await.ok();
+        members.health.failing.subscribe().wait_for(|failing| !failing.is_empty()).await.ok();
         members.hand_over_all().await;
         sleep(ROUND).await;
     }
@@ -199,8 +226,12 @@ pub async fn stand_aside(members: Arc<Members>) {
 impl Members {
     /// A few members, those that are up first. They are drawn by hash, since neighbours by address often fail together.
     fn witnesses(&self) -> Vec<Addr> {
+        self.witnesses_with(|_| true)
+    }
+
+    fn witnesses_with(&self, roles: impl Fn(Roles) -> bool) -> Vec<Addr> {
         let (placement, own) = (self.placement(), Placement::hash(&self.cx.me));
-        let members = placement.roster.members.iter();
+        let members = placement.roster.members.iter().filter(|(_, member)| roles(member.profile.roles));
         let others = members.filter(|(node, member)| **node != self.cx.me && member.standing != Standing::Left);
         let mut others =
             Vec::from_iter(others.map(|(node, member)| (!member.up, mix(Placement::hash(node), own), node)));
@@ -210,6 +241,10 @@ impl Members {
 
     fn endpoint(&self, at: usize) -> Outcome<Store> {
         self.cx.engine.store().each_endpoint().nth(at).ok_or_else(Fault::garbled)
+    }
+
+    fn disk_delay(&self) -> Duration {
+        self.journal.stalled_for().max(self.health.probe.delay())
     }
 
     /// When the node's own work last showed that it passes.
@@ -256,8 +291,13 @@ impl Members {
                     }
                     Ok(())
                 }
-                Test::Disk if self.journal.stalled_for() > HUNG => Err(Fault::elsewhere("a write is stuck")),
-                Test::Disk => Ok(()),
+                Test::Permission(at) => self.endpoint(at)?.may_write().await.map_err(Fault::elsewhere),
+                Test::Disk if self.disk_delay() > HUNG => Err(Fault::elsewhere("a write is stuck")),
+                Test::Disk if self.health.probe.has_failed() => Err(Fault::elsewhere("a write has failed")),
+                Test::Room if self.health.probe.found_no_room() || !self.cx.space.has_room_for_journal(ROOM.0) => {
+                    Err(JournalError::Full.into())
+                }
+                Test::Disk | Test::Room => Ok(()),
                 Test::Links => self.echo_from_half(&peers).await,
             }
         };
@@ -281,16 +321,36 @@ impl Members {
         }
     }
 
+    /// Whether peers can do what this node can't. One is enough, except for room: an outage of the bucket fills most disks
+    /// at about the same time, and the few that are left can neither save spans nor take all searches.
+    async fn is_odd_one_out(&self, test: Test) -> bool {
+        // The disk of a node that holds no logs has room in any outage.
+        let holders = self.witnesses_with(|roles| roles.ingest);
+        let witnesses = if test == Test::Room && !holders.is_empty() { holders } else { self.witnesses() };
+        let call = Witness(test, self.unanswered(test));
+        let answers = FuturesUnordered::from_iter(witnesses.iter().map(|peer| self.cx.call(peer, &call)));
+        let (mut answers, mut passes, mut failures) = (pin!(answers.take_until(sleep(PATIENCE))), 0, 0);
+        let enough = if test == Test::Room { witnesses.len().div_ceil(2) } else { 1 };
+        while passes < enough {
+            match answers.next().await {
+                Some(Ok(true)) => passes += 1,
+                Some(Ok(false)) => failures += 1,
+                Some(Err(_)) => {}
+                None => return passes >= failures.max(1),
+            }
+        }
+        passes > 0
+    }
+
     async fn compare_with_peers(&self, test: Test, failure: &Mutex<Option<Fault>>) -> Infallible {
         sleep(ROUND).await;
         let mut doubts = 0;
         loop {
-            let (witnesses, call) = (self.witnesses(), Witness(test, self.unanswered(test)));
-            let passes = timeout(PATIENCE, any_of(witnesses.iter().map(|peer| self.cx.call(peer, &call)))).await;
+            let is_odd = self.is_odd_one_out(test).await;
             for _ in 0..CONFIRMING_ROUNDS {
                 sleep(ROUND).await;
             }
-            doubts = if matches!(passes, Ok(Ok(()))) { 0 } else { doubts + 1 };
+            doubts = if is_odd { 0 } else { doubts + 1 };
             if doubts == 0 {
                 let how = failure.lock().as_ref().map_or("there is no answer".into(), Fault::to_string);
                 self.conclude(test, Some(test.describe(&self.cx.me, &how)));
@@ -325,7 +385,9 @@ impl Test {
     fn describe(self, node: &Addr, how: &str) -> String {
         match self {
             Self::Bucket(_) => format!("{node} can't reach the bucket, though other nodes can: {how}"),
-            Self::Disk => format!("{node}'s disk does not finish a write, though other nodes' disks do"),
+            Self::Permission(_) => format!("{node} may not write to the bucket, though other nodes may: {how}"),
+            Self::Disk => format!("{node}'s disk does not finish a write, though other nodes' disks do: {how}"),
+            Self::Room => format!("{node}'s disk is too full for its journal, though other nodes' disks are not"),
             Self::Cpu => format!("{node} is starved of CPU, though other nodes are not"),
             Self::Links => format!(
                 "large packets don't get through between {node} and the other nodes, though small ones do; check its \
@@ -333,10 +395,4 @@ impl Test {
             ),
         }
     }
-}
-
-/// Succeeds as soon as one of them does.
-async fn any_of<T>(tries: impl Iterator<Item = impl Future<Output = Outcome<T>> + Send>) -> Outcome<()> {
-    let tries: Vec<_> = tries.map(FutureExt::boxed).collect();
-    if tries.is_empty() { Err(Fault::elsewhere("there is no other node")) } else { select_ok(tries).await.map(drop) }
 }

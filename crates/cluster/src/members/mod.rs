@@ -33,6 +33,7 @@ use crate::{
     base::{
         Context,
         fault::{Fault, Outcome},
+        space,
     },
     bucket::Charter,
     ledger::{TeamId, root::Roster},
@@ -125,11 +126,8 @@ impl Members {
         self.cx.tasks.keep_running(join);
         self.cx.tasks.keep_running(discovery::tend(self.clone()));
         self.cx.tasks.keep_running(heartbeat::send(self.clone()));
-        let endpoints = (0..self.cx.engine.store().each_endpoint().len()).map(health::Test::Bucket);
-        endpoints
-            .chain([health::Test::Links, health::Test::Disk, health::Test::Cpu])
-            .for_each(|test| self.cx.tasks.keep_running(health::watch(self.clone(), test)));
-        self.cx.tasks.keep_running(health::stand_aside(self.clone()));
+        self.cx.tasks.keep_running(space::tend(self.cx.clone(), self.disk.clone(), self.journal.clone()));
+        health::start(self);
         self.cx.tasks.keep_running(lag::watch(self.clone(), on_rest));
         self.cx.tasks.keep_running(leader::keep_roster(self.clone()));
         self.cx.tasks.keep_running(protection::see_arrivals_through(self.clone()));
@@ -153,7 +151,7 @@ impl Members {
     }
 
     /// Whether a node can't do what others can. Of itself a node knows sooner than the roster.
-    fn is_sick(&self, placement: &Placement, node: &Addr) -> bool {
+    pub fn is_sick(&self, placement: &Placement, node: &Addr) -> bool {
         match *node == self.cx.me {
             true => self.health.is_sick(),
             false => placement.roster.members.get(node).is_some_and(|member| member.profile.sick),

@@ -73,7 +73,7 @@ impl Snapshot {
             caller: *caller,
             read: Mutex::default(),
             remote: Arc::default(),
-            scratch: Scratch::new(&reading.cx.config.scratch, &reading.spilled),
+            scratch: Scratch::new(&reading.cx.config.scratch, &reading.spilled, &reading.cx.space),
             newer: Mutex::default(),
             placement,
             current,

@@ -19,12 +19,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Error,
-    base::fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        space::Space,
+    },
 };
 
 /// A search that keeps no more than this touches no disk.
 const IN_MEMORY: usize = 1 << 20;
-/// The most that one search may write, and all of a node's searches together, since the journal is on the same disk.
+/// The most that one search may write, and all of a node's searches together, however much room the disk has.
 const MOST: u64 = 2 << 30;
 const MOST_OF_ALL: u64 = 2 * MOST;
 /// A merge holds one block of each run.
@@ -38,6 +41,7 @@ pub struct Scratch {
     /// The length of this file, and that of all the node's.
     len: AtomicU64,
     all: Arc<AtomicU64>,
+    space: Arc<Space>,
 }
 
 impl Drop for Scratch {
@@ -58,8 +62,9 @@ fn disk_fault(cause: io::Error) -> Fault {
 }
 
 impl Scratch {
-    pub fn new(folder: &Path, all: &Arc<AtomicU64>) -> Self {
-        Self { file: Mutex::new(tempfile::spooled_tempfile_in(IN_MEMORY, folder)), len: 0.into(), all: all.clone() }
+    pub fn new(folder: &Path, all: &Arc<AtomicU64>, space: &Arc<Space>) -> Self {
+        let file = Mutex::new(tempfile::spooled_tempfile_in(IN_MEMORY, folder));
+        Self { file, len: 0.into(), all: all.clone(), space: space.clone() }
     }
 
     pub fn write(&self, bytes: &[u8]) -> Outcome<Block> {
@@ -70,8 +75,14 @@ impl Scratch {
             return Err(Error::Invalid(cause.into()).into());
         }
         self.len.fetch_add(bytes.len() as u64, Relaxed);
-        if self.all.fetch_add(bytes.len() as u64, Relaxed) > MOST_OF_ALL && at > IN_MEMORY as u64 {
+        let others = self.all.fetch_add(bytes.len() as u64, Relaxed);
+        if others > MOST_OF_ALL && at > IN_MEMORY as u64 {
             return Err(Error::BUSY.into());
+        }
+        let len = bytes.len() as u64;
+        let new = if file.is_rolled() { len } else { at + len };
+        if at + len > IN_MEMORY as u64 && !self.space.take_for_search(new, others + len) {
+            return Err(Fault::elsewhere("the disk is too full for a search's temporary file"));
         }
         file.write_all(bytes).map_err(disk_fault)?;
         Ok(Block { at, len: bytes.len(), checksum: xxh3_64(bytes) })
@@ -188,16 +199,28 @@ mod tests {
     #[test]
     fn a_node_whose_files_are_full_refuses_only_large_ones() {
         let all = Arc::new(AtomicU64::new(MOST_OF_ALL));
-        let scratch = Scratch::new(&std::env::temp_dir(), &all);
+        let scratch = Scratch::new(&std::env::temp_dir(), &all, &Arc::default());
         assert!(scratch.write(&vec![0; IN_MEMORY + 1]).is_ok());
         assert_eq!(scratch.write(&[0]).err(), Some(Error::BUSY.into()));
         drop(scratch);
         assert_eq!(all.load(Relaxed), MOST_OF_ALL);
     }
 
+    #[test]
+    fn a_file_stops_short_of_the_room_of_the_journal_and_the_ledger() {
+        let written = |free: u64| {
+            let space = Arc::new(Space::default());
+            space.note(free << 20, (100 - free) << 20, 0);
+            let scratch = Scratch::new(&std::env::temp_dir(), &Arc::default(), &space);
+            (0..30).take_while(|_| scratch.write(&vec![0; IN_MEMORY]).is_ok()).count()
+        };
+        // The ledger has 10 MiB of this disk. What fits in memory needs none.
+        assert_eq!([0, 6, 10, 20, 50].map(written), [1, 1, 2, 5, 30]);
+    }
+
     #[tokio::test]
     async fn runs_on_disk_add_up_and_damage_is_noticed() {
-        let scratch = Scratch::new(&std::env::temp_dir(), &Arc::default());
+        let scratch = Scratch::new(&std::env::temp_dir(), &Arc::default(), &Arc::default());
         let (spill, mut expected) = (Spill::new(&scratch), BTreeMap::<String, u64>::new());
         for step in 1..=7 {
             let page = Vec::from_iter((0..(step - 1) * 5_000).map(|at| (format!("{:020}", at * step), step)));

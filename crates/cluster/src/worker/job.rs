@@ -124,9 +124,8 @@ impl Worker {
 impl RunningJob {
     async fn run(&self, job: u64) -> Outcome<()> {
         let worker = &self.worker;
-        let current = worker.views.latest(self.team).await?;
+        let current = worker.view_for_job(self.team, &self.inputs).await?;
         let view = &current.view;
-        worker.bucket.check().await?;
         let work = async {
             match &self.inputs {
                 Inputs::Extent(extent) => self.seal(job, view, *extent).await,
@@ -137,6 +136,7 @@ impl RunningJob {
         let outputs = tokio::select! {
             biased;
             outputs = work => outputs?,
+            never = worker.spare_tail_if_stuck(self.team, &self.inputs) => match never {},
             () = self.given_up(job) => {
                 tracing::warn!(team = self.team, job, "a seal or merge was given up by the ledger, and is stopped");
                 worker.cx.metrics.failed_jobs.inc();
@@ -154,15 +154,17 @@ impl RunningJob {
                 other => return Err(other),
             }
         }
-        if let Inputs::Extent(extent) = self.inputs {
+        if let Inputs::Extent(_) = self.inputs {
             worker.cx.metrics.seals.inc();
-            for (team, inputs) in worker.running.lock().keys() {
+            // One that wrote nothing does not show that the others get anywhere.
+            let has_stored = matches!(&outputs, Outputs::Segments { segments, .. } if !segments.is_empty());
+            for (team, inputs) in worker.running.lock().keys().filter(|_| has_stored) {
                 if let Inputs::Extent(waiting) = inputs {
                     worker.replica.tails.keep_for_seal(*team, *waiting);
                 }
             }
             // Searches that planned before the swap are still to come. Without the tail, another holder would rebuild it.
-            worker.replica.tails.spare(stream(self.team, extent), Duration::ZERO);
+            worker.spare_tail(self.team, &self.inputs);
         } else {
             worker.cx.metrics.merges.inc();
         }
@@ -189,6 +191,7 @@ impl RunningJob {
         let worker = &self.worker;
         tracing::warn!(team = self.team, job, %fault, "a seal or merge failed, and will be tried again");
         worker.cx.metrics.failed_jobs.inc();
+        worker.spare_tail(self.team, &self.inputs);
         worker.failed.lock().insert((self.team, self.inputs.clone()), Instant::now());
         worker.ledger.propose(self.team, TeamCommand::Abort { job }).await.ok();
     }

@@ -1,6 +1,7 @@
 //! Does the seals and merges that this node has taken on. Its writer starts the seals, and a group's leader the rest.
 
 mod job;
+mod outage;
 mod slots;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -35,6 +36,8 @@ pub struct Worker {
     running: Mutex<BTreeMap<(TeamId, Inputs), u64>>,
     /// Those that failed here lately.
     failed: Mutex<BTreeMap<(TeamId, Inputs), Instant>>,
+    /// When the bucket was last seen to take a write.
+    written: tokio::sync::Mutex<Option<Instant>>,
     merge_slots: MergeSlots,
     /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
     seal_slots: [Semaphore; 2],
@@ -62,6 +65,7 @@ impl Worker {
             caps: policy::Caps { spans: config.segment_max_spans.max(1), memory: Self::merge_memory(engine) },
             running: Mutex::default(),
             failed: Mutex::default(),
+            written: Default::default(),
             merge_slots: MergeSlots::new(config.cores, engine.shares().merging),
             seal_slots: [32, config.cores + 1].map(Semaphore::new),
         }

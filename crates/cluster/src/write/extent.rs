@@ -102,7 +102,9 @@ impl Writing {
     async fn propose_extent(&self, team: TeamId) -> Outcome<(u64, Vec<Addr>)> {
         loop {
             let placement = self.members.placement();
-            let replicas = placement.holders(&self.cx.me, team, |node| self.members.healthy(&placement, node));
+            let is_well =
+                |node: &Addr| self.members.healthy(&placement, node) && !self.members.is_sick(&placement, node);
+            let replicas = placement.holders(&self.cx.me, team, is_well);
             let (roster, nonce) = (placement.roster.version, self.cx.random.number());
             match self.ledger.propose_new(team, TeamCommand::Open { replicas: replicas.clone(), roster, nonce }).await {
                 Err(Fault::Ledger(Refusal::Holders { rule })) if rule != placement.rule.version => {

@@ -10,6 +10,7 @@ mod limits;
 mod packed;
 mod pressure;
 mod replica;
+mod setbacks;
 mod split;
 mod uploads;
 mod wire;
@@ -45,6 +46,7 @@ pub struct Writing {
     tails: Arc<Tails>,
     gates: Mutex<BTreeMap<TeamId, Arc<gateway::Gate>>>,
     lanes: Mutex<BTreeMap<(TeamId, u32), writer::Lane>>,
+    setbacks: setbacks::Setbacks,
     /// The extents that this node writes, until their seal has begun.
     own: Mutex<BTreeMap<u128, Arc<extent::OwnExtent>>>,
     /// For the holders of those.
@@ -76,6 +78,7 @@ impl Writing {
             tails: replica.tails.clone(),
             gates: Default::default(),
             lanes: Default::default(),
+            setbacks: Default::default(),
             own: Default::default(),
             batchers: Default::default(),
             uploads: Default::default(),

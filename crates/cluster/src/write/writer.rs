@@ -197,7 +197,10 @@ impl Writing {
         let claim = loop {
             match lane.as_ref().and_then(|own| own.claim(write.staged)) {
                 Some(claim) => break claim,
-                None => *lane = Some(self.open_extent(write.team).await?),
+                None => {
+                    self.setbacks.may_open((write.team, write.lane))?;
+                    *lane = Some(self.open_extent(write.team).await?);
+                }
             }
         };
         let opening = began.elapsed() - waited;
@@ -206,14 +209,14 @@ impl Writing {
         // A task of its own, because a batch that was begun must reach the tail and the replicas even if its caller
         // leaves: the batches after it refer to its text.
         let (done, outcome) = oneshot::channel();
-        tokio::spawn(self.clone().append_claimed(lane, (claim, turn), spans.clone(), work.clone(), done));
+        tokio::spawn(self.clone().append_claimed((write.lane, lane), (claim, turn), spans.clone(), work.clone(), done));
         let appended = outcome.await.map_err(Fault::elsewhere)??;
         Ok(Appended { stages: Stages { lane: waited, opening, ..appended.stages }, ..appended })
     }
 
     async fn append_claimed(
         self: Arc<Self>,
-        mut lane: OwnedMutexGuard<Option<Arc<OwnExtent>>>,
+        (number, mut lane): (u32, OwnedMutexGuard<Option<Arc<OwnExtent>>>),
         (claim, turn): (Claim, Turn),
         spans: Arc<Vec<Span>>,
         work: Work,
@@ -262,6 +265,9 @@ impl Writing {
         // The reply waits for both, so a committed batch is always searchable on its writer.
         let outcome = replicating.majority().await;
         claim.finish(outcome.is_ok().then_some(batch));
+        if batch == 0 {
+            self.setbacks.note((own.team, number), &outcome);
+        }
         if outcome.is_err() {
             self.retire(&own);
         }

@@ -36,6 +36,8 @@ pub enum Access {
     Unreachable,
     /// They are refused.
     Expired,
+    /// Only its writes are.
+    ReadOnly,
     /// Only short reads and writes are answered, as when large packets are dropped.
     SmallOnly,
 }
@@ -326,9 +328,10 @@ impl Client {
         if self.process.as_ref().is_some_and(|process| !process.life().step()) || access == Access::Unreachable {
             return std::future::pending().await;
         }
-        if access == Access::Expired {
+        if access == Access::Expired || (access == Access::ReadOnly && matches!(verb, Verb::Put | Verb::Delete)) {
             sleep(Duration::from_millis(10)).await;
-            return Err(Error::PermissionDenied { path: path.to_string(), source: "ExpiredToken".into() });
+            let code = if access == Access::Expired { "ExpiredToken" } else { "AccessDenied" };
+            return Err(Error::PermissionDenied { path: path.to_string(), source: code.into() });
         }
         if self.bucket.weather.lock().panic_on.is_some_and(|part| path.as_ref().contains(part)) {
             std::panic::resume_unwind(Box::new(format!("a bug on the way to {path}")));

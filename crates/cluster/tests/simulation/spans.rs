@@ -85,8 +85,12 @@ impl Version {
 
     /// The same with a name of so many bytes.
     pub fn span_with_long_name(&self, origin: &Arc<Origin>, bytes: usize) -> Span {
+        self.span_with_name(origin, &vec![b'x'; bytes])
+    }
+
+    pub fn span_with_name(&self, origin: &Arc<Origin>, name: &[u8]) -> Span {
         let mut body = self.span(origin).body.to_vec();
-        field(&mut body, 5, &vec![b'x'; bytes]);
+        field(&mut body, 5, name);
         Span::new(origin.clone(), body.into()).unwrap()
     }
 }

@@ -9,13 +9,12 @@ use std::{
     ops::Range,
     os::unix::fs::OpenOptionsExt,
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread::{self, Thread},
     time::Duration,
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout},
@@ -46,7 +45,6 @@ pub(crate) struct DiskCache {
     writer: Thread,
     backlog: Arc<Semaphore>,
     readers: Arc<Budget>,
-    pub capacity: u64,
 }
 
 impl DiskCache {
@@ -60,7 +58,16 @@ impl DiskCache {
         let writer = Writer::new(shared.clone(), folder.into(), open);
         let writer = thread::Builder::new().name("disk-cache".into()).spawn(move || writer.serve(&queued))?;
         let (backlog, readers) = (Arc::new(Semaphore::new(WRITE_BACKLOG)), Budget::new(READERS));
-        Ok(Some(Self { shared, writes, writer: writer.thread().clone(), backlog, readers, capacity }))
+        Ok(Some(Self { shared, writes, writer: writer.thread().clone(), backlog, readers }))
+    }
+
+    pub fn leave_free(&self, bytes: u64) {
+        self.shared.leave_free.store(bytes, Relaxed);
+    }
+
+    /// Its size, which is less than it was given while the disk is short of space.
+    pub fn capacity(&self) -> u64 {
+        self.shared.ring.lock().slots() * STORED_PAGE as u64
     }
 
     pub fn bytes(&self) -> u64 {
@@ -132,7 +139,7 @@ pub(super) fn reopen(folder: &Path, capacity: u64, most_runs: usize) -> io::Resu
     file.set_len(file.metadata()?.len().min(if runs.is_empty() { 0 } else { slots * STORED_PAGE as u64 }))?;
     let mut ring = Ring::new(slots, most_runs);
     ring.load(cursor, runs, Instant::now());
-    Ok((Arc::new(Shared { file, ring: Mutex::new(ring) }), open))
+    Ok((Arc::new(Shared::new(file, ring)), open))
 }
 
 #[cfg(target_os = "linux")]

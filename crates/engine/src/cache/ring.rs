@@ -62,6 +62,18 @@ impl Ring {
         self.used
     }
 
+    pub fn slots(&self) -> u64 {
+        self.slots
+    }
+
+    /// Drops the runs that no longer fit.
+    pub fn resize(&mut self, slots: u64) {
+        while let Some((&slot, _)) = self.by_slot.last_key_value().filter(|(slot, entry)| *slot + entry.len() > slots) {
+            self.remove(slot);
+        }
+        (self.slots, self.cursor) = (slots, self.cursor.min(slots));
+    }
+
     /// Whether footers, tables and what was fetched ahead fill less than half of it.
     pub fn has_room_for_tables(&self) -> bool {
         2 * (self.always + self.spare) < self.slots

@@ -2,14 +2,20 @@
 //!
 //! Pages may hold traces that are deleted later. So the file has no page that the index has lost sight of: slots that are
 //! given up are erased.
+//!
+//! The cache has only the part of the disk that nothing else needs. It shrinks when others take more, and grows back afterwards.
 
 use std::{
     fs::File,
     io::{self, IoSlice, Seek, SeekFrom, Write as _},
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
     time::Duration,
 };
@@ -33,6 +39,8 @@ const BETWEEN_WRITES: Duration = Duration::from_millis(8);
 pub(super) const BATCH: usize = 512 << 10;
 /// Most slots that are given up have been written over by then.
 const BETWEEN_ERASURES: Duration = Duration::from_secs(1);
+/// An idle cache looks this often at whether others need its space.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 /// An index that has changed is saved after this long, or once that takes no more than so many bytes a second.
 const BETWEEN_SAVES: Duration = Duration::from_secs(3);
 const SAVING_RATE: f64 = 200e3;
@@ -59,9 +67,17 @@ struct Piece<'a> {
 pub(super) struct Shared {
     pub file: File,
     pub ring: Mutex<Ring>,
+    /// The slots that it has when the disk has room.
+    most_slots: u64,
+    /// The bytes of the disk that it must leave free.
+    pub leave_free: AtomicU64,
 }
 
 impl Shared {
+    pub fn new(file: File, ring: Ring) -> Self {
+        Self { file, most_slots: ring.slots(), ring: Mutex::new(ring), leave_free: 0.into() }
+    }
+
     /// Reads a run into `stored`, and forgets it if that is not what its slot holds.
     pub fn read(&self, run: &Run, slot: u64, stored: &mut Vec<u8>) -> bool {
         stored.resize(run.stored_len(), 0);
@@ -98,7 +114,12 @@ impl Writer {
                     self.save(self.open.clone()).ok();
                 }
             }
-            let first = match queued.recv_timeout(BETWEEN_ERASURES) {
+            let first = queued.recv_timeout(BETWEEN_LOOKS);
+            let disk = rustix::fs::fstatvfs(&self.shared.file).map_err(io::Error::from);
+            if let Err(error) = disk.and_then(|disk| self.fit(disk.f_bavail.saturating_mul(disk.f_frsize))) {
+                tracing::debug!(%error, "could not fit the disk cache to the free space");
+            }
+            let first = match first {
                 Ok(first) => first,
                 Err(mpsc::RecvTimeoutError::Timeout) => continue,
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
@@ -122,6 +143,20 @@ impl Writer {
     fn check_open_zones(&self) {
         let (runs, mut stored) = (self.shared.ring.lock().runs(Some(&self.open)), Vec::new());
         runs.iter().for_each(|Placed { slot, run, .. }| _ = self.shared.read(run, *slot, &mut stored));
+    }
+
+    /// Gives the ring the size that it may have, on a disk with so many bytes free.
+    fn fit(&mut self, free: u64) -> io::Result<()> {
+        let Shared { file, ring, most_slots, leave_free } = &*self.shared;
+        let taken = file.metadata()?;
+        let room = free.saturating_add(512 * taken.blocks()).saturating_sub(leave_free.load(Relaxed));
+        let slots = (room / STORED_PAGE as u64).min(*most_slots);
+        ring.lock().resize(slots);
+        if taken.len() > slots * STORED_PAGE as u64 {
+            self.has_changed = true;
+            file.set_len(slots * STORED_PAGE as u64)?;
+        }
+        Ok(())
     }
 
     fn erase_vacated(&mut self) {
@@ -317,9 +352,25 @@ mod tests {
     }
 
     #[test]
+    fn it_takes_only_the_space_that_others_leave() {
+        let (folder, slot) = (tempfile::tempdir().unwrap(), STORED_PAGE as u64);
+        let (mut writer, file) = (start(&folder, 60), || std::fs::metadata(folder.path().join("pages")).unwrap());
+        writer.shared.leave_free.store(100 * slot, Relaxed);
+        let mut fill = |room: u64, id: u128| {
+            for page in 0..20 {
+                writer.fit(room * slot - 512 * file().blocks()).unwrap();
+                writer.write(&[write(id, page..page + 1)]);
+            }
+            (found(&writer, id), file().len() / slot)
+        };
+        assert_eq!([fill(110, 0), fill(200, 1), fill(105, 2), fill(90, 3)], [(10, 10), (20, 30), (5, 5), (0, 0)]);
+        assert!((0..4).all(|id| is_erased(&mut writer, id)));
+    }
+
+    #[test]
     fn pages_that_could_not_be_written_are_not_kept() {
         let (folder, path) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
-        let read_only = Arc::new(Shared { file: File::open(&path).unwrap(), ring: Mutex::new(Ring::new(60, 100)) });
+        let read_only = Arc::new(Shared::new(File::open(&path).unwrap(), Ring::new(60, 100)));
         let mut writer = Writer::new(read_only.clone(), folder.path().into(), Zones::default());
         writer.write(&[write(1, 0..3), write(2, 18..20), write(1, 5..6)]);
         assert_eq!(read_only.ring.lock().used_slots(), 0);

@@ -162,7 +162,7 @@ impl Reader {
 
     /// Whether the largest cache has room for so many bytes that searches can do without.
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.disk.as_ref().is_some_and(|disk| disk.has_room_for_tables() && 4 * bytes <= disk.capacity)
+        self.disk.as_ref().is_some_and(|disk| disk.has_room_for_tables() && 4 * bytes <= disk.capacity())
             || (self.memory.has_room_for_tables() && 4 * bytes <= self.memory.capacity() as u64)
     }
 

@@ -32,6 +32,8 @@ impl Unanswered {
 pub(super) struct Contact {
     pub answered: Option<Instant>,
     pub unanswered: Option<Unanswered>,
+    /// Whether it has forbidden a write since it last passed a test of that.
+    pub has_forbidden: bool,
 }
 
 impl Contact {
@@ -47,7 +49,7 @@ impl Contact {
 
     pub fn ended(&mut self, read: &Unanswered, succeeded: bool) {
         if succeeded && self.is_telling(read) {
-            *self = Self { answered: Some(Instant::now()), unanswered: None };
+            (self.answered, self.unanswered) = (Some(Instant::now()), None);
         } else {
             self.unanswered.take_if(|longest| longest == read);
         }

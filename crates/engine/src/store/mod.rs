@@ -159,13 +159,16 @@ impl Endpoint {
     }
 
     async fn put(&self, path: &Path, payload: &PutPayload, mode: PutMode) -> Result<Put, StoreError> {
-        use object_store::Error::{AlreadyExists, Precondition};
+        use object_store::Error::{AlreadyExists, PermissionDenied, Precondition};
         let put = || async {
             match self.objects.put_opts(path, payload.clone(), mode.clone().into()).await {
                 Ok(result) if result.extensions.get::<ChecksumMatched>().is_some() => Ok(Put::Checked),
                 Ok(_) => Ok(Put::Unchecked),
                 Err(AlreadyExists { .. } | Precondition { .. }) if mode != PutMode::Overwrite => Ok(Put::Refused),
-                Err(error) => Err(error),
+                Err(error) => {
+                    self.contact.lock().has_forbidden |= matches!(error, PermissionDenied { .. });
+                    Err(error)
+                }
             }
         };
         self.backoff.persist(Timeout::moving(payload.content_length()), put).await
@@ -291,6 +294,23 @@ impl Store {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => {
                 endpoint.contact.lock().answered = Some(Instant::now())
             }
+            Err(error) => return Err(StoreError::in_brief(&error)),
+        }
+        Ok(())
+    }
+
+    /// Whether the first endpoint has forbidden a write since it last passed [`Self::may_write`].
+    pub fn has_forbidden_a_write(&self) -> bool {
+        self.endpoints[0].contact.lock().has_forbidden
+    }
+
+    /// Sees that the first endpoint allows writes, with one whose condition can't hold. The error is fit for anyone to read.
+    pub async fn may_write(&self) -> Result<(), StoreError> {
+        use object_store::Error::{NotFound, Precondition};
+        let (endpoint, path) = self.locate_named("probe");
+        let never = PutMode::Update(UpdateVersion { e_tag: Some("\"0\"".into()), version: None });
+        match endpoint.objects.put_opts(&path, PutPayload::new(), never.into()).await {
+            Ok(_) | Err(Precondition { .. } | NotFound { .. }) => endpoint.contact.lock().has_forbidden = false,
             Err(error) => return Err(StoreError::in_brief(&error)),
         }
         Ok(())

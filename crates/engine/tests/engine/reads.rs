@@ -279,6 +279,23 @@ async fn a_forgotten_object_leaves_the_disk_caches_file() {
 }
 
 #[tokio::test]
+async fn the_disk_cache_gives_its_space_back_and_takes_it_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk_cache = Some((folder.path().to_owned(), 8 * MIB as u64));
+    let (engine, _store, work) = start(Limits { disk_cache, memory_cache: Some(0), inline: false, ..limits() }).await;
+    for (leave_free, has_pages) in [(0, true), (u64::MAX, false), (0, true)] {
+        engine.leave_disk_free(leave_free);
+        let settled = async {
+            while (std::fs::metadata(folder.path().join("pages")).unwrap().len() > 0) != has_pages {
+                read(&work, &[3, 4, 90], Reuse::Maybe).await.unwrap();
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(Duration::from_secs(30), settled).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_disk_cache_that_cannot_open_is_done_without() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let disk_cache = Some((file.path().to_owned(), 8 * MIB as u64));

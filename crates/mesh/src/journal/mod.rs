@@ -10,6 +10,7 @@ mod writer;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -79,12 +80,8 @@ struct Shared {
     enqueued: Notify,
     /// When the write that is under way began.
     writing_since: Mutex<Option<Instant>>,
-}
-
-impl Shared {
-    fn bytes(&self) -> u64 {
-        self.state.lock().files.values().map(|file| file.len).sum()
-    }
+    /// The bytes of the disk that it must leave free.
+    reserve: AtomicU64,
 }
 
 struct WriterTask(AbortHandle);
@@ -100,9 +97,9 @@ impl Journal {
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Journal> {
         let (state, next_file) = recover::recover(&*disk).await?;
         let room = Arc::new(Semaphore::new(QUEUE_BYTES));
-        let (work, enqueued, writing_since) = Default::default();
-        let shared = Arc::new(Shared { disk, state: state.into(), room, work, enqueued, writing_since });
-        let writer = tokio::spawn(Writer::new(shared.clone(), next_file).await?.run());
+        let (work, enqueued, writing_since, reserve) = Default::default();
+        let shared = Arc::new(Shared { disk, state: state.into(), room, work, enqueued, writing_since, reserve });
+        let writer = tokio::spawn(Writer::new(shared.clone(), next_file).run());
         Ok(Journal { shared, _writer: Arc::new(WriterTask(writer.abort_handle())) })
     }
 
@@ -196,6 +193,11 @@ impl Journal {
         self.shared.work.notify_one();
     }
 
+    /// Has it refuse the records that would leave less than this free on the disk.
+    pub fn leave_free(&self, bytes: u64) {
+        self.shared.reserve.store(bytes, Ordering::Relaxed);
+    }
+
     /// For how long the disk has been at its present write.
     pub fn stalled_for(&self) -> Duration {
         self.shared.writing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
@@ -203,6 +205,6 @@ impl Journal {
 
     /// The size of its files.
     pub fn bytes(&self) -> u64 {
-        self.shared.bytes()
+        self.shared.state.lock().files.values().map(|file| file.len).sum()
     }
 }

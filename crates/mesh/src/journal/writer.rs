@@ -1,7 +1,7 @@
 //! The one task that changes the journal's files.
 
-use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,16 +14,13 @@ use crate::Appender;
 const FILE_BYTES: u64 = 32 << 20;
 /// On a quiet node a file would otherwise stay in use for days, and keep the text of removed streams.
 const FILE_AGE: Duration = Duration::from_secs(60);
-/// Raft needs room to commit the very records that let streams be removed. It gets a tenth of the disk, within these.
-const RESERVE: (u64, u64) = (4 << 20, 512 << 20);
-/// Others write to the disk too, so the estimate of its free space doesn't last.
+/// Others write to the disk too, so the estimate of its free space doesn't last. Near the reserve it is not trusted at all.
 const FREE_CHECK: Duration = Duration::from_millis(250);
 
 pub(super) struct Writer {
     shared: Arc<Shared>,
     open: Option<OpenFile>,
     next_file: u64,
-    reserve: u64,
     free: u64,
     free_checked: Instant,
 }
@@ -36,10 +33,8 @@ struct OpenFile {
 }
 
 impl Writer {
-    pub async fn new(shared: Arc<Shared>, next_file: u64) -> io::Result<Writer> {
-        let free = shared.disk.free_bytes().await?;
-        let reserve = (free.saturating_add(shared.bytes()) / 10).clamp(RESERVE.0, RESERVE.1);
-        Ok(Writer { shared, open: None, next_file, reserve, free, free_checked: Instant::now() })
+    pub fn new(shared: Arc<Shared>, next_file: u64) -> Writer {
+        Writer { shared, open: None, next_file, free: 0, free_checked: Instant::now() }
     }
 
     pub async fn run(mut self) {
@@ -98,11 +93,12 @@ impl Writer {
     }
 
     async fn claim(&mut self, bytes: u64) -> Result<(), JournalError> {
-        if self.free < self.reserve + bytes || self.free_checked.elapsed() >= FREE_CHECK {
+        let reserve = self.shared.reserve.load(Ordering::Relaxed);
+        if self.free < 3 * reserve + bytes || self.free_checked.elapsed() >= FREE_CHECK {
             self.free = self.shared.disk.free_bytes().await?;
             self.free_checked = Instant::now();
         }
-        if self.free < self.reserve + bytes {
+        if self.free < reserve + bytes {
             return Err(JournalError::Full);
         }
         self.free -= bytes;

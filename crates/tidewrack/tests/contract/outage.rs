@@ -41,6 +41,29 @@ fn without_the_store_a_stream_breaks_and_searches_get_503_or_429() {
     assert!([429, 503].iter().all(|&status| replies.iter().any(|reply| reply.status == status)));
 }
 
+/// A sparse file makes the ledger seem so large that its reserve is more than the disk has.
+#[test]
+fn a_node_that_is_short_of_space_gives_up_its_cache_and_is_not_ready_until_it_has_room() {
+    let cluster = Cluster::start(&["--memory-cache", "0"]);
+    let team = cluster.team().on(0);
+    team.save((1..=100).map(|number| span(number, number, "hello")));
+    cluster.flush();
+    let folder = std::path::Path::new(cluster.node(0)["data_dir"].as_str().unwrap());
+    let until = |is_short: bool| {
+        let url = format!("{}/readyz", cluster.node(0)["url"].as_str().unwrap());
+        let says_so = || http().get(&url).send().unwrap().text().unwrap().contains("too full for its journal");
+        let has_no_cache = || cluster.metric(r#"tidewrack_cache_limit_bytes{cache="disk"}"#) == 0.0;
+        eventually("the change", || ([says_so(), has_no_cache()] == [is_short; 2]).then_some(()));
+        assert_eq!(team.count("hello"), 100);
+    };
+    until(false);
+    let (ballast, disk) = (folder.join("ledger/ballast"), rustix::fs::statvfs(folder).unwrap());
+    std::fs::File::create(&ballast).unwrap().set_len(disk.f_blocks * disk.f_frsize).unwrap();
+    until(true);
+    std::fs::remove_file(ballast).unwrap();
+    until(false);
+}
+
 /// With an empty data folder it can't start before it has read the bucket.
 #[test]
 fn a_node_that_is_still_starting_refuses_on_every_transport() {

@@ -15,6 +15,7 @@ mod late;
 mod log;
 mod losses;
 mod operations;
+mod outages;
 mod partial;
 mod placement;
 mod resends;

@@ -110,6 +110,24 @@ fn a_node_whose_keys_have_expired_stands_aside() {
     loses_the_bucket(5, Access::Expired, "ExpiredToken");
 }
 
+/// It finds out only if it has something to write, as a writer or as a leader.
+#[test]
+fn a_node_whose_keys_may_only_read_stands_aside() {
+    let found_out = play_every_cast(calm(), async |world, [victim, other, _]| {
+        world.bucket.set_access(&victim.addr, Access::ReadOnly);
+        world.save(TEAM, &[span(1)]).await;
+        world.flush_via(&other).await;
+        wait(3_000).await;
+        let said = victim.ready().err();
+        assert!(said.as_ref().is_none_or(|said| said.contains("may not write to the bucket")), "{said:?}");
+        assert!(said.is_some() || victim.counter("failed_jobs") == 0);
+        world.bucket.set_access(&victim.addr, Access::Full);
+        world.recovers(&victim).await;
+        said.is_some()
+    });
+    assert!(found_out.contains(&true));
+}
+
 #[test]
 fn a_node_that_gets_only_short_answers_from_the_bucket_stands_aside() {
     play_with_cold_segments(3, async |world, victim| {

@@ -1,0 +1,210 @@
+//! Long outages of the bucket, and the full disks that they lead to.
+
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use futures::future::join_all;
+use tidewrack_cluster::Node;
+use tidewrack_engine::Class;
+
+use super::*;
+use crate::{bucket::Verb, world::SECRET};
+
+/// What a simulated disk keeps for the ledger.
+const RESERVE: u64 = 512 << 20;
+const ROOMY: u64 = 100 << 30;
+
+impl World {
+    /// Fails every request to the bucket until the work is done, which must be within `length`, and waits for the rest of that.
+    async fn without_the_bucket(&self, length: Duration, work: impl Future<Output = ()>) {
+        let work = tokio::time::timeout(length, work);
+        tokio::join!(self.bucket.outage(length), work).1.expect("the outage outlasts the work");
+    }
+
+    fn leave_free(&self, machines: &[Rc<Machine>], bytes: u64) {
+        machines.iter().for_each(|machine| self.sim.disk(&machine.addr).set_free_bytes(bytes));
+    }
+
+    fn unready(&self) -> Vec<usize> {
+        self.machines().iter().enumerate().filter(|(_, machine)| machine.ready().is_err()).map(|(at, _)| at).collect()
+    }
+
+    async fn write_new(&self) -> bool {
+        let id = self.clients.fresh_name();
+        self.write(TEAM, &self.any(), &[Version::new(2, id, 1 << 40)]).await
+    }
+}
+
+#[test]
+fn refused_writes_leave_no_extents_behind_whatever_keeps_the_majority_away() {
+    for cause in ["full disks", "lost records"] {
+        play(3, calm(), async |world| {
+            world.save(TEAM, &[span(1)]).await;
+            let mut sealed = 0;
+            let refusals = async {
+                wait(11_000).await;
+                match cause {
+                    "full disks" => world.leave_free(&world.machines(), RESERVE / 2),
+                    _ => world.sim.intercept(|message| only_if(is(message, Service::Append), Verdict::Lose)),
+                }
+                wait(1_000).await;
+                let write = async |number: u64| {
+                    wait(50 * number).await;
+                    assert!(!world.write_new().await);
+                };
+                join_all((0..400).map(write)).await;
+                wait(10_000).await;
+                sealed = world.total("seals");
+            };
+            world.without_the_bucket(seconds(50), refusals).await;
+            world.let_everything_pass();
+            world.leave_free(&world.machines(), ROOMY);
+            world.flush().await;
+            assert_eq!(world.total("seals") - sealed, 1, "with {cause}, only the first extent waits for the bucket");
+            assert!(
+                sealed <= 3 * 2 * 25,
+                "with {cause}, {sealed} extents were opened, or over two a second on each writer"
+            );
+            assert_eq!(world.spans().await, [span(1)]);
+        });
+    }
+}
+
+#[test]
+fn a_team_at_its_limit_of_extents_adds_nothing_to_the_journals() {
+    play(3, Config { seal_after: seconds(1), ..calm() }, async |world| {
+        let refusals = async {
+            while world.write_new().await {
+                wait(200).await;
+            }
+            // Each gateway finds out for itself.
+            for via in world.machines() {
+                assert!(!world.write(TEAM, &via, &[span(1)]).await);
+            }
+            wait(1_000).await;
+            let appends = Arc::new(AtomicU64::new(0));
+            let counter = appends.clone();
+            world.sim.intercept(move |message| {
+                counter.fetch_add(is(message, Service::Append).into(), Relaxed);
+                Verdict::Pass
+            });
+            for _ in 0..30 {
+                assert!(!world.write_new().await);
+                wait(200).await;
+            }
+            assert_eq!(appends.load(Relaxed), 0);
+        };
+        world.without_the_bucket(seconds(60), refusals).await;
+        world.save(TEAM, &[span(1)]).await;
+    });
+}
+
+/// The tails of these extents take several times their share of memory.
+#[test]
+fn tails_that_wait_for_the_bucket_hold_up_no_write() {
+    for refused in [&[Verb::Get, Verb::Put, Verb::List][..], &[Verb::Put]] {
+        play(1, calm(), async |world| {
+            let node = world.any();
+            node.memory.set(128 << 20);
+            world.restart_all().await;
+            world.bucket.hold(move |verb, _| refused.contains(&verb));
+            for id in 1..=60 {
+                let words = world.random(|rng| String::from_iter((0..12_000).map(|_| format!("{:x} ", rng.bits()))));
+                let spans = vec![span(id).span_with_name(&Arc::default(), words.as_bytes())];
+                let save = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
+                assert_eq!(world.request((TEAM, &node), Class::Ingest, save).await, Some(Ok(0)), "write {id}");
+                wait(100).await;
+            }
+            world.bucket.release();
+            world.flush().await;
+            assert!(node.counter("tail_replays") > 0, "every tail fitted in memory");
+            assert_eq!(world.team_statuses().await[0].spans, 60);
+        });
+    }
+}
+
+#[test]
+fn an_outage_that_fills_the_journals_stops_only_writes_and_only_while_it_lasts() {
+    play(3, Config::new(String::new(), Vec::new(), SECRET.into(), 2), async |world| {
+        world.leave_free(&world.machines(), RESERVE + (200 << 10));
+        let (saved, refused) = (Cell::new(0), Cell::new(0));
+        let write = async {
+            while refused.get() < 200 {
+                let counter = if world.write_new().await { &saved } else { &refused };
+                counter.set(counter.get() + 1);
+                wait(200).await;
+            }
+        };
+        let read = async {
+            while refused.get() < 200 {
+                for via in world.machines() {
+                    assert!(world.spans_via(&via).await.is_some_and(|spans| spans.len() + 1 >= saved.get()));
+                }
+                assert_eq!(world.unready(), [0; 0]);
+                wait(2_000).await;
+            }
+        };
+        let mut sealed = 0;
+        let load = async {
+            tokio::join!(write, read);
+            wait(5_000).await;
+            sealed = world.total("seals");
+        };
+        world.without_the_bucket(seconds(200), load).await;
+        assert!(saved.get() > 50, "{saved:?}");
+        wait(20_000).await;
+        let waited = world.total("seals") - sealed;
+        assert!((1..=25).contains(&waited), "{waited} extents waited for the bucket");
+        assert!(world.write_new().await);
+        assert_eq!(world.spans().await.len(), saved.get() + 1);
+    });
+}
+
+#[test]
+fn a_full_disk_makes_a_node_unready_unless_most_of_its_peers_share_that() {
+    for (nodes, full, unready) in [(3, 1, 1), (3, 2, 2), (3, 3, 0), (5, 2, 2), (5, 4, 0)] {
+        play(nodes, calm(), async |world| {
+            world.save(TEAM, &[span(1)]).await;
+            let machines = world.machines();
+            world.leave_free(&machines[..full], RESERVE / 2);
+            wait(3_000).await;
+            for _ in 0..10 {
+                assert_eq!(world.unready(), Vec::from_iter(0..unready), "{full} of {nodes} are full");
+                assert!(world.spans_via(&world.any()).await.is_some());
+                wait(500).await;
+            }
+            assert!(machines[..unready].iter().all(|machine| machine.ready().unwrap_err().contains("too full")));
+            // Those that are full seal like the others, or they might never get their room back.
+            world.flush().await;
+            world.leave_free(&machines, ROOMY);
+            world.until_within(seconds(2), "all are ready", async || world.unready().is_empty().then_some(())).await;
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_or_fails_is_noticed_without_spans_unless_all_do() {
+    for (hangs, broken) in [(true, 1), (false, 1), (true, 3)] {
+        play(3, calm(), async |world| {
+            for disk in world.machines()[..broken].iter().map(|machine| world.sim.disk(&machine.addr)) {
+                if hangs { disk.set_sync_ms(4_000..4_001) } else { disk.fail_syncs(u32::MAX) }
+            }
+            wait(5_000).await;
+            for _ in 0..30 {
+                let sick = Vec::from_iter(world.machines().iter().map(|machine| machine.metric("sick")));
+                assert_eq!(sick, [u64::from(broken == 1), 0, 0]);
+                wait(500).await;
+            }
+            for disk in world.machines().iter().map(|machine| world.sim.disk(&machine.addr)) {
+                disk.set_sync_ms(1..4);
+                disk.fail_syncs(0);
+            }
+            world.start_all().await;
+        });
+    }
+}
