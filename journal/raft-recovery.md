@@ -48,6 +48,8 @@ Changes of voters are followed by the same survey: a joint membership must pass 
 pointer to where the group went. A founder's first state is saved with no log file, so it counts as lost. Founding again after
 a wipe is then just the oldest possible disk, and only a group in which every founder answers with nothing more starts afresh.
 
+A previous life that still runs elsewhere is fenced off in the same round ([bug 98](bug-98-two-machines-of-one-name.md)).
+
 This is an argument and a simulation, not a proof.
 
 ## What it can't see

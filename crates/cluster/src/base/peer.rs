@@ -49,6 +49,7 @@ pub enum Service {
     Records,
     Sift,
     Census,
+    WhoIs,
     StillAsked,
     Journaled,
 }

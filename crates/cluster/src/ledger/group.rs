@@ -200,8 +200,8 @@ impl Ledger {
 
     fn team_command(&mut self, team: TeamId, command: TeamCommand) -> Result<Done, Refusal> {
         self.living(team)?;
-        if let TeamCommand::Open { replicas, .. } = &command {
-            self.admit(replicas)?;
+        if let TeamCommand::Open { replicas, roster, .. } = &command {
+            self.admit(replicas, *roster)?;
         }
         let (held, is_full) = match command {
             TeamCommand::Stage { spans, .. } if spans > self.allowance => (self.held(), false),

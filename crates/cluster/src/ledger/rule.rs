@@ -23,8 +23,8 @@ pub struct Rule {
     /// The copies that an extent or a group should have.
     pub copies: usize,
     pub spread: Spread,
-    /// Every member, with a number for its zone.
-    zones: BTreeMap<Addr, u32>,
+    /// Every member, with a number for its zone and the roster version of its last change.
+    members: BTreeMap<Addr, (u32, u64)>,
     draining: BTreeSet<Addr>,
 }
 
@@ -45,13 +45,13 @@ impl Rule {
         for (node, member) in roster.members.iter().filter(|(_, member)| member.standing != Standing::Left) {
             let next = zones.len() as u32;
             let (number, serving) = zones.entry(&member.profile.zone).or_insert((next, Vec::new()));
-            rule.zones.insert(node.clone(), *number);
+            rule.members.insert(node.clone(), (*number, member.changed));
             match member.standing {
                 Standing::Serving => serving.push(member),
                 _ => _ = rule.draining.insert(node.clone()),
             }
         }
-        let serving = rule.zones.len() - rule.draining.len();
+        let serving = rule.members.len() - rule.draining.len();
         rule.copies = replicas.unwrap_or(if serving >= 5 { 5 } else { 3 }).min(serving).max(1);
         let minority = rule.copies / 2;
         let places = |counts: fn(&&&Member) -> bool| -> usize {
@@ -70,13 +70,13 @@ impl Rule {
 
     /// Whether one zone has more of these copies than can be spared, which it need not have.
     pub fn is_crowded(&self, nodes: &[Addr]) -> bool {
-        let zones = || nodes.iter().filter_map(|node| self.zones.get(node));
+        let zones = || nodes.iter().filter_map(|node| Some(self.members.get(node)?.0));
         let most = self.copies.max(nodes.len().saturating_sub(1)) / 2;
         self.spread == Spread::Required && zones().any(|zone| zones().filter(|other| *other == zone).count() > most)
     }
 
     pub fn admits(&self, holders: &[Addr]) -> bool {
-        let serves = |node| self.zones.contains_key(node) && !self.draining.contains(node);
+        let serves = |node| self.members.contains_key(node) && !self.draining.contains(node);
         holders.len() >= self.copies && !self.is_crowded(holders) && holders.iter().all(serves)
     }
 }
@@ -86,14 +86,16 @@ impl Ledger {
         self.rule.as_ref().map_or(0, |rule| rule.version)
     }
 
-    pub(super) fn admit(&self, holders: &[Addr]) -> Result<(), Refusal> {
-        let refusing = self.rule.as_ref().filter(|rule| !rule.admits(holders));
+    /// A writer whose `roster` is older than a holder's last change could not tell that from a machine it has replaced.
+    pub(super) fn admit(&self, holders: &[Addr], roster: u64) -> Result<(), Refusal> {
+        let is_news = |rule: &Rule| holders.iter().any(|node| rule.members.get(node).is_some_and(|it| it.1 > roster));
+        let refusing = self.rule.as_ref().filter(|rule| !rule.admits(holders) || is_news(rule));
         refusing.map_or(Ok(()), |rule| Err(Refusal::Holders { rule: rule.version }))
     }
 
     fn outlawed(&self) -> Vec<ExtentSummary> {
         let mut extents = self.extents(None);
-        extents.retain(|extent| self.admit(&extent.replicas).is_err());
+        extents.retain(|extent| self.rule.as_ref().is_some_and(|rule| !rule.admits(&extent.replicas)));
         extents
     }
 
@@ -147,6 +149,14 @@ mod tests {
         }
         assert!(!admits("b1 b2", "a1 a2 a3 c1 c2") && admits("b1 b2 c1 c2", "a1 a2 a3 c1 c2"));
         assert!(rule(1, "a1 a2 a3 b1 c1", "", "").admits(&nodes("a1 a2 a3 b1 c1")));
+    }
+
+    #[test]
+    fn a_writer_must_know_of_its_holders_last_starts() {
+        let mut ledger = Ledger::new(0, 1);
+        ledger.adopt(rule(5, "a1 a2 a3", "", ""));
+        assert_eq!(ledger.admit(&nodes("a1 a2 a3"), 4), Err(Refusal::Holders { rule: 5 }));
+        assert_eq!(ledger.admit(&nodes("a1 a2 a3"), 5), Ok(()));
     }
 
     #[test]

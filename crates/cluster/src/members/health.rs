@@ -70,6 +70,8 @@ const ROOM: (u64, u64) = (16, 4);
 /// What a node tests.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Test {
+    /// That its address leads to it. It is tried only once the roster lists another run.
+    Name,
     /// That a large message gets to half of the peers that answer, and back.
     Links,
     /// That this endpoint of the store answers.
@@ -225,7 +227,7 @@ async fn stand_aside(members: Arc<Members>) {
 
 impl Members {
     /// A few members, those that are up first. They are drawn by hash, since neighbours by address often fail together.
-    fn witnesses(&self) -> Vec<Addr> {
+    pub(super) fn witnesses(&self) -> Vec<Addr> {
         self.witnesses_with(|_| true)
     }
 
@@ -297,7 +299,7 @@ impl Members {
                 Test::Room if self.health.probe.found_no_room() || !self.cx.space.has_room_for_journal(ROOM.0) => {
                     Err(JournalError::Full.into())
                 }
-                Test::Disk | Test::Room => Ok(()),
+                Test::Disk | Test::Room | Test::Name => Ok(()),
                 Test::Links => self.echo_from_half(&peers).await,
             }
         };
@@ -360,7 +362,7 @@ impl Members {
         }
     }
 
-    fn conclude(&self, test: Test, cause: Option<String>) {
+    pub(super) fn conclude(&self, test: Test, cause: Option<String>) {
         if !self.health.note(test, cause.clone()) {
             return;
         }
@@ -368,9 +370,8 @@ impl Members {
             Some(cause) => tracing::error!(cause, "this node is sick, and leaves its work to the others"),
             None => tracing::info!(?test, "this node is no longer the odd one out"),
         }
-        if test == Test::Links {
-            self.cx.network.withdraw(cause.is_some());
-        }
+        let must_leave = self.health.failing.borrow().keys().any(|test| matches!(test, Test::Name | Test::Links));
+        self.cx.network.withdraw(must_leave);
         self.cx.metrics.sick.set(self.health.is_sick().into());
     }
 }
@@ -382,12 +383,13 @@ impl Test {
         (Duration::from_millis(own), Duration::from_millis(witness))
     }
 
-    fn describe(self, node: &Addr, how: &str) -> String {
+    pub(super) fn describe(self, node: &Addr, how: &str) -> String {
         match self {
             Self::Bucket(_) => format!("{node} can't reach the bucket, though other nodes can: {how}"),
             Self::Permission(_) => format!("{node} may not write to the bucket, though other nodes may: {how}"),
             Self::Disk => format!("{node}'s disk does not finish a write, though other nodes' disks do: {how}"),
             Self::Room => format!("{node}'s disk is too full for its journal, though other nodes' disks are not"),
+            Self::Name => format!("another machine has taken the name {node}; stop this one"),
             Self::Cpu => format!("{node} is starved of CPU, though other nodes are not"),
             Self::Links => format!(
                 "large packets don't get through between {node} and the other nodes, though small ones do; check its \

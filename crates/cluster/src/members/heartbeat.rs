@@ -191,6 +191,10 @@ pub async fn send(members: Arc<Members>) {
     let mut pause = EAGER;
     let rest = async |length| _ = timeout(length, members.health.changed()).await;
     loop {
+        if members.is_replaced() {
+            rest(EAGER).await;
+            continue;
+        }
         if let Some(deputy) = members.deputy(&members.placement())
             && members.report_to(&deputy, true, &mut told).await
         {

@@ -14,6 +14,7 @@ mod placement;
 mod protection;
 mod readiness;
 mod seats;
+mod twins;
 mod voters;
 
 use std::{
@@ -28,6 +29,7 @@ use parking_lot::{Mutex, MutexGuard};
 pub use placement::{Placement, mix};
 use tidewrack_mesh::{Addr, Disk, Journal};
 use tokio::{sync::watch, time::Instant};
+pub use twins::Run;
 
 use crate::{
     base::{
@@ -54,6 +56,8 @@ pub struct Members {
     merge_memory: usize,
     /// Tells this run of the node from earlier ones.
     boot: u64,
+    /// The first roster version that was seen to list this run.
+    listed_at: Mutex<Option<u64>>,
     /// Whether the cluster has been founded. Nothing is saved before.
     pub formed: watch::Sender<bool>,
     placement: Mutex<Arc<Placement>>,
@@ -101,6 +105,7 @@ impl Members {
             load: Load::default(),
             formed: watch::Sender::new(false),
             boot: cx.random.number(),
+            listed_at: Mutex::default(),
             merge_memory,
             cx,
             ledger,
@@ -118,6 +123,7 @@ impl Members {
     ) {
         self.cx.serve::<heartbeat::Report>(self);
         self.cx.serve::<seats::Seats>(self);
+        self.cx.serve::<twins::WhoIs>(self);
         self.cx.serve::<health::Echo>(self);
         self.cx.serve::<health::Witness>(self);
         self.cx.serve::<clocks::ReadClock>(&self.cx);
@@ -186,6 +192,7 @@ impl Members {
     fn absorb(&self, mut placement: MutexGuard<Arc<Placement>>, news: Roster) {
         let mut roster = if placement.roster.version == 0 { Roster::default() } else { placement.roster.clone() };
         roster.absorb(news);
+        self.note_listing(&roster);
         self.cx.metrics.count_nodes(&roster);
         let next = Arc::new(Placement::new(roster, self.charter.replicas));
         if protection::is_return(&self.cx.me, &placement, &next) {

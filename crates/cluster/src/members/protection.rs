@@ -107,7 +107,7 @@ impl Members {
 
     /// Makes sure that a team group has this rule or a later one. Returns the holders of each extent that the group
     /// would no longer admit, and has not sealed yet.
-    pub(super) async fn enforce(&self, placement: &Placement, group: u32) -> Outcome<Vec<Vec<Addr>>> {
+    pub async fn enforce(&self, placement: &Placement, group: u32) -> Outcome<Vec<Vec<Addr>>> {
         loop {
             match self.ledger.query(group, Query::Rule).await? {
                 Answer::Rule { version, outlawed } if version >= placement.rule.version => return Ok(outlawed),

@@ -185,10 +185,11 @@ impl Batcher {
     async fn deliver(&self, writing: &Writing, entries: Vec<Entry>, message: Option<Bytes>) -> bool {
         let patience = HOLDER_TIMEOUT + Duration::from_secs((self.state.lock().owed / SLOWEST_HOLDER) as u64);
         let saving = async {
-            match message {
-                Some(message) => Ok(writing.cx.send::<Append>(&self.node, message).await?.0),
-                None => Ok(join_all(entries.iter().map(|entry| entry.save_here(writing))).await),
-            }
+            let (run, outcomes) = match message {
+                Some(message) => writing.cx.send::<Append>(&self.node, message).await?.0,
+                None => (writing.members.run(), join_all(entries.iter().map(|entry| entry.save_here(writing))).await),
+            };
+            writing.members.check_run(&self.node, run).map(|()| outcomes)
         };
         let reply = timeout(patience, saving).await.unwrap_or_else(|_| Err(self.left_behind()));
         self.state.lock().owed -= entries.iter().map(|entry| entry.record.len()).sum::<usize>();

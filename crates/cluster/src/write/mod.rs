@@ -89,7 +89,7 @@ impl Writing {
 
     pub fn start(self: &Arc<Self>) {
         self.cx.serve::<writer::Forward>(self);
-        self.cx.serve::<replica::Append>(&self.replica);
+        self.cx.serve::<replica::Append>(self);
         self.cx.serve::<Holds>(&self.replica);
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
         self.cx.tasks.keep_running(balance::balance(self.clone()));

@@ -27,7 +27,7 @@ use crate::{
         peer::{Call, Service},
     },
     ledger::{Answer, Query},
-    members::Placement,
+    members::{Placement, Run},
     tails::{Replica, stream, team_of},
 };
 
@@ -46,11 +46,11 @@ pub struct Append {
 
 impl Call for Append {
     const SERVICE: Service = Service::Append;
-    type Server = Replica;
-    type Reply = Vec<Outcome<()>>;
+    type Server = Writing;
+    type Reply = (Run, Vec<Outcome<()>>);
 
-    async fn serve(self, replica: Arc<Replica>, mut payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let (journal, mut appends, mut next) = (&replica.journal, Vec::new(), BTreeMap::new());
+    async fn serve(self, writing: Arc<Writing>, mut payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let (journal, mut appends, mut next) = (&writing.replica.journal, Vec::new(), BTreeMap::new());
         for (stream, batch, len) in self.records {
             let record = (len <= payload.len()).then(|| payload.split_to(len)).ok_or_else(Fault::garbled)?;
             // The journal would wait for the missing record, and keep the other extents of the call waiting too.
@@ -61,7 +61,8 @@ impl Call for Append {
                 Ok(if follows { journal.append(stream, batch, record).await } else { Err(JournalError::Gap) }?)
             });
         }
-        Ok((join_all(appends).await, Vec::new()))
+        let outcomes = join_all(appends).await;
+        Ok(((writing.members.run(), outcomes), Vec::new()))
     }
 }
 

@@ -50,6 +50,8 @@ pub struct World {
 
 pub struct Machine {
     pub addr: Addr,
+    /// The address that its node goes by.
+    pub name: RefCell<Addr>,
     /// Its disk was wiped or rolled back, and it has not been ready since.
     pub forgetful: Cell<bool>,
     /// It has started again or had writes refused by its disk, and was not ready at a fault since; or it was destroyed
@@ -158,8 +160,10 @@ impl World {
 
     pub fn add_machine(&self) -> Rc<Machine> {
         let mut machines = self.machines.borrow_mut();
+        let addr = Addr::from(format!("{}{}", self.prefix, machines.len()));
         let machine = Rc::new(Machine {
-            addr: format!("{}{}", self.prefix, machines.len()).into(),
+            name: addr.clone().into(),
+            addr,
             forgetful: Cell::new(false),
             stumbled: Cell::new(false),
             retired: Cell::new(false),
@@ -224,7 +228,7 @@ impl World {
             return;
         }
         tracing::info!("{} starts", machine.addr);
-        let run = Run { process: self.sim.boot(&machine.addr), node: Arc::default() };
+        let run = Run { process: self.sim.boot_as(&machine.addr, &machine.name.borrow()), node: Arc::default() };
         machine.stumbled.set(machine.run.replace(Some(run.clone())).is_some());
         machine.pauses.set(machine.pauses.get().next_multiple_of(2));
         let (zone, roles) = (machine.zone.borrow().clone(), machine.roles.get());

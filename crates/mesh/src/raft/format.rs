@@ -5,13 +5,16 @@
 //! <group>.log       frame(version, records), frame(records), ..., zeros
 //! <group>.snapshot  frame(version, last log id and membership, machine)
 //! <group>.removed   frame(version, last log id and membership)
+//! tenures           frame(version, each group's latest holders of addresses)
 //! ```
 //!
-//! The version is 4. Versions 2 and 3 differ only in the machine's own fields. In version 1 a command did not end with its
+//! The version is 4. In it, the last checksum of a log's later frames is mixed with their [`Place`], so that nothing inside a
+//! record passes for a frame. Versions 2 and 3 lack that, and differ in the machine's own fields. In version 1 a command did not end with its
 //! format, and the machine was the former one.
 //!
 //! A record is a [`Record`]. Each frame of the log is written by one group commit and synced before
-//! the next, so a power cut can tear only the last. A bad frame with a good one after it is therefore damage.
+//! the next, so a power cut can tear only the last. A bad frame with a good one after it is therefore damage. A lone voter
+//! has no other copy to fall back on, so it follows each frame with an empty one before it relies on it.
 
 use std::io;
 
@@ -25,7 +28,25 @@ use super::types::{Command, Entry, LogId, Meta, Vote};
 
 pub const VERSION: u8 = 4;
 pub const FORMER: u8 = 1;
+pub const TENURES: &str = "tenures";
 const HEADER: usize = 12;
+/// The first version whose frames are tied to their place.
+const PLACED: u8 = 4;
+
+/// Where a frame lies in a log: the checksum of the file's first frame, and the offset.
+#[derive(Clone, Copy)]
+pub struct Place(u32, usize);
+
+impl Place {
+    /// The end of a file that has only its first frame.
+    pub fn after(first: &[u8]) -> Place {
+        Place(crc32fast::hash(&first[4..8]), first.len())
+    }
+
+    fn salt(self) -> u32 {
+        self.0.wrapping_add(self.1 as u32)
+    }
+}
 
 /// One change to a [`Log`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,22 +90,23 @@ pub fn group_of(name: &str) -> Option<u32> {
 /// A whole log file.
 pub fn encode_log(log: &Log) -> io::Result<Bytes> {
     let head = log.vote.clone().map(Record::Vote).into_iter().chain(log.purged.clone().map(Record::Purge));
-    encode_frame(&[VERSION], head.chain(log.range(..).cloned().map(Record::Entry)))
+    encode_frame(0, &[VERSION], head.chain(log.range(..).cloned().map(Record::Entry)))
 }
 
-/// What one group commit adds to a log file.
-pub fn encode_records(records: &[Record]) -> io::Result<Bytes> {
-    encode_frame(&[], records)
+/// What one group commit adds to a log file. It moves `end` past that.
+pub fn encode_records(end: &mut Place, records: &[Record]) -> io::Result<Bytes> {
+    encode_frame(end.salt(), &[], records).inspect(|frame| end.1 += frame.len())
 }
 
 /// The longest valid prefix of a log file, and whether that is all that was ever synced.
-pub fn decode_log(mut file: &[u8]) -> io::Result<(Log, bool)> {
+pub fn decode_log(file: &[u8]) -> io::Result<(Log, bool)> {
     let mut log = Log::default();
-    let (mut frames, mut version) = (0, VERSION);
-    while let Some((mut body, rest)) = split_frame(file) {
-        if frames == 0 {
-            (version, body) = split_version(body)?;
-        }
+    // The first frame is written atomically, so it can't be torn.
+    let Some(first) = frame_body(file, 0) else { return Ok((log, false)) };
+    let (version, mut body) = split_version(first)?;
+    let Place(seed, mut end) = Place::after(&file[..HEADER + first.len()]);
+    let salt = |at| if version >= PLACED { Place(seed, at).salt() } else { 0 };
+    loop {
         while !body.is_empty() {
             let (mut record, rest) = postcard::take_from_bytes::<Record>(body).map_err(unreadable)?;
             if let (FORMER, Record::Entry(Entry { payload: EntryPayload::Normal(command), .. })) =
@@ -95,21 +117,27 @@ pub fn decode_log(mut file: &[u8]) -> io::Result<(Log, bool)> {
             record.apply(&mut log);
             body = rest;
         }
-        (file, frames) = (rest, frames + 1);
+        let Some(next) = frame_body(&file[end..], salt(end)) else { break };
+        (body, end) = (next, end + HEADER + next.len());
     }
-    // The first frame is written atomically, so it can't be torn.
-    let whole = frames > 0 && !(1..file.len()).any(|at| split_frame(&file[at..]).is_some());
+    let past_the_bad = end + frame_header(&file[end..], salt(end)).map_or(1, |(length, _)| HEADER + length);
+    let whole = !(past_the_bad..file.len()).any(|at| frame_body(&file[at..], salt(at)).is_some());
     Ok((log, whole))
 }
 
 /// A snapshot file, or with `()` for the machine a `removed` file.
 pub fn encode_snapshot(meta: &Meta, machine: &impl Serialize) -> io::Result<Bytes> {
-    encode_frame(&[VERSION], [(meta, machine)])
+    encode_file(&(meta, machine))
+}
+
+/// A file of one value.
+pub fn encode_file(value: &impl Serialize) -> io::Result<Bytes> {
+    encode_frame(0, &[VERSION], [value])
 }
 
 /// A snapshot file of a former machine.
 pub fn encode_former_snapshot(meta: &Meta, machine: &impl Serialize) -> io::Result<Bytes> {
-    encode_frame(&[FORMER], [(meta, machine)])
+    encode_frame(0, &[FORMER], [(meta, machine)])
 }
 
 /// The version of a snapshot file, if it is intact.
@@ -119,11 +147,16 @@ pub fn version(file: &[u8]) -> u8 {
 
 /// Reads a snapshot or `removed` file, giving `None` if it is damaged. With `()`, the machine is checked but skipped.
 pub fn decode_snapshot<M: DeserializeOwned>(file: &[u8]) -> io::Result<Option<(Meta, M)>> {
-    let Some((body, _)) = split_frame(file) else { return Ok(None) };
+    decode_file(file)
+}
+
+/// Reads a file of one value, giving `None` if it is damaged.
+pub fn decode_file<T: DeserializeOwned>(file: &[u8]) -> io::Result<Option<T>> {
+    let Some(body) = frame_body(file, 0) else { return Ok(None) };
     postcard::from_bytes(split_version(body)?.1).map(Some).map_err(unreadable)
 }
 
-fn encode_frame(prefix: &[u8], values: impl IntoIterator<Item: Serialize>) -> io::Result<Bytes> {
+fn encode_frame(salt: u32, prefix: &[u8], values: impl IntoIterator<Item: Serialize>) -> io::Result<Bytes> {
     let mut frame = vec![0; HEADER];
     frame.extend_from_slice(prefix);
     for value in values {
@@ -133,21 +166,24 @@ fn encode_frame(prefix: &[u8], values: impl IntoIterator<Item: Serialize>) -> io
     let length = u32::try_from(body.len()).map_err(|_| io::Error::other("a Raft group's state is over 4 GiB"))?;
     header[..4].copy_from_slice(&length.to_le_bytes());
     header[4..8].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
-    let check = crc32fast::hash(&header[..8]);
+    let check = crc32fast::hash(&header[..8]) ^ salt;
     header[8..].copy_from_slice(&check.to_le_bytes());
     Ok(frame.into())
 }
 
-/// The body of the frame that `bytes` start with, and what follows it.
-fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+/// The length and checksum of the body of the frame that `bytes` start with.
+fn frame_header(bytes: &[u8], salt: u32) -> Option<(usize, u32)> {
     let (length, rest) = bytes.split_first_chunk::<4>()?;
     let (body_check, rest) = rest.split_first_chunk::<4>()?;
-    let (header_check, rest) = rest.split_first_chunk::<4>()?;
-    if crc32fast::hash(&bytes[..8]) != u32::from_le_bytes(*header_check) {
-        return None;
-    }
-    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    (crc32fast::hash(body) == u32::from_le_bytes(*body_check)).then_some((body, rest))
+    let header_check = u32::from_le_bytes(*rest.first_chunk::<4>()?);
+    // At some offset, zeros would have the right checksum.
+    let is_sound = bytes[..HEADER] != [0; HEADER] && crc32fast::hash(&bytes[..8]) ^ salt == header_check;
+    is_sound.then(|| (u32::from_le_bytes(*length) as usize, u32::from_le_bytes(*body_check)))
+}
+
+fn frame_body(bytes: &[u8], salt: u32) -> Option<&[u8]> {
+    let (length, check) = frame_header(bytes, salt)?;
+    bytes[HEADER..].get(..length).filter(|body| crc32fast::hash(body) == check)
 }
 
 fn split_version(body: &[u8]) -> io::Result<(u8, &[u8])> {

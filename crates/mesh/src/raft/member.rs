@@ -139,6 +139,7 @@ impl<M: Machine> Member<M> {
             membership: held.membership(),
             settled: running.map_or_else(|| held.snapshot.clone(), |running| running.state.applied()),
             fence: self.fence.lock().clone(),
+            ..Report::default()
         }))
     }
 
@@ -151,7 +152,8 @@ impl<M: Machine> Member<M> {
             }
             fence.generation()
         };
-        let own_term = self.link.call(node, Lane::Control, REPORT_LIMIT, Request::OwnTerm).await?;
+        let request = Request::OwnTerm(self.node.tenures.holders(self.link.group));
+        let own_term = self.link.call(node, Lane::Control, REPORT_LIMIT, request).await?;
         self.fence.lock().admit(node, own_term, generation);
         Ok(())
     }
@@ -215,6 +217,9 @@ impl<M: Machine> Member<M> {
             tokio::select! {
                 biased;
                 Refusal(cause) = running.keep_house(&self.route, self.node.opened) => Err(Exit::Failed(cause)),
+                () = self.node.tenures.until_superseded(self.link.group) => {
+                    Err(Exit::Failed("another process has taken this node's address".to_owned()))
+                }
                 cause = running.until_outdated(&self.heard) => Err(Exit::Failed(cause)),
                 settled = self.watch_membership(&running) => Err(Exit::Removed(settled)),
             }

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `node`, `member` | which groups live here, and each one's cycle of loading, recovering, running and failing |
 //! | `survey`, `fence`, `recovery` | when a starting member may vote again |
+//! | `tenure` | which process holds an address, of several that go by it |
 //! | `witness`, `replay` | the check against a record that outlives the disks |
 //! | `force` | the override for a lost majority |
 //! | `running`, `departures`, `reconfigure` | commands, queries, compaction and changes of voters |
@@ -31,6 +32,7 @@ mod serve;
 mod state;
 mod store;
 mod survey;
+mod tenure;
 #[cfg(test)]
 mod tests;
 mod types;

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::member::Member;
 use super::route::Route;
 use super::state::SnapshotRoom;
+use super::tenure::Tenures;
 use super::types::{Meta, Runtime};
 use super::wire::Link;
 use super::{Machine, Options, Witness, format};
@@ -25,6 +26,7 @@ pub struct Node<M: Machine> {
     pub witness: Option<Arc<dyn Witness>>,
     pub opened: Instant,
     pub net: Arc<dyn Network>,
+    pub tenures: Arc<Tenures>,
     service: u16,
     next_number: AtomicU64,
     /// Changes when a member comes or goes, which is what shutting down waits on.
@@ -60,6 +62,7 @@ impl<M: Machine> Node<M> {
         }
         // Nodes that are given the same seed must still draw different timeouts.
         let first_number = seed ^ (u64::from(crc32fast::hash(net.local().as_str().as_bytes())) << 32);
+        let tenures = Tenures::load(disk.clone(), net.local().clone(), seed).await?;
         let node = Arc::new(Node {
             disk,
             room: SnapshotRoom::default(),
@@ -67,6 +70,7 @@ impl<M: Machine> Node<M> {
             witness,
             opened: Instant::now(),
             net,
+            tenures,
             service,
             next_number: AtomicU64::new(first_number.wrapping_mul(0x9e37_79b9_7f4a_7c15)),
             members: Default::default(),
@@ -87,7 +91,7 @@ impl<M: Machine> Node<M> {
     }
 
     pub fn route(&self, group: u32) -> Arc<Route> {
-        let link = || Link { net: self.net.clone(), service: self.service, group };
+        let link = || Link { net: self.net.clone(), service: self.service, group, tenures: self.tenures.clone() };
         self.routes.lock().entry(group).or_insert_with(|| Route::new(link())).clone()
     }
 

@@ -14,6 +14,7 @@ use super::running::Running;
 use super::state::{self, Snapshot};
 use super::store::BATCH_WEIGHT;
 use super::survey::{REPORT_LIMIT, Report};
+use super::tenure::{Holders, Tenure};
 use super::types::{Entry, LogId, Membership, Meta, Types, Vote, vote_for_nobody};
 use super::wire::{self, Appended, Envelope, Refusal, Request, refuse};
 use super::{Machine, format, recovery};
@@ -28,7 +29,10 @@ pub fn handler<M: Machine>(node: &Arc<Node<M>>) -> Handler {
         let node = node.upgrade();
         Box::pin(async move {
             match (node, wire::decode::<Envelope>(&body)) {
-                (Some(node), Ok(Envelope { group, from, request })) => Call { node, group, from }.answer(request).await,
+                (Some(node), Ok(Envelope { group, from, tenures: (tenure, addressee), request })) => {
+                    node.tenures.learn(group, [(&from, &tenure), (node.net.local(), &addressee)]);
+                    Call { node, group, from, tenure }.answer(request).await
+                }
                 (None, _) => reply::<()>(refuse("the node has shut down")),
                 (_, Err(error)) => reply::<()>(Err(error.into())),
             }
@@ -45,6 +49,7 @@ struct Call<M: Machine> {
     node: Arc<Node<M>>,
     group: u32,
     from: Addr,
+    tenure: Tenure,
 }
 
 impl<M: Machine> Call<M> {
@@ -64,12 +69,16 @@ impl<M: Machine> Call<M> {
                 reply(async { Ok(self.member()?.running()?.raft.handle_transfer_leader(request).await?) }.await)
             }
             Request::Install(vote, meta) => reply(Box::pin(self.install(vote, meta)).await),
-            Request::Survey(heard) => reply(self.report(heard)),
+            Request::Survey(None) => reply(self.report()),
+            Request::Survey(Some((heard, holders))) => reply(self.raise_fence(&heard, &holders).await),
             Request::Close(term) => {
                 self.member().iter().for_each(|member| member.fence.lock().close_through(term));
-                reply(self.report(None))
+                reply(self.report())
             }
-            Request::OwnTerm => reply(Ok(self.own_term())),
+            Request::OwnTerm(holders) => {
+                self.node.tenures.learn(self.group, &holders);
+                reply(Ok(self.own_term()))
+            }
             Request::Entries(after) => reply(self.entries(&after)),
             Request::Chunk(offset) => reply(self.chunk(offset).await),
             Request::Snapshot => {
@@ -96,8 +105,17 @@ impl<M: Machine> Call<M> {
     async fn join(&self) -> Result<(Arc<Member<M>>, Arc<Running<M>>), Refusal> {
         let Some(member) = self.node.host(self.group) else { return refuse("the node has shut down") };
         let running = member.running().inspect_err(|_| member.contacted_by(&self.from))?;
+        self.check_tenures()?;
         member.admit(&self.from).await?;
         Ok((member, running))
+    }
+
+    fn check_tenures(&self) -> Result<(), Refusal> {
+        let tenures = &self.node.tenures;
+        match tenures.is_superseded(self.group) || self.tenure < tenures.latest(self.group, &self.from) {
+            true => refuse("another process has taken the address of one of the two nodes"),
+            false => Ok(()),
+        }
     }
 
     /// The vote that the caller must move to, if the fence forbids it anything in the term of `vote`.
@@ -105,6 +123,7 @@ impl<M: Machine> Call<M> {
     /// It is asked again after Raft has replied. So each reply is either withheld or reflected in the report of
     /// whichever survey raised the fence.
     fn fenced(&self, member: &Member<M>, vote: &Vote) -> Result<Option<Vote>, Refusal> {
+        self.check_tenures()?;
         let Some(floor) = member.fence.lock().floor(&self.from) else { return refuse("a member is recovering") };
         Ok((vote.leader_id.term <= floor).then(|| vote_for_nobody(floor + 1)))
     }
@@ -179,14 +198,18 @@ impl<M: Machine> Call<M> {
         Ok(())
     }
 
-    fn report(&self, heard: Option<BTreeSet<Addr>>) -> Result<Report, Refusal> {
-        let mut report = Report::default();
-        if let Some(member) = self.node.member(self.group) {
-            if let Some(heard) = heard {
-                member.fence.lock().raise(&heard);
-            }
-            report = member.report()?;
-        }
+    /// The holders come first, so that whoever is admitted through the new fence is told of them.
+    async fn raise_fence(&self, heard: &BTreeSet<Addr>, holders: &Holders) -> Result<Report, Refusal> {
+        self.node.tenures.learn(self.group, holders);
+        self.member().iter().for_each(|member| member.fence.lock().raise(heard));
+        self.node.tenures.store().await;
+        self.report()
+    }
+
+    fn report(&self) -> Result<Report, Refusal> {
+        let mut report =
+            self.node.member(self.group).map_or_else(|| Ok(Report::default()), |member| member.report())?;
+        (report.tenure, report.holders) = (self.node.tenures.own(self.group), self.node.tenures.holders(self.group));
         if let Some(removal) = self.node.removal(self.group).filter(|at| at.last_log_id > report.settled.last_log_id) {
             report.settled = removal;
         }

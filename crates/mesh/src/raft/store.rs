@@ -10,13 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::format::{self, Record};
+use super::format::{self, Place, Record};
 use super::log::{Log, weight};
 use super::types::{Entry, LogId, Membership, Meta, Types, Vote, is_genesis, later_vote};
 use crate::disk::read_or_empty;
@@ -38,7 +38,7 @@ pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + S
 }
 
 /// The end of the log file, once this store has written that. A file that it found may end in a tear, or in zeros.
-type LogFile = Option<Box<dyn Appender>>;
+type LogFile = Option<(Box<dyn Appender>, Place)>;
 
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
@@ -67,6 +67,8 @@ pub struct Held {
     pub snapshot_bytes: usize,
     /// The files were missing or damaged, so anything that this member once promised may be gone.
     pub lost: bool,
+    /// The group has no other voter, so the end of this log may be the only copy of a command.
+    alone: bool,
     queue: Queue,
 }
 
@@ -77,10 +79,16 @@ struct Queue {
     weight: usize,
     /// Entries were purged, so the file is to be written anew.
     rewrite: bool,
+    /// The voters may have changed.
+    recount: bool,
     waiters: Vec<IOFlushed<Types>>,
 }
 
 impl Held {
+    fn count_voters(&mut self) {
+        self.alone = self.membership().voter_ids().count() == 1;
+    }
+
     /// The end of the log. A snapshot that has just been installed is ahead of the entries.
     pub fn last(&self) -> Option<LogId> {
         self.log.last().max(self.snapshot.last_log_id.clone())
@@ -104,7 +112,7 @@ impl Store {
             let (snapshot, ()) = format::decode_snapshot(&snapshot_file)?.unwrap_or_default();
             let lost = !whole || snapshot.last_log_id.is_none() || snapshot.last_log_id < log.purged;
             log.rebase(&snapshot.last_log_id);
-            Ok(Held { log, snapshot, snapshot_bytes: snapshot_file.len(), lost, queue: Queue::default() })
+            Ok(Held { log, snapshot, snapshot_bytes: snapshot_file.len(), lost, ..Held::default() })
         });
         let store = Store(Arc::new(Shared {
             held: Mutex::new(held.await?),
@@ -149,6 +157,7 @@ impl Store {
         self.0.vote.send_replace(log.vote.clone());
         let held = &mut *self.0.held.lock();
         (held.log, held.lost) = (log, false);
+        held.count_voters();
         Ok(())
     }
 
@@ -218,17 +227,20 @@ impl Store {
         loop {
             self.0.queued.notified().await;
             let mut file = self.0.log_file.lock().await;
-            let (open, queue, whole) = {
+            let (open, queue, whole, alone) = {
                 let held = &mut *self.0.held.lock();
                 let queue = std::mem::take(&mut held.queue);
                 let whole = queue.rewrite.then(|| held.log.clone());
-                (self.check_open(), queue, whole)
+                if queue.recount || queue.rewrite {
+                    held.count_voters();
+                }
+                (self.check_open(), queue, whole, held.alone)
             };
             let was_open = open.is_ok();
             let result = match (open, whole) {
                 (Err(error), _) => Err(error),
                 (Ok(()), Some(log)) => self.rewrite(&mut file, log).await,
-                (Ok(()), None) => extend(&mut file, &queue.records).await,
+                (Ok(()), None) => extend(&mut file, &queue.records, alone).await,
             };
             // Newest first: openraft then ignores the rest, and wakes once.
             for waiter in queue.waiters.into_iter().rev() {
@@ -246,18 +258,24 @@ impl Store {
     async fn rewrite(&self, file: &mut LogFile, log: Log) -> io::Result<()> {
         *file = None;
         let (name, content) = (format::log_name(self.0.group), offload(move || format::encode_log(&log)).await?);
+        let end = Place::after(&content);
         self.0.disk.write_atomic(&name, content).await?;
-        *file = Some(self.0.disk.appender(&name));
+        *file = Some((self.0.disk.appender(&name), end));
         Ok(())
     }
 }
 
-async fn extend(file: &mut LogFile, records: &[Record]) -> io::Result<()> {
+async fn extend(file: &mut LogFile, records: &[Record], alone: bool) -> io::Result<()> {
     if records.is_empty() {
         return Ok(());
     }
-    let file = file.as_mut().ok_or_else(|| io::Error::other("the log has not been adopted"))?;
-    file.append(vec![format::encode_records(records)?]).await
+    let (file, end) = file.as_mut().ok_or_else(|| io::Error::other("the log has not been adopted"))?;
+    file.append(vec![format::encode_records(end, records)?]).await?;
+    if alone {
+        // It shows that the frame before it was synced, so that damage to that can't pass for a tear.
+        file.append(vec![format::encode_records(end, &[])?]).await?;
+    }
+    Ok(())
 }
 
 impl RaftLogReader<Types> for Store {
@@ -313,6 +331,7 @@ impl RaftLogStorage<Types> for Store {
         self.change(|log, queue| {
             for entry in entries {
                 queue.weight += weight(&entry);
+                queue.recount |= matches!(entry.payload, EntryPayload::Membership(_));
                 log.push(entry.clone());
                 queue.records.push(Record::Entry(entry));
             }
@@ -323,6 +342,7 @@ impl RaftLogStorage<Types> for Store {
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         self.change(|log, queue| {
             log.truncate(last.next_index());
+            queue.recount = true;
             queue.records.push(Record::Truncate(last.next_index()));
         })
     }

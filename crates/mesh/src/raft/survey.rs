@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
 use super::fence::Fence;
+use super::tenure::{Holders, Tenure};
 use super::types::{LogId, Membership, Meta, Vote, is_genesis, later_vote, names};
 use super::wire::{Link, Refusal, Request, refuse};
 use super::witness::{Seating, position};
@@ -45,6 +46,8 @@ pub struct Report {
     /// The latest position that it knows to be committed. It remembers that even after it is removed.
     pub settled: Meta,
     pub fence: Fence,
+    pub tenure: Tenure,
+    pub holders: Holders,
 }
 
 impl Report {
@@ -90,14 +93,28 @@ impl Survey {
             );
             survey.reports.insert(node, report);
         }
-        survey
+        survey.doubt_the_superseded(link)
     }
 
-    /// Has those who answered fence off everyone else and report again. It gives `None` unless each does so in the
+    /// A process whose address has passed to another lacks what that one has promised, as an old disk does.
+    fn doubt_the_superseded(mut self, link: &Link) -> Survey {
+        link.tenures.learn(link.group, self.reports.values().flat_map(|report| &report.holders));
+        for (node, report) in &mut self.reports {
+            if report.standing == Standing::Proven && report.tenure < link.tenures.latest(link.group, node) {
+                (report.standing, report.leading) = (Standing::Unproven, false);
+            }
+        }
+        self
+    }
+
+    /// Has those who answered fence off everyone else, this node's earlier processes too, and report again. It gives `None` unless each does so in the
     /// same life, which shows that there was one instant at which all their reports held.
     pub async fn confirm(&self, link: &Link) -> Option<Survey> {
         let heard: BTreeSet<Addr> = self.reports.keys().cloned().collect();
-        self.again(link, || Request::Survey(Some(heard.clone()))).await
+        link.tenures.claim(link.group);
+        let holders = link.tenures.holders(link.group);
+        let confirmed = self.again(link, || Request::Survey(Some((heard.clone(), holders.clone())))).await;
+        confirmed.filter(|_| !link.tenures.is_superseded(link.group))
     }
 
     /// Has those who answered end every term up to this one, and report again in the same life. So whatever they have
@@ -109,7 +126,7 @@ impl Survey {
     async fn again(&self, link: &Link, request: impl Fn() -> Request) -> Option<Survey> {
         let calls = self.reports.keys().map(|node| ask(link, node.clone(), request()));
         let reports: BTreeMap<_, _> = futures::future::join_all(calls).await.into_iter().flatten().collect();
-        let again = Survey { me: self.me.clone(), reports };
+        let again = Survey { me: self.me.clone(), reports }.doubt_the_superseded(link);
         (again.lives() == self.lives()).then_some(again)
     }
 

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::force::Order;
+use super::tenure::{Holders, Tenure, Tenures};
 use super::types::{LeaderId, LogId, Membership, Meta, Types, Vote};
 use crate::{Addr, Lane, Network};
 
@@ -20,6 +21,8 @@ use crate::{Addr, Lane, Network};
 pub struct Envelope {
     pub group: u32,
     pub from: Addr,
+    /// The sender's tenure, and the latest that it knows of the receiver's address.
+    pub tenures: (Tenure, Tenure),
     pub request: Request,
 }
 
@@ -40,10 +43,10 @@ pub enum Request {
     HandOver(TransferLeaderRequest<Types>),
     /// Tells a follower to fetch and install the sender's snapshot.
     Install(Vote, Meta),
-    /// Asks for a report, after fencing off every node but these, if any are given.
-    Survey(Option<BTreeSet<Addr>>),
-    /// Asks for the term in which the node leads or campaigns, or 0.
-    OwnTerm,
+    /// Asks for a report, after fencing off every node but these and every holder before these, if any are given.
+    Survey(Option<(BTreeSet<Addr>, Holders)>),
+    /// Tells the node of these holders, and asks for the term in which it leads or campaigns, or 0.
+    OwnTerm(Holders),
     /// Asks for a batch of the entries after this one, or `None` if the log doesn't hold it.
     Entries(LogId),
     /// Asks for a chunk of the snapshot file from this offset, and the file's length.
@@ -144,6 +147,7 @@ pub struct Link {
     pub net: Arc<dyn Network>,
     pub service: u16,
     pub group: u32,
+    pub tenures: Arc<Tenures>,
 }
 
 impl Link {
@@ -156,7 +160,8 @@ impl Link {
     where
         T: DeserializeOwned,
     {
-        let body = encode(&Envelope { group: self.group, from: self.me().clone(), request })?;
+        let tenures = (self.tenures.own(self.group), self.tenures.latest(self.group, to));
+        let body = encode(&Envelope { group: self.group, from: self.me().clone(), tenures, request })?;
         match tokio::time::timeout(limit, self.net.call(to, self.service, lane, body)).await {
             Ok(reply) => decode(&reply?)?,
             Err(_) => refuse(format!("{to} did not answer in time")),

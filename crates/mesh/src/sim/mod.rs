@@ -66,7 +66,7 @@ pub struct Process {
 }
 
 impl Process {
-    /// Its machine's address.
+    /// The address that it goes by.
     pub fn addr(&self) -> &Addr {
         self.net.local()
     }
@@ -152,6 +152,11 @@ impl Sim {
 
     /// Starts a process on a machine, killing the one before it.
     pub fn boot(&self, addr: &Addr) -> Process {
+        self.boot_as(addr, addr)
+    }
+
+    /// The same, for a process that goes by another machine's name. Others reach it after [`Sim::resolve`].
+    pub fn boot_as(&self, addr: &Addr, name: &Addr) -> Process {
         let life = Life::new();
         let disk = self.disk(addr).open_for(life.clone());
         let running = Running::new(addr.clone(), life.clone(), self.rng().bits());
@@ -159,8 +164,14 @@ impl Sim {
         self.machines.lock().running.push(Arc::new(running));
         let previous = self.wires.lock().endpoints.insert(addr.clone(), Endpoint::new(life.clone(), runtime.clone()));
         drop(previous);
-        let net = Arc::new(SimNetwork { wires: self.wires.clone(), local: addr.clone(), life: life.clone() });
+        let (wires, machine) = (self.wires.clone(), addr.clone());
+        let net = Arc::new(SimNetwork { wires, machine, local: name.clone(), life: life.clone() });
         Process { net, disk, life, buried, runtime }
+    }
+
+    /// Has one machine's later calls to `name` go to `machine`.
+    pub fn resolve(&self, caller: &Addr, name: &Addr, machine: &Addr) {
+        self.wires.lock().names.insert((caller.clone(), name.clone()), machine.clone());
     }
 
     /// Kills a machine's process. Its unsynced writes stay, and its peers' calls are refused.

@@ -156,6 +156,8 @@ pub(super) struct Wires {
     pub cuts: BTreeSet<(Addr, Addr)>,
     /// The pairs, (caller, callee), whose calls get nowhere.
     pub blocks: BTreeSet<(Addr, Addr)>,
+    /// For a caller and a name, the machine that it reaches in place of the one of that name.
+    pub names: BTreeMap<(Addr, Addr), Addr>,
     /// The machines whose links drop large packets, with the longest message that gets through.
     pub narrow: BTreeMap<Addr, usize>,
     /// The same for single directions, (from, to).
@@ -177,6 +179,7 @@ impl Wires {
             endpoints: BTreeMap::new(),
             cuts: BTreeSet::new(),
             blocks: BTreeSet::new(),
+            names: BTreeMap::new(),
             narrow: BTreeMap::new(),
             narrow_ways: BTreeMap::new(),
             interceptor: None,
@@ -242,6 +245,10 @@ impl Wires {
         if lane != Lane::Probe && self.endpoints.get_mut(&from).is_some_and(suspect) {
             self.schedule(CHECK_MS, Event::Probe(from, to));
         }
+    }
+
+    fn resolve(&self, caller: &Addr, name: &Addr) -> Addr {
+        self.names.get(&(caller.clone(), name.clone())).unwrap_or(name).clone()
     }
 
     fn is_cut(&self, from: &Addr, to: &Addr) -> bool {
@@ -417,6 +424,8 @@ pub(super) fn deliver(wires: &Arc<Mutex<Wires>>) {
 /// One process's [`Network`].
 pub(super) struct SimNetwork {
     pub wires: Arc<Mutex<Wires>>,
+    pub machine: Addr,
+    /// The name that it goes by.
     pub local: Addr,
     pub life: Life,
 }
@@ -443,7 +452,7 @@ impl Network for SimNetwork {
 
     fn serve(&self, service: u16, handler: Handler) {
         let mut wires = self.wires.lock();
-        let endpoint = wires.endpoints.get_mut(&self.local).filter(|_| self.life.is_alive());
+        let endpoint = wires.endpoints.get_mut(&self.machine).filter(|_| self.life.is_alive());
         let replaced = endpoint.and_then(|endpoint| endpoint.handlers.insert(service, handler.clone()));
         // Dropping a handler may drop calls, which takes the lock.
         drop(wires);
@@ -452,7 +461,8 @@ impl Network for SimNetwork {
 
     fn call(&self, to: &Addr, service: u16, lane: Lane, body: Bytes) -> BoxFuture<'static, Answer> {
         let (wires, life) = (self.wires.clone(), self.life.clone());
-        let message = Message { from: self.local.clone(), to: to.clone(), service, lane, body, is_reply: false };
+        let to = if *to == self.local { self.machine.clone() } else { wires.lock().resolve(&self.machine, to) };
+        let message = Message { from: self.machine.clone(), to, service, lane, body, is_reply: false };
         async move {
             if !life.step() {
                 return std::future::pending().await;
@@ -471,25 +481,25 @@ impl Network for SimNetwork {
     }
 
     fn suspect(&self, peer: &Addr) -> bool {
-        self.wires
-            .lock()
-            .endpoints
-            .get(&self.local)
-            .is_some_and(|me| me.suspects.contains(peer) || (me.withdrawn && *peer != self.local))
+        let wires = self.wires.lock();
+        let machine = wires.resolve(&self.machine, peer);
+        let is_suspect = |me: &Endpoint| me.suspects.contains(&machine) || (me.withdrawn && *peer != self.local);
+        wires.endpoints.get(&self.machine).is_some_and(is_suspect)
     }
 
     fn quiet(&self, peer: &Addr) -> bool {
         let wires = self.wires.lock();
-        wires.endpoints.get(&self.local).is_some_and(|me| me.suspects.contains(peer) || me.quiet.contains_key(peer))
+        let peer = &wires.resolve(&self.machine, peer);
+        wires.endpoints.get(&self.machine).is_some_and(|me| me.suspects.contains(peer) || me.quiet.contains_key(peer))
     }
 
     fn until_quiet<'a>(&'a self, peer: &'a Addr) -> BoxFuture<'a, ()> {
-        let quieted = self.wires.lock().endpoints.get(&self.local).map(|me| me.quieted.clone()).unwrap_or_default();
+        let quieted = self.wires.lock().endpoints.get(&self.machine).map(|me| me.quieted.clone()).unwrap_or_default();
         async move { wait_until(&quieted, || self.quiet(peer)).await }.boxed()
     }
 
     fn withdraw(&self, withdrawn: bool) {
-        if let Some(me) = self.wires.lock().endpoints.get_mut(&self.local).filter(|_| self.life.is_alive()) {
+        if let Some(me) = self.wires.lock().endpoints.get_mut(&self.machine).filter(|_| self.life.is_alive()) {
             me.withdrawn = withdrawn;
         }
     }

@@ -28,6 +28,7 @@ mod stalls;
 mod storage;
 mod teams;
 mod throttling;
+mod twins;
 mod wild;
 mod writes;
 

@@ -102,7 +102,12 @@ impl Cluster {
 
     /// Starts a node, killing its earlier process.
     pub async fn boot(&self, node: usize) {
-        let process = self.sim.boot(&addr(node));
+        self.boot_as(node, node).await;
+    }
+
+    /// Starts a node that goes by another's name.
+    pub async fn boot_as(&self, node: usize, name: usize) {
+        let process = self.sim.boot_as(&addr(node), &addr(name));
         let options = Options { log_bytes: LOG_BYTES, witness: None };
         let open = Groups::open_with(process.disk(), process.net(), 1, self.sim.rng().bits(), options);
         let groups = process.run(open).await.unwrap().unwrap();
@@ -170,7 +175,7 @@ impl Cluster {
     }
 
     pub fn has_copy(&self, node: usize) -> bool {
-        self.sim.disk(&addr(node)).files().keys().any(|name| !name.ends_with(".removed"))
+        self.sim.disk(&addr(node)).files().keys().any(|name| name.ends_with(".log") || name.ends_with(".snapshot"))
     }
 
     pub fn waiting_for(&self, node: usize) -> String {

@@ -101,7 +101,7 @@ fn a_request_that_a_survey_overtakes_is_not_granted() {
             cluster.lead_from(0).await;
             cluster.intercept(|seen| match seen.request {
                 // The requests are made up, so node 2 would deny their term and be admitted again.
-                Request::PreVote(_) | Request::OwnTerm => sim::Verdict::Lose,
+                Request::PreVote(_) | Request::OwnTerm(_) => sim::Verdict::Lose,
                 Request::Append(_) if seen.from == 0 => sim::Verdict::Lose,
                 _ => sim::Verdict::Pass,
             });
@@ -127,7 +127,10 @@ fn a_request_that_a_survey_overtakes_is_not_granted() {
             };
             let report = async {
                 pass_ms(40).await;
-                first.call::<Report>(&to, Lane::Control, limit, Request::Survey(Some(set(0..2)))).await.unwrap()
+                first
+                    .call::<Report>(&to, Lane::Control, limit, Request::Survey(Some((set(0..2), Default::default()))))
+                    .await
+                    .unwrap()
             };
             let (_, granted, report) = tokio::join!(slow_vote, granted, report);
             assert_eq!((report.vote, granted), (Some(Vote::new(50, addr(0))), false));

@@ -10,6 +10,7 @@ mod recovery;
 mod service;
 mod storage;
 mod traffic;
+mod twins;
 
 /// The seeds to run: `count` of them, or the range in `RAFT_SEEDS`, such as `0..5000`.
 fn seeds(count: u64) -> std::ops::Range<u64> {

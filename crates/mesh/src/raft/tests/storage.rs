@@ -100,3 +100,49 @@ fn a_file_of_a_later_version_is_left_alone() {
         assert_eq!(sim.disk(&addr(0)).files()["7.log"], file);
     });
 }
+
+/// The offset of each frame of a log, and the end of the last.
+fn frames(log: &[u8]) -> Vec<usize> {
+    let next = |&at: &usize| {
+        let header = log.get(at..at + 12).filter(|header| *header != [0; 12])?;
+        Some(at + 12 + u32::from_le_bytes(header[..4].try_into().unwrap()) as usize)
+    };
+    std::iter::successors(Some(0), next).collect()
+}
+
+/// Has a lone voter acknowledge 1, and then 2 with `bytes`. It is started again after `harm` to its log, which is
+/// given the bounds of that last command's frame.
+fn list_after_harm(bytes: &[u8], harm: impl Fn(&mut [u8], usize, usize)) -> Option<Vec<u64>> {
+    Sim::run(3, async |sim| {
+        let (cluster, command) = (Cluster::found(sim.clone(), 1, 1).await, (2, bytes.to_vec().into()));
+        cluster.add(0, 1).await.unwrap();
+        cluster.on(0, |groups| async move { groups.propose(GROUP, command).await }).await.unwrap();
+        sim.crash(&addr(0));
+        let mut log = sim.disk(&addr(0)).files()["7.log"].to_vec();
+        let at = log.windows(bytes.len()).position(|window| window == bytes).unwrap();
+        let frames = frames(&log);
+        let next = frames.partition_point(|&start| start <= at);
+        harm(&mut log, frames[next - 1], frames[next]);
+        sim.disk(&addr(0)).overwrite("7.log", log);
+        cluster.boot(0).await;
+        cluster.list(0).await.ok()
+    })
+}
+
+#[test]
+fn rot_in_a_lone_voters_last_command_is_not_taken_for_a_tear() {
+    assert_eq!(list_after_harm(b"the last command", |_, _, _| {}), Some(vec![1, 2]));
+    assert_eq!(list_after_harm(b"the last command", |log, _, end| log[end - 5] ^= 1), None);
+    assert_eq!(list_after_harm(b"the last command", |log, start, _| log[start] ^= 1), None);
+}
+
+#[test]
+fn a_frame_inside_a_torn_one_is_not_taken_for_damage() {
+    let bytes = [&[0; 8][..], &crc32fast::hash(&[0; 8]).to_le_bytes(), b"and some more"].concat();
+    assert_eq!(list_after_harm(&bytes, |log, _, end| log[end - 8..].fill(0)), Some(vec![1]));
+    let without_its_start = |log: &mut [u8], start: usize, end: usize| {
+        log[start..start + 12].fill(0);
+        log[end..].fill(0);
+    };
+    assert_eq!(list_after_harm(&bytes, without_its_start), Some(vec![1]));
+}

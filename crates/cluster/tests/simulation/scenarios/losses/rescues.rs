@@ -207,8 +207,13 @@ fn a_node_that_the_report_did_not_name_is_not_removed_unawares() {
         machines[3..].iter().for_each(|machine| world.switch_off(machine));
         world.accept_loss_via(&machines[0], false).await.unwrap();
         world.sim.pause(&machines[1].addr);
-        let refusal = world.accept_loss_via(&machines[0], true).await.unwrap_err().to_string();
-        assert!(refusal.contains("did not name n1") && world.named("epochs").await.is_empty(), "{refusal}");
+        // While a leader has not yet missed its majority, the refusal is a 503.
+        let names_it = async || {
+            let refusal = world.accept_loss_via(&machines[0], true).await.unwrap_err().to_string();
+            assert!(world.named("epochs").await.is_empty(), "{refusal}");
+            refusal.contains("did not name n1").then_some(())
+        };
+        world.until("the refusal names the node", names_it).await;
         world.sim.resume(&machines[1].addr);
         wait(3_000).await;
         let report = world.accept_loss_via(&machines[0], true).await.unwrap();
