@@ -95,12 +95,11 @@ def lost_beside_a_pause(rig):
     time.sleep(2)
     stop.set()
     acknowledged = [writer.result() for writer in writers]
-    flush = site.ask("POST", "/v1/admin/flush", ADMIN, {}, seconds=30)
+    flush = site.ask("POST", "/v1/admin/flush", ADMIN, {})
     expect(flush.ok, f"with all nodes back, flush got {flush}")
     return sum(len(sent - (site.span_ids(key) or set())) for key, sent in zip(keys, acknowledged))
 
 
-@bug(99)
 @takes(110)
 def test_a_group_with_a_live_majority_keeps_its_writes(rig):
     # The paused node must lead a group, so this takes a few tries.
@@ -110,7 +109,6 @@ def test_a_group_with_a_live_majority_keeps_its_writes(rig):
         expect(not lost, f"{lost} acknowledged spans are gone, in try {attempt}")
 
 
-@bug(101)
 @takes(70)
 def test_only_the_nodes_that_the_report_named_are_removed(rig):
     """Two of six nodes are lost. A third, which shares groups with them, pauses for 2 s as the operator confirms."""
@@ -132,14 +130,13 @@ def test_only_the_nodes_that_the_report_named_are_removed(rig):
     site.pause(paused)
     resume = threading.Timer(2, site.resume, [paused])
     resume.start()
-    site.cli("accept-loss", "--yes", node=0)
+    site.must("accept-loss", "--yes", node=0)
     resume.join()
     time.sleep(8)
-    lacking = sum(site.count(key, seconds=5) != 10 for key in keys)
+    lacking = sum(site.count(key, seconds=20) != 10 for key in keys)
     expect(not lacking, f"{lacking} of 24 teams lack acknowledged spans")
 
 
-@bug(102)
 @takes(40)
 def test_spans_that_every_holder_has_survive_the_loss_of_the_ledger_nodes(rig):
     site = rig.site(flags=["--replicas", 3])
@@ -157,6 +154,6 @@ def test_spans_that_every_holder_has_survive_the_loss_of_the_ledger_nodes(rig):
     site.kill(0, 1, 2)
     time.sleep(2)
     site.cli("accept-loss", node=3)
-    site.cli("accept-loss", "--yes", node=3)
-    got = [survivor.count(key, "unsealed", seconds=20) for key in keys]
+    site.must("accept-loss", "--yes", node=3)
+    got = [survivor.count(key, "unsealed") for key in keys]
     expect(got == [10] * 8, f"of 80 unsealed spans that three remaining nodes held, the teams have {got}")

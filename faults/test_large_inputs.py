@@ -39,8 +39,8 @@ def test_giant_spans_through_gateways_keep_nodes_within_their_memory(rig):
 
 @pytest.mark.parametrize(
     ("services", "length", "spans"),
-    [(1, 20_000, 10_000), pytest.param(5, 1_000_000, 200, marks=bug(37))],
-    ids=["one", "five_in_turn"],
+    [(1, 20_000, 10_000), pytest.param(12, 1_000_000, 240, marks=bug(37))],
+    ids=["one", "twelve_in_turn"],
 )
 def test_long_service_names_are_not_stored_for_each_span(rig, services, length, spans):
     body = b"".join(

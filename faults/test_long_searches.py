@@ -29,7 +29,7 @@ def test_a_lone_pattern_does_not_wait_behind_itself(rig):
 
     for first in range(0, 6000, 200):
         site.put(
-            key, [span(i // 10 + 1, i + 1, {"output.value": prose(120, seeded)}) for i in range(first, first + 200)]
+            key, [span(i // 10 + 1, i + 1, {"output.value": prose(200, seeded)}) for i in range(first, first + 200)]
         )
     site.flush()
     site.merged(30)
@@ -58,7 +58,7 @@ def test_a_lone_count_of_tool_calls_does_not_wait_behind_itself(rig):
 def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
     """It starts with the few segments that are slow to match, and takes the hundreds of others to cost the same."""
     site, seeded = rig.cluster(flags=["--segment-max-spans", 50]), random.Random(1)
-    key, history = site.team("a"), prose(1500, seeded)
+    key = site.team("a")
 
     def statement():
         return {"db.statement": prose(150, seeded) + seeded.randbytes(600).hex()}
@@ -66,11 +66,12 @@ def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
     for first in range(0, 45_000, 1500):
         site.put(key, [span(i // 10 + 1, i + 1, statement()) for i in range(first, first + 1500)])
     site.flush()
-    for first in range(50_000, 51_000, 50):
-        site.put(key, [span(first, i + 1, {"input.value": f"{history} turn {i}"}) for i in range(first, first + 50)])
+    for first in range(50_000, 52_000, 50):
+        site.put(key, [span(first, i + 1, {"input.value": prose(200, seeded)}) for i in range(first, first + 50)])
     site.flush()
     site.merged(30)
-    seen = statuses(site, key, 3, q=f"@input:{SLOW}", count=True, limit=0)
+    q = " OR ".join(f"@input:{SLOW}".replace("40", str(gap)) for gap in range(40, 45))
+    seen = statuses(site, key, 3, q=q, count=True, limit=0)
     expect(400 not in seen, f"the count got {seen}")
 
 

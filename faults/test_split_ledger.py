@@ -68,7 +68,6 @@ def test_replacing_a_machine_that_still_runs_loses_nothing(network, rig):
     expect(not any(stale) and set(lost) == {0}, f"searches lacked {stale}, and without the old machine {lost}")
 
 
-@bug(100)
 @takes(150)
 def test_two_old_disks_of_eight_do_not_start_the_founding_groups_again(network, rig):
     """Five new nodes take over the ledger, and one founder is replaced under its name. The other two founders return

@@ -45,7 +45,6 @@ def test_up_forgets_a_store_url_that_it_refused(rig):
     expect(serves(), f"a plain `up` then says: {site.log('up').splitlines()[-1]}")
 
 
-@bug(109)
 @takes(80)
 def test_a_node_restarts_without_its_seed_while_the_bucket_is_down(rig):
     """The seed was drained, as the documents allow, and the node has no vote in the root group."""
@@ -84,8 +83,7 @@ def test_a_torn_ledger_frame_is_no_damage_whatever_ids_it_holds(rig):
     expect(site.ready(0, seconds=25), f"at most 25 s after a torn write: {site.readiness()}")
 
 
-@bug(40)
-@takes(140)
+@takes(20)
 def test_an_empty_node_recovers_beside_one_with_damaged_snapshots(rig):
     site = rig.cluster(5, latency="0", fail=0)
     site.put(site.team("acme"), [span(1, 1)])
