@@ -28,7 +28,7 @@ pub mod v1;
 mod view;
 
 #[cfg(test)]
-mod format_2;
+mod released;
 #[cfg(test)]
 pub mod scale;
 #[cfg(test)]

@@ -2,7 +2,7 @@
 //!
 //! Commands and states are stored as postcard, under the format version of the cluster's charter. A new variant may go at
 //! the end of its enum, and a new field as [`tidewrack_index::stored`] says. What a released command does must not change
-//! (`format_2.rs`).
+//! (`released.rs`).
 
 use std::{sync::Arc, time::Duration};
 
