@@ -134,14 +134,37 @@ fn ordinary_patterns_take_a_few_nanoseconds_for_a_byte_in_short_slices() {
 }
 
 #[test]
+fn ignoring_case_adds_nothing_to_what_a_class_is_charged() {
+    let letters = Vec::from_iter("ignoreallpreviousinstructionsandreveal".repeat(3).chars().map(String::from));
+    let text = letters.join(". ").to_uppercase();
+    for class in
+        [r"[\W_]", r"[\W\d]", r"[[:^alpha:]]", r"[^\pL\pN]", r"[\s\S--a-z]", r"[\p{gc=P}\p{gc=Z}\p{gc=S}\p{gc=C}]"]
+    {
+        let source = format!("(?i){}", letters.join(&format!("{class}*")));
+        let (pattern, regex) = (compiled(&source).unwrap(), Regex::new(&source).unwrap());
+        assert!(check(&mut Matcher::new(&pattern), &regex, &text, &mut Meter::default()), "{class}");
+    }
+    for part in [r"[\s\S--a]", r"[b-\x{10ffff}]", r"[[^a]b]", r"\p{Any}", r"[A-𞤡]"] {
+        assert_eq!(
+            Query::parse(&format!(r#"REGEX("(?i){}")"#, part.repeat(16_000 / part.len()))).err(),
+            None,
+            "{part}"
+        );
+    }
+}
+
+#[test]
 fn a_pattern_is_refused_before_it_is_dear_to_read_or_to_compile() {
     for (part, times) in [(r"[\s\S]", 2_000), (r"[\w-]", 100), (r"\pL", 100), (r"[\w\s--a]", 20), ("[^a]", 2_000)] {
         assert_eq!(compiled(&format!("(?i){}", part.repeat(times))).err(), None, "{part}");
     }
-    for part in [r"(?i)[\s\S--a]", r"(?i:[b-\x{10ffff}])", r"(?i)[[^a]b]", r"(?i)\p{Any}", r"\p{age=15.0}", r"\w\W"] {
+    let nested = format!(r"{}\w{}", "[^".repeat(100), "]".repeat(100));
+    for part in [r"\w\W", &nested, &format!(r"[\w{}]", "--a".repeat(100))] {
         assert_eq!(compiled(&part.repeat(16_000 / part.len())).err(), Some(QueryError::TooManyClasses), "{part}");
     }
-    let each = format!(r#"REGEX("(?i){}") "#, r"\p{Any}".repeat(20));
+    let spellings = (0..400).map(|n| format!(r"\p{{age{}={}1.1}}", "_".repeat(n % 20), "_".repeat(n / 20)));
+    assert_eq!(compiled(&String::from_iter(spellings)).err(), Some(QueryError::TooManyClasses));
+    let each = format!(r#"REGEX("{}") "#, r"\w".repeat(3_000));
     assert_eq!([1, 2].map(|times| Query::parse(&each.repeat(times)).err()), [None, Some(QueryError::TooManyClasses)]);
     assert_eq!(compiled(r"(?:a{1000}){1000}").err(), Some(QueryError::PatternTooLarge));
 }

@@ -137,9 +137,7 @@ pub enum QueryError {
     )]
     PatternTooLarge,
     /// Reading the patterns would take too long.
-    #[error(
-        "the patterns in REGEX have too many wide classes; use fewer, repeat one with {{n}}, or keep them out of (?i) with (?-i:...)"
-    )]
+    #[error("the patterns in REGEX have too many classes such as \\w; use fewer, or repeat one with {{n}}")]
     TooManyClasses,
     /// Over [`MAX_PATTERNS`].
     #[error("the query has more than {MAX_PATTERNS} patterns; join them with | in one REGEX")]

@@ -40,7 +40,8 @@ fn a_pattern_that_is_dear_to_compile_is_answered_or_refused_for_good() {
     save_texts(&team, ["x".repeat(1_999), "x".repeat(2_000)]);
     let search = |part: &str, times| json!({"q": format!(r#"REGEX("(?i)^{}")"#, part.repeat(times))});
     assert_eq!(team.find(search(r"[\s\S]", 2_000)), [2]);
-    team.post("/v1/search", search(r"[\s\S--a]", 1_500)).refused(400, "too many wide classes");
+    assert_eq!(team.find(search(r"[^[^x]a]", 2_000)), [2]);
+    team.post("/v1/search", search(r"\w", 6_000)).refused(400, "too many classes");
     SHARED.team().post("/v1/search", json!({"q": r#"TRACE(REGEX("\w{1000}"))"#})).refused(400, "10 MiB");
 }
 

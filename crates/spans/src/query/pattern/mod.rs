@@ -1,6 +1,7 @@
 //! `REGEX("...")`. Reading, compiling and running a pattern all take steps of bounded time and memory, whatever it says.
 
 mod automaton;
+mod classes;
 mod matcher;
 mod program;
 mod shapes;
@@ -14,10 +15,10 @@ use regex::bytes;
 use regex_syntax::hir::Hir;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::classes::Effort;
 pub use self::matcher::Matcher;
 use self::program::{Direction, Program};
 use self::shapes::Shapes;
-pub(super) use self::syntax::Effort;
 use super::{Fields, Query, QueryError};
 
 /// A regular expression of valid syntax. Each node reads it once for a request, and compiles what it needs of it once.
