@@ -11,6 +11,9 @@ number stands for an element of a list. The reader has a stack, takes linear tim
 
 Reading the oracle's rules from the manual showed one more difference. The calls in a `gen_ai.choice` belong to `@tool` in any span, but `@tool:=` missed their names in a tool's span.
 
+**The fix made reading slower**, as a model tester (`answers`) found: with a step for each token, 60 MB of small numbers took 2.1-3.7 s instead of 0.5-0.9 s, and
+so met the 429s of bug 79. A step now passes over 64 KiB of an array's numbers and strings (`spans/tests/calls.rs`). Brackets and members still take a step each.
+
 **Cost.** More fields of a `gen_ai.choice` are read as JSON. They were decoded and searched for `@output` already.
 
 **Test.** `contract`: `tools::tool_finds_calls_at_any_depth_of_an_answer`, for the product and the oracle. It found one span of eight before.

@@ -39,6 +39,8 @@ const HOLDERS: [&str; 9] = [
 const FUNCTION: &str = "function";
 const NAMES: [&str; 2] = ["name", "toolName"];
 const PAYLOADS: [&str; 7] = ["arguments", "args", "input", "response", "result", "output", "content"];
+/// One step passes over about so many bytes of an array's numbers and strings.
+const MOST_SKIPPED: usize = 64 << 10;
 
 /// What a member is to its call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -130,7 +132,10 @@ impl<'a> Calls<'a> {
     fn read_item(&mut self) -> Option<Found<'a>> {
         let (name, role) = match self.open.last().copied() {
             None => (None, if self.is_held { Role::Held } else { Role::Other }),
-            Some(Open::Array { is_held }) => (None, if is_held { Role::Held } else { Role::Other }),
+            Some(Open::Array { is_held }) => {
+                self.skip_plain_elements();
+                (None, if is_held { Role::Held } else { Role::Other })
+            }
             Some(Open::Object { is_call }) => {
                 let name = text(self.value()?);
                 let role = Role::of_member(&name, is_call && self.starts.is_none());
@@ -159,6 +164,16 @@ impl<'a> Calls<'a> {
         }
         self.rest = &self.rest[1..];
         None
+    }
+
+    /// Only an element with brackets can hold a call.
+    fn skip_plain_elements(&mut self) {
+        let (json, mut at) = (self.rest.as_bytes(), 0);
+        while at < MOST_SKIPPED && json.get(at).is_some_and(|byte| !matches!(byte, b'[' | b']' | b'{' | b'}')) {
+            // A separator has the length 0.
+            at += value_len(&json[at..]).max(1);
+        }
+        self.rest = &self.rest[at..];
     }
 
     fn skip_separators(&mut self) {
