@@ -67,6 +67,21 @@ Each term of a query went through all field names, and kept a flag for each. Now
 bit set. That alone left 1,000 equal terms at 11 s in one step, on the holders of one value in 250,000 fields. Equal phrases are now
 looked for once, and a long block of holders is gone through in turns. On a million fields the query takes 0.1-0.4 s.
 
+## Replaying one owner's keys
+
+A model developer saw a step of `replay` in `index/tests/limits` take 133 ms on a busy machine. That step did grow with its input. A record's names and one
+span's entries were each read and written in one go, a resource's were never counted, and the holders learnt a whole recipe at once. All of these now pause.
+`pauses::replay_pauses_among_the_keys_of_one_span_or_resource` counts the steps.
+
+These are the longest steps of a replay in CPU time, once each, in a debug build on a busy machine. About 30 ms is left at any size from 6 MB on, probably
+for the dictionary's last doubling. The step of 133 ms at the test's own sizes did not repeat.
+
+| Shape | 6 MB before | 30 MB before | 30 MB now |
+|---|---|---|---|
+| keys of one span | 9 ms | 64 ms | 22 ms |
+| the shortest keys | 26 ms | 114 ms | 35 ms |
+| keys under a long key | 31 ms | 152 ms | 43 ms |
+
 ## What is left
 
 - Some steps still go through one whole value or span: cutting it, hashing it, and checking it after it is read. At 66 MB they take

@@ -6,7 +6,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
 use crate::Result;
-use crate::budget::{self, heap};
+use crate::budget::{self, Pace, heap};
 use crate::codec::{Cursor, put_bytes, put_len, utf8};
 
 /// The first table of [`Names`] holds so many, and the rest go to one of [`SHARDS`] others.
@@ -106,11 +106,40 @@ impl NameList {
     pub fn read(bytes: &mut Cursor) -> Result<NameList> {
         let (count, mut ahead) = (bytes.count()?, *bytes);
         let len = (0..count).try_fold(0, |len, _| ahead.bytes().map(|name| len + name.len()))?;
-        let mut names = NameList { text: String::with_capacity(len), ends: Vec::with_capacity(count), longest: 0 };
+        let mut names = NameList::with_capacity(count, len);
         for _ in 0..count {
             names.push(utf8(bytes.bytes()?)?);
         }
         Ok(names)
+    }
+
+    /// [`NameList::write`] for a batch's names, which can be millions.
+    pub async fn write_paced(&self, out: &mut Vec<u8>, pace: &mut Pace) {
+        put_len(out, self.ends.len());
+        for name in self.iter() {
+            put_bytes(out, name.as_bytes());
+            pace.spent(20 + name.len()).await;
+        }
+    }
+
+    /// [`NameList::read`] for the same.
+    pub async fn read_paced(bytes: &mut Cursor<'_>, pace: &mut Pace) -> Result<NameList> {
+        let (count, mut ahead, mut len) = (bytes.count()?, *bytes, 0);
+        for _ in 0..count {
+            len += ahead.bytes()?.len();
+            pace.spent(10).await;
+        }
+        let mut names = NameList::with_capacity(count, len);
+        for _ in 0..count {
+            let name = utf8(bytes.bytes()?)?;
+            names.push(name);
+            pace.spent(20 + name.len()).await;
+        }
+        Ok(names)
+    }
+
+    fn with_capacity(count: usize, len: usize) -> NameList {
+        NameList { text: String::with_capacity(len), ends: Vec::with_capacity(count), longest: 0 }
     }
 }
 

@@ -24,6 +24,8 @@ const NO_PIECE: u32 = u32::MAX;
 const STRIDE: usize = 32;
 /// About how long a step of indexing takes, in nanoseconds.
 const STEP: usize = 1_500_000;
+/// The holders learn so many runs of a recipe at a time.
+const RUNS: usize = 1 << 15;
 
 /// A text in one context.
 #[derive(Debug, Clone, Copy)]
@@ -124,14 +126,18 @@ impl Stream {
         if kind == 0 { &mut self.origins } else { &mut self.spans }
     }
 
-    /// Ends the recipe of the next origin or span, and returns how many runs it has.
-    fn end_recipe(&mut self, kind: usize) -> usize {
+    /// Ends the recipe of the next origin or span, and returns how many of its runs the holders have learnt by that. If they are
+    /// [`RUNS`], call it again with the number that they have `learnt` so far.
+    fn end_recipe(&mut self, kind: usize, learnt: usize) -> usize {
         let (recipes, owner): (_, fn(u32) -> Owner) =
             if kind == 0 { (&mut self.origins, Owner::Origin) } else { (&mut self.spans, Owner::Span) };
-        let number = recipes.len();
-        recipes.ends.push(recipes.runs.len());
-        self.holders.add(owner(number), recipes.get(number));
-        recipes.get(number).len()
+        if learnt == 0 {
+            recipes.ends.push(recipes.runs.len());
+        }
+        let number = recipes.len() - 1;
+        let runs = recipes.get(number)[learnt..].chunks(RUNS).next().unwrap_or_default();
+        self.holders.add(owner(number), runs);
+        runs.len()
     }
 
     /// Merges a batch's spans into the order from its end, where most of them belong.
@@ -234,6 +240,8 @@ pub(super) struct Unindexed {
     context: TermIds,
     /// How many tokens the slices of the text in hand have taken.
     sliced: u32,
+    /// How many runs of the recipe in hand the holders have learnt.
+    learnt: usize,
 }
 
 impl Unindexed {
@@ -247,6 +255,7 @@ impl Unindexed {
             text: 0,
             context: [GAP; CONTEXT],
             sliced: 0,
+            learnt: 0,
         }
     }
 
@@ -287,8 +296,12 @@ impl Tail {
                 continue;
             };
             if batch.entry == end {
-                nanos += 5 * stream.end_recipe(batch.kind);
-                batch.owner += 1;
+                let runs = stream.end_recipe(batch.kind, batch.learnt);
+                nanos += 5 * runs;
+                batch.learnt += runs;
+                if runs < RUNS {
+                    (batch.owner, batch.learnt) = (batch.owner + 1, 0);
+                }
                 continue;
             }
 

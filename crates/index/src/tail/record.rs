@@ -36,6 +36,9 @@ const VERSION: u8 = crate::FORMAT;
 /// What is compressed in one step.
 const FRAME: usize = 256 << 10;
 const LEVEL: i32 = 1;
+/// About how many nanoseconds it takes to write or read a span or origin, and each entry of its values.
+const OWNER: usize = 50;
+const ENTRY: usize = 20;
 
 /// A log record that is yet to be compressed. It borrows nothing, so that can be done while its batch is indexed.
 #[derive(Debug)]
@@ -73,23 +76,23 @@ impl Batch {
         let entries = self.texts.len() + self.origin_values.texts.len() + self.span_values.texts.len();
         let names = self.fields.stored_len() + self.labels.stored_len();
         let out = &mut Vec::with_capacity(names + 6 * entries + 80 * (self.spans.len() + self.services.len()));
-        self.fields.write(out);
-        self.labels.write(out);
+        self.fields.write_paced(out, &mut pace).await;
+        self.labels.write_paced(out, &mut pace).await;
         put_len(out, self.texts.len());
         for text in &self.texts {
             put_varint(out, text.len);
             put_varint(out, text.form.map_or(0, |form| 1 + u32::from(form.0)));
+            pace.spent(10).await;
         }
         put_len(out, self.services.len());
         for (&service, values) in self.services.iter().zip(self.origin_values.owners()) {
             put_varint(out, service);
-            write_values(values, out);
+            write_values(values, out, &mut pace).await;
         }
         put_len(out, self.spans.len());
         for (span, values) in self.spans.iter().zip(self.span_values.owners()) {
             write_span(span, out);
-            write_values(values, out);
-            pace.spent(50 + 10 * values.len()).await;
+            write_values(values, out, &mut pace).await;
         }
         let stretches = stretches(&self.texts);
         self.frames = (!stretches.is_empty()).then(Arc::default);
@@ -113,7 +116,7 @@ impl Tail {
         }
         let entries = unpack(&mut record, pace).await?;
         let bytes = &mut Cursor(&entries);
-        let (fields, labels) = (NameList::read(bytes)?, NameList::read(bytes)?);
+        let (fields, labels) = (NameList::read_paced(bytes, pace).await?, NameList::read_paced(bytes, pace).await?);
         let (chunk, frames) = unpack_texts(&mut record, pace).await?;
         let mut batch = Batch { number, chunk, fields, labels, ..Batch::default() };
         if !frames.is_empty() {
@@ -132,7 +135,7 @@ impl Tail {
         let texts = (self.texts.len() + batch.texts.len()) as u32;
         for _ in 0..bytes.count()? {
             batch.services.push(bytes.u32()?);
-            read_values(bytes, fields, texts, &mut batch.origin_values)?;
+            read_values(bytes, fields, texts, &mut batch.origin_values, pace).await?;
         }
         for _ in 0..bytes.count()? {
             let span = read_span(bytes, number)?;
@@ -140,8 +143,7 @@ impl Tail {
                 return Err(corrupt("a span has an unknown origin"));
             }
             batch.spans.push(span);
-            let values = read_values(bytes, fields, texts, &mut batch.span_values)?;
-            pace.spent(50 + 10 * values).await;
+            read_values(bytes, fields, texts, &mut batch.span_values, pace).await?;
         }
         Ok(batch)
     }
@@ -174,7 +176,7 @@ fn read_span(bytes: &mut Cursor, batch: u32) -> Result<SpanEntry> {
     })
 }
 
-fn write_values(values: &[Texts], out: &mut Vec<u8>) {
+async fn write_values(values: &[Texts], out: &mut Vec<u8>, pace: &mut Pace) {
     put_len(out, values.len());
     let (mut kinds, mut next) = (Kinds::default(), 0);
     for texts in values {
@@ -185,11 +187,19 @@ fn write_values(values: &[Texts], out: &mut Vec<u8>) {
         }
         put_varint(out, if texts.slice > 0 { texts.slice.into() } else { texts.count });
         next = texts.first + texts.count;
+        pace.spent(ENTRY).await;
     }
+    pace.spent(OWNER).await;
 }
 
-/// Adds one owner's values, which may use numbers below `fields` and `texts`. Returns how many entries they took.
-fn read_values(bytes: &mut Cursor, fields: u32, texts: u32, values: &mut Values) -> Result<usize> {
+/// Adds one owner's values, which may use numbers below `fields` and `texts`.
+async fn read_values(
+    bytes: &mut Cursor<'_>,
+    fields: u32,
+    texts: u32,
+    values: &mut Values,
+    pace: &mut Pace,
+) -> Result<()> {
     let (mut kinds, mut next) = (Kinds::default(), 0);
     let entries = bytes.count()?;
     values.texts.reserve(entries);
@@ -202,9 +212,11 @@ fn read_values(bytes: &mut Cursor, fields: u32, texts: u32, values: &mut Values)
             return Err(corrupt("a value has an unknown field or text"));
         }
         values.texts.push(Texts { first, count, field, opens, slice });
+        pace.spent(ENTRY).await;
     }
     values.ends.push(values.texts.len());
-    Ok(entries)
+    pace.spent(OWNER).await;
+    Ok(())
 }
 
 async fn pack_texts(texts: &[u8], stretches: &[Range<usize>], out: &mut Vec<u8>, pace: &mut Pace) -> Vec<Frame> {

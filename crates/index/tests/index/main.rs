@@ -13,6 +13,7 @@ mod heritage;
 mod narrowing;
 mod oracle;
 mod paths;
+mod pauses;
 mod rewrite;
 mod rounds;
 mod samples;
