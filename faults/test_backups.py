@@ -7,9 +7,8 @@ from rig.files import flip_bit
 from rig.otlp import batch
 
 
-@bug(91, strict=True)
 def test_backups_to_different_urls_stay_apart(rig):
-    """What follows `#` in a store URL is dropped. Refusing such a URL is right too."""
+    """What follows `#` in a store URL must not be dropped. Refusing such a URL is right too."""
     site = rig.single(latency="0", fail=0)
     key, first, second = site.team("acme"), site.store_url("backups/gen#1"), site.store_url("backups/gen#2")
     site.put(key, batch(1, 50))

@@ -176,6 +176,11 @@ fn endpoint(
     keys: AwsCredentialProvider,
 ) -> Result<Endpoint, Box<dyn std::error::Error>> {
     let (region, url) = (config.region_of(url), Url::parse(url)?);
+    if url.query().is_some() || url.fragment().is_some() {
+        let before = url.as_str().split(['?', '#']).next().unwrap_or_default();
+        let advice = "write them as %3F and %23 in a new prefix. What an earlier release stored there is at";
+        return Err(format!("`?` and `#` would end the path; {advice} {before}").into());
+    }
     if let Some(instead) = path_style(&url) {
         return Err(format!("the bucket goes in the path, not in the host: {instead}").into());
     }
@@ -271,6 +276,18 @@ mod tests {
         for (endpoint, (_, region)) in store.endpoints.iter().zip(regions) {
             assert!(endpoint.ranged.as_ref().unwrap().scope().await.contains(&format!("/{region}/s3/")));
         }
+    }
+
+    /// Making a store sends nothing.
+    #[test]
+    fn a_url_that_would_be_cut_short_is_refused_with_the_place_that_it_led_to() {
+        let open = |rest: &str| open(vec![format!("http://127.0.0.1:1/bucket/gen{rest}")]);
+        for rest in ["#1", "?1", "#", "?", "?a=b#c/d"] {
+            let refusal = open(rest).err().expect(rest).to_string();
+            assert!(refusal.ends_with(" http://127.0.0.1:1/bucket/gen"), "{refusal}");
+        }
+        let prefixes = ["", "%231", "%232", "%3F1"].map(|rest| open(rest).unwrap().endpoints[0].prefix.to_string());
+        assert_eq!(prefixes, ["gen", "gen#1", "gen#2", "gen?1"]);
     }
 
     /// Making a store sends nothing.
