@@ -246,3 +246,19 @@ fn holders_keep_their_spans_when_every_voter_is_lost_and_the_last_seconds_are_re
 fn only(ledger: bool) -> tidewrack_cluster::Roles {
     tidewrack_cluster::Roles { ledger, ingest: !ledger, search: !ledger, compact: !ledger }
 }
+
+/// The holders have the bytes, but only the lost voters knew that they were committed.
+#[test]
+#[should_panic(expected = "the last span is lost")]
+fn holders_keep_the_spans_of_the_last_seconds_when_every_voter_is_lost() {
+    play_with_bystanders(3, async |world, machines| {
+        world.seal_each([1]).await;
+        world.hold_checkpoints();
+        machines[..3].iter().for_each(|voter| voter.roles.set(only(true)));
+        world.restart_all().await;
+        world.save(TEAM, &[span(2)]).await;
+        machines[..3].iter().for_each(|voter| world.switch_off(voter));
+        world.accept_loss_via(&world.any(), true).await.unwrap();
+        assert!(world.spans().await.contains(&span(2)), "the last span is lost");
+    });
+}
