@@ -15,3 +15,4 @@ survive. Saving them again as new writes would need each extent replayed and sen
 **Cost.** A group that takes any spans writes a checkpoint every 5 s, and one small record a second. There is a new command in format 4.
 
 **Test.** `losses::rescues::holders_keep_their_spans_when_every_voter_is_lost_and_the_last_seconds_are_reported`, in the simulation.
+`holders_keep_the_spans_of_the_last_seconds_when_every_voter_is_lost` shows what is still lost, and is expected to fail.
