@@ -4,11 +4,10 @@ import itertools
 import shutil
 import time
 
-from rig import bug, expect, missed, now, side_by_side, takes, wait
+from rig import expect, missed, now, side_by_side, takes, wait
 from rig.otlp import NOW, batch, span
 
 
-@bug(98)
 @takes(70)
 def test_replacing_a_machine_that_still_runs_loses_nothing(network, rig):
     """A new machine starts under the name x, while the peers keep their connections to the old. Then b loses its links

@@ -61,7 +61,6 @@ def test_a_node_restarts_without_its_seed_while_the_bucket_is_down(rig):
     expect(site.ready(node, seconds=40), f"after at most 40 s: {site.at(node).readiness()}")
 
 
-@bug(112)
 @takes(30)
 def test_a_torn_ledger_frame_is_no_damage_whatever_ids_it_holds(rig):
     """The trace id looks like an empty frame. The tear is zeros from the last 8 bytes of its frame on."""

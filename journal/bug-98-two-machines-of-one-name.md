@@ -26,3 +26,7 @@ a second answers anyway, and is then one of the disks that may forget.
 **Cost.** A start waits for one small file on each voter, and makes one more query of each group. Each Raft request is about 20 bytes longer. A writer with an old roster fetches it before it opens an extent.
 
 **Tests.** `raft::tests::twins` (three and five voters, and a restart of all others), `scenarios::twins`, and `rule::tests::a_writer_must_know_of_its_holders_last_starts`.
+The first two fail with the claim, its storing or the check of runs taken out.
+
+**A wrong guess.** The scenarios first expected the new machine to take over in every case. While the old one leads the root group, the new one's heartbeats go to its own name, so it
+waits unready until the old one is stopped or deposed. If only some peers reach it meanwhile, the two can take a team group's vote from each other in turn, which is safe.
