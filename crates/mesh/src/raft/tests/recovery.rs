@@ -419,27 +419,38 @@ fn a_damaged_snapshot_on_a_running_member_keeps_nobody_from_recovering() {
     });
 }
 
+/// The override finds no leader, and picks the log of node 4. Before its order arrives, nodes 1 to 3 commit without that node.
 #[test]
 fn an_override_erases_nothing_that_a_majority_commits_between_two_leaders() {
-    for delay_ms in (0..1500).step_by(100) {
+    for restarting in [false, true] {
         Sim::run(17, async |sim| {
             let cluster = Cluster::found(sim.clone(), 5, 6).await;
             cluster.lead_from(0).await;
-            cluster.intercept(
-                |seen| if matches!(seen.request, Request::Force(_)) { Verdict::Hold } else { Verdict::Pass },
-            );
-            sim.pause(&addr(0));
-            pass_ms(delay_ms / 5).await;
+            let stage = |stalled: bool| {
+                cluster.intercept(move |seen| match seen.request {
+                    Request::Force(_) => Verdict::Hold,
+                    Request::PreVote(_) => lose_if(stalled || seen.from == 0 || seen.from == 4),
+                    Request::Survey(_) => lose_if(stalled && seen.from < 3 && seen.from != seen.to),
+                    Request::Append(_) | Request::Vote(_) => lose_if(seen.to == 4),
+                    _ => Verdict::Pass,
+                });
+            };
+            stage(true);
+            for node in 0..if restarting { 3 } else { 1 } {
+                cluster.boot(node).await;
+            }
+            pass_ms(2000).await;
             let force = cluster.force(5);
-            pass_ms(delay_ms).await;
-            // The holder of the best log hears nothing of what the others go on with.
-            sim.partition(&[addr(4)], &addrs(0..4));
+            pass_ms(1000).await;
+            stage(false);
+            pass_ms(3000).await;
             cluster.add_all(1, 0..3).await;
+            sim.partition(&[addr(4)], &addrs(0..4));
             cluster.intercept(|_| Verdict::Pass);
             _ = force.await;
             sim.heal();
             pass_ms(5000).await;
-            assert!(cluster.list(1).await.unwrap().starts_with(&[0, 1, 2]), "after {delay_ms} ms");
+            assert_eq!(cluster.list(1).await, Ok(vec![0, 1, 2]), "restarting: {restarting}");
         });
     }
 }
