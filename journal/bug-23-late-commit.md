@@ -19,9 +19,12 @@ The tester's sketch left a case: the client resends the *sealed* copy that stood
 
 Letting an overtaken span simply lose was ruled out. The rest of its request would be seen to come later, and yet its copy would not stand.
 
+A model tester then found two costs. With 32 clients updating one span, 5% of writes starved, since each round has one winner. So on its second try a request does lose, if none of its spans would stand. Requests that also bring other spans
+still take turns. And large resends filled the team's allowance, so a part with over 512 leaves only its sequence number.
+
 ## Cost
 
-One more round of the ledger for a replacement of equal end whose earlier copy came through another gateway a moment before. Resends of sealed spans count toward a team's identities for some seconds. `Commit` and the account each have a field of format 4.
+One more round of the ledger for a replacement of equal end whose earlier copy came through another gateway a moment before. Small resends count toward a team's identities for some seconds. `Commit` and the account each have a field of format 4.
 
 ## Test
 

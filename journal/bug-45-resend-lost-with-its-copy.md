@@ -12,14 +12,16 @@ An exact resend lost to the earlier copy, so its batch was void. The repair can 
 
 ## Fix
 
-An exact resend replaces its copy unless that is sealed. If the resend is the one that is lost, the repair brings the original back, as it does for any replacement.
+An exact resend replaces its copy, unless that is sealed or lies in an extent that has just taken the resend, and so is whole on a majority. If the resend is the one that is lost, the repair brings the original back, as it does for any replacement.
+
+At first it replaced every unsealed copy. A model tester sent one request 24 times, and the bucket held 56 MiB in place of 2.5.
 
 Keeping the loser with a mark that names the winner would also cover the resend of an *earlier version*. It was dropped on paper: the check for resends, and the repair, both take the sealed copy that was saved last for the one that stands.
 So an earlier version that is sent while a later one is unsealed still goes with that, if its holders are all lost.
 
 ## Cost
 
-A resend of unsealed spans takes a mark for each, and is stored twice until a merge, as a replacement is.
+A resend of unsealed spans that reaches another extent takes a mark for each, and is stored twice until a merge, as a replacement is.
 
 ## Test
 

@@ -65,9 +65,12 @@ pub struct Account {
     /// Counts the times that its retention was set.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub retentions: u64,
-    /// Exact resends above the floor that lost to their sealed copies. A late commit must not undo those either.
+    /// Exact resends above the floor that lost to their copies. A late commit must not undo those either.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub repeats: Recent,
+    /// The last request that had too many of them to list.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub repeated_in_bulk: u64,
     /// The changes that led to the view. They only shorten answers, so snapshots leave them out.
     #[serde(skip)]
     changes: VecDeque<Arc<Change>>,

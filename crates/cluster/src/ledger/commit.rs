@@ -7,7 +7,7 @@ use tidewrack_mesh::Addr;
 use super::{
     Advice, Change, Content, Done, Extent, Part, Refusal,
     account::{Account, Staged},
-    settle::{Fate, Settled},
+    settle::{Fate, Seen, Settled},
 };
 
 /// A team's writes are refused while it has more unsealed extents than this for each of its writers.
@@ -112,7 +112,7 @@ impl Account {
         request: u64,
         key: &[u8; 32],
         (mut parts, staged): (Vec<Arc<Part>>, usize),
-        seen: Option<u64>,
+        seen: Option<Seen>,
         context: Context,
     ) -> Result<Done, Refusal> {
         if let Some(retain_from) = self.judged_by(request) {
@@ -134,9 +134,7 @@ impl Account {
             let those = |wanted| Vec::from_iter(fates.iter().map(|&fate| fate == wanted));
             let void = Content { bytes: part.bytes, ..Content::NONE };
             batches.push((part.extent, part.batch, if fates.contains(&Fate::Stands) { part.content() } else { void }));
-            if fates.contains(&Fate::Repeats) {
-                self.repeats.add(saved, part.clone(), &those(Fate::Repeats));
-            }
+            self.remember_repeats(saved, &part, &those(Fate::Repeats));
             self.recent.add(saved, part, &those(Fate::Stands));
         }
         self.change(Change::Commit(batches, marks));

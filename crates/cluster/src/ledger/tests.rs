@@ -17,7 +17,7 @@ struct Team {
     batches: u32,
     requests: u64,
     /// What its commits say they have seen, if not all.
-    seen: Option<Option<u64>>,
+    seen: Option<Seen>,
 }
 
 fn key(span: u64) -> SpanKey {
@@ -26,6 +26,10 @@ fn key(span: u64) -> SpanKey {
 
 fn version(end: u64, text: u8) -> Version {
     Version { end, digest: [text; 16] }
+}
+
+fn seen(sequence: u64) -> Seen {
+    Seen { sequence, is_fresh: false }
 }
 
 fn at(time: u64) -> retention::Now {
@@ -39,11 +43,6 @@ impl Team {
         let mut team = Self { ledger, id: id as TeamId, batches: 0, requests: 0, seen: None };
         team.run(TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: true }).unwrap();
         team
-    }
-
-    /// Its commits are as the last release logged them, in which every exact resend loses.
-    fn of_format_3() -> Self {
-        Self { seen: Some(None), ..Self::new() }
     }
 
     fn run(&mut self, command: TeamCommand) -> Result<Done, Refusal> {
@@ -82,7 +81,7 @@ impl Team {
 
     fn commit(&mut self, part: Part) -> Result<Done, Refusal> {
         self.requests += 1;
-        let seen = self.seen.unwrap_or(Some(self.view().sequence));
+        let seen = self.seen.or(Some(seen(self.view().sequence)));
         self.run(TeamCommand::Commit { request: self.requests, key: KEY, parts: vec![Arc::new(part)], staged: 0, seen })
     }
 
@@ -116,7 +115,7 @@ impl Team {
 
 #[test]
 fn the_later_end_stands_and_then_the_later_copy() {
-    let mut team = Team::of_format_3();
+    let mut team = Team::new();
     let extent = team.open();
     for (end, text) in [(5, 1), (9, 2), (5, 1), (9, 2), (9, 3)] {
         team.save(extent, 1, version(end, text)).unwrap();
@@ -127,18 +126,41 @@ fn the_later_end_stands_and_then_the_later_copy() {
 }
 
 #[test]
-fn an_exact_resend_stands_until_its_copy_is_sealed() {
+fn an_exact_resend_stands_only_if_its_copy_is_unsealed_in_another_extent() {
+    let mut team = Team::new();
+    let (first, second) = (team.open(), team.open());
+    for extent in [first, first, second, second] {
+        team.save(extent, 1, version(5, 1)).unwrap();
+    }
+    assert_eq!(team.marks(), [(1, 3)]);
+    team.seal(second);
+    team.save(first, 1, version(5, 1)).unwrap();
+    assert_eq!(team.marks(), [(1, 3)]);
+}
+
+#[test]
+fn an_overtaken_request_yields_to_its_rival_unless_another_span_would_show_it() {
     let mut team = Team::new();
     let extent = team.open();
-    for (end, text) in [(5, 1), (9, 2), (5, 1), (9, 2), (9, 3)] {
-        team.save(extent, 1, version(end, text)).unwrap();
-    }
-    assert_eq!(team.marks(), [(1, 2), (2, 4), (4, 5)]);
-    assert_eq!(team.view().extents[&extent].visible(), [1, 2, 0, 4, 5]);
-    team.seal(extent);
+    team.save(extent, 1, version(5, 1)).unwrap();
+    team.seen = Some(Seen { sequence: 0, is_fresh: true });
+    let mixed = team.part(extent, vec![(key(1), version(5, 2)), (key(2), version(5, 2))]);
+    assert!(matches!(team.commit(mixed), Ok(Done::Overtaken(_))));
+    assert!(matches!(team.save(extent, 1, version(5, 2)), Ok(Done::Saved { .. })));
+    assert_eq!((team.marks(), team.view().extents[&extent].sequences().count()), (vec![], 1));
+}
+
+#[test]
+fn large_resends_take_no_memory_and_are_not_undone_either() {
+    let mut team = Team::new();
     let extent = team.open();
-    team.save(extent, 1, version(9, 3)).unwrap();
-    assert_eq!((team.marks().len(), team.view().extents[&extent].sequences().count()), (3, 0));
+    for _ in 0..3 {
+        let part = team.part(extent, (0..1_000).map(|span| (key(span), version(5, 1))).collect());
+        team.commit(part).unwrap();
+    }
+    assert_eq!(team.ledger.views().next().unwrap().1, 1_000);
+    team.seen = Some(Seen { sequence: 2, is_fresh: true });
+    assert!(matches!(team.save(extent, 1, version(5, 2)), Ok(Done::Overtaken(_))));
 }
 
 #[test]
@@ -151,7 +173,7 @@ fn a_commit_undoes_no_request_that_it_has_not_seen() {
         let second = team.open();
         team.save(second, 1, version(5, if is_resend { 1 } else { 2 })).unwrap();
         let before = team.view();
-        team.seen = Some(Some(1));
+        team.seen = Some(seen(1));
         assert!(matches!(team.save(second, 1, version(5, 3)), Ok(Done::Overtaken(Advice { sequence: 2, .. }))));
         assert_eq!(team.view(), before);
         // A later end stands in any order.
@@ -161,7 +183,7 @@ fn a_commit_undoes_no_request_that_it_has_not_seen() {
 
 #[test]
 fn a_resend_takes_marks_only_beside_spans_that_stand() {
-    let mut team = Team::of_format_3();
+    let mut team = Team::new();
     let extent = team.open();
     let spans = |count| (0..count).map(|span| (key(span), version(5, 1))).collect();
     let (first, again, more) = (team.part(extent, spans(2)), team.part(extent, spans(2)), team.part(extent, spans(3)));
@@ -175,7 +197,7 @@ fn a_resend_takes_marks_only_beside_spans_that_stand() {
 
 #[test]
 fn large_parts_are_settled_like_small_ones() {
-    let mut team = Team::of_format_3();
+    let mut team = Team::new();
     let extent = team.open();
     for text in [1, 1, 2] {
         let part = team.part(extent, (0..1_000).map(|span| (key(span), version(5, text))).collect());
@@ -223,7 +245,7 @@ fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
     let parts = vec![Arc::new(team.part(last, vec![(key(2), version(7, 1))]))];
     team.run(TeamCommand::Stage { request: 99, spans: 1, parts }).unwrap();
     assert_eq!(team.view().sequence, 3, "staging shows nothing");
-    team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1, seen: Some(0) }).unwrap();
+    team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1, seen: Some(seen(0)) }).unwrap();
     assert_eq!(team.marks(), [(1, 3), (2, 4)]);
 }
 
@@ -239,7 +261,7 @@ fn a_request_commits_whole_and_once() {
         key: KEY,
         parts: parts.to_vec(),
         staged,
-        seen: Some(0),
+        seen: Some(seen(0)),
     };
     assert_eq!(team.run(commit(1, &parts, 0)), Err(Refusal::Gone));
     assert_eq!(team.run(commit(2, &parts[..1], 1)), Err(Refusal::Gone), "its staged part has expired");
@@ -252,7 +274,7 @@ fn a_request_commits_whole_and_once() {
 
 #[test]
 fn a_job_swaps_only_while_it_holds_its_inputs_and_keeps_later_marks() {
-    let mut team = Team::of_format_3();
+    let mut team = Team::new();
     let (extent, other) = (team.open(), team.open());
     team.save(extent, 1, version(5, 1)).unwrap();
     team.save(extent, 1, version(5, 1)).unwrap();
@@ -447,7 +469,7 @@ fn a_commit_that_is_retried_is_told_the_cutoff_that_judged_it() {
     team.run(retain(Some(1_000), 100)).unwrap();
     let extent = team.open();
     let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 1))]))];
-    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(0) };
+    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(seen(0)) };
     for nonce in [101, 102] {
         assert!(matches!(team.run(commit.clone()), Ok(Done::Saved { retain_from: 4_000, .. })));
         team.run(retain(None, nonce)).unwrap();
