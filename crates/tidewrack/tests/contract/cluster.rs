@@ -1,7 +1,7 @@
 //! Starts and stops clusters.
 
 use std::{
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -60,10 +60,11 @@ impl Ports {
     }
 
     pub fn claim_within(ports: Range<u16>) -> Ports {
-        let listen = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        // Listening would be no way to tell: a process that another test is just starting has a copy of the socket for a while.
+        let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
         let claim = |base: u16| {
-            let claim = listen(base + 31)?;
-            (base..base + 31).all(|port| listen(port).is_some()).then_some(Ports { base, _claim: claim })
+            let claim = TcpListener::bind(("127.0.0.1", base + 31)).ok()?;
+            (base..base + 31).all(is_free).then_some(Ports { base, _claim: claim })
         };
         eventually("free ports", || ports.clone().step_by(32).find_map(claim))
     }
@@ -80,7 +81,9 @@ impl Process {
         let mut command = Command::new("sh");
         command.args(["-c", script]).arg(scratch.unwrap_or(Path::new(""))).args(argv);
         command.envs(env.as_object().into_iter().flatten().map(|(name, value)| (name, value.as_str().unwrap())));
-        Process(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        // `up` says little but why it has stopped.
+        let errors = if argv.contains(&"up".into()) { Stdio::inherit() } else { Stdio::null() };
+        Process(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(errors).spawn().unwrap())
     }
 }
 
