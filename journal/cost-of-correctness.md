@@ -1,10 +1,10 @@
 # What the correctness fixes cost in speed
 
-`9941ae1` (*before*) was timed against `ac43755` (*after*), which has the fixes of format 4 up to that commit.
+`9941ae1` (*before*) was timed against `ac43755` (*after*), which has the fixes of format 4 up to that commit. Later fixes, some of them to patterns and resends, were not timed.
 
 - **Bursts and ingest** show no cost that three runs can tell from noise.
 - **Patterns without a literal are slower.** By the medians, `\w{20}` takes 17% longer and `\d{16}` 56%.
-- **Paging by trace, oldest first, is slower.** It takes 17-39% longer by the medians, and reports about 2-3 ms more CPU a page.
+- **Paging by trace, oldest first, is slower.** It takes 17-39% longer by the medians, and reports 1.6-3.6 ms more CPU a page.
 - **No answer was wrong.** The harness checked 10,980 searches of each commit, and none failed or was refused.
 
 ## Method
@@ -109,7 +109,7 @@ Each search gave the same total and the same hits in the same order all 36 times
 - The likely causes are the [matcher that can pause](bug-30-pattern-steps.md), and the further searches of a page by trace, for [tied starts](bug-106-paging-stops-at-tied-starts.md) and
   for [expiry](bug-06-expiry-repeats-traces.md). Nothing was profiled, and no commit between the two was timed.
 - The pattern with a word and `@tool` are 8% and 13% slower by their medians, and the inner literal is 19% faster, but their ranges overlap. One commit's runs differ by up to 72% there.
-- `cpu_ms` came in whole milliseconds, and a page of every trace costs about one. So that row's ratio means little.
+- `cpu_ms` came in whole milliseconds, and a page of every trace costs less than two. So that row's ratio means little.
 - The machine's cores waited for the host's for 1.4, 5.5 and 1.9 s *before*, and 1.5, 5.1 and 12.6 s *after*. The last of those runs has the worst acknowledgments.
 - Whole runs took 119, 117 and 118 s *before*, and 127, 122 and 126 s *after*, in 315, 318 and 310 CPU-seconds against 320, 324 and 323. That includes the harness and the store.
 - The corpora are small and the caches warm: the median top 20 on real traces read nothing from the store. The p99s mostly reflect the store's latency, and
