@@ -17,3 +17,7 @@ group's four remaining voters. The limit is now what the list can spare.
 **Cost.** Nodes of a new or returning zone are ready a few seconds later, and new ones not before the bucket takes seals.
 
 **Tests.** `the_first_zone_can_be_destroyed_once_the_nodes_of_two_more_are_ready` and `a_zone_can_be_destroyed_once_the_nodes_of_one_that_returned_are_ready` in the simulation.
+
+**A regression.** A model tester found that every start waited for the voters, so one node that was up with a full disk kept all that restarted unready. Now a node waits
+only if it can mend the group itself, or if the rule has risen since the last roster without it. One that raised the rule and restarts before it is ready counts as any other
+restart, and may be ready a move too soon. Test: `a_node_that_cannot_catch_up_keeps_no_other_from_being_ready` in the simulation.

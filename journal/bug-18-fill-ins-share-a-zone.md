@@ -11,3 +11,7 @@
 have to be even within each role.
 
 **Tests.** `nodes_that_fill_in_give_no_zone_a_majority`, and `in_any_cluster_holders_are_admitted_and_have_a_majority_that_is_up` for 2,000 random clusters.
+
+**A regression.** A model tester put four gateways in two zones beside five full nodes in a third. The gateways got three of five votes, and their redeployment on empty disks stopped the cluster.
+Their zones now count only for the copies that the other nodes are too few to take. Leaving them out altogether would have brought this bug back for three full nodes with gateways.
+Tests: `gateways_hold_only_the_copies_that_the_others_are_too_few_for` and `gateways_take_only_the_seats_that_the_others_are_too_few_for`.

@@ -17,3 +17,6 @@ those.
 **Cost.** A node that used to start with an option that had no effect is now refused.
 
 **Tests.** `a_number_of_replicas_or_groups_is_either_taken_or_refused` in the simulation's `restores/records.rs`.
+
+**A regression.** A model tester founded three nodes without the option and ran them with `--replicas 3`. After the upgrade none started. Such a value is now compared with the number of the root
+group's voters that the bucket has noted. If the bucket does not answer, the node starts. Test: `a_cluster_founded_without_a_number_of_replicas_takes_the_one_that_it_keeps`.

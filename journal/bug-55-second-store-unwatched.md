@@ -13,3 +13,6 @@ so an endpoint that is down delays neither the roll call nor the look at the dee
 **Cost.** With several endpoints, three small reads of each every 2 s.
 
 **Tests.** `an_emptied_second_endpoint_is_a_loss` and `a_silent_second_endpoint_ends_waits_and_shows_but_is_no_loss` in `bucket/tests.rs`.
+
+**A regression.** A model tester flipped a bit in the second store's `mark`, `place` or `id`. That was taken for an emptied store, and all writes stopped. A damaged record is now written again
+if the endpoint's others fit. A `place` alone is the same in a backup, so it is enough only for a node that has seen the list fit. Test: `a_damaged_record_of_a_second_endpoint_is_written_again`.

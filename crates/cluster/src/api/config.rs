@@ -83,6 +83,13 @@ pub struct Roles {
     pub compact: bool,
 }
 
+impl Roles {
+    /// Whether the node only takes requests.
+    pub fn is_gateway(self) -> bool {
+        self == Self::default()
+    }
+}
+
 /// The machine under a node: real in production, simulated in tests.
 #[derive(Clone)]
 pub struct Host {

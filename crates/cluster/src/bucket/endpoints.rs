@@ -47,8 +47,24 @@ async fn read<T: Record>(store: &Store, name: &str) -> Result<Option<T>, StoreEr
     sound(get(store, name).await)
 }
 
+/// A damaged record of an endpoint whose others fit, with what the first endpoint says that it held.
+pub struct Repair(Store, &'static str, Bytes);
+
+impl Repair {
+    pub async fn make(self) -> Result<(), StoreError> {
+        tracing::warn!(record = self.1, "writing a damaged record of one of the store's URLs again");
+        self.0.create_named(self.1, self.2).await.map(drop)
+    }
+}
+
 /// Writes nothing.
 pub async fn fit(store: &Store) -> Result<Fit, StoreError> {
+    survey(store, false, &mut Vec::new()).await
+}
+
+/// Also collects repairs, which are due if the list is right. A place alone does not tell whose an endpoint is, so it
+/// vouches for the other records only if the list `has_fitted` before.
+pub async fn survey(store: &Store, has_fitted: bool, repairs: &mut Vec<Repair>) -> Result<Fit, StoreError> {
     let count = store.each_endpoint().len();
     let misplaced = |place: Option<_>, at| place.is_some_and(|place| place != (at, count));
     // The first endpoint is claimed last, so it is read first, and its records from the last to the first.
@@ -60,10 +76,18 @@ pub async fn fit(store: &Store) -> Result<Fit, StoreError> {
     }
     let (first_mark, ids) = (read::<u64>(store, MARK).await?, read::<Vec<u64>>(store, IDS).await?);
     let others = store.each_endpoint().skip(1).map(async |endpoint| {
-        futures::try_join!(read(&endpoint, PLACE), read::<u64>(&endpoint, MARK), read::<u64>(&endpoint, ID))
+        let (place, mark, id) = futures::join!(get(&endpoint, PLACE), get(&endpoint, MARK), get(&endpoint, ID));
+        let damaged = [place.is_err(), mark.is_err(), id.is_err()];
+        Ok::<_, StoreError>((
+            sound::<(usize, usize)>(place)?,
+            sound::<u64>(mark)?,
+            sound::<u64>(id)?,
+            damaged,
+            endpoint,
+        ))
     });
     let mut has_gap = false;
-    for (at, (place, mark, id)) in (1..).zip(try_join_all(others).await?) {
+    for (at, (place, mark, id, damaged, endpoint)) in (1..).zip(try_join_all(others).await?) {
         let own = match (first_mark, mark) {
             (None, Some(_)) => Deed::read(store).await?.map(|deed| mark_of(&deed.title.origin().charter)),
             _ => first_mark,
@@ -73,9 +97,18 @@ pub async fn fit(store: &Store) -> Result<Fit, StoreError> {
             return Ok(Fit::Wrong);
         }
         // Every release has left a place, and from format 3 on a mark.
-        has_gap |= (first_place.is_some() && place.is_none())
-            || (first_mark.is_some() && mark.is_none())
-            || (listed.is_some() && id.is_none());
+        let lacking = [
+            (PLACE, first_place.filter(|_| place.is_none()).map(|_| encode(&(at, count)))),
+            (MARK, first_mark.filter(|_| mark.is_none()).map(|mark| encode(&mark))),
+            (ID, listed.filter(|_| id.is_none()).map(|id| encode(&id))),
+        ];
+        let is_vouched = mark.is_some() || id.zip(listed).is_some() || (has_fitted && place.is_some());
+        for ((name, record), is_damaged) in lacking.into_iter().zip(damaged) {
+            match record {
+                Some(record) if is_damaged && is_vouched => repairs.push(Repair(endpoint.clone(), name, record)),
+                record => has_gap |= record.is_some(),
+            }
+        }
     }
     Ok(match (has_gap, first_mark) {
         (true, _) => Fit::Gap,

@@ -1,6 +1,12 @@
 //! Watches whether the bucket is still this cluster's. If not, the node changes nothing there and acknowledges nothing.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{FutureExt, future::try_join_all};
 use tidewrack_engine::{Store, StoreError};
@@ -13,7 +19,7 @@ use tokio::{
 use super::{
     Charter, PLACE,
     deed::{Deed, Stage},
-    endpoints::{self, Fit},
+    endpoints::{self, Fit, Repair},
     loss::Loss,
     roll_call::{self, LOOK_EVERY},
     sound,
@@ -35,6 +41,8 @@ pub struct Bucket {
     deed: parking_lot::Mutex<Option<Deed>>,
     owner: Watch,
     endpoints: Watch,
+    /// Whether the list of endpoints has been seen to be the right one.
+    has_fitted: AtomicBool,
 }
 
 /// What the last look that got an answer found, and when.
@@ -57,7 +65,15 @@ fn refuse_if(loss: Option<Loss>) -> Outcome<()> {
 impl Bucket {
     pub fn new(charter: Charter, store: Store) -> Self {
         let [owner, endpoints] = [(); 2].map(|()| Watch((None, Instant::now()).into()));
-        Self { charter, store, checked: Mutex::default(), deed: Default::default(), owner, endpoints }
+        Self {
+            charter,
+            store,
+            checked: Mutex::default(),
+            deed: Default::default(),
+            owner,
+            endpoints,
+            has_fitted: false.into(),
+        }
     }
 
     /// Keeps a node from changing a bucket that is not its cluster's, or no longer is after a restore.
@@ -126,9 +142,14 @@ impl Bucket {
     }
 
     async fn look_at_endpoints(&self) -> Result<(), StoreError> {
+        let (has_fitted, mut repairs) = (self.has_fitted.load(Ordering::Relaxed), Vec::new());
         let is_one = self.store.each_endpoint().len() == 1;
-        let fits = is_one || matches!(endpoints::fit(&self.store).await?, Fit::Right | Fit::Unclaimed);
-        self.endpoints.note((!fits).then_some(Loss::Endpoint));
+        let fit = if is_one { Fit::Right } else { endpoints::survey(&self.store, has_fitted, &mut repairs).await? };
+        self.endpoints.note(matches!(fit, Fit::Gap | Fit::Wrong).then_some(Loss::Endpoint));
+        if fit == Fit::Right && self.loss().is_none() {
+            self.has_fitted.store(true, Ordering::Relaxed);
+            try_join_all(repairs.into_iter().map(Repair::make)).await?;
+        }
         Ok(())
     }
 

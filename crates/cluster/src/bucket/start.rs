@@ -9,10 +9,11 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    CHARTER, Charter, StartError, decode,
+    Bucket, CHARTER, Charter, StartError, decode,
     deed::{Deed, Stage, Title},
     encode, endpoints,
     loss::Loss,
+    voters::Voters,
 };
 use crate::{Config, base::random::Random};
 
@@ -34,7 +35,7 @@ impl Charter {
         match disk.read(CHARTER, 0..u64::MAX).await {
             Ok(bytes) => {
                 if let Some(own) = Self::from_file(&bytes)? {
-                    own.admit(config)?;
+                    own.admit(config, store).await?;
                     return own.confirm(store).await;
                 }
             }
@@ -65,29 +66,48 @@ impl Charter {
                 }
                 Stage::Restored { from, is_settled: false } => {
                     charter.replicas = config.replicas.or(charter.replicas);
-                    charter.admit(config)?;
+                    charter.admit(config, store).await?;
                     deed.advance(store, Title { charter, stage: Stage::Restored { from, is_settled: true } }).await?;
                 }
-                _ => return charter.admit(config).map(|()| charter),
+                _ => return charter.admit(config, store).await.map(|()| charter),
             }
         }
     }
 
     /// Refuses a node whose settings are not this cluster's.
-    fn admit(&self, config: &Config) -> Result<(), StartError> {
+    async fn admit(&self, config: &Config, store: &Store) -> Result<(), StartError> {
         if !self.knows(&config.secret) {
             return refuse("the bucket or the data folder belongs to a cluster with another secret");
         }
-        let fixed = "which can't change; leave the option out";
         if let Some(asked) = config.replicas.filter(|&asked| Some(asked) != self.replicas) {
-            let founded = self.replicas.map_or("without it".into(), |replicas| format!("with {replicas}"));
-            return refuse(format!("--replicas is {asked}, but the cluster was founded {founded}, {fixed}"));
+            let founded = match self.replicas {
+                Some(replicas) => Some(format!("with {replicas}")),
+                // An even number is on its way to either neighbour.
+                None => (self.copies_kept(config, store).await)
+                    .filter(|kept| kept.abs_diff(asked) > usize::from(kept.is_multiple_of(2)))
+                    .map(|kept| format!("without it and now keeps {kept}")),
+            };
+            if let Some(founded) = founded {
+                return refuse(format!(
+                    "--replicas is {asked}, but the cluster was founded {founded}; leave the option out"
+                ));
+            }
         }
         if config.ledger_groups_given && config.ledger_groups != self.groups {
             let (asked, groups) = (config.ledger_groups, self.groups);
-            return refuse(format!("--ledger-groups is {asked}, but the cluster has {groups}, {fixed}"));
+            return refuse(format!(
+                "--ledger-groups is {asked}, but the cluster has {groups}, which can't change; leave the option out"
+            ));
         }
         Ok(())
+    }
+
+    /// The root group has as many voters as the cluster keeps copies. `None` if the store does not say in time.
+    async fn copies_kept(&self, config: &Config, store: &Store) -> Option<usize> {
+        let bucket = Arc::new(Bucket::new(self.clone(), store.clone()));
+        let root = Voters { bucket, store: store.clone(), of_root: true };
+        let noted = timeout(STORE_PATIENCE, root.last_noted(0)).await.ok()?.ok()?;
+        Some(noted.map_or(config.seeds.len().max(1), |seating| seating.voters.len()))
     }
 
     /// Refuses a wrong list of endpoints, if they answer in time. Jobs check again before they write.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::{
-    ObjectStore,
+    ObjectStore, ObjectStoreExt,
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
@@ -85,4 +85,22 @@ async fn a_silent_second_endpoint_ends_waits_and_shows_but_is_no_loss() {
     assert!(wait.await.unwrap().is_err());
     sleep(Duration::from_secs(10)).await;
     assert!(!bucket.answers() && bucket.loss().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_record_of_a_second_endpoint_is_written_again() {
+    // A list that format 3 claimed has no ids.
+    for (name, has_ids) in [("place", true), ("mark", true), ("id", true), ("mark", false)] {
+        let (first, second) = (endpoint(), endpoint());
+        let (bucket, store) = (watched(&first, &second).await, over(&[&first, &second]));
+        if !has_ids {
+            store.delete_named("ids").await.unwrap();
+            over(&[&second]).delete_named("id").await.unwrap();
+        }
+        let whole = over(&[&second]).get_named(name).await.unwrap();
+        second.put(&format!("named/{name}").into(), "rotten".into()).await.unwrap();
+        assert_eq!(fit(&store).await, Ok(if has_ids { Fit::Right } else { Fit::Gap }), "{name}");
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!((bucket.loss(), over(&[&second]).get_named(name).await), (None, Ok(whole)), "{name}");
+    }
 }

@@ -54,13 +54,23 @@ impl Rule {
         let serving = rule.members.len() - rule.draining.len();
         rule.copies = replicas.unwrap_or(if serving >= 5 { 5 } else { 3 }).min(serving).max(1);
         let minority = rule.copies / 2;
-        let places = |counts: fn(&&&Member) -> bool| -> usize {
-            zones.values().map(|(_, zone)| zone.iter().filter(counts).count().min(minority)).sum()
+        let places = |counts: &dyn Fn(&Member) -> bool| -> usize {
+            zones.values().map(|(_, zone)| zone.iter().filter(|member| counts(member)).count().min(minority)).sum()
         };
-        if places(|_| true) >= rule.copies {
-            rule.spread = if places(|member| member.up) > minority { Spread::Required } else { Spread::TooManyDown };
+        // A gateway may have no lasting disk, so its zone counts only for the copies that the others are too few to take.
+        let works = |member: &Member| !member.profile.roles.is_gateway();
+        let workers = zones.values().flat_map(|(_, zone)| zone).filter(|member| works(member)).count();
+        let counts = |member: &Member| works(member) || workers < rule.copies;
+        if places(&counts) >= rule.copies && places(&works) >= workers.min(rule.copies) {
+            let up = places(&|member| counts(member) && member.up);
+            rule.spread = if up > minority { Spread::Required } else { Spread::TooManyDown };
         }
         rule
+    }
+
+    /// Whether it promises to bear a failure that the earlier one did not.
+    pub fn exceeds(&self, earlier: &Self) -> bool {
+        self.copies > earlier.copies || (self.spread == Spread::Required && earlier.spread != Spread::Required)
     }
 
     /// Whether a node that has so many of the other copies in its zone gives that a majority, which it need not have.

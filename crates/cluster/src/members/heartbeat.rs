@@ -176,11 +176,11 @@ impl Members {
 
     /// Whether the roster has this life of the node as up.
     pub fn is_listed(&self) -> bool {
-        self.placement()
-            .roster
-            .members
-            .get(&self.cx.me)
-            .is_some_and(|member| member.up && member.profile.boot == self.boot)
+        self.is_listed_in(&self.placement().roster)
+    }
+
+    pub(super) fn is_listed_in(&self, roster: &Roster) -> bool {
+        roster.members.get(&self.cx.me).is_some_and(|member| member.up && member.profile.boot == self.boot)
     }
 }
 

@@ -38,7 +38,7 @@ use crate::{
         space,
     },
     bucket::Charter,
-    ledger::{TeamId, root::Roster},
+    ledger::{TeamId, root::Roster, rule::Rule},
     ledger_client::LedgerClient,
 };
 
@@ -64,6 +64,8 @@ pub struct Members {
     /// The first step of starting that is not done yet.
     starting: Mutex<Option<String>>,
     arrival: Mutex<Option<protection::Arrival>>,
+    /// What the cluster promised without this node, or when it had last arrived.
+    rule_found: Mutex<Option<Arc<Rule>>>,
     /// The groups whose voters this node is changing.
     moving: Mutex<BTreeSet<u32>>,
     /// The root group's voters according to the bucket, if the node had to look.
@@ -94,6 +96,7 @@ impl Members {
             placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
             starting: Mutex::new(Some("starting".into())),
             arrival: Mutex::new(Some(protection::Arrival::at(0))),
+            rule_found: Mutex::default(),
             moving: Mutex::default(),
             discovered: Mutex::default(),
             answered: Mutex::new(Instant::now()),
@@ -195,6 +198,9 @@ impl Members {
         self.note_listing(&roster);
         self.cx.metrics.count_nodes(&roster);
         let next = Arc::new(Placement::new(roster, self.charter.replicas));
+        if !self.is_listed_in(&next.roster) {
+            *self.rule_found.lock() = Some(next.rule.clone());
+        }
         if protection::is_return(&self.cx.me, &placement, &next) {
             *self.arrival.lock() = Some(protection::Arrival::at(next.roster.version));
         }

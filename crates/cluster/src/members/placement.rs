@@ -22,6 +22,8 @@ pub struct Placement {
     /// The rule's number of copies.
     pub replicas: usize,
     serving: Vec<(Addr, u64, Roles)>,
+    /// The serving nodes that are not gateways.
+    workers: usize,
 }
 
 /// Scores a pair of hashes.
@@ -38,7 +40,13 @@ impl Placement {
         let serving: Vec<_> =
             serving.map(|(addr, member)| (addr.clone(), Self::hash(addr), member.profile.roles)).collect();
         let rule = Arc::new(Rule::of(&roster, replicas));
-        Self { roster, replicas: rule.copies, rule, serving }
+        let workers = serving.iter().filter(|(_, _, roles)| !roles.is_gateway()).count();
+        Self { roster, replicas: rule.copies, rule, serving, workers }
+    }
+
+    /// Whether the node is a gateway, and the others are enough for all copies. It then takes none for its zone's sake.
+    pub fn is_spare(&self, node: &Addr) -> bool {
+        self.workers >= self.replicas && self.roster.members.get(node).is_some_and(|it| it.profile.roles.is_gateway())
     }
 
     /// How many more nodes may rest: a tenth in all, since the others must take over their work.
@@ -109,7 +117,7 @@ impl Placement {
     ///
     /// Nodes without the role, and then nodes that are down, fill the list if need be, or if one zone would otherwise have a
     /// majority, and so could be alone in holding an acknowledged span. Those that are down won't hold the extent, but they
-    /// count toward its majority.
+    /// count toward its majority. A [spare](Self::is_spare) gateway fills in only for a role with too few nodes up.
     pub fn holders(&self, writer: &Addr, team: TeamId, healthy: impl Fn(&Addr) -> bool) -> Vec<Addr> {
         let resting = |node: &Addr| self.roster.members.get(node).is_some_and(|member| member.profile.resting);
         // A writer has only a few sets of peers, so its connections don't grow with the cluster.
@@ -118,7 +126,8 @@ impl Placement {
         while holders.len() < self.replicas {
             let cost = |&(rank, node): &(usize, &&Addr)| {
                 let near = self.neighbours(node, &holders);
-                (self.rule.crowds(near), !self.is_up(node), rank >= meant, !healthy(node), near, resting(node))
+                let unfit = (rank >= meant && self.is_spare(node), self.rule.crowds(near));
+                (unfit, !self.is_up(node), rank >= meant, !healthy(node), near, resting(node))
             };
             let best = others.iter().enumerate().filter(|(_, node)| !holders.contains(node)).min_by_key(cost);
             let Some((_, &best)) = best else { break };
@@ -196,12 +205,41 @@ pub(crate) mod tests {
         }
     }
 
+    /// Nine nodes: one with every role for each letter, which is its zone, and then gateways in two other zones.
+    pub fn with_gateways(workers: &str) -> Placement {
+        let mut roster = placement(9, 2, 1).roster;
+        for (at, member) in Arc::make_mut(&mut roster.members).values_mut().enumerate() {
+            match workers.get(at..=at) {
+                Some(zone) => member.profile.zone = zone.into(),
+                None => member.profile.roles = Roles::default(),
+            }
+        }
+        Placement::new(roster, None)
+    }
+
+    pub fn gateways_among(placement: &Placement, nodes: &[Addr]) -> usize {
+        nodes.iter().filter(|node| placement.roster.members[*node].profile.roles.is_gateway()).count()
+    }
+
+    #[test]
+    fn gateways_hold_only_the_copies_that_the_others_are_too_few_for() {
+        for (workers, gateways) in [("aaaaa", 0), ("aaabbc", 0), ("aaaa", 1), ("abc", 2)] {
+            let mut roster = with_gateways(workers).roster;
+            Arc::make_mut(&mut roster.members).values_mut().take(6).skip(5).for_each(|node| node.up = false);
+            let placement = Placement::new(roster, None);
+            let holders = placement.holders(&"n0000".into(), 7, |_| true);
+            assert!(placement.rule.admits(&holders), "{workers}");
+            assert_eq!(gateways_among(&placement, &holders), gateways, "{workers}");
+        }
+    }
+
     #[test]
     fn in_any_cluster_holders_are_admitted_and_have_a_majority_that_is_up() {
         for mut rng in (0..2_000).map(Rng::new) {
             let mut roster = placement(1 + rng.index(12), 1, 1).roster;
             for member in Arc::make_mut(&mut roster.members).values_mut().skip(1) {
                 (member.profile.zone, member.profile.roles.ingest) = (rng.index(4).to_string(), rng.chance(0.6));
+                member.profile.roles = if rng.chance(0.3) { Roles::default() } else { member.profile.roles };
                 member.up = rng.chance(0.6);
                 member.standing = if rng.chance(0.9) { Standing::Serving } else { Standing::Draining };
             }

@@ -61,7 +61,9 @@ pub async fn see_arrivals_through(members: Arc<Members>) {
             .for_each_concurrent(GROUPS_AT_ONCE, |group| members.wait_for_seals(&placement, group))
             .await;
         members.wait_for_voters().await;
-        members.arrival.lock().take_if(|arrival| arrival.roster <= placement.roster.version);
+        if members.arrival.lock().take_if(|arrival| arrival.roster <= placement.roster.version).is_some() {
+            *members.rule_found.lock() = Some(placement.rule.clone());
+        }
     }
 }
 
@@ -90,12 +92,18 @@ impl Members {
     }
 
     /// Once a group's voters are enough, moves for balance keep them so.
+    ///
+    /// A node that is up may never catch up, as with a full disk. So only those wait that raised the rule or can mend the group.
     async fn wait_for_voters(&self) {
         let mut groups = Vec::from_iter(0..=self.ledger.group_count);
         loop {
             let placement = self.placement();
             let seated = self.seated(&placement).await;
-            let fall_short = |voters: &[Addr]| voters::can_be_mended(&placement, voters);
+            let has_raised = self.rule_found.lock().as_ref().is_none_or(|found| placement.rule.exceeds(found));
+            let fall_short = |voters: &[Addr]| match has_raised {
+                true => voters::can_be_mended(&placement, voters),
+                false => voters::can_mend(&placement, &self.cx.me, voters),
+            };
             groups.retain(|group| {
                 fall_short(&placement.roster.voters[*group as usize])
                     || seated.get(group).is_none_or(|seated| fall_short(&seated.voters))

@@ -5,15 +5,28 @@ use std::collections::BTreeMap;
 use tidewrack_mesh::Addr;
 
 use super::{Placement, mix};
-use crate::ledger::root::Standing;
+use crate::ledger::{root::Standing, rule::Spread};
 
 /// Whether the voters are too few, or too many in one zone, and the working nodes allow better.
 pub fn can_be_mended(placement: &Placement, voters: &[Addr]) -> bool {
-    let (rule, members) = (&placement.rule, placement.roster.members.iter());
-    let mut others = members.filter(|(node, member)| member.takes_work() && !voters.contains(node));
+    let rule = &placement.rule;
     let (is_short, is_crowded) = (voters.len() < rule.copies, rule.is_crowded(voters));
     (is_crowded && voters.len() > rule.copies)
-        || others.any(|(node, _)| is_short || (is_crowded && !rule.crowds(placement.neighbours(node, voters))))
+        || ((is_short || is_crowded) && placement.roster.members.keys().any(|node| can_mend(placement, node, voters)))
+}
+
+/// Whether the voters are too few, or too many in one zone, and would be better with this node.
+pub fn can_mend(placement: &Placement, node: &Addr, voters: &[Addr]) -> bool {
+    let rule = &placement.rule;
+    placement.roster.members.get(node).is_some_and(|member| member.takes_work())
+        && !voters.contains(node)
+        && (voters.len() < rule.copies || (rule.is_crowded(voters) && !spreads_badly(placement, node, voters)))
+}
+
+/// Where the rule wants voters spread, a spare gateway is no better than a node of a zone that has its share.
+fn spreads_badly(placement: &Placement, node: &Addr, voters: &[Addr]) -> bool {
+    let rule = &placement.rule;
+    rule.crowds(placement.neighbours(node, voters)) || (rule.spread == Spread::Required && placement.is_spare(node))
 }
 
 /// What speaks against a node as a voter, worst first.
@@ -49,7 +62,7 @@ pub fn next(
             let lacks_role = members.get(node).is_none_or(|member| !member.profile.roles.ledger);
             let load = load.get(node).copied().unwrap_or(0) - usize::from(voters.contains(node));
             let neighbours = placement.neighbours(node, voters);
-            let crowds = placement.rule.crowds(neighbours);
+            let crowds = spreads_badly(placement, node, voters);
             Cost { leaving: leaving(node), dead: dead(node), crowds, lacks_role, neighbours, load }
         };
         // Only the best of each zone can win a seat, whoever has the others.
@@ -96,7 +109,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::members::placement::tests::placement;
+    use crate::members::placement::tests::{gateways_among, placement, with_gateways};
 
     fn converge(placement: &mut Placement, dead: impl Fn(&Addr) -> bool) {
         for _ in 0..50 {
@@ -130,6 +143,20 @@ mod tests {
         }
         for voters in placement.roster.voters.iter() {
             assert!(voters.iter().all(|voter| placement.neighbours(voter, voters) < 2), "{voters:?}");
+        }
+    }
+
+    #[test]
+    fn gateways_take_only_the_seats_that_the_others_are_too_few_for() {
+        let dead = Addr::from("n0005");
+        for (workers, gateways) in [("aaaaa", 0), ("aaabbc", 0), ("aaaa", 1), ("abc", 2)] {
+            let mut placement = with_gateways(workers);
+            Arc::make_mut(&mut placement.roster.members).get_mut(&dead).unwrap().up = false;
+            converge(&mut placement, |node| *node == dead);
+            for voters in placement.roster.voters.iter() {
+                assert_eq!(gateways_among(&placement, voters), gateways, "{workers}");
+                assert!(!can_be_mended(&placement, voters), "{workers}");
+            }
         }
     }
 

@@ -143,7 +143,10 @@ fn worst_failure(world: &World, drained: &[Rc<Machine>], rng: &mut Rng) -> Machi
     let mut zones = BTreeMap::<String, Machines>::new();
     machines.iter().for_each(|machine| zones.entry(machine.zone.borrow().clone()).or_default().push(machine.clone()));
     let places: usize = zones.values().map(|zone| zone.len().min(replicas / 2)).sum();
-    if places >= replicas && rng.chance(0.7) {
+    // Gateways take only the copies that the others are too few for.
+    let workers = zones.values().map(|zone| zone.iter().filter(|machine| !machine.roles.get().is_gateway()).count());
+    let fit = workers.clone().map(|count| count.min(replicas / 2)).sum::<usize>() >= replicas.min(workers.sum());
+    if places >= replicas && fit && rng.chance(0.7) {
         return rng.pick(&Vec::from_iter(zones.into_values())).clone();
     }
     some_of(machines, replicas / 2, rng)

@@ -82,6 +82,33 @@ fn a_zone_can_be_destroyed_once_the_nodes_of_one_that_returned_are_ready() {
     }
 }
 
+/// The only node of its zone has lost its votes, and returns unable to take them back.
+#[test]
+fn a_node_that_cannot_catch_up_keeps_no_other_from_being_ready() {
+    let place = |at: usize, machine: &Machine| drop(machine.zone.replace("aabbca"[at..=at].into()));
+    play_placed(6, Config { replace_after: seconds(5), ..calm() }, place, async |world| {
+        let machines = world.machines();
+        let stuck = &machines[4];
+        world.sim.crash(&stuck.addr);
+        wait(20_000).await;
+        let addr = stuck.addr.clone();
+        world.sim.intercept(move |message| {
+            let is_raft = is(message, Service::RootGroup) || is(message, Service::TeamGroups);
+            only_if(is_raft && !message.is_reply && message.to == addr, Verdict::Lose)
+        });
+        world.boot(stuck);
+        wait(10_000).await;
+        for machine in [&machines[0], &machines[2], &machines[5]] {
+            world.sim.crash(&machine.addr);
+            world.boot(machine);
+            world.until_within(seconds(20), "it is ready", async || machine.ready().ok()).await;
+        }
+        assert!(stuck.ready().is_err());
+        world.let_everything_pass();
+        world.start_all().await;
+    });
+}
+
 #[test]
 fn a_node_that_is_drained_just_after_a_restart_stays_out() {
     for was_drained in [false, true] {

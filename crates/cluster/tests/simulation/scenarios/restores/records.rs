@@ -170,3 +170,19 @@ fn a_number_of_replicas_or_groups_is_either_taken_or_refused() {
         }
     });
 }
+
+#[test]
+fn a_cluster_founded_without_a_number_of_replicas_takes_the_one_that_it_keeps() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        for (replicas, is_refused) in [(1, true), (5, true), (3, false)] {
+            let other = world.newcomers(3, Config { replicas: Some(replicas), ..calm() }, &world.bucket);
+            let machine = other.any();
+            other.boot(&machine);
+            wait(2_000).await;
+            let refusal = machine.mismatch().filter(|cause| cause.contains("--replicas"));
+            assert_eq!(refusal.is_some(), is_refused, "{replicas}: {refusal:?}");
+            other.stop_all();
+        }
+    });
+}
