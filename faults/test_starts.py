@@ -113,3 +113,39 @@ def test_a_stopping_node_finishes_a_trace_that_is_being_read(rig):
     except (OSError, http.client.HTTPException) as error:
         cut = error
     expect(not cut, f"{got // 10**6} of 48 MB were read; the reply ended with {cut!r}")
+
+
+@bug(116)
+@takes(80)
+def test_five_ready_nodes_keep_no_span_in_three_copies(rig):
+    """The bucket is out, so nothing is sealed. One of four nodes is being drained, and a spare is started in its place.
+    A restart ends the drain, and so makes five."""
+    site = rig.site(flags=["--ledger-groups", 2, "--seal-after", "600s"])
+    site.serve(*range(5))
+    site.must("drain", f"127.0.0.1:{site.peer_port(4)}", node=0)
+    site.kill(4)
+    time.sleep(2)
+    first = site.at(0)
+
+    def holders():
+        return [node for node in range(5) if holding(site.folder(node) / "journal", word.encode())]
+
+    for number in range(30):
+        word = f"held-by-{number}-of-them"
+        first.put(first.team(f"t{number}"), [span(1, 1, name=word)])
+        time.sleep(0.3)
+        if 3 in holders():
+            break
+        first.flush()
+    else:
+        missed("node 3 held no extent")
+    site.outage(True)
+    drain = ("drain", f"127.0.0.1:{site.peer_port(3)}")
+    threading.Thread(target=site.cli, args=drain, kwargs={"node": 0}, daemon=True).start()
+    time.sleep(2)
+    site.start(4)
+    site.ready(4, seconds=20)
+    site.kill(3)
+    site.start(3)
+    ready = site.ready(*range(5), seconds=30)
+    expect(not ready or len(holders()) == 5, f"all five are ready, and the span's holders are {holders()}")

@@ -105,3 +105,86 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [growth](growth.md) | Measure how cost grows, since latency can't tell |
 | [live-team](live-team.md) | Measure a team that is sending; its floors, and the baseline of `751130b` |
 | [earlier-runs](earlier-runs.md), [earlier-clusters](earlier-clusters.md) | The figures and methods of earlier builds |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes of the bugs below cost in speed |
+
+## Bugs
+
+One file for each bug that was worked on: who found it, its cause, its fix and its test. The testers were models. [Known issues](../docs/known-issues.md) lists those that are open.
+
+| Bug | What happened |
+|---|---|
+| [1](bug-01-long-phrase-beside-or.md) | A page misjudged a long phrase beside `OR` or `NOT` |
+| [2](bug-02-sums-drop-matches.md) | `sum` and `count_by` dropped matches of a long phrase |
+| [3](bug-03-count-of-no-instant.md) | A long search answered with a state that never existed |
+| [4](bug-04-cut-trace-looks-whole.md) | A cut trace looked whole over HTTP/1.0 |
+| [5](bug-05-outline-with-a-hole.md) | An outline with a hole ended as a whole 200 |
+| [6](bug-06-expiry-repeats-traces.md) | With a retention, paging by trace listed traces twice |
+| [7](bug-07-tool-calls.md) | `@tool` missed calls |
+| [8](bug-08-ninth-branch.md) | The ninth branch of an `OR` of an alias lost hits |
+| [9](bug-09-deleted-field-stays-known.md) | `unknown_fields` never forgot a field |
+| [10](bug-10-doubles.md) | MCP and the command line changed the last digit of doubles |
+| [11](bug-11-log-records-of-format-2.md) | Log records of format 2 were doubled by a resend, and `@event.name` missed them |
+| [12](bug-12-drain-returns-too-soon.md) | `drain` returned while writers still put spans on the node |
+| [13](bug-13-equal-log-records.md) | Equal log records were saved as one |
+| [14](bug-14-folder-of-another-address.md) | One start under another address erased the ledger |
+| [15](bug-15-late-retention.md) | A lifted retention came back, and destroyed spans |
+| [16](bug-16-old-roster-makes-three-copies.md) | After growing to five nodes, a writer still made three copies |
+| [17](bug-17-extents-stay-in-the-old-zone.md) | After zones were added, extents and voters stayed in the old one |
+| [18](bug-18-fill-ins-share-a-zone.md) | With `--roles`, one zone could hold an extent's majority |
+| [19](bug-19-old-disks-believed.md) | A sole voter, or a rolled-back majority, believed its disks |
+| [20](bug-20-four-of-five.md) | Four of five went on with two old disks |
+| [21](bug-21-late-and-broken-off-drains.md) | A late or broken-off drain left five ready nodes with three copies |
+| [22](bug-22-drained-node-still-serves.md) | `drain` said that a serving node could be switched off |
+| [23](bug-23-late-commit.md) | A write that got a 503 was committed later, over a newer copy |
+| [24](bug-24-record-too-long-to-replay.md) | An acknowledged record was too long for any node to replay |
+| [25](bug-25-replicas-ignored.md) | `--replicas` was ignored in silence |
+| [26](bug-26-unsynced-snapshots.md) | A node was ready on snapshots that it had never synced |
+| [27](bug-27-older-field-dropped.md) | Spans in an older protobuf field were dropped with a full success |
+| [28](bug-28-one-phrase-freezes-nodes.md) | One phrase search froze two or three nodes |
+| [29](bug-29-pattern-groups.md) | One pattern took a node of 1 GiB to 3 GiB |
+| [30](bug-30-pattern-steps.md) | Compiling or running a pattern was one step |
+| [31](bug-31-tail-lock.md) | A slow search held its tail's lock |
+| [32](bug-32-refused-writes-pile-up-extents.md) | Refused writes piled up extents until memory ran out |
+| [33](bug-33-cache-takes-the-ledgers-room.md) | The disk cache took the ledger's room, and the cluster stayed dead |
+| [34](bug-34-names-of-one-span.md) | One request took a node of 1 GiB to 1.8 GiB |
+| [35](bug-35-json-trees.md) | MCP calls of 128 KiB took a node to 2.1 GiB |
+| [36](bug-36-giant-span-through-gateway.md) | Giant spans through a gateway take a node past its memory limit |
+| [37](bug-37-long-service-name.md) | A long `service.name` was stored for each span |
+| [38](bug-38-acknowledged-trace-unreadable.md) | An acknowledged trace could not be read |
+| [39](bug-39-full-node-stays-ready.md) | A node whose disk was too full for its journal stayed ready |
+| [40](bug-40-damaged-snapshot.md) | One damaged snapshot kept another node from recovering |
+| [41](bug-41-crash-loop-keeps-voters-in-one-zone.md) | One node in a crash loop kept voters from spreading over zones |
+| [42](bug-42-outage-throttles-writes.md) | Without the bucket, writes were refused after 42 MB |
+| [43](bug-43-survivors-not-found.md) | `accept-loss` threw away what intact survivors held |
+| [44](bug-44-log-over-checkpoint.md) | `accept-loss` destroyed flushed spans |
+| [45](bug-45-resend-lost-with-its-copy.md) | A resend was lost with the copy that it repeated |
+| [46](bug-46-missing-checkpoint.md) | `accept-loss` emptied a group whose checkpoint was missing, and stopped halfway at a corrupt one |
+| [47](bug-47-error-as-listing.md) | An error inside a 200 was read as an empty listing |
+| [48](bug-48-any-404.md) | Any 404 was read as "no such object" |
+| [49](bug-49-flush-without-checkpoint.md) | `flush` succeeded though a checkpoint was lost |
+| [50](bug-50-late-charter.md) | A late PUT of the charter locked a cluster out of its bucket |
+| [51](bug-51-undo-loses-spans.md) | `restore --undo` lost flushed spans |
+| [52](bug-52-backup-ruined.md) | A backup was ruined beside a restore, or by a late DELETE |
+| [53](bug-53-restore-beside-earlier-release.md) | `restore` took the bucket from a running cluster of an earlier release |
+| [54](bug-54-mistyped-second-store.md) | A mistyped second store URL was adopted |
+| [55](bug-55-second-store-unwatched.md) | Only the first store was watched |
+| [59](bug-59-large-checkpoint.md) | `backup` never got a checkpoint that took over 4 s to read |
+| [60](bug-60-deletion-without-bucket.md) | A cluster without its bucket acknowledged a team's deletion |
+| [62](bug-62-dashed-region.md) | Hosts like `s3-eu-west-1.amazonaws.com` were signed for another region |
+| [63](bug-63-journal-readable-by-all.md) | Every local user could read the journal |
+| [64](bug-64-revoked-keys.md) | A revoked key still opened `/mcp` and gateways' doors |
+| [87](bug-87-deletion-breaks-downloads.md) | Deleting any trace broke the download of others |
+| [90](bug-90-dropped-tail-and-any-404.md) | A deflate body's tail was dropped, and `export` took any 404 for a deletion |
+| [91](bug-91-store-url-cut-short.md) | A `?` or `#` in a store URL was cut off |
+| [98](bug-98-two-machines-of-one-name.md) | Two machines of one name split the ledger |
+| [99](bug-99-override-of-a-live-majority.md) | `accept-loss` overwrote a group that had a live majority |
+| [100](bug-100-founders-groups-revived.md) | Two old disks started the founders' groups again |
+| [101](bug-101-node-removed-unnamed.md) | `accept-loss --yes` removed a node that its report had not named |
+| [102](bug-102-holders-spans-dropped.md) | With every voter lost, `accept-loss` dropped spans that all their holders had |
+| [103](bug-103-read-error-deletes-journal.md) | One unreadable journal file had the later ones deleted |
+| [104](bug-104-pages-of-two-copies.md) | Following MCP's `next` missed fields, and joined two copies of a value |
+| [105](bug-105-grpc-final-error-after-pause.md) | After a pause, waiting gRPC exports got a final error |
+| [106](bug-106-paging-stops-at-tied-starts.md) | Paging by trace ended in a 400 at tied start times |
+| [107](bug-107-snippet-not-in-its-value.md) | `read_value` denied a snippet's own words |
+| [112](bug-112-tears-and-rot.md) | A tear taken for damage, and rot for a tear |
+| [114](bug-114-final-400-after-a-pause.md) | A count got a final 400 because its node had been frozen |

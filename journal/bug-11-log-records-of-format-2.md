@@ -36,6 +36,7 @@ observed time. I tried the id for records with only one time, but a search reads
 - An old record with neither body nor severity is like any span of no duration, and is found only by `@name`.
 - A span of just that shape that an earlier release saved is taken for a record. SDKs give every span a kind. A new span is not: its trace id is
   moved behind its other fields, which changes nothing that it says.
+- That move also hits an old record that comes back by `export` and `import`, which is then no longer found. A model tester showed it, and it is open as bug 117.
 - `/v1/fields` lists only fields that are stored.
 
 ## Cost

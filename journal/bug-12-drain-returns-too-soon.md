@@ -1,4 +1,4 @@
-# `drain` returned while writers still put spans on the node
+# Bug 12: `drain` returned while writers still put spans on the node
 
 **Found by** two model testers, on real processes and with no fault. Under writes they drained three ingest nodes and switched each off as its
 `drain` returned. Every team then got a 503, and `accept-loss` gave up 81 to 152 acknowledged spans.

@@ -1,4 +1,4 @@
-# A lifted retention came back, and destroyed spans
+# Bug 15: A lifted retention came back, and destroyed spans
 
 **Found by** a model tester who only dropped packets. A link failed as `retention 1 day` was proposed, and the command went through another node. The operator
 then set `forever`. When the link healed, the kernel delivered the first copy, and 100 of 100 spans expired. A deleted team was listed again in the same way.

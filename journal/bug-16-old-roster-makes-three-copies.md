@@ -1,4 +1,4 @@
-# After growing to five nodes, a writer still made three copies
+# Bug 16: After growing to five nodes, a writer still made three copies
 
 **Found by** a model tester, with one firewall rule: an old node could not call the root leader while two nodes joined. All five were ready. That node and one
 other then lost their disks, and 10 to 20 acknowledged spans were gone.

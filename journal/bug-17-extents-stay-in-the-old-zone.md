@@ -1,4 +1,4 @@
-# After zones were added, extents and voters stayed in the old one
+# Bug 17: After zones were added, extents and voters stayed in the old one
 
 **Found by** two model testers. Five nodes in one zone got five in each of two more. All were ready, and 22 s later the first zone lost its disks. Of 480
 acknowledged spans 310 were gone. The docs admitted only that the voters took up to 20 s to spread.

@@ -1,4 +1,4 @@
-# With `--roles`, one zone could hold an extent's majority
+# Bug 18: With `--roles`, one zone could hold an extent's majority
 
 **Found by** a model tester, on nine nodes with one ingest node in each of three zones. One zone lost its disks, and 4 to 18 acknowledged spans went with it.
 

@@ -1,4 +1,4 @@
-# A late or broken-off drain left five ready nodes with three copies
+# Bug 21: A late or broken-off drain left five ready nodes with three copies
 
 **Found by** two model testers. One drained a node and replaced it under its name, and a copy of `Drain` landed 26 s late. The other broke a drain off and restarted the node.
 Either way the node was draining for good, and two lost disks then stopped the cluster or lost spans.

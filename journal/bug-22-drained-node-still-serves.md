@@ -1,4 +1,4 @@
-# `drain` said that a serving node could be switched off
+# Bug 22: `drain` said that a serving node could be switched off
 
 **Found by** two model testers. One drained by a URL that a departed member had had too, and nothing happened to the live node. For the other, a heartbeat from before
 the node's restart arrived 26 s late, and made the drained node a member again.

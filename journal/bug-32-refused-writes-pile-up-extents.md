@@ -1,4 +1,4 @@
-# Refused writes piled up extents until memory ran out
+# Bug 32: Refused writes piled up extents until memory ran out
 
 **Found by** a model tester, on real processes. With the bucket down and the journals full, 100 clients that each sent one tiny span a second took
 all three nodes from 114 MiB to 2,200 MiB in 100 s, at a limit of 1 GiB.

@@ -1,4 +1,4 @@
-# The disk cache took the ledger's room, and the cluster stayed dead
+# Bug 33: The disk cache took the ledger's room, and the cluster stayed dead
 
 **Found by** a model tester, on real processes with default options. An outage of the bucket filled the journals. Five seconds after the bucket was back, reads had
 filled the cache with the last free bytes of every disk. No Raft group could write, so no seal could commit and nothing was ever freed.

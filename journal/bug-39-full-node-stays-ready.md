@@ -1,4 +1,4 @@
-# A node whose disk was too full for its journal stayed ready
+# Bug 39: A node whose disk was too full for its journal stayed ready
 
 **Found by** a model tester, on real processes. The node confirmed no write, yet `/readyz` was 200 and it logged nothing. So stopping another node, with all three ready, stopped every write.
 

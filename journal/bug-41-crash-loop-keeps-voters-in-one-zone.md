@@ -1,4 +1,4 @@
-# One node in a crash loop kept voters from spreading over zones
+# Bug 41: One node in a crash loop kept voters from spreading over zones
 
 **Found by** a model tester. A zone returned from a long outage while a node of another restarted every 3 s. That other zone was lost 47 s later, and 20 of 24 teams got no answer.
 

@@ -1,4 +1,4 @@
-# Without the bucket, writes were refused after 42 MB
+# Bug 42: Without the bucket, writes were refused after 42 MB
 
 **Found by** a model tester, on real processes. One team sent 4 MB/s to three nodes of 1 GiB during an outage, and 86 of 288 writes were refused. The docs promise 24 extents.
 

@@ -21,3 +21,6 @@ and a `Force` names the log that it was planned on. `GiveUp`, `Repaired` and the
 
 **Tests.** `losses::rescues`, in the simulation. `the_survivors_are_found_whichever_node_is_asked`, `a_majority_that_is_only_cut_off_…` and `the_report_counts_…` failed
 before the fix. Late messages: `a_command_that_arrives_after_…` there, `an_override_that_arrives_after_…` in `mesh`, and the tests of `ledger/revision.rs`.
+
+**Afterwards** a model tester found that a first node with a disk from before the others joined still reported "Nodes that don't answer: none". It asked the voters that the bucket names,
+but did not count them as silent. It does now (`the_report_of_a_loss_names_the_voters_that_an_old_disk_never_knew`).

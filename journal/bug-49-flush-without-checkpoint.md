@@ -19,3 +19,6 @@ a segment is lost, though it still seals and checkpoints everything.
 
 **Tests.** `a_lost_or_corrupt_checkpoint_is_stored_again_by_a_flush_or_in_time`, `a_flush_fails_while_a_segment_is_missing` and
 `no_flush_succeeds_that_a_restore_has_missed` in the simulation's `restores/records.rs`.
+
+**Afterwards** a model tester found that 100 flushes at once took 19 s, since each looked at the bucket in turn. Those that wait together now share a look
+(`flushes_at_once_do_not_each_wait_for_the_others`).

@@ -49,10 +49,14 @@ impl Call for Checkpointed {
     type Reply = Vec<Needed>;
 
     async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<(Vec<Needed>, Vec<u8>)> {
+        let arrived = Instant::now();
         let mut stored = upkeep.checkpoints.get(self.group as usize).ok_or_else(Fault::garbled)?.lock().await;
         let ledger = upkeep.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
         let ledger = ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?;
-        upkeep.secure(self.group, &ledger, &mut stored).await?;
+        // Flushes that waited together share one look at the bucket.
+        if !stored.is_some_and(|stored| stored.durable == ledger.durable && stored.seen > arrived) {
+            upkeep.secure(self.group, &ledger, &mut stored).await?;
+        }
         let segments = ledger.views().flat_map(|(view, _)| view.segments.values());
         let needed = segments.map(|sealed| Needed { object: sealed.segment.object, was_damaged: sealed.damaged });
         Ok((needed.collect(), Vec::new()))
@@ -72,6 +76,7 @@ impl Upkeep {
 
     /// Sees that this state's checkpoint is whole and the newest, and that any restore will go on from it.
     async fn secure(&self, group: u32, ledger: &Ledger, stored: &mut Option<Stored>) -> Outcome<()> {
+        let seen = Instant::now();
         self.bucket.check().await?;
         let (store, charter) = (self.cx.engine.store(), &self.bucket.charter);
         let name = charter.checkpoint_name(group, ledger.durable);
@@ -88,7 +93,7 @@ impl Upkeep {
         for &older in numbers.iter().filter(|&&number| number < ledger.durable) {
             store.delete_named(&charter.checkpoint_name(group, older)).await?;
         }
-        *stored = Some(Stored { durable: ledger.durable, seen: Instant::now() });
+        *stored = Some(Stored { durable: ledger.durable, seen });
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Starts and stops clusters.
 
 use std::{
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -60,11 +60,9 @@ impl Ports {
     }
 
     pub fn claim_within(ports: Range<u16>) -> Ports {
-        // Listening would be no way to tell: a process that another test is just starting has a copy of the socket for a while.
-        let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
         let claim = |base: u16| {
             let claim = TcpListener::bind(("127.0.0.1", base + 31)).ok()?;
-            (base..base + 31).all(is_free).then_some(Ports { base, _claim: claim })
+            (base..base + 31).all(tidewrack_harness::cluster::port_is_free).then_some(Ports { base, _claim: claim })
         };
         eventually("free ports", || ports.clone().step_by(32).find_map(claim))
     }

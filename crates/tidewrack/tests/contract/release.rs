@@ -201,3 +201,19 @@ fn a_node_does_not_start_beside_a_seed_of_the_first_release() {
         said.contains("protocol 1, not 4; stop every node").then_some(())
     });
 }
+
+/// Known issue 117.
+#[test]
+#[should_panic(expected = "the names are lost")]
+fn log_records_of_format_2_keep_their_event_names_when_they_are_posted_again() {
+    let sample = committed_sample(2).with_file_name("logs-v2");
+    let dir = copy_of(&sample);
+    let (_up, cluster) = start_at(13_216, dir.path());
+    let team = cluster.client(&fs::read_to_string(sample.join("api-key")).unwrap());
+    assert_eq!(team.count("@event.name:choice"), 4);
+    for hit in team.search(json!({"group_by": "trace"}))["hits"].as_array().unwrap() {
+        let trace = team.get(&format!("/v1/traces/{}", hit["trace_id"].as_str().unwrap()));
+        team.export(JSON, "identity", trace.body).ok();
+    }
+    assert!(team.count("@event.name:choice") == 4, "the names are lost");
+}

@@ -49,6 +49,8 @@ pub struct Roll<'a> {
     pub answering: BTreeSet<Addr>,
     /// From the best copy of the root group, or else this node's.
     pub roster: Roster,
+    /// The voters that the bucket knows of, which an old roster may not.
+    noted: BTreeSet<Addr>,
 }
 
 impl<'a> Roll<'a> {
@@ -57,9 +59,10 @@ impl<'a> Roll<'a> {
         let (ledger, roster) = (&parts.ledger, parts.members.placement().roster.clone());
         let noted = (0..ledger.group_count).map(|group| ledger.group_voters.last_noted(group));
         let noted = try_join_all(Vec::from_iter(noted.chain([ledger.root_voters.last_noted(0)]))).await?;
-        let mut nodes = BTreeSet::from_iter(noted.into_iter().flatten().flat_map(|noted| noted.voters));
+        let noted = BTreeSet::from_iter(noted.into_iter().flatten().flat_map(|noted| noted.voters));
+        let mut nodes = noted.clone();
         nodes.extend(known.iter().chain(&parts.cx.config.seeds).chain(roster.members.keys()).cloned());
-        let mut roll = Self { parts, answering: [parts.cx.me.clone()].into(), roster };
+        let mut roll = Self { parts, answering: [parts.cx.me.clone()].into(), roster, noted };
         roll.ask(nodes).await;
         roll.inspect_root().await?;
         Ok(roll)
@@ -119,7 +122,7 @@ impl<'a> Roll<'a> {
 
     /// The members that don't answer, and those of `voters`.
     pub fn silent<'v>(&'v self, voters: impl Iterator<Item = &'v Addr>) -> BTreeSet<Addr> {
-        let members = self.roster.members.keys().chain(voters).filter(|node| !self.has_left(node));
+        let members = self.roster.members.keys().chain(&self.noted).chain(voters).filter(|node| !self.has_left(node));
         members.filter(|node| !self.answering.contains(node)).cloned().collect()
     }
 

@@ -46,6 +46,20 @@ fn the_first_node_does_not_go_on_alone_from_a_disk_older_than_the_others() {
 }
 
 #[test]
+fn the_report_of_a_loss_names_the_voters_that_an_old_disk_never_knew() {
+    play(1, calm(), async |world| {
+        let images = world.images();
+        let later = [world.add_machine(), world.add_machine()];
+        world.start_all().await;
+        world.roll_back(&images);
+        world.boot(&world.machines()[0]);
+        wait(3_000).await;
+        let report = world.accept_loss_via(&world.machines()[0], false).await.unwrap();
+        assert!(later.iter().all(|machine| report.contains(machine.addr.as_str())), "{report}");
+    });
+}
+
+#[test]
 fn no_voter_is_added_before_the_bucket_knows() {
     play(1, calm(), async |world| {
         wait(3_000).await;

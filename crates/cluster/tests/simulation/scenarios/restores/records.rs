@@ -186,3 +186,13 @@ fn a_cluster_founded_without_a_number_of_replicas_takes_the_one_that_it_keeps() 
         }
     });
 }
+
+#[test]
+fn flushes_at_once_do_not_each_wait_for_the_others() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        let began = world.sim.now();
+        futures::future::join_all((0..100).map(|_| world.flush())).await;
+        assert!(world.sim.now() - began < seconds(3), "{:?}", world.sim.now() - began);
+    });
+}
