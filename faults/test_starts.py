@@ -115,7 +115,6 @@ def test_a_stopping_node_finishes_a_trace_that_is_being_read(rig):
     expect(not cut, f"{got // 10**6} of 48 MB were read; the reply ended with {cut!r}")
 
 
-@bug(116)
 @takes(80)
 def test_five_ready_nodes_keep_no_span_in_three_copies(rig):
     """The bucket is out, so nothing is sealed. One of four nodes is being drained, and a spare is started in its place.

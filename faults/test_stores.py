@@ -1,10 +1,11 @@
 """Each of a cluster's stores is checked and watched."""
 
+import shutil
 import time
 
-from rig import expect, missed, takes, wait
+from rig import bug, expect, missed, takes, wait
 from rig.api import ADMIN, PATIENCE
-from rig.otlp import batch
+from rig.otlp import NOW, batch, field, request, span
 
 
 def right_and_mistyped_lists(site):
@@ -102,3 +103,25 @@ def test_a_cluster_without_its_bucket_refuses_to_delete_a_team(rig):
         missed("the node did not notice")
     reply = site.once("DELETE", "/v1/admin/teams/acme", ADMIN)
     expect(not reply.ok, f"the deletion got {reply}")
+
+
+@bug(118)
+@takes(30)
+def test_late_log_records_are_saved_in_an_outage_as_spans_are(rig):
+    """The caches are empty, and records of new traces start among the team's saved spans."""
+    site = rig.cluster(flags=["--seal-after", "600s"])
+    key, at = site.team("acme"), NOW + 50
+    site.put(key, batch(1, 2000))
+    site.flush()
+    site.kill(0, 1, 2)
+    for node in range(3):
+        shutil.rmtree(site.folder(node) / "cache", ignore_errors=True)
+    site.serve(0, 1, 2)
+    for node in range(3):
+        site.at(node).put(key, [span(10**9 + node, 1, start=at)])
+    site.outage(True)
+    if not site.at(0).post(key, [span(10**10, 1, start=at)]).ok:
+        missed("a span needed the bucket too")
+    record = field(2, b"\x09" + at.to_bytes(8, "little") + field(9, (10**11).to_bytes(16, "big")))
+    reply = site.at(0).once("POST", "/v1/logs", key, request([record]))
+    expect(reply.ok, f"the record got {reply}")

@@ -188,3 +188,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [107](bug-107-snippet-not-in-its-value.md) | `read_value` denied a snippet's own words |
 | [112](bug-112-tears-and-rot.md) | A tear taken for damage, and rot for a tear |
 | [114](bug-114-final-400-after-a-pause.md) | A count got a final 400 because its node had been frozen |
+| [116](bug-116-ready-with-three-copies.md) | Five ready nodes kept a span in three copies |

@@ -43,6 +43,7 @@ observed time. I tried the id for records with only one time, but a search reads
 
 A team's first log request at a node takes a snapshot. One with records that start among what was saved before then is also a search, and needs the
 bucket. `@event.name` reads the spans whose `name` alone matches, and a count by it reads all matches of no duration. None of this was measured.
+Clusters that never had format 2 pay for the search too, and refuse such records in an outage. That is open as bug 118.
 
 ## Test
 

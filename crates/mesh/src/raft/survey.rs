@@ -156,14 +156,10 @@ impl Survey {
         self.best().is_some_and(|(_, best)| best.membership.get_joint_config().iter().all(is_enough))
     }
 
-    /// How many voters are starting from files that look whole.
-    pub fn unproven(&self) -> usize {
-        let is_unproven = |node: &Addr| self.reports.get(node).is_some_and(|it| it.standing == Standing::Unproven);
-        self.best().map_or(0, |(_, best)| best.membership.voter_ids().filter(is_unproven).count())
-    }
-
-    pub fn has_running(&self) -> bool {
-        self.reports.values().any(|report| report.standing == Standing::Proven)
+    /// How many voters are running, or starting from files that look whole.
+    pub fn whole(&self) -> usize {
+        let is_whole = |node: &Addr| self.reports.get(node).is_some_and(|it| it.standing != Standing::Lost);
+        self.best().map_or(0, |(_, best)| best.membership.voter_ids().filter(is_whole).count())
     }
 
     pub fn latest_vote(&self) -> Option<Vote> {

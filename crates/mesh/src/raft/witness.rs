@@ -1,8 +1,9 @@
 //! A record outside the group, which can show that every log that answers is old.
 //!
 //! A survey assumes that only a minority of disks forgets. But one or two old disks can be a majority of the voters that
-//! the group once had. So a group that starts with no running member asks its witness, and waits for the answer. Only if
-//! more disks agree than may ever fail does it start without one, and it then stops as soon as a leader learns that it was old.
+//! the group once had, and a member that runs may have slept through their change. So without a running majority a member
+//! asks its witness, and waits for the answer. Only if more disks agree than may ever fail does it start without one, and it
+//! then stops as soon as a leader learns that it was old.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,9 +96,9 @@ impl Hearing {
     /// Refuses a survey that the witness contradicts, or may yet. Otherwise it gives the progress that the best log must have.
     pub fn judge(&mut self, survey: &Survey) -> Result<u64, Refusal> {
         let Known { testimony, doubted } = self.heard.0.lock().clone();
-        let Some(witness) = self.witness.clone().filter(|_| doubted || !survey.has_running()) else { return Ok(0) };
+        let Some(witness) = self.witness.clone().filter(|_| doubted || !survey.has_majority()) else { return Ok(0) };
         let Some(Testimony { seating, progress }) = testimony else {
-            return match self.ask(witness).elapsed() < PATIENCE || survey.unproven() <= MOST_OLD {
+            return match self.ask(witness).elapsed() < PATIENCE || survey.whole() <= MOST_OLD {
                 true => refuse("it waits for the bucket to say whether its log is the latest"),
                 false => Ok(0),
             };

@@ -199,3 +199,42 @@ fn two_old_disks_do_not_revive_the_founders_groups() {
         });
     }
 }
+
+/// One founder sleeps through the change of voters, so it still runs the founding groups when it wakes.
+#[test]
+fn a_founder_that_was_paused_does_not_vouch_for_an_old_disk() {
+    let roles = tidewrack_cluster::Roles { ledger: false, ..calm().roles };
+    for access in [Access::Full, Access::Expired] {
+        play(3, Config { replicas: Some(3), roles, replace_after: seconds(5), ..calm() }, async |world| {
+            let (founders, images) = (world.machines(), world.images());
+            world.sim.pause(&founders[1].addr);
+            let later = [(); 3].map(|()| world.add_machine());
+            for machine in &later {
+                machine.roles.set(tidewrack_cluster::Roles { ledger: true, ..roles });
+                world.boot(machine);
+            }
+            wait(60_000).await;
+            world.sim.crash(&founders[2].addr);
+            world.sim.disk(&founders[2].addr).wipe();
+            world.boot(&founders[2]);
+            world.save_via(&later[0], &[span(1)]).await;
+            world.flush_via(&later[0]).await;
+            wait(5_000).await;
+            let addrs = Vec::from_iter(world.machines().iter().map(|machine| machine.addr.clone()));
+            world.sim.partition(&addrs[..3], &addrs[3..]);
+            world.sim.partition(&addrs[1..2], &addrs[2..3]);
+            world.set_all_access(access);
+            world.sim.power_loss(&founders[0].addr);
+            world.sim.disk(&founders[0].addr).roll_back(&images[0]);
+            world.boot(&founders[0]);
+            world.sim.resume(&founders[1].addr);
+            for _ in 0..4 {
+                assert_eq!(world.spans_via(&founders[0]).await, None);
+            }
+            world.set_all_access(Access::Full);
+            world.sim.heal();
+            world.start_all().await;
+            assert_eq!(world.spans().await, [span(1)]);
+        });
+    }
+}

@@ -102,6 +102,7 @@ fn a_restored_cluster_waits_for_a_groups_first_state() {
         // The new cluster may be replacing its own.
         let left = named(&world.bucket, "checkpoints").await;
         assert!(!left.is_empty() && !old.iter().any(|path| left.contains(path)), "the old cluster's are deleted");
+        new.until("one is left", async || (named(&world.bucket, "checkpoints").await.len() == 1).then_some(())).await;
     });
 }
 
