@@ -228,9 +228,7 @@ fn a_founder_that_was_paused_does_not_vouch_for_an_old_disk() {
             world.sim.disk(&founders[0].addr).roll_back(&images[0]);
             world.boot(&founders[0]);
             world.sim.resume(&founders[1].addr);
-            for _ in 0..4 {
-                assert_eq!(world.spans_via(&founders[0]).await, None);
-            }
+            world.assert_nobody_serves(&founders[..1]).await;
             world.set_all_access(Access::Full);
             world.sim.heal();
             world.start_all().await;
