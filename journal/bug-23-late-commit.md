@@ -19,8 +19,10 @@ The tester's sketch left a case: the client resends the *sealed* copy that stood
 
 Letting an overtaken span simply lose was ruled out. The rest of its request would be seen to come later, and yet its copy would not stand.
 
-A model tester then found two costs. With 32 clients updating one span, 5% of writes starved, since each round has one winner. So on its second try a request does lose, if none of its spans would stand. Requests that also bring other spans
-still take turns. And large resends filled the team's allowance, so a part with over 512 leaves only its sequence number.
+A model tester then found two costs. Large resends filled the team's allowance, so a part with over 512 leaves only its sequence number. And with 32 clients updating one span, 5% of writes starved, since each round has one winner.
+
+For that, a request was made to lose on its second try if none of its spans would stand. This was wrong twice, as the next tester showed: its rival could be the very late commit that the rule is for, and two spans could lose to
+two rivals, which no order explains. It was taken out again, and the starving is open as bug 119.
 
 ## Cost
 

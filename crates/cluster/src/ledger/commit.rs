@@ -7,7 +7,7 @@ use tidewrack_mesh::Addr;
 use super::{
     Advice, Change, Content, Done, Extent, Part, Refusal,
     account::{Account, Staged},
-    settle::{Fate, Seen, Settled},
+    settle::{Fate, Settled},
 };
 
 /// A team's writes are refused while it has more unsealed extents than this for each of its writers.
@@ -112,7 +112,7 @@ impl Account {
         request: u64,
         key: &[u8; 32],
         (mut parts, staged): (Vec<Arc<Part>>, usize),
-        seen: Option<Seen>,
+        seen: Option<u64>,
         context: Context,
     ) -> Result<Done, Refusal> {
         if let Some(retain_from) = self.judged_by(request) {

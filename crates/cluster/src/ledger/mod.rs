@@ -37,7 +37,6 @@ mod tests;
 pub use account::{Deleted, MAX_PURGING};
 pub use group::{Checkpoint, Ledger, RETIRED_MS};
 pub use records::*;
-pub use settle::Seen;
 pub use view::*;
 
 /// A team's number. Its remainder by the number of groups is the team's group.

@@ -102,9 +102,9 @@ pub enum TeamCommand {
         key: [u8; 32],
         parts: Vec<Arc<Part>>,
         staged: usize,
-        /// Released formats have none.
+        /// A sequence number that the team had reached when this was proposed. Released formats have none.
         #[serde(with = "tidewrack_index::stored::since_4")]
-        seen: Option<super::Seen>,
+        seen: Option<u64>,
     },
     Delete {
         key: [u8; 32],

@@ -5,21 +5,12 @@
 
 use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 
-use serde::{Deserialize, Serialize};
 use tidewrack_index::Mark;
 
 use super::{Part, account::Account};
 
 /// The ledger remembers the spans of a part that [repeat](Fate::Repeats) others one by one, unless they are more than this.
 const NAMED_REPEATS: usize = 512;
-
-/// A sequence number that the team had reached when a commit was proposed.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Seen {
-    pub sequence: u64,
-    /// It was read after the request had arrived, so whatever is saved later may count as sent later.
-    pub is_fresh: bool,
-}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fate {
@@ -40,14 +31,14 @@ pub struct Settled {
 impl Account {
     /// `None` if it would undo a request after the one `seen`. Without that it follows the rules of formats 2 and 3.
     /// A request has each identity once, so its parts are settled against earlier requests only.
-    pub(super) fn settle(&self, parts: &[Arc<Part>], seen: Option<Seen>) -> Option<Settled> {
+    pub(super) fn settle(&self, parts: &[Arc<Part>], seen: Option<u64>) -> Option<Settled> {
         let (settings, saved) = (&self.view.settings, self.view.sequence + 1);
         // These may have been lost with their holders. A holder that has just taken a part has all of that extent.
         let doubtful = LazyCell::new(|| {
             let others = self.view.extents.iter().filter(|(id, _)| parts.iter().all(|part| part.extent != **id));
             BTreeSet::from_iter(others.flat_map(|(_, extent)| extent.sequences()))
         });
-        let (mut all_fates, mut marks, mut has_yielded) = (Vec::new(), Vec::new(), false);
+        let (mut all_fates, mut marks) = (Vec::new(), Vec::new());
         for part in parts {
             let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());
             let (repeats, mut fates) = (LazyCell::new(|| self.repeats.standing(part)), Vec::new());
@@ -67,14 +58,10 @@ impl Account {
                     }
                     (Some(copy), Some(seen)) if copy.version.end == version.end && copy.version != version => {
                         let mut sent = repeats[index as usize].into_iter().chain([copy]);
-                        match sent.any(|copy| copy.saved > seen.sequence) {
-                            true if seen.is_fresh => {
-                                has_yielded = true;
-                                Fate::Loses
-                            }
-                            false if self.repeated_in_bulk <= seen.sequence => Fate::Stands,
-                            _ => return None,
+                        if self.repeated_in_bulk > seen || sent.any(|copy| copy.saved > seen) {
+                            return None;
                         }
+                        Fate::Stands
                     }
                     _ => Fate::Stands,
                 };
@@ -89,9 +76,7 @@ impl Account {
             all_fates.push(fates);
         }
         marks.shrink_to_fit();
-        // A request may pass for one that came just before its rivals only if nothing shows that it came after them.
-        let shows = || all_fates.iter().flatten().any(|&fate| fate != Fate::Loses);
-        (!has_yielded || !shows()).then_some(Settled { fates: all_fates, marks })
+        Some(Settled { fates: all_fates, marks })
     }
 
     pub(super) fn remember_repeats(&mut self, saved: u64, part: &Arc<Part>, repeats: &[bool]) {

@@ -17,7 +17,7 @@ struct Team {
     batches: u32,
     requests: u64,
     /// What its commits say they have seen, if not all.
-    seen: Option<Seen>,
+    seen: Option<u64>,
 }
 
 fn key(span: u64) -> SpanKey {
@@ -26,10 +26,6 @@ fn key(span: u64) -> SpanKey {
 
 fn version(end: u64, text: u8) -> Version {
     Version { end, digest: [text; 16] }
-}
-
-fn seen(sequence: u64) -> Seen {
-    Seen { sequence, is_fresh: false }
 }
 
 fn at(time: u64) -> retention::Now {
@@ -81,7 +77,7 @@ impl Team {
 
     fn commit(&mut self, part: Part) -> Result<Done, Refusal> {
         self.requests += 1;
-        let seen = self.seen.or(Some(seen(self.view().sequence)));
+        let seen = self.seen.or(Some(self.view().sequence));
         self.run(TeamCommand::Commit { request: self.requests, key: KEY, parts: vec![Arc::new(part)], staged: 0, seen })
     }
 
@@ -139,18 +135,6 @@ fn an_exact_resend_stands_only_if_its_copy_is_unsealed_in_another_extent() {
 }
 
 #[test]
-fn an_overtaken_request_yields_to_its_rival_unless_another_span_would_show_it() {
-    let mut team = Team::new();
-    let extent = team.open();
-    team.save(extent, 1, version(5, 1)).unwrap();
-    team.seen = Some(Seen { sequence: 0, is_fresh: true });
-    let mixed = team.part(extent, vec![(key(1), version(5, 2)), (key(2), version(5, 2))]);
-    assert!(matches!(team.commit(mixed), Ok(Done::Overtaken(_))));
-    assert!(matches!(team.save(extent, 1, version(5, 2)), Ok(Done::Saved { .. })));
-    assert_eq!((team.marks(), team.view().extents[&extent].sequences().count()), (vec![], 1));
-}
-
-#[test]
 fn large_resends_take_no_memory_and_are_not_undone_either() {
     let mut team = Team::new();
     let extent = team.open();
@@ -159,7 +143,7 @@ fn large_resends_take_no_memory_and_are_not_undone_either() {
         team.commit(part).unwrap();
     }
     assert_eq!(team.ledger.views().next().unwrap().1, 1_000);
-    team.seen = Some(Seen { sequence: 2, is_fresh: true });
+    team.seen = Some(2);
     assert!(matches!(team.save(extent, 1, version(5, 2)), Ok(Done::Overtaken(_))));
 }
 
@@ -173,7 +157,7 @@ fn a_commit_undoes_no_request_that_it_has_not_seen() {
         let second = team.open();
         team.save(second, 1, version(5, if is_resend { 1 } else { 2 })).unwrap();
         let before = team.view();
-        team.seen = Some(seen(1));
+        team.seen = Some(1);
         assert!(matches!(team.save(second, 1, version(5, 3)), Ok(Done::Overtaken(Advice { sequence: 2, .. }))));
         assert_eq!(team.view(), before);
         // A later end stands in any order.
@@ -245,7 +229,7 @@ fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
     let parts = vec![Arc::new(team.part(last, vec![(key(2), version(7, 1))]))];
     team.run(TeamCommand::Stage { request: 99, spans: 1, parts }).unwrap();
     assert_eq!(team.view().sequence, 3, "staging shows nothing");
-    team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1, seen: Some(seen(0)) }).unwrap();
+    team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1, seen: Some(0) }).unwrap();
     assert_eq!(team.marks(), [(1, 3), (2, 4)]);
 }
 
@@ -261,7 +245,7 @@ fn a_request_commits_whole_and_once() {
         key: KEY,
         parts: parts.to_vec(),
         staged,
-        seen: Some(seen(0)),
+        seen: Some(0),
     };
     assert_eq!(team.run(commit(1, &parts, 0)), Err(Refusal::Gone));
     assert_eq!(team.run(commit(2, &parts[..1], 1)), Err(Refusal::Gone), "its staged part has expired");
@@ -469,7 +453,7 @@ fn a_commit_that_is_retried_is_told_the_cutoff_that_judged_it() {
     team.run(retain(Some(1_000), 100)).unwrap();
     let extent = team.open();
     let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 1))]))];
-    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(seen(0)) };
+    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(0) };
     for nonce in [101, 102] {
         assert!(matches!(team.run(commit.clone()), Ok(Done::Saved { retain_from: 4_000, .. })));
         team.run(retain(None, nonce)).unwrap();

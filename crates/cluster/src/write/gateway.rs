@@ -33,7 +33,7 @@ use crate::{
         cpu::cpu_if,
         fault::{Fault, Outcome},
     },
-    ledger::{Advice, Answer, Done, Part, Query, Refusal, Seen, TeamCommand, TeamId},
+    ledger::{Advice, Answer, Done, Part, Query, Refusal, TeamCommand, TeamId},
     members::Placement,
 };
 
@@ -291,7 +291,7 @@ impl Attempt {
     /// Returns the cutoff of retention that the spans were judged by.
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<u64> {
         let began = Instant::now();
-        let mut seen = Seen { sequence: self.gate.advice.lock().sequence, is_fresh: false };
+        let mut seen = self.gate.advice.lock().sequence;
         let retain_from = loop {
             let (request, key) = (self.request, self.caller.key);
             let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen: Some(seen) };
@@ -301,7 +301,7 @@ impl Attempt {
                     break retain_from;
                 }
                 // Its client is still waiting, so it may come after what has overtaken it.
-                Done::Overtaken(Advice { sequence, .. }) => seen = Seen { sequence, is_fresh: true },
+                Done::Overtaken(Advice { sequence, .. }) => seen = sequence,
                 _ => return Err(Fault::garbled()),
             }
         };
