@@ -3,7 +3,7 @@
 import os
 import time
 
-from rig import background, bug, expect, now, sleep_until, takes
+from rig import background, bug, expect, now, side_by_side, sleep_until, takes
 from rig.client import raw_post
 from rig.load import Fleet, flood
 from rig.otlp import prose, request, span
@@ -106,3 +106,18 @@ def test_starved_nodes_do_not_take_each_other_for_dead(rig):
     statuses = flood(rig, site, lambda n: sent.replace(mark.to_bytes(8, "big"), n.to_bytes(8, "big")), 200, 30)()
     taken = verdicts_of_death() - before
     expect(not taken, f"nodes took a peer for dead {taken} times; the flood got {statuses}")
+
+
+@bug(119)
+@takes(30)
+def test_many_clients_can_update_one_span_with_equal_end_times(rig):
+    site = rig.cluster()
+    key, end, refused = site.team("acme"), now() + 12, []
+
+    def client(_):
+        while now() < end:
+            reply = site.post(key, [span(1, 1, {"state": os.urandom(8).hex()})])
+            refused.extend([] if reply.ok else [reply])
+
+    side_by_side(32, client)
+    expect(not refused, f"{len(refused)} writes were refused")

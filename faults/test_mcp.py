@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from rig import expect
+from rig import bug, expect
 from rig.otlp import NOW, SECOND, span
 
 LASTING = {f"llm.input_messages.{i}.message.{part}": "x" for i in range(500) for part in ("role", "content")}
@@ -57,3 +57,16 @@ def test_read_value_finds_the_words_of_a_snippet(rig):
     assert "an Müller" in snippet["text"]
     part = site.tool(key, "read_value", field=snippet["field"], decode=True, find="an Müller", **IDS)
     expect("error" not in part, f"the snippet is {snippet['text']!r}, and read_value says {part}")
+
+
+@bug(121)
+def test_the_cursor_of_fields_passes_no_name_of_control_characters(rig):
+    site = rig.single()
+    key, names, more = site.team("a"), [], {}
+    site.put(key, [span(1, 1, {f"f{i:02}" + "\x01" * 200: "x" for i in range(20)})])
+    while more is not None:
+        page = site.tool(key, "list_fields", max_bytes=4096, **more)
+        if "error" not in page:
+            names += page["untrusted_trace_data"]["fields"]
+            more = page["next_cursor"] and {"cursor": page["next_cursor"]}
+    expect(len(names) == 22, f"{len(names)} of 22 names")

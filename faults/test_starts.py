@@ -5,6 +5,7 @@ import struct
 import threading
 import time
 import zlib
+from contextlib import closing
 from signal import SIGTERM
 
 from rig import bug, expect, missed, takes, wait
@@ -12,6 +13,7 @@ from rig.api import PATIENCE
 from rig.client import open_trace
 from rig.files import flip_bit, holding, overwrite
 from rig.otlp import batch, blob, span
+from rig.proxies import StoreProxy
 
 
 @bug(61)
@@ -115,12 +117,15 @@ def test_a_stopping_node_finishes_a_trace_that_is_being_read(rig):
     expect(not cut, f"{got // 10**6} of 48 MB were read; the reply ended with {cut!r}")
 
 
+@bug(116)
 @takes(80)
 def test_five_ready_nodes_keep_no_span_in_three_copies(rig):
-    """The bucket is out, so nothing is sealed. One of four nodes is being drained, and a spare is started in its place.
-    A restart ends the drain, and so makes five."""
+    """The store refuses segments, so nothing is sealed. One of four nodes is being drained, and a spare is started in
+    its place. A restart ends the drain, and so makes five."""
     site = rig.site(flags=["--ledger-groups", 2, "--seal-after", "600s"])
-    site.serve(*range(5))
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    bucket, refusal = proxy.url("/live"), (503, b"<Error><Code>SlowDown</Code></Error>")
+    site.serve(*range(5), bucket=bucket)
     site.must("drain", f"127.0.0.1:{site.peer_port(4)}", node=0)
     site.kill(4)
     time.sleep(2)
@@ -138,13 +143,27 @@ def test_five_ready_nodes_keep_no_span_in_three_copies(rig):
         first.flush()
     else:
         missed("node 3 held no extent")
-    site.outage(True)
+    proxy.rule = lambda method, target: refusal if method == "PUT" and "/data" in target else None
     drain = ("drain", f"127.0.0.1:{site.peer_port(3)}")
     threading.Thread(target=site.cli, args=drain, kwargs={"node": 0}, daemon=True).start()
     time.sleep(2)
-    site.start(4)
+    site.start(4, bucket=bucket)
     site.ready(4, seconds=20)
     site.kill(3)
-    site.start(3)
+    site.start(3, bucket=bucket)
     ready = site.ready(*range(5), seconds=30)
     expect(not ready or len(holders()) == 5, f"all five are ready, and the span's holders are {holders()}")
+
+
+@bug(120)
+@takes(60)
+def test_options_that_were_accepted_still_start_a_cluster_that_has_grown(rig):
+    site, replicas = rig.cluster(), ["--replicas", 3]
+    site.kill(0, 1, 2)
+    site.start(*range(5), flags=replicas)
+    if not site.ready(*range(5), seconds=60):
+        missed("the option was refused at once")
+    time.sleep(3)
+    site.kill(*range(5))
+    site.start(*range(5), flags=replicas)
+    expect(site.ready(*range(5), seconds=20), "the nodes don't start again")

@@ -12,9 +12,9 @@ A starting node does not wait for extents that it holds itself (`members/protect
 
 ## Fix
 
-None of its own. Since [bug 19](bug-19-old-disks-believed.md) no voter is added while the bucket is down, so the restarted node waits for that, and the case no longer shows.
-The cause is still there. An outage that spares small records and stops only seals might show it, and has not been tried.
+None yet. After [bug 19](bug-19-old-disks-believed.md) the tester's script passed, since no voter is added while the bucket is down, and the bug was wrongly taken off the list.
+The next tester refused only the uploads of segments. It showed again, and two lost disks then lost a span.
 
 ## Test
 
-`five_ready_nodes_keep_no_span_in_three_copies` in `faults/test_starts.py`. The tester's script failed on the build before that fix.
+`five_ready_nodes_keep_no_span_in_three_copies` in `faults/test_starts.py`, which is expected to fail.
