@@ -24,6 +24,7 @@ pub mod root;
 pub mod rule;
 mod settle;
 mod spread;
+pub mod strays;
 pub mod v1;
 mod view;
 

@@ -171,6 +171,12 @@ pub struct Settings {
     /// The traces of the deletions up to this number are left only in dead rows, so searches need not be told of them.
     #[serde(with = "tidewrack_index::stored::since_3")]
     pub buried_through: u64,
+    /// Sequence numbers that were given up, and whose marks can't be repaired while a segment is damaged. Those stay as they are.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub undecided: BTreeSet<u64>,
+    /// By extent, the batches that wait to be saved again after a loss.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub strays: BTreeMap<u64, super::strays::Strays>,
 }
 
 /// One team at one position of the ledger. Cloning it is cheap.

@@ -206,7 +206,7 @@ impl RunningJob {
     fn keep(&self, view: &View, bounds: &[Bounds], own_extent: Option<u64>) -> (Keep, u64) {
         let others =
             view.extents.iter().filter(|(id, _)| Some(**id) != own_extent).flat_map(|(_, extent)| extent.sequences());
-        let unsealed: BTreeSet<u64> = others.chain(view.settings.lost.iter().copied()).collect();
+        let unsealed: BTreeSet<u64> = others.chain(&view.settings.lost | &view.settings.undecided).collect();
         let marks = bounds.iter().flat_map(|&bounds| view.marks_within(bounds));
         let mut marks: Vec<_> =
             marks.filter(|mark| mark.replaced == mark.saved || !unsealed.contains(&mark.replaced)).collect();

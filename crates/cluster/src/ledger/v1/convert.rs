@@ -79,7 +79,6 @@ fn view(old: &old::View) -> View {
 fn settings(old: &old::Settings) -> Settings {
     let old::Settings { name, keys, retention, retain_from, horizon, compact_through, lost } = old.clone();
     Settings {
-        buried_through: 0,
         name,
         keys,
         retention,
@@ -88,7 +87,7 @@ fn settings(old: &old::Settings) -> Settings {
         horizon,
         compact_through,
         lost,
-        deleted: false,
+        ..Settings::default()
     }
 }
 

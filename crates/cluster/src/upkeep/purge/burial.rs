@@ -72,7 +72,8 @@ impl Upkeep {
         };
         let marks = |sealed: &Sealed| {
             let since = asked.get(&sealed.id()).copied().unwrap_or(sealed.marked_through);
-            view.marks_within(sealed.bounds()).filter(move |mark| since < mark.replaced && mark.replaced <= through)
+            let due = view.marks_within(sealed.bounds()).filter(move |mark| since < mark.replaced);
+            due.filter(|mark| mark.replaced <= through && !view.settings.undecided.contains(&mark.replaced))
         };
         let due = view.segments.values().filter(is_free);
         let due = due.filter(|sealed| marks(sealed).next().is_some() || can_forget(view, sealed));

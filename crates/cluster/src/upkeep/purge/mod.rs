@@ -65,7 +65,8 @@ impl Team {
 impl Upkeep {
     /// `led` only says whether there is anything to do, since this node may have lost the lead unawares.
     async fn take_turn(&self, led: &View, team: &mut Team, cleared: &Cleared) -> Outcome<()> {
-        if !led.settings.lost.is_empty() {
+        let may_decide = !led.settings.undecided.is_empty() && !led.segments.values().any(|sealed| sealed.damaged);
+        if !led.settings.lost.is_empty() || may_decide {
             return self.repair(led.team).await;
         }
         if team.retried.elapsed() > RETRY_DAMAGED {
