@@ -40,7 +40,10 @@ pub use page::PAGE;
 pub use read::{Prefetching, Reuse, Suspect};
 pub use shares::{Share, Shares};
 pub use shortage::Resident;
-pub use store::{ChecksumMatched, Credentials, Store, StoreConfig, StoreError, Unanswered, Upload};
+pub use store::{
+    ChecksumMatched, Credentials, Store, StoreConfig, StoreError, Unanswered, Unfinished, Upload, UploadListing,
+    Uploaded,
+};
 pub use work::Work;
 
 /// A hash map that behaves the same in every run, as the simulation requires. Users choose none of its keys.

@@ -6,10 +6,11 @@
 //! DIR/.lock                             held while a store runs
 //! ```
 //!
-//! The files are the only state, so a test can damage or remove an object while the store runs. Unfinished uploads do
+//! The files are the only state of objects, so a test can damage or remove an object while the store runs. Unfinished uploads do
 //! not survive a restart.
 
 use std::{
+    collections::HashMap,
     fs::{self, File, Metadata},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
@@ -35,6 +36,8 @@ pub struct Files {
     partial: PathBuf,
     /// Makes a write's check of its condition and its rename one step.
     renaming: Mutex<()>,
+    /// The bucket and key of each multipart upload, by its id.
+    unfinished: Mutex<HashMap<String, (String, String)>>,
     _lock: File,
 }
 
@@ -67,7 +70,13 @@ impl Files {
         let partial = root.join(".partial");
         missing_is_fine(fs::remove_dir_all(&partial))?;
         fs::create_dir(&partial)?;
-        Ok(Files { root: root.to_owned(), partial, renaming: Mutex::new(()), _lock: lock })
+        Ok(Files {
+            root: root.to_owned(),
+            partial,
+            renaming: Mutex::new(()),
+            unfinished: Mutex::default(),
+            _lock: lock,
+        })
     }
 
     /// Where an object lives. `bucket` has been checked to be a plain name.
@@ -138,10 +147,20 @@ impl Files {
     }
 
     /// Starts a multipart upload and returns its id.
-    pub fn begin_upload(&self) -> Result<String> {
+    pub fn begin_upload(&self, bucket: &str, key: &str) -> Result<String> {
         let id = format!("{:032x}", fastrand::u128(..));
         fs::create_dir(self.upload(&id)?)?;
+        self.unfinished.lock().insert(id.clone(), (bucket.to_owned(), key.to_owned()));
         Ok(id)
+    }
+
+    /// The keys and ids of the bucket's unfinished uploads whose keys start with `prefix`, in order.
+    pub fn uploads(&self, bucket: &str, prefix: &str) -> Vec<(String, String)> {
+        let unfinished = self.unfinished.lock();
+        let wanted = unfinished.iter().filter(|(_, (other, key))| other == bucket && key.starts_with(prefix));
+        let mut uploads = Vec::from_iter(wanted.map(|(id, (_, key))| (key.clone(), id.clone())));
+        uploads.sort_unstable();
+        uploads
     }
 
     pub fn add_part(&self, upload: &str, number: u16, draft: NamedTempFile) -> Result<Version> {
@@ -173,7 +192,9 @@ impl Files {
     }
 
     pub fn end_upload(&self, upload: &str) -> Result<()> {
-        fs::remove_dir_all(self.upload(upload)?).map_err(if_missing(Error::NO_SUCH_UPLOAD))
+        fs::remove_dir_all(self.upload(upload)?).map_err(if_missing(Error::NO_SUCH_UPLOAD))?;
+        self.unfinished.lock().remove(upload);
+        Ok(())
     }
 
     fn upload(&self, id: &str) -> Result<PathBuf> {

@@ -1,4 +1,4 @@
-//! GetObject, HeadObject and ListObjectsV2.
+//! GetObject, HeadObject, ListObjectsV2 and ListMultipartUploads.
 
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
 
@@ -128,4 +128,24 @@ pub async fn list(files: Arc<Files>, head: &Head, bucket: String) -> Result<Repl
         Ok(xml::send(StatusCode::OK, &page))
     })
     .await
+}
+
+/// Serves one page of a bucket's unfinished uploads.
+pub fn list_uploads(files: &Files, head: &Head, bucket: String) -> Result<Reply> {
+    if head.parameter("delimiter").is_some() {
+        return Err(Error::UNSUPPORTED);
+    }
+    let most = head.parameter("max-uploads").map_or(Ok(MAX_PAGE), str::parse);
+    let most = most.map_err(|_| Error::bad("InvalidArgument", "max-uploads is malformed"))?.clamp(1, MAX_PAGE);
+    let (after_key, after_id) = (head.parameter("key-marker").unwrap_or(""), head.parameter("upload-id-marker"));
+    let is_later = |(key, id): &(String, String)| {
+        key.as_str() > after_key || (key == after_key && after_id.is_some_and(|after| id.as_str() > after))
+    };
+    let mut later = files.uploads(&bucket, head.parameter("prefix").unwrap_or("")).into_iter().filter(is_later);
+    let upload = Vec::from_iter(later.by_ref().take(most).map(|(key, upload_id)| xml::Upload { key, upload_id }));
+    let (next_key_marker, next_upload_id_marker) =
+        upload.last().map(|last| (last.key.clone(), last.upload_id.clone())).unwrap_or_default();
+    let is_truncated = later.next().is_some();
+    let page = xml::ListMultipartUploadsResult { bucket, next_key_marker, next_upload_id_marker, is_truncated, upload };
+    Ok(xml::send(StatusCode::OK, &page))
 }

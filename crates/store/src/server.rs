@@ -206,6 +206,10 @@ impl Store {
                 sleep(fate.listing).await;
                 read::list(self.files.clone(), head, bucket).await
             }
+            ("GET", false, None) if has("uploads") => {
+                sleep(fate.listing).await;
+                read::list_uploads(&self.files, head, bucket)
+            }
             ("HEAD" | "PUT", false, None) if head.query.is_empty() => Ok(reply(StatusCode::OK, "")),
             ("PUT", true, _) => {
                 let payload = Payload::of_upload(head, body, fate);

@@ -47,7 +47,8 @@ impl Change<'_> {
     }
 
     pub async fn begin_upload(self) -> Result<Reply> {
-        let upload_id = blocking(move || self.files.begin_upload()).await?;
+        let (bucket, key) = (self.bucket.clone(), self.key.clone());
+        let upload_id = blocking(move || self.files.begin_upload(&bucket, &key)).await?;
         let begun = xml::InitiateMultipartUploadResult { bucket: self.bucket, key: self.key, upload_id };
         Ok(xml::send(StatusCode::OK, &begun))
     }

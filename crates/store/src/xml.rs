@@ -99,3 +99,20 @@ pub struct CompleteMultipartUploadResult {
     pub key: String,
     pub e_tag: String,
 }
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+pub struct ListMultipartUploadsResult {
+    pub bucket: String,
+    pub next_key_marker: String,
+    pub next_upload_id_marker: String,
+    pub is_truncated: bool,
+    pub upload: Vec<Upload>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+pub struct Upload {
+    pub key: String,
+    pub upload_id: String,
+}

@@ -20,10 +20,18 @@ mod reply;
 mod retry;
 mod s3;
 mod throttle;
+mod unfinished;
 mod upload;
 mod window;
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use contact::Contact;
@@ -39,7 +47,8 @@ pub use s3::StoreConfig;
 use serde::{Deserialize, Serialize};
 pub(crate) use throttle::{Throttle, Turn};
 use tokio::time::Instant;
-pub use upload::Upload;
+pub use unfinished::{Unfinished, UploadListing};
+pub use upload::{Upload, Uploaded};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::page::{Run, pages_of};
@@ -127,6 +136,7 @@ struct Endpoint {
     parts: Option<Arc<dyn MultipartStore>>,
     /// If there is one, reads of pages go through it.
     ranged: Option<Arc<ranged::Client>>,
+    lister: Option<Arc<unfinished::Lister>>,
     prefix: Path,
     backoff: Arc<Backoff>,
     contact: Arc<Mutex<Contact>>,
@@ -134,7 +144,15 @@ struct Endpoint {
 
 impl Endpoint {
     fn new(objects: Arc<dyn ObjectStore>, parts: Option<Arc<dyn MultipartStore>>) -> Self {
-        Self { objects, parts, ranged: None, prefix: Path::default(), backoff: Arc::default(), contact: Arc::default() }
+        Self {
+            objects,
+            parts,
+            ranged: None,
+            lister: None,
+            prefix: Path::default(),
+            backoff: Arc::default(),
+            contact: Arc::default(),
+        }
     }
 
     fn path(&self, rest: &str) -> Path {
@@ -159,8 +177,19 @@ impl Endpoint {
     }
 
     async fn put(&self, path: &Path, payload: &PutPayload, mode: PutMode) -> Result<Put, StoreError> {
+        self.put_counting(path, payload, mode, &AtomicU32::new(0)).await
+    }
+
+    async fn put_counting(
+        &self,
+        path: &Path,
+        payload: &PutPayload,
+        mode: PutMode,
+        tries: &AtomicU32,
+    ) -> Result<Put, StoreError> {
         use object_store::Error::{AlreadyExists, PermissionDenied, Precondition};
         let put = || async {
+            tries.fetch_add(1, Relaxed);
             match self.objects.put_opts(path, payload.clone(), mode.clone().into()).await {
                 Ok(result) if result.extensions.get::<ChecksumMatched>().is_some() => Ok(Put::Checked),
                 Ok(_) => Ok(Put::Unchecked),
@@ -232,6 +261,12 @@ impl Store {
     fn locate(&self, id: u128) -> (usize, Path) {
         let (index, name) = self.name(id);
         (index, self.endpoints[index].path(&name))
+    }
+
+    /// The object that belongs at this path of an endpoint, if any does.
+    fn id_at(&self, endpoint: usize, path: Path) -> Option<u128> {
+        let id = u128::from_str_radix(path.filename()?, 16).ok()?;
+        (self.locate(id) == (endpoint, path)).then_some(id)
     }
 
     /// How long to wait before an object is asked for again, after so many failures.
@@ -375,11 +410,7 @@ impl Store {
     pub fn list(&self) -> BoxStream<'static, Result<u128, StoreError>> {
         let list = |(at, endpoint): (usize, &Endpoint)| {
             let store = self.clone();
-            let id = move |path: Path| {
-                let id = u128::from_str_radix(path.filename()?, 16).ok()?;
-                (store.locate(id) == (at, path)).then_some(id)
-            };
-            endpoint.list("data").try_filter_map(move |path| std::future::ready(Ok(id(path))))
+            endpoint.list("data").try_filter_map(move |path| std::future::ready(Ok(store.id_at(at, path))))
         };
         stream::iter(Vec::from_iter(self.endpoints.iter().enumerate().map(list))).flatten().boxed()
     }

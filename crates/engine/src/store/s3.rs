@@ -21,7 +21,10 @@ use object_store::{
 };
 use reqwest::Url;
 
-use super::{ChecksumMatched, Credentials, Endpoint, Store, StoreError, absence::Subject, ranged, retry::Backoff};
+use super::{
+    ChecksumMatched, Credentials, Endpoint, Store, StoreError, absence::Subject, ranged, retry::Backoff,
+    unfinished::Lister,
+};
 
 /// A store that has compared a body with this header repeats it in its reply.
 const CHECKSUM: &str = "x-amz-checksum-crc64nvme";
@@ -190,6 +193,8 @@ fn endpoint(
         return Err("expected http(s)://host[:port]/bucket[/prefix]".into());
     }
     let backoff = Arc::new(Backoff::seeded(RandomState::new().hash_one(())));
+    let direct = Direct { tls: url.scheme() == "https", backoff: backoff.clone(), authorization: None };
+    let client = direct.connect(&ClientOptions::default())?;
     let builder = AmazonS3Builder::new()
         .with_endpoint(url.origin().ascii_serialization())
         .with_allow_http(true)
@@ -200,12 +205,14 @@ fn endpoint(
         .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_unsigned_payload(true)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_http_connector(Direct { tls: url.scheme() == "https", backoff: backoff.clone(), authorization: None });
+        .with_http_connector(direct);
     let s3 = Arc::new(builder.build()?);
     let prefix = Path::from_url_path(prefix)?;
     let ranged =
         Some(Arc::new(ranged::Client::new(s3.credentials().clone(), &region, &url, bucket, &prefix, backoff.clone())?));
-    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, prefix, backoff, contact: Arc::default() })
+    let bucket_url = format!("{}/{bucket}", url.origin().ascii_serialization());
+    let lister = Some(Arc::new(Lister { client, keys: s3.credentials().clone(), region, bucket_url }));
+    Ok(Endpoint { objects: s3.clone(), parts: Some(s3), ranged, lister, prefix, backoff, contact: Arc::default() })
 }
 
 #[cfg(test)]

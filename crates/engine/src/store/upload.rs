@@ -1,6 +1,12 @@
 //! Writing an object as pages, in one request or, if it is large, in parts.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use object_store::{
@@ -41,6 +47,15 @@ pub struct Upload {
     multipart: Option<Multipart>,
     /// The condition of a single put.
     mode: PutMode,
+}
+
+/// An object that is whole in the store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Uploaded {
+    /// Its length.
+    pub len: u64,
+    /// The request that makes it was sent more than once. Another try may yet land, and bring it back after its deletion.
+    pub may_return: bool,
 }
 
 impl Upload {
@@ -110,7 +125,12 @@ impl Upload {
     }
 
     /// Ends the object, and returns its length once it is known to be whole in the store.
-    pub async fn finish(mut self) -> Result<u64, StoreError> {
+    pub async fn finish(self) -> Result<u64, StoreError> {
+        Ok(self.finish_with_report().await?.len)
+    }
+
+    /// The same, for an object that will be deleted some day.
+    pub async fn finish_with_report(mut self) -> Result<Uploaded, StoreError> {
         if !self.len.is_multiple_of(PAGE as u64) {
             self.end_page();
         }
@@ -118,23 +138,25 @@ impl Upload {
     }
 
     /// No put is without a condition, or a try that was given up could land damaged after the one that was checked.
-    async fn store_whole(self) -> Result<u64, StoreError> {
+    async fn store_whole(self) -> Result<Uploaded, StoreError> {
         let Self { store, endpoint, path, id, len, buffer, multipart, mode, .. } = self;
         let failed = |error| match error {
             StoreError::Corrupt(_) => StoreError::damaged_upload(&path),
             StoreError::Gone(_) => StoreError::Unavailable(format!("the object store did not keep {path}")),
             error => error,
         };
+        let tries = AtomicU32::new(0);
+        let uploaded = || Uploaded { len, may_return: tries.load(Relaxed) > 1 };
         if let Some(mut multipart) = multipart {
             multipart.send(buffer.into());
-            if multipart.complete(&endpoint).await? != Put::Checked {
+            if multipart.complete(&endpoint, &tries).await? != Put::Checked {
                 store.check(id, len, 0..len).await.map_err(failed)?;
             }
-            return Ok(len);
+            return Ok(uploaded());
         }
         let (payload, start) = (PutPayload::from(buffer), Instant::now());
         for refusals in 1.. {
-            let put = endpoint.put(&path, &payload, mode.clone()).await?;
+            let put = endpoint.put_counting(&path, &payload, mode.clone(), &tries).await?;
             match if put == Put::Checked { Ok(()) } else { store.check(id, len, 0..len).await } {
                 Ok(()) => break,
                 // S3 answers 409 while another write is under way, such as an earlier try, and asks for a retry.
@@ -144,7 +166,7 @@ impl Upload {
                 Err(error) => return Err(failed(error)),
             }
         }
-        Ok(len)
+        Ok(uploaded())
     }
 }
 
@@ -187,9 +209,10 @@ impl Multipart {
         self.in_flight.push_back(Spawned::new(put));
     }
 
-    async fn complete(mut self, endpoint: &Endpoint) -> Result<Put, StoreError> {
+    async fn complete(mut self, endpoint: &Endpoint, tries: &AtomicU32) -> Result<Put, StoreError> {
         self.wait_until_in_flight(0).await?;
         let complete = || async {
+            tries.fetch_add(1, Relaxed);
             match self.store.complete_multipart(&self.path, &self.id, self.sent.clone()).await {
                 Ok(_) => Ok(Ok(())),
                 Err(error) if HOPELESS.iter().any(|code| error.to_string().contains(code)) => Ok(Err(error)),
@@ -216,10 +239,22 @@ impl Drop for Multipart {
     /// Parts that are left behind take space, and no listing of objects shows them.
     fn drop(&mut self) {
         if let (false, Ok(runtime)) = (self.completed, tokio::runtime::Handle::try_current()) {
-            let (store, path, id) = (self.store.clone(), self.path.clone(), self.id.clone());
-            let backoff = self.backoff.clone();
-            runtime
-                .spawn(async move { backoff.persist(Timeout::moving(0), || store.abort_multipart(&path, &id)).await });
+            runtime.spawn(abort(self.store.clone(), self.backoff.clone(), self.path.clone(), self.id.clone()));
         }
     }
+}
+
+pub(super) async fn abort(
+    store: Arc<dyn MultipartStore>,
+    backoff: Arc<Backoff>,
+    path: Path,
+    id: MultipartId,
+) -> Result<(), StoreError> {
+    let abort = || async {
+        match store.abort_multipart(&path, &id).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            outcome => outcome,
+        }
+    };
+    backoff.persist(Timeout::moving(0), abort).await
 }

@@ -12,6 +12,7 @@ mod replies;
 mod scripted;
 mod store;
 mod throttling;
+mod unfinished;
 
 use std::sync::Arc;
 

@@ -14,7 +14,7 @@ use crate::{
     upload,
 };
 
-fn config(urls: Vec<String>, secret_key: &str) -> StoreConfig {
+pub fn config(urls: Vec<String>, secret_key: &str) -> StoreConfig {
     let (access_key, secret_key, session_token) = ("tester".into(), secret_key.into(), Some("token".into()));
     StoreConfig {
         urls,

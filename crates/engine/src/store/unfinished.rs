@@ -1,0 +1,168 @@
+//! Multipart uploads that were neither completed nor aborted. Their parts stay in the bucket, and no listing of objects
+//! shows them. The general client can't list them.
+
+use std::sync::Arc;
+
+use http::StatusCode;
+use object_store::{
+    aws::{AwsAuthorizer, AwsCredentialProvider},
+    client::{HttpClient, HttpRequest, HttpRequestBody},
+    path::Path,
+};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Deserialize;
+
+use super::{Store, StoreError, ranged::error_code, retry::Timeout, upload::abort};
+
+/// An upload of an object that has not ended.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Unfinished {
+    /// The object that it would become.
+    pub object: u128,
+    upload: String,
+}
+
+/// What a store's endpoints say of their unfinished uploads.
+#[derive(Debug, Default, PartialEq)]
+pub struct UploadListing {
+    /// The uploads of those that tell.
+    pub uploads: Vec<Unfinished>,
+    /// Why one does not: it lacks the call, or the keys lack the permission.
+    pub refusal: Option<String>,
+}
+
+/// Sends S3's `ListMultipartUploads`.
+pub(super) struct Lister {
+    pub client: HttpClient,
+    pub keys: AwsCredentialProvider,
+    pub region: String,
+    pub bucket_url: String,
+}
+
+#[derive(Deserialize)]
+enum Document {
+    ListMultipartUploadsResult(Page),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Page {
+    is_truncated: bool,
+    #[serde(default)]
+    next_key_marker: String,
+    #[serde(default)]
+    next_upload_id_marker: String,
+    #[serde(default)]
+    upload: Vec<Listed>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Listed {
+    key: String,
+    upload_id: String,
+}
+
+fn failure(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> object_store::Error {
+    object_store::Error::Generic { store: "S3", source: cause.into() }
+}
+
+impl Lister {
+    /// The page after a key and an upload's id, which are empty for the first. The inner error is a refusal.
+    async fn page(
+        &self,
+        prefix: &Path,
+        (key, upload): &(String, String),
+    ) -> object_store::Result<Result<Page, String>> {
+        let mut url = format!("{}?uploads=", self.bucket_url);
+        // No folder is added to the prefix, since MinIO takes any prefix for a whole key.
+        let parameters = [("prefix", prefix.as_ref()), ("key-marker", key), ("upload-id-marker", upload)];
+        for (name, value) in parameters.into_iter().filter(|(_, value)| !value.is_empty()) {
+            url += &format!("&{name}={}", utf8_percent_encode(value, NON_ALPHANUMERIC));
+        }
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        *request.uri_mut() = url.parse().map_err(failure)?;
+        AwsAuthorizer::new(&*self.keys.get_credential().await?, "s3", &self.region)
+            .try_authorize(&mut request, None)?;
+        let reply = self.client.execute(request).await.map_err(failure)?;
+        read_page(reply.status(), &reply.into_body().bytes().await.map_err(failure)?)
+    }
+}
+
+/// Only the code of an error is passed on, since S3 may quote the credentials.
+fn read_page(status: StatusCode, body: &[u8]) -> object_store::Result<Result<Page, String>> {
+    match (error_code(body), quick_xml::de::from_reader(body)) {
+        (Some(code @ ("AccessDenied" | "NotImplemented" | "MethodNotAllowed")), _) => Ok(Err(code.to_owned())),
+        (None, Ok(Document::ListMultipartUploadsResult(page)))
+            if status.is_success() && !(page.is_truncated && page.next_key_marker.is_empty()) =>
+        {
+            Ok(Ok(page))
+        }
+        (code, _) => {
+            let what = code.unwrap_or("a reply that is not S3's");
+            Err(failure(format!("a listing of uploads got HTTP status {status} with {what}")))
+        }
+    }
+}
+
+impl Store {
+    /// The unfinished uploads of objects that are not named. As in [`Self::list`], those of others are left out.
+    pub async fn unfinished(&self) -> Result<UploadListing, StoreError> {
+        let mut listing = UploadListing::default();
+        for (at, endpoint) in self.endpoints.iter().enumerate() {
+            let Some(lister) = &endpoint.lister else { continue };
+            let mut next = Some(Default::default());
+            while let Some(after) = next.take() {
+                match endpoint.backoff.persist(Timeout::LISTING, || lister.page(&endpoint.prefix, &after)).await? {
+                    Err(refusal) => listing.refusal = Some(refusal),
+                    Ok(page) => {
+                        let own = |Listed { key, upload_id }| {
+                            Some(Unfinished { object: self.id_at(at, Path::parse(key).ok()?)?, upload: upload_id })
+                        };
+                        listing.uploads.extend(page.upload.into_iter().filter_map(own));
+                        next = page.is_truncated.then_some((page.next_key_marker, page.next_upload_id_marker));
+                    }
+                }
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Removes an upload's parts, unless it has ended.
+    pub async fn abort(&self, unfinished: &Unfinished) -> Result<(), StoreError> {
+        let (index, path) = self.locate(unfinished.object);
+        let endpoint = &self.endpoints[index];
+        let Some(parts) = &endpoint.parts else { return Ok(()) };
+        abort(Arc::clone(parts), endpoint.backoff.clone(), path, unfinished.upload.clone()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_page_is_a_listing_and_only_a_lasting_refusal_excuses_one() {
+        let read = |status: u16, body: &str| {
+            let page = read_page(StatusCode::from_u16(status).unwrap(), body.as_bytes());
+            page.map(|page| page.map(|page| page.upload.len())).map_err(|error| error.to_string())
+        };
+        let page = |inside: &str| {
+            let namespace = "http://s3.amazonaws.com/doc/2006-03-01/";
+            format!(
+                r#"<?xml version="1.0"?><ListMultipartUploadsResult xmlns="{namespace}">{inside}</ListMultipartUploadsResult>"#
+            )
+        };
+        let upload = "<Upload><Key>k</Key><UploadId>u</UploadId><Owner><ID>o</ID></Owner></Upload>";
+        let whole = page(&format!("<KeyMarker/><NextKeyMarker/><IsTruncated>false</IsTruncated>{upload}{upload}"));
+        assert_eq!(read(200, &whole), Ok(Ok(2)));
+        for body in [&whole[..whole.len() - 40], &page("<IsTruncated>true</IsTruncated>"), &page(""), "<html/>", ""] {
+            assert!(read(200, body).is_err(), "{body}");
+        }
+        let error = |code: &str| format!("<Error><Code>{code}</Code><Token-0>secret</Token-0></Error>");
+        assert_eq!(read(403, &error("AccessDenied")), Ok(Err("AccessDenied".into())));
+        for (status, code) in [(200, "InternalError"), (400, "ExpiredToken"), (403, "RequestTimeTooSkewed")] {
+            assert!(read(status, &error(code)).is_err_and(|cause| cause.ends_with(code)));
+        }
+    }
+}
