@@ -114,6 +114,48 @@ async fn removed_text_leaves_the_disk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn removed_text_leaves_files_that_other_streams_keep() {
+    let has = |disk: &SimDisk, text: &str| {
+        disk.files().values().any(|file| file.windows(text.len()).any(|window| window == text.as_bytes()))
+    };
+    let (disk, journal) = fresh().await;
+    fill(&journal, 4, 5).await;
+    journal.remove(1);
+    let (cut_off, ()) = tokio::join!(journal.append(4, 0, record(4, 0)), async {
+        tokio::task::yield_now().await;
+        journal.remove(4);
+    });
+    assert!(cut_off.is_err() && has(&disk, "stream 1"));
+    sleep(Duration::from_secs(21)).await;
+    assert!(!has(&disk, "stream 1") && !has(&disk, "stream 4"));
+    journal.append(0, 5, record(0, 5)).await.unwrap();
+
+    // Without its first record, a start does not know the stream.
+    let mut file = disk.files()[FIRST_FILE].to_vec();
+    let at = file.windows(17).position(|window| window == b"stream 2 record 0").unwrap();
+    file[at] = 0;
+    disk.open().write_atomic(FIRST_FILE, file.into()).await.unwrap();
+    let journal = after_power_loss(&disk).await;
+    sleep(Duration::from_secs(21)).await;
+    assert!(!has(&disk, "tream 2"));
+    drop(journal);
+    let journal = after_power_loss(&disk).await;
+    assert_eq!((journal.streams(), journal.len(0), journal.len(3)), (vec![0, 3], 6, 5));
+    assert_intact(&journal).await;
+}
+
+#[tokio::test]
+async fn erasing_on_a_real_disk_spares_the_neighbours() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, mut expected) = (LocalDisk::open(folder.path()).unwrap(), large(100_000).to_vec());
+    disk.appender("file").append(vec![large(100_000)]).await.unwrap();
+    let ranges = vec![5..9, 4_000..50_001, 99_000..100_000];
+    ranges.iter().for_each(|range| expected[range.start as usize..range.end as usize].fill(0));
+    disk.erase("file", ranges).await.unwrap();
+    assert!(disk.read("file", 0..100_000).await.unwrap() == expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_file_that_one_start_cannot_read_costs_no_later_file() {
     let (disk, journal) = fresh().await;
     for index in 0..2 {

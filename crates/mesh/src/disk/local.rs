@@ -11,7 +11,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rustix::{fs::Mode, io::Errno};
+use rustix::{
+    fs::{FallocateFlags, Mode},
+    io::Errno,
+};
 
 use super::direct::End;
 use super::{Appender, Disk, DiskFuture, FileInfo};
@@ -223,6 +226,17 @@ impl Disk for LocalDisk {
             let file = File::options().write(true).open(path)?;
             file.set_len(len.min(file.metadata()?.len()))?;
             disk.sync_file(path, &file)
+        })
+    }
+
+    fn erase(&self, name: &str, ranges: Vec<Range<u64>>) -> DiskFuture<()> {
+        self.blocking(name, move |_, path| {
+            let (file, hole) =
+                (File::options().write(true).open(path)?, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+            for range in ranges {
+                rustix::fs::fallocate(&file, hole, range.start, range.end - range.start)?;
+            }
+            file.sync_all()
         })
     }
 

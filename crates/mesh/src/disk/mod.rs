@@ -59,6 +59,9 @@ pub trait Disk: Send + Sync {
     /// Shortens a file, durably.
     fn truncate(&self, name: &str, len: u64) -> DiskFuture<()>;
 
+    /// Turns ranges of a file into zeros, durably, and keeps its length. It must have no appender.
+    fn erase(&self, name: &str, ranges: Vec<Range<u64>>) -> DiskFuture<()>;
+
     /// Creates or replaces a whole file, durably. After an error or a power loss it has the old or the new content.
     fn write_atomic(&self, name: &str, content: Bytes) -> DiskFuture<()>;
 

@@ -10,7 +10,7 @@
 //! A record is cut into parts of 1 MiB; the last is shorter, and an empty record has one empty part. Its parts may lie
 //! in several files, among those of other records. The header checksum also covers the file's number and the
 //! fragment's offset, so that a stale block or a look-alike inside a record is never taken for a fragment. After
-//! damage, reading goes on at the next mark that starts a valid fragment.
+//! damage, reading goes on at the next mark that starts a valid fragment. A fragment that was erased is zeros.
 
 use std::io;
 use std::ops::Range;
@@ -21,7 +21,7 @@ const MAGIC: &[u8; 8] = b"tidejrnl";
 const VERSION: u32 = 1;
 const MARK: &[u8; 4] = b"\xf7TW\xc1";
 const PART: u32 = 1 << 20;
-const FILE_HEADER: usize = 16;
+pub(super) const FILE_HEADER: usize = 16;
 const HEADER: usize = 40;
 
 pub(super) fn file_name(number: u64) -> String {
@@ -132,9 +132,10 @@ impl Fragment {
     }
 }
 
-/// Finds the valid fragments of a file. Returns how many bytes belong to none, apart from the zeros at its end.
+/// Finds the valid fragments of a file. Returns how many bytes belong to none, apart from zeros.
 pub(super) fn scan(file: u64, content: &[u8], mut each: impl FnMut(Fragment, Place)) -> usize {
-    let (mut at, mut valid) = (0, FILE_HEADER);
+    let stray = |range: Range<usize>| content.get(range).unwrap_or_default().iter().filter(|&&byte| byte != 0).count();
+    let (mut at, mut valid_end, mut damaged) = (0, FILE_HEADER, 0);
     let marks = memchr::memmem::Finder::new(MARK);
     while let Some(skipped) = marks.find(&content[at..]) {
         at += skipped;
@@ -143,8 +144,9 @@ pub(super) fn scan(file: u64, content: &[u8], mut each: impl FnMut(Fragment, Pla
             continue;
         };
         each(fragment, Place { file, offset: at as u64, len: fragment.stored_len() as u32 });
+        damaged += stray(valid_end..at);
         at += fragment.stored_len();
-        valid += fragment.stored_len();
+        valid_end = at;
     }
-    content.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1).saturating_sub(valid)
+    damaged + stray(valid_end..content.len())
 }

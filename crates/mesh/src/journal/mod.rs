@@ -1,7 +1,7 @@
 //! A node's one log of numbered records in many streams.
 //!
 //! The streams share files, so that one sync saves whatever all of them have waiting. A file is deleted once every
-//! stream with a record in it has been removed. The layout is in `format`.
+//! stream with a record in it has been removed, and until then the records of removed streams are erased in place. The layout is in `format`.
 
 mod format;
 mod recover;
@@ -187,7 +187,7 @@ impl Journal {
         self.shared.state.lock().streams()
     }
 
-    /// Forgets a stream. While other streams keep its files, some of it may be back after a restart.
+    /// Forgets a stream. Its records leave the disk within 20 s, and until then some may be back after a restart.
     pub fn remove(&self, stream: u128) {
         self.shared.state.lock().remove(stream);
         self.shared.work.notify_one();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use super::format::{self, Place, parts};
 use super::state::{FileUse, State};
@@ -24,7 +25,7 @@ pub(super) async fn recover(disk: &dyn Disk) -> io::Result<(State, u64)> {
             continue;
         };
         format::check_version(&file.name, &content)?;
-        state.files.insert(number, FileUse { len: file.len, live: 0 });
+        state.files.insert(number, FileUse { len: file.len, live: 0, littered: Some(Instant::now()) });
         let damaged = format::scan(number, &content, |fragment, place| {
             let record = (fragment.stream, fragment.index, fragment.record_len);
             found.entry(record).or_default().insert(fragment.part, place);

@@ -1,12 +1,14 @@
 //! What the journal knows in memory: where each saved record is, and what waits to be written.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::Instant;
 
 use super::JournalError;
-use super::format::{Fragment, Place, parts};
+use super::format::{FILE_HEADER, Fragment, Place, parts};
 
 /// One stream's share of a write, so that a huge record holds others up for a few milliseconds at a time.
 const STREAM_TURN: usize = 2 << 20;
@@ -29,6 +31,14 @@ pub(super) struct FileUse {
     pub len: u64,
     /// Fragments in it that belong to a stream.
     pub live: usize,
+    /// Since when it may have bytes that belong to none, and are not erased.
+    pub littered: Option<Instant>,
+}
+
+impl FileUse {
+    pub fn litter(&mut self) {
+        self.littered.get_or_insert_with(Instant::now);
+    }
 }
 
 #[derive(Default)]
@@ -144,7 +154,10 @@ impl State {
     pub fn written(&mut self, batch: &[(Fragment, Place)]) {
         for turn in batch.chunk_by(|a, b| a.0.stream == b.0.stream) {
             let id = turn[0].0.stream;
-            let Some(stream) = self.streams.get_mut(&id).filter(|stream| stream.writing) else { continue };
+            let Some(stream) = self.streams.get_mut(&id).filter(|stream| stream.writing) else {
+                self.files.entry(turn[0].1.file).or_default().litter();
+                continue;
+            };
             stream.writing = false;
             for (fragment, place) in turn {
                 stream.places.push(*place);
@@ -205,7 +218,25 @@ impl State {
 
     fn release(&mut self, places: &[Place]) {
         for place in places {
-            self.files.entry(place.file).and_modify(|file| file.live -= 1);
+            self.files.entry(place.file).and_modify(|file| file.live -= 1).and_modify(FileUse::litter);
         }
+    }
+
+    /// By file, the ranges that belong to no stream, in those that have had litter since `latest` or before.
+    pub fn take_litter(&mut self, latest: Instant) -> BTreeMap<u64, Vec<Range<u64>>> {
+        let mut used = BTreeMap::new();
+        for (&number, file) in &mut self.files {
+            if file.littered.take_if(|since| *since <= latest).is_some() {
+                used.insert(number, vec![0..FILE_HEADER as u64, file.len..file.len]);
+            }
+        }
+        for place in self.streams.values().map(|stream| &stream.places).chain(self.stranded.values()).flatten() {
+            used.entry(place.file).and_modify(|used| used.push(place.offset..place.end()));
+        }
+        for ranges in used.values_mut() {
+            ranges.sort_unstable_by_key(|range| range.start);
+            *ranges = ranges.windows(2).map(|pair| pair[0].end..pair[1].start).filter(|gap| !gap.is_empty()).collect();
+        }
+        used
     }
 }

@@ -1,19 +1,23 @@
 //! The one task that changes the journal's files.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::format::{self, Fragment, Place};
+use super::state::FileUse;
 use super::{JournalError, Shared};
 use crate::Appender;
 
 const FILE_BYTES: u64 = 32 << 20;
-/// On a quiet node a file would otherwise stay in use for days, and keep the text of removed streams.
+/// On a quiet node a file would otherwise stay in use for days.
 const FILE_AGE: Duration = Duration::from_secs(60);
+/// The fragments of removed streams are erased in rounds, once they have waited for so long. Most files are deleted before that.
+const ERASE_EVERY: Duration = Duration::from_secs(10);
 /// Others write to the disk too, so the estimate of its free space doesn't last. Near the reserve it is not trusted at all.
 const FREE_CHECK: Duration = Duration::from_millis(250);
 
@@ -38,6 +42,7 @@ impl Writer {
     }
 
     pub async fn run(mut self) {
+        let mut erased = Instant::now();
         loop {
             let batch = self.shared.state.lock().next_batch();
             if !batch.is_empty() {
@@ -50,8 +55,11 @@ impl Writer {
                 }
             }
             self.delete_unused(batch.is_empty());
+            if erased.elapsed() >= ERASE_EVERY {
+                self.erase_litter(std::mem::replace(&mut erased, Instant::now()));
+            }
             if batch.is_empty() {
-                self.shared.work.notified().await;
+                timeout_at(erased + ERASE_EVERY, self.shared.work.notified()).await.ok();
             }
         }
     }
@@ -75,6 +83,7 @@ impl Writer {
             // A later sync of this file could succeed without these bytes, so it takes no more.
             tracing::error!(%error, "a write to the journal failed; carrying on in a new file");
             let _ = self.shared.disk.truncate(&name, synced_len).await;
+            self.shared.state.lock().files.entry(file.number).or_default().litter();
             return Err(error.into());
         }
         self.open = Some(file);
@@ -103,6 +112,25 @@ impl Writer {
         }
         self.free -= bytes;
         Ok(())
+    }
+
+    /// Other streams may keep a file for long, and the text of a removed one must not wait for them.
+    fn erase_litter(&mut self, latest: Instant) {
+        let mut litter = self.shared.state.lock().take_litter(latest);
+        litter.retain(|_, ranges| !ranges.is_empty());
+        // An appender would write its last block again.
+        self.open.take_if(|file| litter.contains_key(&file.number));
+        let shared = self.shared.clone();
+        tokio::spawn(async move {
+            for (number, ranges) in litter {
+                if let Err(error) = shared.disk.erase(&format::file_name(number), ranges).await
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    tracing::warn!(%error, "can't erase sealed or deleted spans from a journal file, and will try again");
+                    shared.state.lock().files.entry(number).and_modify(FileUse::litter);
+                }
+            }
+        });
     }
 
     /// Deleting a large file can take long, so writes don't wait for it.

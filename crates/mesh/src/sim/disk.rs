@@ -325,6 +325,17 @@ impl Disk for Folder {
         })
     }
 
+    fn erase(&self, name: &str, ranges: Vec<Range<u64>>) -> DiskFuture<()> {
+        self.slowly(name, move |device, path| {
+            let content = &mut device.file(path)?.content;
+            for range in ranges {
+                let [start, end] = [range.start, range.end].map(|at| at.min(content.len() as u64) as usize);
+                content[start..end].fill(0);
+            }
+            Ok(())
+        })
+    }
+
     fn write_atomic(&self, name: &str, content: Bytes) -> DiskFuture<()> {
         self.slowly(name, move |device, path| {
             if device.free() < content.len() as u64 {
