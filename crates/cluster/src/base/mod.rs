@@ -16,6 +16,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use tidewrack_engine::Engine;
 use tidewrack_mesh::{Addr, Network};
+use tokio::time::Instant;
 
 use self::{delegate::Delegated, metrics::Metrics, random::Random, space::Space, tasks::Tasks};
 use crate::Config;
@@ -35,6 +36,8 @@ pub struct Context {
     pub tasks: Tasks,
     pub stopping: AtomicBool,
     delegated: Delegated,
+    /// When the node started, by both of its clocks.
+    started: (u64, Instant),
 }
 
 impl Context {
@@ -53,6 +56,7 @@ impl Context {
             me,
             network,
             engine,
+            started: (wall_clock(), Instant::now()),
             wall_clock,
             random,
             metrics,
@@ -63,5 +67,10 @@ impl Context {
         });
         cx.serve::<delegate::Extend>(&cx);
         cx
+    }
+
+    /// The wall clock, without any jump ahead that it has made since the node started.
+    pub fn steady_clock(&self) -> u64 {
+        (self.wall_clock)().min(self.started.0.saturating_add(self.started.1.elapsed().as_nanos() as u64))
     }
 }

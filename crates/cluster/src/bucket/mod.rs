@@ -14,6 +14,7 @@
 //! | `{cluster}/voters` | the root group's voters, as earlier releases noted them |
 //! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |
 //! | `{cluster}/roll-call`, `{cluster}/present` | while a command asks whether a node runs: the question, and the answer |
+//! | `{cluster}/clock` | nothing; its date tells the store's time |
 //! | `{cluster}/predecessor` | in format 3, the [`Charter`] that a restore replaced with this cluster's |
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
@@ -22,7 +23,7 @@
 //! followed by its XXH3-64.
 //!
 //! Any request may land minutes late, so no whole record is written over, and none that is still of use has a name that
-//! was ever deleted. The exceptions decide nothing about data: the roll call, and `charter`, which running nodes mend.
+//! was ever deleted. The exceptions hold nothing about data: the roll call, `clock`, and `charter`, which running nodes mend.
 //!
 //! The charter's version stands for the whole cluster's. A node refuses to start on a later one, and a running node
 //! stops changing the bucket. So a release must raise it, in both places, before it stores anything in a new format.

@@ -251,6 +251,7 @@ impl Ledger {
                 account.bury(epoch, segment, burial, clean_through)
             }
             TeamCommand::Buried { epoch, through } => account.buried(epoch, through),
+            TeamCommand::CatchUp { time } => Ok(account.catch_up(time)),
         });
         if ends_job && self.durable == durable {
             self.abandoned += 1;

@@ -148,6 +148,10 @@ pub enum TeamCommand {
         epoch: Epoch,
         through: u64,
     },
+    /// Moves the cutoff of retention on to where it is at this time, which has been shown to have passed.
+    CatchUp {
+        time: u64,
+    },
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.

@@ -73,6 +73,12 @@ impl Account {
         self.move_cutoff(if most.saturating_add(SKEW) < before { most } else { least.clamp(before, fastest) });
     }
 
+    pub fn catch_up(&mut self, time: u64) -> Done {
+        let Settings { retention, retain_from, .. } = *self.view.settings;
+        self.move_cutoff(retain_from.max(cutoff(retention, time)));
+        Done::Plain
+    }
+
     fn move_cutoff(&mut self, to: u64) {
         let (before, sequence) = (self.view.settings.retain_from, self.view.sequence);
         if to < before {

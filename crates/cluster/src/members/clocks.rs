@@ -27,7 +27,10 @@ const PATIENCE: Duration = Duration::from_millis(900);
 
 /// Asks a node for its Unix time in nanoseconds.
 #[derive(Serialize, Deserialize)]
-pub struct ReadClock;
+pub enum ReadClock {
+    Wall,
+    Steady,
+}
 
 impl Call for ReadClock {
     const SERVICE: Service = Service::Clock;
@@ -36,24 +39,37 @@ impl Call for ReadClock {
     type Reply = u64;
 
     async fn serve(self, cx: Arc<Context>, _: Bytes) -> Outcome<(u64, Vec<u8>)> {
-        Ok(((cx.wall_clock)(), Vec::new()))
+        let time = match self {
+            Self::Wall => (cx.wall_clock)(),
+            Self::Steady => cx.steady_clock(),
+        };
+        Ok((time, Vec::new()))
     }
 }
 
 impl Members {
     /// What most of a few members' clocks vouch for.
     pub async fn now(&self) -> Option<Now> {
+        self.read_clocks(ReadClock::Wall).await
+    }
+
+    /// A time that most of them have reached without a jump while their nodes ran.
+    pub async fn steady_time(&self) -> Option<u64> {
+        Some(self.read_clocks(ReadClock::Steady).await?.earliest)
+    }
+
+    async fn read_clocks(&self, clock: ReadClock) -> Option<Now> {
         let placement = self.placement();
         let members = placement.roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
         let mut witnesses = self.healthy_first(&placement, members.map(|(node, _)| node.clone()).collect());
         witnesses.truncate(WITNESSES);
-        let read = async |node: &Addr| timeout(PATIENCE, self.cx.call(node, &ReadClock)).await.ok()?.ok();
+        let read = async |node: &Addr| timeout(PATIENCE, self.cx.call(node, &clock)).await.ok()?.ok();
         let readings = join_all(witnesses.iter().map(read)).await.into_iter().flatten().collect();
         // A roster that is only assumed from the seeds may have a single one of many members.
         Now::agreed(readings, witnesses.len().min(2)).filter(|_| placement.roster.version > 0)
     }
 
-    /// The same, if that leaves no doubt about the time.
+    /// Like [`Self::now`], if that leaves no doubt about the time.
     pub async fn agreed_now(&self) -> Outcome<Now> {
         let now = self.now().await.ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
         if now.latest - now.earliest > SKEW {

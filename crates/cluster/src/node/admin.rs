@@ -6,7 +6,7 @@ use futures::FutureExt;
 use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Order};
 use tidewrack_spans::TraceId;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Parts;
@@ -14,7 +14,7 @@ use crate::{
     Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest,
     base::fault::{Fault, Outcome},
     ledger::{
-        Answer, Command, Done, Query, Refusal, TeamCommand, TeamId,
+        Answer, Command, Done, Query, Refusal, TeamCommand, TeamId, View,
         retention::{Now, cutoff},
         revision::Subject,
         root::Standing,
@@ -24,6 +24,8 @@ use crate::{
 
 /// A command is tried anew only while the ledger still has its nonce, in case an earlier try got through.
 const RIVALRY: Duration = Duration::from_secs(3);
+/// How long a longer retention waits for the present one to catch up.
+const CATCHING_UP: Duration = Duration::from_secs(2);
 const MAX_NAME: usize = 128;
 
 fn key_id(hash: &[u8; 32]) -> String {
@@ -94,6 +96,11 @@ impl Node {
     /// Sets how long after its start a span is kept. Copies that have expired stay expired.
     pub async fn set_retention(&self, team: &str, retention: Option<Duration>) -> Result<()> {
         let team = self.0.find_team(team).await?;
+        // A longer one must not keep what expired during a stop. But it is set even if nothing can vouch for that time.
+        let view = View::clone(&self.0.views.latest(team).await.map_err(no_such_team)?.view);
+        if view.settings.retention.is_some_and(|before| retention.is_none_or(|after| after > before)) {
+            timeout(CATCHING_UP, self.0.upkeep.catch_up(vec![view])).await.ok();
+        }
         let now = if retention.is_some() {
             self.0.bucket.is_kept()?;
             self.0.members.agreed_now().await?

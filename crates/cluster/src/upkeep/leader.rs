@@ -7,7 +7,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Upkeep, collector, planner, purge};
+use super::{Upkeep, collector, expiry, planner, purge};
 use crate::{
     ledger::{Command, Tick, View},
     members::{Placement, mix},
@@ -29,6 +29,7 @@ pub async fn lead(upkeep: Arc<Upkeep>) {
             led.entry(group).or_insert_with(|| {
                 let (mut duties, cleared) = (JoinSet::new(), Arc::new(collector::Cleared::default()));
                 duties.spawn(upkeep.cx.tasks.watched(tick(upkeep.clone(), group)));
+                duties.spawn(upkeep.cx.tasks.watched(expiry::watch(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(count_commits(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(planner::plan(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(purge::purge(upkeep.clone(), group, cleared.clone())));

@@ -8,6 +8,7 @@ mod checkpoints;
 mod collector;
 mod damage;
 mod deleter;
+mod expiry;
 mod leader;
 mod planner;
 mod purge;

@@ -1,6 +1,12 @@
 //! An object store in memory that is slow, fails, finishes writes whose callers have gone, and does them again later.
 
-use std::{collections::BTreeMap, fmt, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use async_trait::async_trait;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::BoxStream};
@@ -18,6 +24,8 @@ use tokio::{
     runtime::Handle,
     time::{Instant, sleep},
 };
+
+use crate::spans::EPOCH;
 
 /// A request, as a staged race sees it.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -62,6 +70,8 @@ pub struct Bucket {
 
 struct Weather {
     rng: Rng,
+    /// What its clock said at an instant.
+    clock: (SystemTime, Instant),
     delay_ms: Range<u64>,
     /// The chance of each of: failing, failing after it took effect, and taking seconds.
     trouble: f64,
@@ -96,6 +106,7 @@ impl Bucket {
     pub fn new(rng: Rng) -> Self {
         let weather = Weather {
             rng,
+            clock: (UNIX_EPOCH + Duration::from_nanos(EPOCH), Instant::now()),
             delay_ms: 30..100,
             trouble: 0.0,
             outages: 0,
@@ -141,6 +152,10 @@ impl Bucket {
     pub fn set_weather(&self, delay_ms: Range<u64>, trouble: f64) {
         let mut weather = self.weather.lock();
         (weather.delay_ms, weather.trouble) = (delay_ms, trouble);
+    }
+
+    pub fn advance_clock(&self, by: Duration) {
+        self.weather.lock().clock.0 += by;
     }
 
     pub fn corrupt_uploads(&self, chance: f64) {
@@ -378,7 +393,13 @@ impl ObjectStore for Client {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let get = |objects: Arc<InMemory>, path: Path| async move { objects.get_opts(&path, options).await };
+        let (time, then) = self.bucket.weather.lock().clock;
+        let get = move |objects: Arc<InMemory>, path: Path| async move {
+            let mut result = objects.get_opts(&path, options).await?;
+            // The store in memory dates its objects by the real clock.
+            result.meta.last_modified = (time + then.elapsed()).into();
+            Ok(result)
+        };
         let result = self.request(Verb::Get, path, get).await?;
         self.pass(result.range.end - result.range.start).await;
         Ok(result)

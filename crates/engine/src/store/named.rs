@@ -89,6 +89,15 @@ impl Store {
         Ok(found)
     }
 
+    /// A time that the store's own clock has reached, in Unix nanoseconds. It writes an empty object to see how that is dated.
+    pub async fn read_clock(&self, name: &str) -> Result<u64, StoreError> {
+        self.put_named(name, Bytes::new()).await?;
+        let (endpoint, path) = self.locate_named(name);
+        let written = endpoint.read_whole(&path).await?.and_then(|(meta, _)| meta.last_modified.timestamp_nanos_opt());
+        let written = written.and_then(|nanos| u64::try_from(nanos).ok());
+        written.ok_or_else(|| StoreError::Unavailable(format!("the object store has no date for {path}")))
+    }
+
     /// The names that start with `prefix`, sorted.
     pub async fn list_named(&self, prefix: &str) -> Result<Vec<String>, StoreError> {
         let root = format!("{}/", self.endpoints[0].path("named"));

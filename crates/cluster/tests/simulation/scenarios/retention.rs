@@ -137,3 +137,66 @@ fn what_expired_leaves_the_bucket_though_the_retention_is_lifted() {
         assert_eq!((status.spans, status.compactions_pending), (1, 0));
     });
 }
+
+impl World {
+    /// Keeps 30 days, and saves a span that has a minute left and one that has a day.
+    async fn save_two_that_expire(&self) -> Version {
+        let mut soon = aged(1, 30);
+        soon.key.start += (self.sim.now() + seconds(60)).as_nanos() as u64;
+        self.retain_days(&self.any(), Some(30)).await;
+        assert_eq!(self.offer(&[soon, aged(2, 29)]).await, 0);
+        soon
+    }
+
+    async fn stop_for(&self, length: Duration) {
+        self.machines().iter().for_each(|machine| self.sim.power_loss(&machine.addr));
+        tokio::time::sleep(length).await;
+        self.start_all().await;
+    }
+}
+
+#[test]
+fn what_expired_during_a_stop_is_gone_after_it_whatever_one_clock_says() {
+    for (nodes, error, is_lifted) in [(1, 0, false), (1, 0, true), (3, 40, false), (3, -2, false), (3, -2, true)] {
+        play(nodes, calm(), async |world| {
+            let soon = world.save_two_that_expire().await;
+            set_clock(&world.machines()[0], error);
+            world.stop_for(seconds(600)).await;
+            if is_lifted {
+                world.retain_days(&world.machines()[0], None).await;
+            } else {
+                wait(3_000).await;
+                assert_eq!(world.offer(&[soon]).await, 1);
+            }
+            assert_eq!(world.retained().await, [aged(2, 29)]);
+        });
+    }
+}
+
+#[test]
+fn nodes_that_all_start_with_clocks_far_ahead_expire_only_what_the_bucket_vouches_for() {
+    for nodes in [1, 3] {
+        play(nodes, calm(), async |world| {
+            world.save_two_that_expire().await;
+            world.machines().iter().for_each(|machine| set_clock(machine, 40));
+            world.stop_for(seconds(600)).await;
+            wait(5_000).await;
+            world.retain_days(&world.any(), None).await;
+            assert_eq!(world.retained().await, [aged(2, 29)]);
+        });
+    }
+}
+
+#[test]
+fn a_jump_of_every_clock_is_not_taken_for_a_stop_by_the_next_leader() {
+    play_every_cast(calm(), async |world, [restarted, ..]| {
+        let soon = world.save_two_that_expire().await;
+        world.machines().iter().for_each(|machine| set_clock(machine, 40));
+        world.bucket.advance_clock(DAY * 40);
+        world.sim.crash(&restarted.addr);
+        wait(5_000).await;
+        world.boot(&restarted);
+        wait(10_000).await;
+        assert_eq!(world.retained().await, [soon, aged(2, 29)]);
+    });
+}
