@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from rig import bug, expect
+from rig import expect
 from rig.otlp import NOW, attribute, field, json_request, json_span, prose, span
 
 AS_JSON = {"Content-Type": "application/json"}
@@ -24,9 +24,8 @@ def imported(site, data, team="a"):
     return code, total
 
 
-@bug(70, strict=True)
 def test_an_exported_trace_can_be_posted_and_imported(rig):
-    """Spans of two scopes alternate under one resource of 8 kB, which the guard against repetition counts for each."""
+    """Spans of two scopes alternate under one resource of 8 kB."""
     site = rig.cluster(latency="1-5", fail=0)
     old, new = site.team("old"), site.team("new")
     resource = attribute("service.name", "agent", 1) + attribute("process.command_args", prose(1600)[:8000], 1)
@@ -45,7 +44,6 @@ def test_an_exported_trace_can_be_posted_and_imported(rig):
     expect(posted == moved == 4000, f"of 4000 spans, {posted} came back through POST and {moved} through import")
 
 
-@bug(71, strict=True)
 def test_import_fails_on_a_file_with_a_block_of_zeros(rig):
     """The zeros start in one string and end in another, which joins two lines into one."""
 
@@ -59,7 +57,6 @@ def test_import_fails_on_a_file_with_a_block_of_zeros(rig):
     expect(code != 0 or total == 100, f"import exited with {code}, and saved {total} of 100 spans")
 
 
-@bug(71)
 def test_import_fails_for_bad_lines_though_its_output_is_closed(rig):
     """As in `tidewrack import FILE 2>&1 | head`."""
     site = rig.quick_cluster()
@@ -79,14 +76,12 @@ HALF_SAVED = {
 }
 
 
-@bug(71, strict=True)
 @pytest.mark.parametrize("document", HALF_SAVED)
 def test_import_fails_if_it_saves_half_of_a_document(rig, document):
     code, total = imported(rig.quick_cluster(), HALF_SAVED[document].encode())
     expect((code, total) != (0, 1), f"import exited with {code}, and saved {total} of 2 spans")
 
 
-@bug(72, strict=True)
 @pytest.mark.parametrize("cut", ["zeros_and_line_end", "zeros_and_rest_of_line", "snake_case"])
 def test_import_saves_the_sound_lines_after_a_cut(rig, cut):
     """A file that was truncated under its writer starts with zeros, and goes on with what was in the buffer."""
@@ -101,7 +96,6 @@ def test_import_saves_the_sound_lines_after_a_cut(rig, cut):
     expect(total == 1000, f"{total} of 1000 sound lines were saved")
 
 
-@bug(72, strict=True)
 def test_import_saves_the_neighbours_of_a_span_that_is_nested_too_deeply(rig):
     deep = {"stringValue": "x"}
     for _ in range(25):
@@ -112,7 +106,6 @@ def test_import_saves_the_neighbours_of_a_span_that_is_nested_too_deeply(rig):
     expect(total >= 2, f"the line with two good spans saved {total}")
 
 
-@bug(72, strict=True)
 def test_import_saves_all_lines_that_the_api_takes_one_by_one(rig):
     """It joins them into one request, which passes the limit on repetition."""
     entries = [{"key": f"k{j}", "value": {"intValue": 1}} for j in range(1000)]

@@ -1,34 +1,32 @@
 //! What a client's request may become once it is indexed. These limits apply once, where it comes in.
 
-use super::{Invalid, MAX_REQUEST_BYTES, Span};
+use super::{Invalid, MAX_REQUEST_BYTES, Signal, Span, check::check, schema::Message, wire::put_header};
 
 /// So many bytes of names are allowed in any case.
 const FREE_NAMES: u64 = 16 << 20;
 /// A resource up to this size may be shared by any number of scopes.
-const FREE_RESOURCE_BYTES: usize = 1024;
+pub const FREE_RESOURCE_BYTES: usize = 1024;
+/// How many bytes of names and shared resources each byte of a request pays for.
+pub const REPEATS: usize = 4;
 /// What a node of the least memory limit can spare for one request. See `journal/bug-34-names-of-one-span.md`.
 const MEMORY: u64 = 880 << 20;
 
-/// What is left of the limits. Spans that were saved have none.
+/// What is left of the limits. Spans that were saved have none, nor has a file, which is sent in parts.
 pub struct Allowance {
-    /// The size of the request, had its UTF-8 been valid. A document in a file has none, since it is sent in parts.
-    request: Option<usize>,
+    /// The size of the request, had its UTF-8 been valid.
+    request: usize,
     expansion: u64,
 }
 
 impl Allowance {
     pub fn of_request(size: usize) -> Result<Allowance, Invalid> {
-        let mut allowance = Allowance { request: Some(0), ..Allowance::of_document(size) };
+        let mut allowance = Allowance { request: 0, expansion: FREE_NAMES + (REPEATS * size) as u64 };
         allowance.grow(size).map(|()| allowance)
     }
 
-    pub fn of_document(size: usize) -> Allowance {
-        Allowance { request: None, expansion: FREE_NAMES + 4 * size as u64 }
-    }
-
     pub fn grow(&mut self, bytes: usize) -> Result<(), Invalid> {
-        self.request = self.request.map(|size| size + bytes);
-        if self.request > Some(MAX_REQUEST_BYTES) { Err(Invalid::TooLarge) } else { Ok(()) }
+        self.request += bytes;
+        if self.request > MAX_REQUEST_BYTES { Err(Invalid::TooLarge) } else { Ok(()) }
     }
 
     pub fn expand(&mut self, bytes: u64) -> Result<(), Invalid> {
@@ -36,7 +34,7 @@ impl Allowance {
         Ok(())
     }
 
-    /// Counts a resource for one more scope.
+    /// Counts a resource for one more distinct scope.
     pub fn share(&mut self, resource: &[u8]) -> Result<(), Invalid> {
         self.expand(resource.len().saturating_sub(FREE_RESOURCE_BYTES) as u64)
     }
@@ -44,9 +42,27 @@ impl Allowance {
     /// A span and its resource are indexed in one go, which holds their names twice.
     pub fn admit(&self, span: &Span) -> Result<(), Invalid> {
         let own = span.body.len() + span.origin.resource.len();
-        let beside = (3 * own + 2 * self.request.unwrap_or(own)) as u64;
+        let beside = (3 * own + 2 * self.request) as u64;
         let most = FREE_NAMES.max(MEMORY.saturating_sub(beside) / 2);
         let names = u64::from(span.names) + u64::from(span.origin.names);
         if names > most { Err(Invalid::TooManyNames(most >> 20)) } else { Ok(()) }
     }
+}
+
+/// What to append to a request of this span alone, if its names needed a larger request to be let in: a group without
+/// spans, which stands in for its former neighbours. For logs, the span's body is its record.
+pub fn padding(signal: Signal, span: &Span) -> Vec<u8> {
+    let item = if signal == Signal::Logs { Message::LogRecord } else { Message::Span };
+    let Span { body, origin, .. } = span;
+    let parts = [(item, body), (Message::ResourceSpans, &origin.resource), (Message::ScopeSpans, &origin.scope)];
+    let names: u64 = parts.iter().flat_map(|(message, bytes)| check(*message, bytes)).map(|it| it.expansion).sum();
+    let len = (names.saturating_sub(FREE_NAMES) as usize).div_ceil(REPEATS).saturating_sub(body.len());
+    let (mut schema_url, mut group) = (Vec::new(), Vec::new());
+    if (1..MAX_REQUEST_BYTES).contains(&len) {
+        put_header(&mut schema_url, 3, len);
+        put_header(&mut group, 1, schema_url.len() + len);
+        group.extend(schema_url);
+        group.resize(group.len() + len, b' ');
+    }
+    group
 }

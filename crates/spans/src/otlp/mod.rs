@@ -25,10 +25,11 @@ mod wire;
 
 use std::borrow::Cow;
 
+pub use allowance::padding;
 pub use copies::Copies;
 pub use former::Resends;
 pub use input::SPARE_BYTES;
-pub use json::{JsonReader, JsonWriter, json_to_protobuf, read_json, write_json};
+pub use json::{JsonReader, JsonWriter, json_to_protobuf, read_json, read_json_document, write_json};
 pub use log::Record;
 pub use losses::Losses;
 pub use request::{Parser, Request, count_spans, encode, parse, parse_as, parse_file, parse_saved};
@@ -73,7 +74,7 @@ pub enum Invalid {
     TooLarge,
     /// Long keys or resources are shared so widely that indexing would cost far more than the request's size.
     #[error(
-        "the request's field names (outer.inner for each nested value) and resources (once for each scope) come to \
+        "the request's field names (outer.inner for each nested value) and resources (once for each distinct scope) come to \
          more than 16 MiB plus 4 times its size"
     )]
     TooRepetitive,

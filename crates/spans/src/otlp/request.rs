@@ -1,12 +1,13 @@
 //! A request of traces or logs to spans, and spans back to an ExportTraceServiceRequest.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     Invalid, Losses, MAX_SPAN_BYTES, Origin, Record, Signal, Span,
-    allowance::Allowance,
+    allowance::{Allowance, FREE_RESOURCE_BYTES},
     check::{Report, check},
     copies::{Copies, Mirrors},
     input::Input,
@@ -53,6 +54,8 @@ enum Flaw {
     Broken(&'static str, &'static str),
     #[error("{0}")]
     Ids(&'static str),
+    #[error("{}", Invalid::TooDeep)]
+    TooDeep,
 }
 
 /// Where a request comes from.
@@ -89,10 +92,10 @@ pub fn parse_as(signal: Signal, protobuf: Bytes) -> Result<Request, Invalid> {
     Parser::new(signal, protobuf)?.finish()
 }
 
-/// Reads a document of any size, whose spans will be sent in several requests.
+/// Reads a document of any size, whose spans will be sent in several requests. So no limit of a request applies, and a
+/// span that would fail one is rejected alone.
 pub fn parse_file(signal: Signal, protobuf: Bytes) -> Result<Request, Invalid> {
-    let allowance = Allowance::of_document(protobuf.len());
-    Parser::start(signal, Source::File, Some(allowance), Input::Sliced(protobuf)).finish()
+    Parser::start(signal, Source::File, None, Input::Sliced(protobuf)).finish()
 }
 
 /// Reads what [`encode`] wrote. Those spans were let in before, so no limit for clients applies, however they are grouped now.
@@ -112,6 +115,10 @@ pub struct Parser {
     scopes: usize,
     groups: usize,
     resource: Usable<Normal>,
+    /// Its hash, if it is large.
+    resource_hash: Option<u128>,
+    /// The origins of large resources, by that hash and their scope, with their seeds. Each is indexed once, however often it recurs.
+    origins: HashMap<(u128, Bytes), (Arc<Origin>, u64)>,
     origin: Usable<Arc<Origin>>,
     /// What it adds to the ids of log records.
     seed: u64,
@@ -140,6 +147,8 @@ impl Parser {
             groups: input.len(),
             input,
             resource: Ok(Normal::default()),
+            resource_hash: None,
+            origins: HashMap::new(),
             origin: Ok(Arc::default()),
             seed: 0,
             copies: Copies::default(),
@@ -189,7 +198,9 @@ impl Parser {
                 work += self.scope(input, len)?;
             } else if let Some((_, len)) = self.enter_group(input)? {
                 self.resource = self.header(Message::ResourceSpans, input, len)?;
-                work += self.resource.as_ref().map_or(0, |resource| resource.bytes.len());
+                let resource = self.resource.as_ref().map_or(&[][..], |resource| &resource.bytes);
+                work += resource.len();
+                self.resource_hash = (resource.len() > FREE_RESOURCE_BYTES).then(|| xxh3_128(resource));
                 let has = |number| Fields(&input[..len]).any(|field| field.number == number);
                 self.mirrors = (self.signal == Signal::Logs && has(LIBRARIES) && has(CHILDREN)).then(Mirrors::default);
                 self.scopes = len;
@@ -225,13 +236,22 @@ impl Parser {
                 return Ok(0);
             }
         };
+        let key = self.resource_hash.map(|hash| (hash, scope.clone()));
+        if let Some((origin, seed)) = key.as_ref().and_then(|key| self.origins.get(key)) {
+            (self.origin, self.seed) = (Ok(origin.clone()), *seed);
+            return Ok(scope.len());
+        }
         self.allow(|allowance| allowance.share(&resource.bytes))?;
         let work = resource.bytes.len() + scope.len();
         // The origin, its reference counts, and those of its two buffers.
         self.allocated += size_of::<Origin>() + 64;
-        let origin = Origin::checked(resource, scope);
+        let origin = Arc::new(Origin::checked(resource, scope));
         self.seed = if self.signal == Signal::Logs { log::seed(&origin) } else { 0 };
-        self.origin = Ok(Arc::new(origin));
+        if let Some(key) = key {
+            self.allocated += 2 * (size_of_val(&key) + size_of::<(Arc<Origin>, u64)>());
+            self.origins.insert(key, (origin.clone(), self.seed));
+        }
+        self.origin = Ok(origin);
         Ok(work)
     }
 
@@ -339,6 +359,7 @@ impl Parser {
         let report = match check(message, bytes) {
             // Its length says where the next one starts, so the damage ends with it.
             Err(Invalid::Protobuf(problem)) => return Ok(Err(Flaw::Broken(subject(message), problem))),
+            Err(Invalid::TooDeep) if self.source == Source::File => return Ok(Err(Flaw::TooDeep)),
             report => report?,
         };
         if bytes.len() + report.growth > MAX_SPAN_BYTES {

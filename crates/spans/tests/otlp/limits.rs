@@ -69,8 +69,13 @@ fn a_huge_resource_is_shared_by_spans_but_not_by_endless_scopes() {
     let spans = parse(one_scope.clone()).unwrap().spans;
     assert_eq!(otlp::encode(&spans), one_scope);
 
-    let many_scopes = field(1, &[resource, field(2, &span).repeat(10_000)].concat());
-    assert_eq!(parse(many_scopes), Err(Invalid::TooRepetitive));
+    let with_scopes = |distinct: usize| {
+        let scope = |n: usize| field(2, &[field(3, (n % distinct).to_string().as_bytes()), span.clone()].concat());
+        parse(field(1, &[resource.clone(), Vec::from_iter((0..10_000).flat_map(scope))].concat()))
+    };
+    assert_eq!(with_scopes(10_000), Err(Invalid::TooRepetitive));
+    let spans = with_scopes(2).unwrap().spans;
+    assert!(spans.iter().zip(&spans[2..]).all(|(span, later)| std::sync::Arc::ptr_eq(&span.origin, &later.origin)));
 }
 
 #[test]

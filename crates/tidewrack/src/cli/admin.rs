@@ -146,7 +146,7 @@ pub async fn run(command: Command) -> Result<()> {
             let client = admin.connect()?.patient();
             let reply: LossReport =
                 client.post(&["admin", "accept-loss"], &AcceptLoss { confirm: yes, give_up_groups }).await?;
-            terminal::print_text(&reply.report)?;
+            terminal::report(&reply.report)?;
             ensure!(yes, "nothing was changed; add --yes to accept this");
             Ok(())
         }

@@ -58,6 +58,11 @@ pub fn print_text(untrusted: &str) -> Result<()> {
     print(&text(untrusted.trim_end()))
 }
 
+/// Prints untrusted text that an exit status follows. So it is no success, and no reason to stop, that nobody reads it.
+pub fn report(untrusted: &str) -> Result<()> {
+    print_text(untrusted).or_else(|error| if error.is::<Closed>() { Ok(()) } else { Err(error) })
+}
+
 /// Tells the user something beside the output. If that fails, there is nobody left to tell.
 pub fn note(untrusted: &str) {
     let _ = writeln!(io::stderr(), "{}", text(untrusted));

@@ -3,6 +3,7 @@
 mod export;
 mod files;
 mod operations;
+mod round_trip;
 mod running;
 
 use std::{fs, os::unix::fs::PermissionsExt};

@@ -32,12 +32,14 @@ pub fn json_to_protobuf(json: &[u8]) -> Result<Vec<u8>, Invalid> {
 
 /// Converts a whole request at once. A server should use [`JsonReader`].
 pub fn read_json(signal: Signal, json: Vec<u8>) -> Result<(Vec<u8>, Losses), Invalid> {
-    let mut reader = JsonReader::new(signal, json)?;
-    loop {
-        if let Some(converted) = reader.step()? {
-            return Ok(converted);
-        }
-    }
+    JsonReader::new(signal, json)?.finish()
+}
+
+/// Converts a document in a file, where no nesting is too deep to find a span's end. Also says whether it has the other signal too.
+pub fn read_json_document(signal: Signal, json: Vec<u8>) -> Result<(Vec<u8>, Losses, bool), Invalid> {
+    let mut reader = JsonReader { is_file: true, ..JsonReader::new(signal, json)? };
+    let (protobuf, losses) = reader.finish()?;
+    Ok((protobuf, losses, reader.has_other_signal))
 }
 
 /// Converts a request in short steps, inside the buffer that it came in.
@@ -50,6 +52,8 @@ pub struct JsonReader {
     /// Those of them that are a resource's group, a scope's group, or a span.
     units: Vec<Unit>,
     losses: Losses,
+    is_file: bool,
+    has_other_signal: bool,
 }
 
 /// Something that is left out as a whole if one of its values is unreadable.
@@ -82,7 +86,16 @@ impl JsonReader {
         buffer.expect(b'{')?;
         let message = if signal == Signal::Logs { Message::LogsRequest } else { Message::Request };
         let frames = vec![Frame::Object { message, start: 0, seen: 0 }];
-        Ok(JsonReader { buffer, frames, fresh: true, units: Vec::new(), losses: Losses::default() })
+        let (units, losses) = Default::default();
+        Ok(JsonReader { buffer, frames, fresh: true, units, losses, is_file: false, has_other_signal: false })
+    }
+
+    fn finish(&mut self) -> Result<(Vec<u8>, Losses), Invalid> {
+        loop {
+            if let Some(converted) = self.step()? {
+                return Ok(converted);
+            }
+        }
     }
 
     /// Reads about half a megabyte, or one longer string. Once the document is all read, returns the protobuf and what
@@ -116,7 +129,7 @@ impl JsonReader {
     }
 
     fn open(&mut self, frame: Frame) -> Result<(), Invalid> {
-        if self.frames.len() == MAX_FRAMES {
+        if self.frames.len() == MAX_FRAMES && !self.is_file {
             let known = matches!(frame, Frame::Object { .. } | Frame::Array(_));
             return Err(if known { Invalid::TooDeep } else { self.buffer.error("nested too deeply") });
         }
@@ -164,7 +177,12 @@ impl JsonReader {
         let among = |fields| find(fields, self.buffer.slice(key.clone()));
         let spec = message.and_then(|message| among(message.fields()).or_else(|| among(message.older_fields())));
         if message.is_some() && spec.is_none() {
-            self.losses.ignore(self.buffer.slice(key));
+            let is_signal = || [Message::Request, Message::LogsRequest].iter().any(|it| among(it.fields()).is_some());
+            if self.is_file && self.frames.len() == 1 && is_signal() {
+                self.has_other_signal = true;
+            } else {
+                self.losses.ignore(self.buffer.slice(key));
+            }
         }
         self.buffer.expect(b':')?;
         match spec {
@@ -226,6 +244,9 @@ impl JsonReader {
     }
 
     fn object(&mut self, spec: &Spec, message: Message) -> Result<(), Invalid> {
+        if self.is_file && self.frames.len() >= MAX_FRAMES {
+            return self.skip_unreadable(spec, "within the limit on nesting");
+        }
         if !self.buffer.eat(b'{') {
             if message.is_group() {
                 return Err(self.misshapen(spec, "an object"));

@@ -1,12 +1,15 @@
 //! Writes spans as OTLP/JSON.
 
+use std::collections::HashSet;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::Serialize;
 
 use crate::otlp::{
     Span,
+    allowance::{FREE_RESOURCE_BYTES, REPEATS},
     schema::{Kind, Message, Spec},
-    span::{by_resource, by_scope},
+    span::{by_scope, same},
     wire::{Field, Fields, text},
 };
 
@@ -26,6 +29,8 @@ pub struct JsonWriter<'a> {
     stack: Vec<Todo<'a>>,
     /// Whether a comma must come before another member or element.
     comma: bool,
+    /// The digests of the origins so far that have a large resource.
+    origins: HashSet<u128>,
 }
 
 enum Todo<'a> {
@@ -52,7 +57,7 @@ enum Todo<'a> {
 impl<'a> JsonWriter<'a> {
     /// Starts on these spans.
     pub fn new(spans: &'a [Span]) -> JsonWriter<'a> {
-        JsonWriter { stack: vec![Todo::Resources(spans)], comma: false }
+        JsonWriter { stack: vec![Todo::Resources(spans)], comma: false, origins: HashSet::new() }
     }
 
     /// Appends until `out` has `len` bytes or a little more. Returns whether anything is left.
@@ -68,7 +73,7 @@ impl<'a> JsonWriter<'a> {
     fn advance(&mut self, todo: Todo<'a>, out: &mut Vec<u8>) {
         match todo {
             Todo::Resources(spans) => {
-                let Some(run) = by_resource(spans).next() else { return };
+                let Some(run) = self.sharing_a_resource(spans) else { return };
                 self.stack.push(Todo::Resources(&spans[run.len()..]));
                 self.parent(Message::ResourceSpans, &run[0].origin.resource, "scopeSpans", Todo::Scopes(run), out);
             }
@@ -110,6 +115,24 @@ impl<'a> JsonWriter<'a> {
                 self.comma = true;
             }
         }
+    }
+
+    /// The first spans. A large resource is written again after a few new scopes, or the output could not be posted: a request
+    /// pays for each with its size.
+    fn sharing_a_resource(&mut self, spans: &'a [Span]) -> Option<&'a [Span]> {
+        let resource = &spans.first()?.origin.resource;
+        let mut new = 0;
+        let fits = |span: &&Span| {
+            if !same(&span.origin.resource, resource) {
+                return false;
+            }
+            if resource.len() <= FREE_RESOURCE_BYTES || self.origins.contains(&span.origin.digest()) {
+                return true;
+            }
+            new += 1;
+            new <= REPEATS && self.origins.insert(span.origin.digest())
+        };
+        Some(&spans[..spans.iter().take_while(fits).count()])
     }
 
     fn separate(&mut self, out: &mut Vec<u8>) {

@@ -7,16 +7,34 @@ use std::{
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+use serde::de::IgnoredAny;
+
 use super::json::JsonDocuments;
 
 const BUFFER: usize = 1 << 20;
 const HEAD: u64 = 4096;
+/// A record's length starts with one of these bytes, and no text does.
+const LENGTH_STARTS: std::ops::RangeInclusive<u8> = 0..=8;
+/// So many empty records in a row are as long as the shortest that holds a span, which they may have overwritten.
+const HOLE_RECORDS: u64 = 7;
 
 /// What should be one OTLP request, in JSON or protobuf. A record may be compressed by itself.
 pub struct Document {
     pub place: Place,
     pub bytes: Vec<u8>,
 }
+
+/// A part of a file that is no document.
+pub struct Damage {
+    pub place: Place,
+    pub problem: String,
+}
+
+impl Damage {
+    pub const ZEROS: &str = "it has a block of zeros, as a crash leaves in place of what was written";
+}
+
+pub type Found = Result<Document, Damage>;
 
 /// Where in its file a document starts, from 1.
 #[derive(Clone, Copy)]
@@ -55,8 +73,8 @@ impl<'a> Documents<'a> {
     pub fn open(file: impl Read + 'a) -> io::Result<Self> {
         let (head, plain) = peek(without_hole(decompressed(file)?)?)?;
         let framing = match head[..] {
-            // No text starts with these control characters, but for UTF-16 without a byte order mark.
-            [0..=8, _, _, _, 1..=255, ..] => Framing::Prefixed,
+            // UTF-16 without a byte order mark may start alike.
+            [first, _, _, _, 1..=255, ..] if LENGTH_STARTS.contains(&first) => Framing::Prefixed,
             _ if is_protobuf(&head) => Framing::Fields,
             _ => {
                 let text = DecodeReaderBytesBuilder::new().strip_bom(true).build(plain);
@@ -79,14 +97,23 @@ impl<'a> Documents<'a> {
         }
     }
 
-    pub fn next(&mut self) -> io::Result<Option<Document>> {
-        match self {
-            Documents::Json(documents) => documents.next(),
-            Documents::Records(source, framing, number) => {
-                *number += 1;
-                Ok(record(source, *framing)?.map(|bytes| Document { place: Place::Record(*number), bytes }))
-            }
+    pub fn next(&mut self) -> io::Result<Option<Found>> {
+        let (source, framing, number) = match self {
+            Documents::Json(documents) => return documents.next(),
+            Documents::Records(source, framing, number) => (source, *framing, number),
+        };
+        *number += 1;
+        let place = Place::Record(*number);
+        let Some(bytes) = record(source, framing)? else { return Ok(None) };
+        let mut empty = u64::from(bytes.is_empty());
+        while empty > 0 && source.fill_buf()?.starts_with(&[0; 4]) {
+            source.consume(4);
+            (empty, *number) = (empty + 1, *number + 1);
         }
+        Ok(Some(match empty {
+            HOLE_RECORDS.. => Err(Damage { place, problem: Damage::ZEROS.into() }),
+            _ => Ok(Document { place, bytes }),
+        }))
     }
 }
 
@@ -102,9 +129,24 @@ fn without_hole<'a>(source: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
     while let zeros @ 1.. = source.fill_buf()?.iter().take_while(|&&byte| byte == 0).count() {
         source.consume(zeros);
     }
-    let (head, source) = peek(source)?;
-    let digits = (1..=4).find(|&digits| head.split_at_checked(digits).is_some_and(|(len, rest)| is_record(len, rest)));
-    Ok(Box::new(io::repeat(0).take(4 - digits.unwrap_or(4) as u64).chain(source)))
+    let (head, mut source) = peek(source)?;
+    let mut start = Vec::new();
+    for digits in 1..=4 {
+        let Some((len, rest)) = head.split_at_checked(digits).filter(|(len, rest)| may_be_record(len, rest)) else {
+            continue;
+        };
+        // The end of a line that was cut may look like a length too, so the record must end where it says.
+        let end = digits + big_endian(len);
+        source.by_ref().take((end + 1).saturating_sub(start.len()) as u64).read_to_end(&mut start)?;
+        let is_whole = |record: &[u8]| match rest {
+            [b'{', ..] => record.ends_with(b"}") && serde_json::from_slice::<IgnoredAny>(record).is_ok(),
+            _ => true,
+        };
+        if start.get(digits..end).is_some_and(is_whole) && start.get(end).is_none_or(|it| LENGTH_STARTS.contains(it)) {
+            return Ok(Box::new(io::repeat(0).take(4 - digits as u64).chain(io::Cursor::new(start)).chain(source)));
+        }
+    }
+    Ok(Box::new(io::Cursor::new(start).chain(source)))
 }
 
 fn after_zeros(bytes: &[u8]) -> &[u8] {
@@ -112,8 +154,9 @@ fn after_zeros(bytes: &[u8]) -> &[u8] {
 }
 
 /// Whether a record of that length can start so.
-fn is_record(len: &[u8], start: &[u8]) -> bool {
+fn may_be_record(len: &[u8], start: &[u8]) -> bool {
     match start {
+        _ if len.len() == 4 && !LENGTH_STARTS.contains(&len[0]) => false,
         [0x28, 0xB5, 0x2F, 0xFD, ..] | [b'{', b'"', ..] => true,
         [b'\n', field @ ..] => {
             let mut rest = field;
@@ -206,7 +249,10 @@ mod tests {
 
     fn split(bytes: &[u8]) -> String {
         let mut documents = Documents::open(bytes).unwrap();
-        let shown = |found: Document| format!("{}:{}", found.place, String::from_utf8(found.bytes).unwrap());
+        let shown = |found: Found| match found {
+            Ok(Document { place, bytes }) => format!("{place}:{}", String::from_utf8(bytes).unwrap()),
+            Err(Damage { place, .. }) => format!("{place}!"),
+        };
         Vec::from_iter(std::iter::from_fn(|| documents.next().unwrap()).map(shown)).join("|").replace("line ", "")
     }
 
@@ -222,7 +268,7 @@ mod tests {
         let long = format!("{{\"a\":\"{}\"}}", "x".repeat(0x7b22 - 8));
         for zeros in [1, 2, 3, 4, 5, 6, 7, 5000, BUFFER + 1] {
             let after_hole = |rest: &[u8]| split(&[&vec![0; zeros], rest].concat());
-            assert_eq!(after_hole(b"{\"a\":1}\n\0\0{}\n\0"), r#"1:{"a":1}|2:{}"#, "{zeros}");
+            assert_eq!(after_hole(b"{\"a\":1}\n\0\0{}\n\0"), r#"1:{"a":1}|2!|2:{}|3!"#, "{zeros}");
             assert_eq!(after_hole(&[b"\0\0{\"", long.as_bytes()].concat()), format!("record 1:{long}"));
             assert_eq!(after_hole(b"\0\0\0\x04\n\x02\x12\0\0\0\0\x02{}"), "record 1:\n\x02\x12\0|record 2:{}");
         }
@@ -238,8 +284,40 @@ mod tests {
 
     #[test]
     fn a_bad_line_does_not_take_the_next_with_it() {
-        assert_eq!(split(b"oops {\n{\"a\":\"cut\n{}"), "1:oops {\n|2:{\"a\":\"cut\n|3:{}");
-        assert_eq!(split(b"{\"a\":[\n{\"resourceSpans\":[]}\n{"), "1:{\"a\":[\n|2:{\"resourceSpans\":[]}|3:{");
+        assert_eq!(split(b"oops {\n{\"a\":\"cut\n{}"), "1:o|2:{\"a\":\"cut|3:{}");
+        assert_eq!(split(b"{\"a\":[\n{\"b\":[]}\n{"), "1:{\"a\":[\n{\"b\":[]}\n|2:{\"b\":[]}|3:{");
+    }
+
+    #[test]
+    fn a_cut_at_any_byte_is_named_and_spares_the_other_documents() {
+        let request = |n| serde_json::json!({"resource_spans": [{"a": [{"b": "x\"{y"}, {"n": n}]}]});
+        for pretty in [false, true] {
+            let [first, cut, rest @ ..] =
+                [1, 2, 3, 4].map(|n| if pretty { format!("{:#}", request(n)) } else { request(n).to_string() });
+            for (at, seam) in (1..cut.len()).flat_map(|at| ["\n", "", "\0\0\0", "\0\0\n"].map(|seam| (at, seam))) {
+                let text = format!("{first}\n{}{seam}{}\n", &cut[..at], rest.join("\n"));
+                let mut documents = Documents::open(text.as_bytes()).unwrap();
+                let parse = |found: Found| serde_json::from_slice::<serde_json::Value>(&found.ok()?.bytes).ok();
+                let found = Vec::from_iter(std::iter::from_fn(|| documents.next().unwrap()).map(parse));
+                assert_eq!(found, [Some(1), None, Some(3), Some(4)].map(|n| n.map(request)), "{text}");
+            }
+        }
+    }
+
+    #[test]
+    fn zeros_and_an_array_that_is_not_closed_are_damage() {
+        assert_eq!(split(b"{}\n\0\0\0\0{}\n\0\0"), "1:{}|2!|2:{}|3!");
+        assert_eq!(split(b"[{},\n{}"), "1:{}|2:{}|2!");
+        let record = b"\0\0\0\x02{}";
+        assert_eq!(split(&[record, &[0; 28][..], record].concat()), "record 1:{}|record 2!|record 9:{}");
+    }
+
+    #[test]
+    fn the_rest_of_a_line_after_a_hole_is_not_a_length() {
+        for rest in ["\n", "}\n", "]}\n", "}]}\n", "}\r\n"] {
+            let text = format!("\0\0\0\0\0{rest}{}", "{\"a\":1}\n".repeat(5000));
+            assert_eq!(split(text.as_bytes()).matches(":{\"a\":1}").count(), 5000, "{rest:?}");
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use file::{Document, Documents};
+use file::{Damage, Documents, Found};
 use indicatif::{ProgressBar, ProgressStyle};
 use parse::Parsed;
 pub use sender::Sender;
@@ -33,8 +33,6 @@ use super::{
 /// Documents go to the parsing threads in groups of about this size.
 const GROUP_BYTES: usize = 1 << 20;
 const GROUPS_AHEAD: usize = 8;
-/// More problems than this are only counted.
-const PROBLEMS_SHOWN: u64 = 20;
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -66,11 +64,9 @@ pub async fn run(args: Args) -> Result<()> {
                 let group = group.await?;
                 bytes += group.bytes;
                 ignored.add(group.ignored);
-                for (place, problem) in group.problems {
+                for Damage { place, problem } in group.problems {
                     problems += 1;
-                    if problems <= PROBLEMS_SHOWN {
-                        progress.suspend(|| note(&format!("{}: {place}: {problem}", path.display())));
-                    }
+                    progress.suspend(|| note(&format!("{}: {place}: {problem}", path.display())));
                 }
                 for (mut span, record) in group.items {
                     record
@@ -100,7 +96,7 @@ pub async fn run(args: Args) -> Result<()> {
     let saved = count(sender.saved(), "span");
     outcome.with_context(|| format!("stopped after {saved}"))?;
     let took = terminal::duration(began.elapsed());
-    terminal::print(&format!("Imported {saved} ({} of OTLP) in {took}.", ByteSize(bytes)))?;
+    terminal::report(&format!("Imported {saved} ({} of OTLP) in {took}.", ByteSize(bytes)))?;
     let refused = sender.refused();
     if refused.rejected > 0 {
         note(&format!(
@@ -140,24 +136,24 @@ fn read(path: &Path, progress: &ProgressBar, groups: &mpsc::Sender<JoinHandle<Pa
     while !ended {
         let (mut group, mut bytes, mut parsed) =
             (Vec::new(), 0, Parsed { are_parts: documents.are_parts(), ..Parsed::default() });
-        let mut broken = None;
         while bytes < GROUP_BYTES && !ended {
             match documents.next() {
-                Ok(Some(document)) => {
-                    bytes += document.bytes.len() + size_of::<Document>();
-                    group.push(document);
+                Ok(Some(found)) => {
+                    bytes += found.as_ref().map_or(0, |document| document.bytes.len()) + size_of::<Found>();
+                    group.push(found);
                 }
                 Ok(None) => ended = true,
                 // What came before the damage is still worth having.
                 Err(error) => {
-                    (broken, ended) = (Some((documents.place(), format!("unreadable from here on: {error}"))), true)
+                    let problem = format!("unreadable from here on: {error}");
+                    group.push(Err(Damage { place: documents.place(), problem }));
+                    ended = true;
                 }
             }
         }
         ended |= groups
             .blocking_send(spawn_blocking(move || {
-                group.into_iter().for_each(|document| parsed.add(document));
-                parsed.problems.extend(broken);
+                group.into_iter().for_each(|found| parsed.add(found));
                 parsed
             }))
             .is_err();

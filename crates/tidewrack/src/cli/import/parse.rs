@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tidewrack_spans::otlp::{self, Invalid, Losses, Record, Signal, Span};
 
-use super::file::{self, Document, Place};
+use super::file::{self, Damage, Document, Found, Place};
 
 /// A record is one batch of the Collector's, so one that inflates past this is damaged.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
@@ -18,7 +18,7 @@ pub type Item = (Span, Option<(Record, Bytes)>);
 #[derive(Default)]
 pub struct Parsed {
     pub items: Vec<Item>,
-    pub problems: Vec<(Place, String)>,
+    pub problems: Vec<Damage>,
     /// The unknown members of those whose spans were all read. OTLP allows them, so they are only a warning.
     pub ignored: Losses,
     /// Whether they are parts of one request, which is the whole file.
@@ -28,28 +28,38 @@ pub struct Parsed {
 }
 
 impl Parsed {
-    pub fn add(&mut self, Document { place, bytes }: Document) {
-        let outcome = match place {
-            Place::Line(_) => self.json(&bytes).map_err(|invalid| locate(invalid, &bytes, place)),
-            Place::Record(_) => self.record(&bytes).map_err(|error| (place, error.to_string())),
-        };
-        match outcome {
-            Ok(otlp::Request { spans, losses, records, originals }) => {
-                if losses.rejected > 0 {
-                    self.problems.push((place, losses.to_string()));
-                } else if spans.is_empty() && !losses.is_empty() {
-                    self.problems.push((place, format!("this is not OTLP traces or logs; {losses}")));
-                } else {
-                    self.ignored.add(losses);
+    pub fn add(&mut self, found: Found) {
+        let outcome = found.and_then(|Document { place, bytes }| {
+            let requests = match place {
+                Place::Line(_) => self.json(&bytes).map_err(|invalid| locate(invalid, &bytes, place))?,
+                Place::Record(_) => {
+                    self.record(&bytes).map_err(|error| Damage { place, problem: error.to_string() })?
                 }
-                let mut records = records.into_iter().zip(originals);
-                self.items.extend(spans.into_iter().map(|span| (span, records.next())));
-            }
-            Err(problem) => self.problems.push(problem),
-        }
+            };
+            self.keep(requests).map_err(|problem| Damage { place, problem })
+        });
+        self.problems.extend(outcome.err());
     }
 
-    fn record(&mut self, record: &[u8]) -> Result<otlp::Request> {
+    /// Takes a document's spans, and says what is wrong with the rest of it.
+    fn keep(&mut self, requests: Vec<otlp::Request>) -> Result<(), String> {
+        let (before, mut all_losses) = (self.items.len(), Losses::default());
+        for otlp::Request { spans, losses, records, originals } in requests {
+            all_losses.add(losses);
+            let mut records = records.into_iter().zip(originals);
+            self.items.extend(spans.into_iter().map(|span| (span, records.next())));
+        }
+        if all_losses.rejected > 0 {
+            return Err(all_losses.to_string());
+        }
+        if self.items.len() == before && !all_losses.is_empty() {
+            return Err(format!("this is not OTLP traces or logs; {all_losses}"));
+        }
+        self.ignored.add(all_losses);
+        Ok(())
+    }
+
+    fn record(&mut self, record: &[u8]) -> Result<Vec<otlp::Request>> {
         let mut plain = Vec::with_capacity(record.len());
         let len = file::decompressed(record)?.take(MAX_RECORD_BYTES).read_to_end(&mut plain)? as u64;
         ensure!(len < MAX_RECORD_BYTES, "it inflates to 1 GiB or more");
@@ -57,48 +67,55 @@ impl Parsed {
             return Ok(self.json(&plain)?);
         }
         self.bytes += len;
-        let protobuf = Bytes::from(plain);
-        let mut request = either_signal(Signal::Traces, |signal| otlp::parse_file(signal, protobuf.clone()))?;
+        let mut request = either_signal(plain.into())?;
         if request.spans.is_empty() && request.losses.rejected > 0 {
             let cause = request.losses.cause.take().unwrap_or_default();
             request.losses.cause = Some(format!("it has no usable spans or log records, and may be metrics ({cause})"));
         }
-        Ok(request)
+        Ok(vec![request])
     }
 
-    fn json(&mut self, json: &[u8]) -> Result<otlp::Request, Invalid> {
+    /// One request for each signal that it has.
+    fn json(&mut self, json: &[u8]) -> Result<Vec<otlp::Request>, Invalid> {
         self.bytes += json.len() as u64;
         let first_member = json.splitn(3, |&byte| byte == b'"').nth(1);
         let is_logs = matches!(first_member, Some(b"resourceLogs" | b"resource_logs"));
-        either_signal(if is_logs { Signal::Logs } else { Signal::Traces }, |signal| {
-            let (protobuf, mut losses) = otlp::read_json(signal, json.to_vec())?;
+        let mut requests = Vec::new();
+        for signal in if is_logs { [Signal::Logs, Signal::Traces] } else { [Signal::Traces, Signal::Logs] } {
+            let (protobuf, mut losses, has_other_signal) = otlp::read_json_document(signal, json.to_vec())?;
             let request = otlp::parse_file(signal, protobuf.into())?;
             losses.add(request.losses);
-            Ok(otlp::Request { losses, ..request })
-        })
+            requests.push(otlp::Request { losses, ..request });
+            if !has_other_signal {
+                break;
+            }
+        }
+        Ok(requests)
     }
 }
 
-/// A file doesn't say whether it has traces or logs. What gives no spans as the likelier one is read as the other.
-fn either_signal(
-    likely: Signal,
-    read: impl Fn(Signal) -> Result<otlp::Request, Invalid>,
-) -> Result<otlp::Request, Invalid> {
-    let first = read(likely)?;
-    if !first.spans.is_empty() {
-        return Ok(first);
+/// Protobuf doesn't say whether it has traces or logs. What gives no spans as traces is read as logs.
+fn either_signal(protobuf: Bytes) -> Result<otlp::Request, Invalid> {
+    let traces = otlp::parse_file(Signal::Traces, protobuf.clone())?;
+    if !traces.spans.is_empty() {
+        return Ok(traces);
     }
-    let other = read(if likely == Signal::Logs { Signal::Traces } else { Signal::Logs });
-    Ok(other.ok().filter(|other| !other.spans.is_empty()).unwrap_or(first))
+    Ok(otlp::parse_file(Signal::Logs, protobuf).ok().filter(|logs| !logs.spans.is_empty()).unwrap_or(traces))
 }
 
 /// Puts a syntax error on its own line of a document that has several.
-fn locate(invalid: Invalid, json: &[u8], start: Place) -> (Place, String) {
+fn locate(invalid: Invalid, json: &[u8], start: Place) -> Damage {
     let (Invalid::Json { problem, at }, Place::Line(line)) = (&invalid, start) else {
-        return (start, invalid.to_string());
+        return Damage { place: start, problem: invalid.to_string() };
     };
     let before = &json[..json.trim_ascii_end().len().min(*at)];
     let lines = memchr::memchr_iter(b'\n', before).count() as u64;
     let column = before.iter().rev().take_while(|&&byte| byte != b'\n').count() + 1;
-    (Place::Line(line + lines), format!("not OTLP JSON: {problem} at byte {column}"))
+    // A line that was cut has taken in the next ones, which are not at fault.
+    let is_pretty = json.split(|&byte| byte == b'\n').next().is_some_and(|first| first.trim_ascii() == b"{");
+    if lines > 0 && !is_pretty {
+        let problem = format!("not OTLP JSON: it goes on to line {}, with {problem} at byte {column}", line + lines);
+        return Damage { place: start, problem };
+    }
+    Damage { place: Place::Line(line + lines), problem: format!("not OTLP JSON: {problem} at byte {column}") }
 }

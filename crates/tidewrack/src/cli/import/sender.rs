@@ -8,14 +8,17 @@ use std::collections::{HashSet, VecDeque};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use prost::Message;
-use reqwest::{Method, header};
+use reqwest::{Method, StatusCode, header};
 use tidewrack_spans::{
     SpanKey,
     otlp::{self, Losses, Signal, Span},
 };
 use tokio::task::JoinHandle;
 
-use crate::{api::ExportResponse, cli::client::Client};
+use crate::{
+    api::ExportResponse,
+    cli::client::{Client, status_of},
+};
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_SPANS: usize = 10_000;
@@ -82,9 +85,12 @@ impl Sender {
         if !batch.keys.insert(span.key) && signal == Signal::Logs {
             return Ok(());
         }
-        let shares_origin = batch.spans.last().is_some_and(|last| last.origin == span.origin);
-        batch.bytes +=
-            span.body.len() + if shares_origin { 0 } else { span.origin.resource.len() + span.origin.scope.len() };
+        let (last, origin) = (batch.spans.last().map(|last| &last.origin), &span.origin);
+        if last != Some(origin) {
+            let shares_resource = last.is_some_and(|last| std::ptr::eq(&*last.resource, &*origin.resource));
+            batch.bytes += origin.scope.len() + if shares_resource { 0 } else { origin.resource.len() };
+        }
+        batch.bytes += span.body.len();
         batch.spans.push(span);
         if batch.bytes >= BATCH_BYTES || batch.spans.len() >= BATCH_SPANS {
             self.dispatch(signal).await?;
@@ -124,17 +130,41 @@ impl Sender {
     }
 }
 
+/// Spans that pass a limit together are sent in halves, in order, until one that is refused is alone.
 async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> Sent {
+    let (mut parts, mut refused) = (vec![spans], Losses::default());
+    while let Some(mut spans) = parts.pop() {
+        let error = match post(&client, signal, spans.clone()).await {
+            Ok(ExportResponse { partial_success }) => {
+                partial_success.into_iter().for_each(|it| refused.reject(it.rejected.unsigned_abs(), it.error_message));
+                continue;
+            }
+            Err(error) => error,
+        };
+        match &spans[..] {
+            _ if !matches!(status_of(&error), Some(StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE)) => {
+                return Err(error);
+            }
+            [Span { key, .. }] => refused.reject(1, format_args!("span {} of trace {}: {error}", key.span, key.trace)),
+            _ => parts.extend([spans.split_off(spans.len() / 2), spans]),
+        }
+    }
+    Ok((count, refused))
+}
+
+async fn post(client: &Client, signal: Signal, spans: Vec<Span>) -> Result<ExportResponse> {
     let path = [if signal == Signal::Logs { "logs" } else { "traces" }];
-    let body = Bytes::from(tokio::task::spawn_blocking(move || zstd::bulk::compress(&otlp::encode(&spans), 1)).await??);
+    let compress = move || {
+        let mut request = otlp::encode(&spans);
+        if let [alone] = &spans[..] {
+            request.extend(otlp::padding(signal, alone));
+        }
+        zstd::bulk::compress(&request, 1)
+    };
+    let body = Bytes::from(tokio::task::spawn_blocking(compress).await??);
     let reply = client.send(Method::POST, &path, |request| {
         let request = request.header(header::CONTENT_TYPE, "application/x-protobuf");
         request.header(header::CONTENT_ENCODING, "zstd").body(body.clone())
     });
-    let reply = ExportResponse::decode(reply.await?.bytes().await?).context("the reply is not OTLP")?;
-    let mut refused = Losses::default();
-    if let Some(partial) = reply.partial_success {
-        refused.reject(partial.rejected.unsigned_abs(), partial.error_message);
-    }
-    Ok((count, refused))
+    ExportResponse::decode(reply.await?.bytes().await?).context("the reply is not OTLP")
 }
