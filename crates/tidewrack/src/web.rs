@@ -14,23 +14,26 @@ macro_rules! script {
 }
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 17] = [
+const FILES: [(&str, &str, &str); 20] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../web/page/style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("../web/page/icon.svg")),
     script!("advice.js"),
     script!("api.js"),
     script!("dom.js"),
+    script!("evidence.js"),
     script!("highlight.js"),
     script!("histogram.js"),
     script!("key.js"),
     script!("main.js"),
+    script!("marks.js"),
     script!("messages.js"),
     script!("query.js"),
     script!("route.js"),
     script!("search.js"),
     script!("span.js"),
     script!("tree.js"),
+    script!("values.js"),
     script!("waterfall.js"),
 ];
 

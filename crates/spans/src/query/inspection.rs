@@ -173,6 +173,14 @@ impl Query {
         }
     }
 
+    /// Each condition on a value outside any `NOT` or `TRACE`, from left to right.
+    pub fn positive_conditions(&self) -> Vec<Inspection> {
+        match self {
+            Query::And(parts) | Query::Or(parts) => parts.iter().flat_map(Query::positive_conditions).collect(),
+            leaf => Vec::from_iter(Inspection::of_leaf(leaf)),
+        }
+    }
+
     /// Whether a hit can have a snippet.
     pub fn has_snippets(&self) -> bool {
         !self.positive_phrases().is_empty() || !self.shown_inspections().is_empty()

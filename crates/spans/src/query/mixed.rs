@@ -147,6 +147,13 @@ pub struct Picked<'a> {
     pub value: Value<'a>,
 }
 
+impl Picked<'_> {
+    /// Whether it is the name, the arguments or the result of a tool call inside a value, and not all of the value.
+    pub fn is_member(&self) -> bool {
+        matches!(self.value, Value::Text { at: 0, .. })
+    }
+}
+
 /// Reads what some [`Fields`] select of a span or a resource. A span can have millions of values, and a value millions of
 /// calls, so it may stop between any two.
 pub struct Picker<'a> {

@@ -62,6 +62,36 @@ impl<'a> Tester<'a> {
         self.in_either_reading(value, Want::Snippet, pacer).await
     }
 
+    /// Calls `each` with the first `most` matches in a value, and the reading of it that they are in. All of a value matches
+    /// if it is equal or compares as it should.
+    pub async fn matches<P: Pacer>(
+        &mut self,
+        value: Value<'_>,
+        most: usize,
+        pacer: &mut P,
+        mut each: impl FnMut(&str, Range<usize>),
+    ) -> Result<(), P::Error> {
+        if !self.accepts(value, pacer).await? {
+            return Ok(());
+        }
+        let text = value.to_text();
+        if !self.finder.test.is_shown() {
+            each(&text, 0..text.len());
+            return Ok(());
+        }
+        let (reading, mut from) = (if needs_decoding(&text) { &self.decoded[..] } else { &text }, 0);
+        for _ in 0..most {
+            let Some(found) = self.finder.first_match(reading, from, pacer).await? else { break };
+            from = if found.is_empty() { reading.ceil_char_boundary(found.end + 1) } else { found.end };
+            each(reading, found);
+            if from == reading.len() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// If the value needs decoding, the reading that matched is left in `decoded`.
     async fn in_either_reading<P: Pacer>(
         &mut self,
         value: Value<'_>,
@@ -69,7 +99,7 @@ impl<'a> Tester<'a> {
         pacer: &mut P,
     ) -> Result<Option<String>, P::Error> {
         let Some(text) = (!matches!(value, Value::Double(_))).then(|| value.to_text()) else { return Ok(None) };
-        if memchr::memchr2(b'\\', 0x1b, text.as_bytes()).is_none() {
+        if !needs_decoding(&text) {
             pacer.spent(50 + text.len() / 8, 0).await?;
             return self.finder.look(&text, want, pacer).await;
         }
@@ -86,6 +116,10 @@ impl<'a> Tester<'a> {
     }
 }
 
+fn needs_decoding(text: &str) -> bool {
+    memchr::memchr2(b'\\', 0x1b, text.as_bytes()).is_some()
+}
+
 impl Finder<'_> {
     /// What is wanted of the first match, if there is one.
     async fn look<P: Pacer>(&mut self, text: &str, want: Want, pacer: &mut P) -> Result<Option<String>, P::Error> {
@@ -97,15 +131,21 @@ impl Finder<'_> {
                 pacer.spent(SPLITTING * text.len(), 0).await?;
                 snippet(text, phrase)
             }
-            (_, Want::Nothing) => self.first_match(text, pacer).await?.map(|_| String::new()),
-            (_, Want::Snippet) => self.first_match(text, pacer).await?.map(|found| around(text, found)),
+            (_, Want::Nothing) => self.first_match(text, 0, pacer).await?.map(|_| String::new()),
+            (_, Want::Snippet) => self.first_match(text, 0, pacer).await?.map(|found| around(text, found)),
         })
     }
 
-    async fn first_match<P: Pacer>(&mut self, text: &str, pacer: &mut P) -> Result<Option<Range<usize>>, P::Error> {
+    /// `from` is 0 or the end of an earlier match.
+    async fn first_match<P: Pacer>(
+        &mut self,
+        text: &str,
+        from: usize,
+        pacer: &mut P,
+    ) -> Result<Option<Range<usize>>, P::Error> {
         let phrases = match self.test {
             Test::Pattern(pattern) => {
-                return self.matcher.get_or_insert_with(|| Matcher::new(pattern)).find(text, pacer).await;
+                return self.matcher.get_or_insert_with(|| Matcher::new(pattern)).find_from(text, from, pacer).await;
             }
             Test::Phrase(phrase) => vec![phrase],
             Test::AnyPhrase(phrases) => {
@@ -115,9 +155,9 @@ impl Finder<'_> {
             _ => Vec::new(),
         };
         for phrase in phrases {
-            pacer.spent(100 + SPLITTING * text.len(), 0).await?;
-            if let found @ Some(_) = first_match(text, phrase) {
-                return Ok(found);
+            pacer.spent(100 + SPLITTING * (text.len() - from), 0).await?;
+            if let Some(found) = first_match(&text[from..], phrase) {
+                return Ok(Some(from + found.start..from + found.end));
             }
         }
         Ok(None)
@@ -132,6 +172,6 @@ impl Test {
 
     /// Where its phrase or pattern first occurs in decoded text, in one step.
     pub fn first_match(&self, decoded: &str) -> Option<Range<usize>> {
-        Unpaced::finish(Finder { test: self, matcher: None }.first_match(decoded, &mut Unpaced))
+        Unpaced::finish(Finder { test: self, matcher: None }.first_match(decoded, 0, &mut Unpaced))
     }
 }

@@ -12,6 +12,7 @@ mod extract;
 mod health;
 mod hints;
 mod ingest;
+mod matches;
 mod mcp;
 mod openapi;
 mod reply;
@@ -86,6 +87,7 @@ fn router(api: Api) -> Router {
         .merge(search::routes())
         .merge(traces::routes())
         .merge(values::routes())
+        .merge(matches::routes())
         .merge(admin::routes())
         .merge(health::routes())
         .split_for_parts();

@@ -126,7 +126,7 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
 }
 
 /// Parses a query, and compiles its patterns a step at a time. The charge grows to cover them.
-async fn compiled(text: String, charge: Charge) -> Result<(Query, Charge)> {
+pub async fn compiled(text: String, charge: Charge) -> Result<(Query, Charge)> {
     let query = Query::parse(&text).map_err(Error::invalid)?;
     for step in query.compile() {
         charge.set(charge.bytes() + step.map_err(Error::invalid)?);

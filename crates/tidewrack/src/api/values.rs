@@ -7,6 +7,7 @@ use tidewrack_cluster::TraceChunk;
 use tidewrack_engine::Work;
 use tidewrack_index::pause;
 use tidewrack_spans::{
+    SpanId, TraceId,
     otlp::{Span, Value},
     text::{Reading, Tokenizer, cut},
 };
@@ -151,9 +152,20 @@ async fn load(team: &Team, (trace, span): &Ids, start: Option<&str>, cursor: Opt
     let opened = |cursor| Text::from_cursor(cursor).ok_or_else(|| Error::invalid("that is not a cursor of values"));
     let resumed = cursor.map(opened).transpose()?;
     let (work, start) = (team.admit_read(false).await?, resumed.map(|(_, text)| text.start).or(start));
-    let chunk = team.node().read_trace(&team.caller, &work, trace, Some(span)).await?.last(start).await?;
+    let chunk = read_span(team, &work, (trace, span), start).await?;
+    Ok((work, Loaded { chunk, resumed }))
+}
+
+/// A chunk of just the span with these ids that starts at that time, or else latest.
+pub async fn read_span(
+    team: &Team,
+    work: &Work,
+    (trace, span): (TraceId, SpanId),
+    start: Option<u64>,
+) -> Result<TraceChunk> {
+    let chunk = team.node().read_trace(&team.caller, work, trace, Some(span)).await?.last(start).await?;
     let missing = if start.is_some() { "no span with that id starts at that time" } else { "there is no such span" };
-    Ok((work, Loaded { chunk: chunk.ok_or_else(|| Error::not_found(missing))?, resumed }))
+    chunk.ok_or_else(|| Error::not_found(missing))
 }
 
 fn page(span: &Span, text: Text, skip: usize, limit: usize) -> ValueList {

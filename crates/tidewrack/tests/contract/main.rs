@@ -17,6 +17,7 @@ mod grpc;
 mod ingest;
 mod instants;
 mod logs;
+mod matches;
 mod matching;
 mod mcp;
 mod memory;

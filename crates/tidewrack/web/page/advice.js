@@ -13,7 +13,7 @@ const HABIT = /"(?:\\.|[^"\\])*"|(?<![^\s(])@?(?:(service):|status:=?(error|ok|u
 export function advice(route) {
   let { status } = route;
   // A filter applies to the whole query, so it can't stand for a part under one of these.
-  const isPlain = !/\b(OR|NOT)\b/.test(route.q);
+  const isPlain = !/\b(OR|NOT|TRACE)\b/.test(route.q);
   const q = route.q.replace(HABIT, (text, service, code) => {
     if (service) return "@service.name:";
     if (!code || !isPlain) return text;

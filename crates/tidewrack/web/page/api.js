@@ -15,6 +15,7 @@ import { savedKey } from "./key.js";
  * @property {{field: string, text: string}[]} [snippets]
  * @property {Record<string, unknown[]>} [fields]
  *
+ * @typedef {{field: string, before: string, text: string, end?: string, after: string, in_call: boolean}} Match
  * @typedef {{start_time_unix_nano: string, count: number}} Bucket
  * @typedef {{values: {value: string, count: number, traces?: number}[], other: number}} Counts
  *
@@ -144,6 +145,17 @@ const pause = (millis, signal) =>
 
 /** @type {(request: object, signal: AbortSignal) => Promise<Results>} */
 export const search = async (request, signal) => /** @type {Results} */ (await call("v1/search", signal, request));
+
+/**
+ * Where a span matches each condition of a query.
+ * @param {Pick<Hit, "trace_id" | "span_id" | "start_time_unix_nano">} span
+ * @param {{q: string, limit?: number}} request
+ * @param {AbortSignal} signal
+ */
+export async function matchesIn({ trace_id, span_id, start_time_unix_nano }, request, signal) {
+  const reply = await call(`${tracePath(trace_id, span_id)}/matches`, signal, { ...request, start_time_unix_nano });
+  return /** @type {{matches: Match[]}} */ (reply).matches;
+}
 
 /**
  * The path of a trace, or of one of its spans. The ids come from links, so they are checked first.

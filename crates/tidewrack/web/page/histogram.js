@@ -1,4 +1,4 @@
-/** Matching spans over time. Each bar links to its own interval. */
+/** Matching spans over time. Each bar links to its own interval, and to the spans that it counts. */
 
 import { count, div, duration, instant, make, span } from "./dom.js";
 import { linkTo } from "./route.js";
@@ -36,7 +36,7 @@ export function histogram(buckets, millis, route) {
     // The first and the last bar may reach past the limits that they were counted within.
     const from = BigInt(route.start) > start ? route.start : String(start);
     const until = route.end && BigInt(route.end) < start + step ? route.end : String(start + step);
-    const href = linkTo({ start: from, end: until }, route);
+    const href = linkTo({ start: from, end: until, group: "" }, route);
     const bar = make("a", { className: "slot", href, title: label, ariaLabel: label }, fill);
     bar.style.left = `${(100 * Number((start - first) / step)) / slots}%`;
     bar.style.width = `${100 / slots}%`;

@@ -1,14 +1,13 @@
 /** Reads a span's attributes as conversations and as plain text, whichever convention wrote them. */
 
 /**
- * @typedef {{label: string, text: string, field?: string}} Part The field is given if it is not the conversation's.
+ * @typedef {{verb?: string, label: string, text: string, field?: string}} Part The field is given if it is not the conversation's.
  * @typedef {{role: string, parts: Part[]}} Message
  * @typedef {{field: string, messages: Message[]}} Conversation
- * @typedef {[string, unknown]} Attribute
+ * @typedef {[string, string]} Attribute a key, and its value as it was sent
  */
 
 const MAX_DEPTH = 24;
-const MAX_ESCAPE_LEVELS = 5;
 /** Messages written one attribute at a time, by OpenInference and OpenLLMetry. */
 const NUMBERED = /^(llm\.(?:in|out)put_messages|gen_ai\.(?:prompt|completion))\.(\d+)\.(?:message\.)?(.+)$/s;
 // biome-ignore lint/suspicious/noControlCharactersInRegex: a colour code starts with ESC.
@@ -18,6 +17,10 @@ const ESCAPE = /\\(u[0-9a-fA-F]{4}|["\\/nrt])/g;
 const BODIES = ["text", "content", "thinking", "response", "result"];
 const INPUTS = ["arguments", "input", "args"];
 const STARTS_LIKE_JSON = /^\s*(\{\s*"|\[\s*["[{])/;
+/** In valid JSON: a string, with its colon if it is a key; a number; or a brace. */
+const JSON_LEXEME = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|-?\d[\d.eE+-]*|[{}]/g;
+/** Follows a key that an object would overwrite or move. It ends in a lone surrogate, which no recorded text has. */
+const KEY_SUFFIX = /#\d+\udfff$/;
 
 /**
  * @param {unknown} value
@@ -26,16 +29,29 @@ const STARTS_LIKE_JSON = /^\s*(\{\s*"|\[\s*["[{])/;
 const isObject = (value) => typeof value === "object" && value !== null && !Array.isArray(value);
 
 /**
- * The structure in a string of JSON; any other value as it is. Long numbers stay as written, or ids would be rounded.
+ * The structure in a string of JSON; any other value as it is. Numbers stay as written, and all members in order.
  * @param {unknown} value
  * @returns {unknown}
  */
 function parsed(value) {
   if (typeof value !== "string" || !STARTS_LIKE_JSON.test(value)) return value;
-  /** @type {(key: string, item: unknown, context?: {source?: string}) => unknown} */
-  const keepDigits = (_, item, context) => (typeof item === "number" ? (context?.source ?? item) : item);
+  /** @type {Set<string>[]} the keys of the open objects */
+  const open = [];
+  /** @type {(lexeme: string, string: string | undefined, colon: string | undefined, at: number) => string} */
+  const keep = (lexeme, string, colon, at) => {
+    if (lexeme === "{") open.push(new Set());
+    else if (lexeme === "}") open.pop();
+    else if (!string) return `"${lexeme}"`;
+    else if (colon) {
+      const key = JSON.parse(string);
+      if (open.at(-1)?.has(key) || /^\d+$/.test(key)) return `${string.slice(0, -1)}#${at}\\udfff":`;
+      open.at(-1)?.add(key);
+    }
+    return lexeme;
+  };
   try {
-    return JSON.parse(value, /\d{16}/.test(value) ? keepDigits : undefined);
+    JSON.parse(value);
+    return JSON.parse(value.replace(JSON_LEXEME, keep));
   } catch {
     return value;
   }
@@ -43,20 +59,6 @@ function parsed(value) {
 
 /** @type {(text: string) => string} */
 const unescaped = (text) => text.replace(ESCAPE, (one) => JSON.parse(`"${one}"`));
-
-/**
- * The text, with no more of its escapes decoded than it takes to hold one of the phrases; or nothing if it never does.
- * @param {string} text
- * @param {RegExp} phrases
- */
-export function readingWith(text, phrases) {
-  for (let level = 0, reading = text; level <= MAX_ESCAPE_LEVELS; level++, reading = unescaped(reading)) {
-    const shown = reading.replace(COLOUR_CODE, "");
-    if (shown.search(phrases) >= 0) return shown;
-    if (!reading.includes("\\")) break;
-  }
-  return undefined;
-}
 
 /**
  * A value as indented text, with nested JSON opened up and escapes decoded, also in JSON that was cut short.
@@ -71,7 +73,8 @@ export function readable(raw, depth = 0) {
     return (STARTS_LIKE_JSON.test(text) ? unescaped(text) : text).replace(COLOUR_CODE, "");
   }
   if (depth === MAX_DEPTH) return "… (nested deeper; see the raw view)";
-  const lines = Object.entries(value).map(([key, item]) => {
+  const lines = Object.entries(value).map(([unique, item]) => {
+    const key = unique.replace(KEY_SUFFIX, "");
     const text = readable(item, depth + 1);
     const indented = text.replaceAll("\n", "\n  ");
     if (Array.isArray(value)) return `- ${indented}`;
@@ -92,7 +95,7 @@ const isPresent = (value) => value !== undefined && value !== null && value !== 
 const remaining = (members, ...placed) =>
   Object.entries(members)
     .filter(([name, value]) => !placed.includes(name) && isPresent(value))
-    .map(([label, value]) => ({ label, text: readable(value) }));
+    .map(([label, value]) => ({ label: label.replace(KEY_SUFFIX, ""), text: readable(value) }));
 
 /**
  * @param {unknown} part
@@ -107,7 +110,7 @@ function partsOf(part) {
   );
   if (name && input)
     return [
-      { label: `calls ${readable(part[name])}`, text: readable(part[input]) },
+      { verb: "calls ", label: readable(part[name]), text: readable(part[input]) },
       ...remaining(part, name, input, "type"),
     ];
   if (!body) return remaining(part);
@@ -134,27 +137,18 @@ function messagesIn(raw) {
   }));
 }
 
-/** @type {(message: Message, phrases: RegExp) => boolean} */
-const holds = ({ role, parts }, phrases) =>
-  [role, ...parts.flatMap(({ label, text }) => [label, text])].some((text) => text.search(phrases) >= 0);
-
 /**
  * Splits attributes into conversations, inputs before outputs, and the indexes of those to be shown by themselves.
  * @param {Attribute[]} attributes
- * @param {RegExp | null} phrases
+ * @param {(field: string, shown: Message[]) => boolean} hidesMatch
  */
-export function conversations(attributes, phrases) {
+export function conversations(attributes, hidesMatch) {
   /** @type {Conversation[]} */
   const found = [];
   /** @type {Map<string, Map<number, Message>>} */
   const numbered = new Map();
   /** @type {number[]} */
   const others = [];
-  /** @type {(value: unknown, shown: Message[]) => boolean} */
-  const hidesMatch = (value, shown) =>
-    phrases !== null &&
-    !shown.some((message) => holds(message, phrases)) &&
-    readingWith(typeof value === "string" ? value : JSON.stringify(value), phrases) !== undefined;
   for (const [index, [field, value]] of attributes.entries()) {
     const [, list, number, name] = field.match(NUMBERED) ?? [];
     if (list && name) {
@@ -168,15 +162,15 @@ export function conversations(attributes, phrases) {
         : { role: "", parts: [{ label, text: readable(value), field }] };
       message.role += piece.role;
       message.parts.push(...piece.parts);
-      if (hidesMatch(value, [piece])) others.push(index);
+      if (hidesMatch(field, [piece])) others.push(index);
       continue;
     }
     const isSystem = field === "gen_ai.system_instructions";
     const messages = messagesIn(isSystem ? { role: "system", parts: parsed(value) } : value);
     if (messages) found.push({ field, messages });
     // A request or reply has more in it than its messages.
-    const hasMore = /^\s*\{/.test(typeof value === "string" ? value : "") || isObject(value);
-    if (!messages || hasMore || hidesMatch(value, messages)) others.push(index);
+    const hasMore = /^\s*\{/.test(value);
+    if (!messages || hasMore || hidesMatch(field, messages)) others.push(index);
   }
   for (const [field, messages] of numbered) {
     found.push({ field, messages: [...messages].sort((a, b) => a[0] - b[0]).map(([, message]) => message) });

@@ -24,8 +24,29 @@ const NAMES = /** @type {const} */ ([
 /** @returns {Route} */
 export function currentRoute() {
   const parts = new URLSearchParams(location.hash.slice(1));
-  return /** @type {Route} */ (Object.fromEntries(NAMES.map((name) => [name, parts.get(name) ?? ""])));
+  const route = /** @type {Route} */ (Object.fromEntries(NAMES.map((name) => [name, parts.get(name) ?? ""])));
+  return { ...route, start: inNanos(route.start), end: inNanos(route.end) };
 }
+
+/**
+ * An address that was edited may have a time in RFC 3339. Anything else stays as it is, for the node to judge.
+ * @param {string} time
+ */
+function inNanos(time) {
+  // The plus of an offset is read as a space.
+  const [, whole, fraction = "", zone = ""] =
+    time.match(/^(\d{4}-\d\d-\d\d[T ][\d:]{8})(?:\.(\d+))?(Z|[-+ ]\d\d:\d\d)$/i) ?? [];
+  const millis = Date.parse(`${whole}${zone.replace(" ", "+")}`);
+  if (Number.isNaN(millis)) return time;
+  return String(BigInt(Math.max(0, millis)) * 1000000n + BigInt(fraction.padEnd(9, "0").slice(0, 9)));
+}
+
+/**
+ * A time as the node takes it even early in 1970, where it would refuse a number.
+ * @param {bigint} nanos
+ */
+export const rfc3339 = (nanos) =>
+  new Date(Number(nanos / 1000000n)).toISOString().replace("Z", `${String(nanos % 1000000n).padStart(6, "0")}Z`);
 
 /**
  * A link to a route with some changes.
@@ -44,7 +65,8 @@ export function filtersOf(route) {
   const since = route.since ? BigInt(Math.round(Date.now() - Number(route.since) * 60e3)) * 1000000n : 0n;
   return {
     q: route.q,
-    start: since > 0n && since > BigInt(route.start) ? String(since) : route.start || undefined,
+    start:
+      since > 0n && /^\d*$/.test(route.start) && since > BigInt(route.start) ? String(since) : route.start || undefined,
     end: route.end || undefined,
     status: route.status || undefined,
     name: route.name || undefined,

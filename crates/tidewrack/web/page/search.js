@@ -1,8 +1,9 @@
 /** The hits of a search. They are shown first; the counts, which must read everything, follow. */
 
 import { advice } from "./advice.js";
-import { Expired, search } from "./api.js";
+import { Expired, matchesIn, search } from "./api.js";
 import { attempt, button, clip, count, div, duration, find, instant, make, paged, span } from "./dom.js";
+import { witnesses } from "./evidence.js";
 import { highlighted, highlighter } from "./highlight.js";
 import { histogram, intervalFor } from "./histogram.js";
 import { partsOf } from "./query.js";
@@ -13,8 +14,8 @@ import { filtersOf, linkTo } from "./route.js";
 
 const PAGE = 30;
 const FACET_ROWS = 8;
-/** The most fields that a search may list, and the most conditions on its trace that a hit shows. */
-const MAX_FIELDS = 16;
+/** The most matches of its own, and the most conditions on its trace, that a hit shows. */
+const MAX_MATCHES = 3;
 const MAX_CONDITIONS = 3;
 /** How much of a snippet stands before its match, so that the match is among the lines shown. */
 const LEAD = 110;
@@ -35,22 +36,26 @@ export function searchResults(route, signal) {
   const fill = async () => {
     const request = requestOf(route);
     const lastMatch = findLast(request, signal);
-    const fields = [...new Set([...request.fields, ...partsOf(route.q).compared])].slice(0, MAX_FIELDS);
-    const first = await search({ ...request, fields, limit: PAGE, hint: true }, signal);
+    const first = await search({ ...request, limit: PAGE, hint: true }, signal);
     const total = make("strong", {}, first.hits.length ? "Counting…" : "No spans");
     summary.replaceChildren(...describe(route, first, total));
-    const phrases = highlighter(first.query);
+    const evidence = evidenceFor(first.query, signal);
     /** @param {import("./api.js").Results} page */
-    const append = (page) => {
-      const cards = new Map(page.hits.map((hit) => [hit, hitCard(hit, phrases, route)]));
-      hits.append(...cards.values());
+    const append = async (page) => {
+      /** @type {Map<Hit, HTMLElement>} */
+      const cards = new Map();
+      for (const { hit, shown } of page.hits.map((hit) => ({ hit, shown: evidence(hit) }))) {
+        const card = hitCard(hit, await shown, route);
+        cards.set(hit, card);
+        hits.append(card);
+      }
       // The hits are right without it, so its failure is not worth the reader's attention.
       showConditions(cards, partsOf(first.query).conditions, route, signal).catch(() => {});
       if (!page.next_cursor) return;
       const next = async () => {
         more.replaceChildren("Loading…");
         try {
-          append(await search({ ...request, fields, limit: PAGE, cursor: page.next_cursor }, signal));
+          await append(await search({ ...request, limit: PAGE, cursor: page.next_cursor }, signal));
         } catch (error) {
           if (!(error instanceof Expired)) throw error;
           const anew = button("Search again", () => find("search", HTMLFormElement).requestSubmit());
@@ -62,10 +67,11 @@ export function searchResults(route, signal) {
       const more = div("more", again);
       hits.append(more);
     };
-    append(first);
+    await append(first);
     const top = first.hits[0];
+    if (top || route.field) facets.append(fieldForm(route));
+    if (first.unknown_fields.includes(route.field)) facets.append(unknownField(route.field));
     if (!top) return chart.remove();
-    facets.append(fieldForm(route));
     attempt(chart, signal, async () => {
       const counted = await countAll(request, top, lastMatch, signal).finally(() => total.replaceChildren("Spans"));
       total.textContent = count(counted.total ?? 0, route.group ? "trace" : "span");
@@ -145,18 +151,36 @@ async function countAll(request, top, lastMatch, signal) {
 function describe(route, results, total) {
   const parts = [total];
   if (results.query) parts.push(span("", "matching ", make("code", {}, clip(results.query))));
-  if (/^\d+ \d+$/.test(`${route.start} ${route.end}`)) {
-    const clear = { className: "chip", href: linkTo({ start: "", end: "" }, route), title: "Remove this limit" };
-    parts.push(make("a", clear, `${instant(route.start)} to ${instant(route.end)} ×`));
-  }
-  for (const filter of /** @type {const} */ (["service", "name"])) {
-    const clear = { className: "chip", href: linkTo({ [filter]: "" }, route), title: "Remove this filter" };
-    if (route[filter]) parts.push(make("a", clear, `${filter} ${clip(route[filter], 60)} ×`));
-  }
+  parts.push(...filterChips(route));
   if (results.hint) parts.push(hintView(results.hint, route));
-  parts.push(...results.unknown_fields.map((field) => span("error", `No span has the field ${clip(field)}.`)));
+  // The field beside the counts has no say in what matches, so it is named here only if the query has it too.
+  const isInQuery = (/** @type {string} */ field) =>
+    [field, quoted(field)].some((name) => results.query.includes(`@${name}:`));
+  parts.push(...results.unknown_fields.filter((field) => field !== route.field || isInQuery(field)).map(unknownField));
   if (!results.hits.length && route.q.trim()) parts.push(...advice(route));
   return [...parts, span("faint", `${results.stats.took_ms} ms`)];
+}
+
+/** @type {(field: string) => Node} */
+const unknownField = (field) => span("error", `No span has the field ${clip(field)}.`);
+
+/**
+ * The filters that have no menu, each as a link that removes it.
+ * @param {Route} route
+ */
+export function filterChips(route) {
+  const [start, end] = [route.start, route.end].map((time) => /^\d{1,20}$/.test(time) && instant(time));
+  /** @type {[string | false | undefined, Partial<Route>][]} */
+  const filters = [
+    [start && end ? `${start} to ${end}` : start ? `from ${start}` : end && `before ${end}`, { start: "", end: "" }],
+    [route.service && `service ${clip(route.service, 60)}`, { service: "" }],
+    [route.name && `name ${clip(route.name, 60)}`, { name: "" }],
+  ];
+  return filters.flatMap(([label, without]) =>
+    label
+      ? make("a", { className: "chip", href: linkTo(without, route), title: "Remove this filter" }, `${label} ×`)
+      : [],
+  );
 }
 
 /**
@@ -177,7 +201,7 @@ function hintView(hint, route) {
 /**
  * A hit has no snippet for what TRACE found, so this asks its trace for each condition. The traces take turns.
  * @param {Map<Hit, HTMLElement>} cards
- * @param {string[]} conditions
+ * @param {import("./query.js").Condition[]} conditions
  * @param {Route} route
  * @param {AbortSignal} signal
  */
@@ -185,48 +209,64 @@ async function showConditions(cards, conditions, route, signal) {
   const seen = new Set();
   for (const [{ trace_id }, card] of conditions.length ? cards : []) {
     if (seen.size === seen.add(trace_id).size) continue;
-    /** @param {string} q */
-    const first = (q) =>
-      search({ q, trace_id, order: "oldest", limit: 1, fields: partsOf(q).compared.slice(0, MAX_FIELDS) }, signal);
-    for (const { hits, query } of await Promise.all(conditions.slice(0, MAX_CONDITIONS).map(first))) {
-      for (const hit of hits) {
-        const link = make(
-          "a",
-          { href: linkTo({ trace: trace_id, span: hit.span_id }, route) },
-          clip(hit.name) || "(no name)",
-        );
-        card.append(div("elsewhere", span("faint", "In this trace: "), link, ...evidence(hit, highlighter(query))));
-      }
-    }
+    /** @param {import("./evidence.js").Found} found */
+    const line = async ({ hits: [hit], query }) => {
+      if (!hit) return "";
+      const link = make(
+        "a",
+        { href: linkTo({ trace: trace_id, span: hit.span_id }, route) },
+        clip(hit.name) || "(no name)",
+      );
+      const head = div(
+        "head",
+        span("faint", "In this trace: "),
+        link,
+        span("faint when", instant(hit.start_time_unix_nano)),
+      );
+      return div("elsewhere", head, ...(await evidenceFor(query, signal)(hit)));
+    };
+    const asked = conditions
+      .slice(0, MAX_CONDITIONS)
+      .map((one) => witnesses(one, { trace_id, snippets: true }, 1, signal));
+    card.append(...(await Promise.all((await Promise.all(asked)).flat().map(line))));
   }
 }
 
 /**
- * A hit's values of the fields that were asked for, and its snippets.
- * @param {Hit} hit
- * @param {RegExp | null} phrases
+ * What shows a hit's values of the fields that were asked for, and where it matched. Snippets say neither where a pattern
+ * or a field's phrase is in them nor which value was equal or compared, so for those the node is asked about each hit.
+ * @param {string} q
+ * @param {AbortSignal} signal
+ * @returns {(hit: Hit) => Promise<Node[]>}
  */
-function evidence(hit, phrases) {
-  const values = Object.entries(hit.fields ?? {}).map(([field, list]) =>
-    div("snippet", span("field", clip(field, 80)), span("", clip(list.join(", "), 400))),
-  );
-  const snippets = (hit.snippets ?? []).map(({ field, text }) => {
-    const skip = Math.max(0, (phrases ? text.search(phrases) : 0) - LEAD);
-    return div(
-      "snippet",
-      span("field", clip(field, 80)),
-      span("", skip > 0 && "…", highlighted(text.slice(skip), phrases)),
-    );
-  });
-  return [...values, ...snippets];
+function evidenceFor(q, signal) {
+  const { phrases, isPlain } = partsOf(q);
+  const marksIn = highlighter(phrases);
+  /** @type {(field: string, text: string, marks: import("./marks.js").Mark[]) => Node} */
+  const line = (field, text, marks) => {
+    const skip = Math.max(0, (marks[0]?.[0] ?? 0) - LEAD);
+    return div("snippet", span("field", clip(field, 80)), span("", skip > 0 && "…", highlighted(text, marks, skip)));
+  };
+  return async (hit) => {
+    const values = Object.entries(hit.fields ?? {}).map(([field, list]) => line(field, clip(list.join(", "), 400), []));
+    const matches = isPlain ? [] : await matchesIn(hit, { q, limit: 1 }, signal).catch(() => []);
+    const exact = matches.slice(0, MAX_MATCHES).map(({ field, before, text, end, after }) => {
+      const matched = end ? `${text} … ${end}` : text;
+      return line(field, before + matched + after, [[before.length, before.length + matched.length]]);
+    });
+    return [
+      ...values,
+      ...(exact.length ? exact : (hit.snippets ?? []).map(({ field, text }) => line(field, text, marksIn(text)))),
+    ];
+  };
 }
 
 /**
  * @param {Hit} hit
- * @param {RegExp | null} phrases
+ * @param {Node[]} evidence
  * @param {Route} route
  */
-function hitCard(hit, phrases, route) {
+function hitCard(hit, evidence, route) {
   const head = div(
     "head",
     make("a", { href: linkTo({ trace: hit.trace_id, span: hit.span_id }, route) }, clip(hit.name) || "(no name)"),
@@ -235,7 +275,7 @@ function hitCard(hit, phrases, route) {
     span("faint", duration(Number(BigInt(hit.end_time_unix_nano) - BigInt(hit.start_time_unix_nano)))),
     span("faint when", instant(hit.start_time_unix_nano)),
   );
-  return div("hit", head, ...evidence(hit, phrases));
+  return div("hit", head, ...evidence);
 }
 
 /**
@@ -250,10 +290,11 @@ function facet(dimension, { values, other }, route) {
   /** @param {string} value */
   const narrowedTo = (value) => {
     if (dimension === "status") return { status: value };
-    if (!value || value.length > LONGEST_FACET || values.length === 1) return undefined;
+    if (!value || value.length > LONGEST_FACET) return undefined;
     if (!dimension.startsWith("@")) return { [dimension]: value };
     if (INEXACT.test(value)) return undefined;
     const clause = `@${quoted(dimension.slice(1))}:=${quoted(value)}`;
+    if (route.q.endsWith(clause) && values.length === 1) return undefined;
     return { q: `${/\bOR\b/.test(route.q) ? `(${route.q})` : route.q} ${clause}`.trim() };
   };
   return div(

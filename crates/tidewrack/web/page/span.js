@@ -1,16 +1,19 @@
 /** One span: its messages as a conversation, then its other attributes, events, links and resource. */
 
-import { call, search, tracePath } from "./api.js";
+import { call, matchesIn, tracePath } from "./api.js";
 import { attempt, button, clip, count, div, duration, instant, make, paged, span } from "./dom.js";
 import { highlighted } from "./highlight.js";
-import { conversations, readable, readingWith } from "./messages.js";
+import { Marker } from "./marks.js";
+import { conversations } from "./messages.js";
 import { linkTo } from "./route.js";
+import { asSent, marked, rawPieces, readablePieces } from "./values.js";
+
+/** @import { Mark } from "./marks.js" */
+/** @import { Message, Part } from "./messages.js" */
+/** @import { KeyValue } from "./values.js" */
 
 /**
  * The parts of OTLP JSON that are shown.
- * @typedef {{key?: string, value?: AnyValue}} KeyValue
- * @typedef {{arrayValue?: {values?: AnyValue[]}, kvlistValue?: {values?: KeyValue[]}}} Nested
- * @typedef {Nested & {stringValue?: string, intValue?: string, doubleValue?: number | string}} AnyValue
  * @typedef {{attributes?: KeyValue[]}} Owner
  * @typedef {object} SpanParts
  * @property {string} [name]
@@ -20,11 +23,10 @@ import { linkTo } from "./route.js";
  * @property {(Owner & {name?: string, timeUnixNano?: string})[]} [events]
  * @property {(Owner & {traceId?: string, spanId?: string})[]} [links]
  * @typedef {Owner & SpanParts} Span
- * @typedef {{resourceSpans: {resource?: Owner, scopeSpans: {spans: Span[]}[]}[]}} Reply
+ * @typedef {Owner & {name?: string, version?: string}} Scope
+ * @typedef {{resourceSpans: {resource?: Owner, scopeSpans: {scope?: Scope, spans: Span[]}[]}[]}} Reply
  *
- * @typedef {{q: string, phrases: RegExp | null, rawPhrases: RegExp | null, compared: string[]}} Sought
- * @typedef {{phrases: RegExp | null, field: string | undefined, compared: string[], raw: boolean}} Look
- * `field` is where the node found a match.
+ * @typedef {{marker: Marker, raw: boolean}} Look
  */
 
 /** A text starts out this long, in characters, and grows on request. */
@@ -39,118 +41,115 @@ const RAW = "tidewrack-raw";
  * @param {HTMLElement} place
  * @param {string} trace
  * @param {string} id
- * @param {Sought | null} sought
+ * @param {(id: string, start: string) => string[]} queriesOf what the span matched
  * @param {AbortSignal} signal
  */
-export function showSpan(place, trace, id, sought, signal) {
+export function showSpan(place, trace, id, queriesOf, signal) {
   place.replaceChildren(div("faint", "Loading…"));
   attempt(place, signal, async () => {
-    // Only the node knows which fields an alias stands for.
-    const found = sought && search({ q: sought.q, trace_id: trace, span_id: id, limit: 1 }, signal).catch(() => null);
     const reply = /** @type {Reply} */ (await call(tracePath(trace, id), signal));
     // Spans with one id and different start times are different spans, and all are shown.
-    const spans = reply.resourceSpans.flatMap(({ resource = {}, scopeSpans }) =>
-      scopeSpans.flatMap((scope) => scope.spans.map((one) => ({ one, resource }))),
+    const copies = reply.resourceSpans.flatMap(({ resource = {}, scopeSpans }) =>
+      scopeSpans.flatMap(({ scope = {}, spans }) => spans.map((one) => ({ one, resource, scope }))),
     );
-    const field = (await found)?.hits[0]?.snippets?.[0]?.field;
+    /** @type {HTMLElement | undefined} */
+    let failure;
+    /** @type {((typeof copies)[number] & {marker: Marker})[]} */
+    const spans = [];
+    for (const copy of copies) {
+      const key = { trace_id: trace, span_id: id, start_time_unix_nano: copy.one.startTimeUnixNano ?? "0" };
+      const asked = queriesOf(id, key.start_time_unix_nano).map((q) => matchesIn(key, { q }, signal));
+      const matches = await Promise.all(asked).catch((error) => {
+        failure = make("p", { className: "error", role: "alert" }, `Its matches can't be marked: ${error.message}`);
+        return [];
+      });
+      spans.push({ ...copy, marker: new Marker(matches.flat()) });
+    }
     signal.throwIfAborted();
     const draw = () => {
       const raw = sessionStorage.getItem(RAW) !== null;
-      const phrases = (raw ? sought?.rawPhrases : sought?.phrases) ?? null;
-      const look = { phrases, field, compared: sought?.compared ?? [], raw };
-      const toggle = button(look.raw ? "Readable view" : "Raw view", () => {
-        if (look.raw) sessionStorage.removeItem(RAW);
+      const toggle = button(raw ? "Readable view" : "Raw view", () => {
+        if (raw) sessionStorage.removeItem(RAW);
         else sessionStorage.setItem(RAW, "");
         draw();
       });
       place.replaceChildren(
         div("tools", make("code", {}, id), toggle),
-        paged(spans, 5, ({ one, resource }) => spanView(one, resource, look)),
+        failure ?? "",
+        paged(spans, 5, ({ one, resource, scope, marker }) => spanView(one, resource, scope, { marker, raw })),
       );
-      (place.querySelector(".sought mark") ?? place.querySelector("mark"))?.scrollIntoView({ block: "center" });
+      const first = place.querySelector("mark");
+      first?.scrollIntoView({ block: first.offsetHeight > place.clientHeight / 2 ? "start" : "center" });
     };
     draw();
   });
 }
 
-/**
- * Whether the node's match is in this field, or in an entry of its key-value list.
- * @type {(key: string, look: Look) => boolean}
- */
-const isSought = (key, { field }) => field !== undefined && (field === key || field.startsWith(`${key}.`));
-
-/** @type {(key: string, text: () => string, look: Look) => boolean} */
-const hasMatch = (key, text, look) =>
-  isSought(key, look) && look.phrases !== null && readingWith(text(), look.phrases) !== undefined;
-
-/** @type {(entry: KeyValue, look: Look) => boolean} */
-const isCompared = ({ key = "", value }, look) =>
-  look.compared.includes(key) && (value?.intValue ?? value?.doubleValue) !== undefined;
+/** @type {(entry: KeyValue, look: Look) => {text: string, marks: Mark[]}} */
+const shownValue = ({ key = "", value = {} }, { marker, raw }) =>
+  marked(raw ? rawPieces(value, key) : readablePieces(value, key, marker), marker);
 
 /** @type {(entry: KeyValue, look: Look) => boolean} */
 const entryHasMatch = (entry, look) =>
-  isCompared(entry, look) || hasMatch(entry.key ?? "", () => asSent(entry.value), look);
+  look.marker.fieldsUnder(entry.key ?? "").length > 0 && shownValue(entry, look).marks.length > 0;
+
+/** @type {(field: string, part: Part, look: Look) => boolean} */
+const partHasMatch = (field, part, { marker }) =>
+  [part.label, part.text].some((text) => marker.marks(text, marker.fieldsUnder(part.field ?? field)).length > 0);
+
+/** @type {(field: string, message: Message, look: Look) => boolean} */
+const messageHasMatch = (field, { role, parts }, look) =>
+  [{ label: "", text: role }, ...parts].some((part) => partHasMatch(field, part, look));
 
 /**
  * @param {Span} one
  * @param {Owner} resource
+ * @param {Scope} scope
  * @param {Look} look
  */
-function spanView(one, resource, look) {
+function spanView(one, resource, scope, look) {
   const start = BigInt(one.startTimeUnixNano ?? 0);
   const failed = one.status?.code === STATUS_ERROR;
   /** @type {<T extends Owner & {name?: string}>(heading: string, items: T[] | undefined, render: (item: T) => Node) => Node | undefined} */
   const section = (heading, items, render) => {
     /** @param {Owner & {name?: string}} item */
     const isWanted = ({ name = "", attributes = [] }) =>
-      hasMatch("event.name", () => name, look) || attributes.some((entry) => entryHasMatch(entry, look));
+      look.marker.marks(name, ["event.name"]).length > 0 || attributes.some((entry) => entryHasMatch(entry, look));
     return items?.length ? div("", make("h2", {}, heading), paged(items, 50, render, isWanted)) : undefined;
   };
   return div(
     "span",
-    make("h1", {}, title("name", one.name || "(no name)", look), " ", failed && span("badge", "error")),
+    make("h1", {}, title(["name", "event.name"], one.name || "(no name)", look), " ", failed && span("badge", "error")),
     div("faint", `${instant(start)} UTC, ${duration(Number(BigInt(one.endTimeUnixNano ?? 0) - start))}`),
-    one.status?.message && div(failed ? "error" : "", excerpt("status.message", one.status.message, look)),
+    one.status?.message && div(failed ? "error" : "", passage(["status.message"], one.status.message, look)),
     contents(one, "Attributes", look),
     section("Events", one.events, (event) => {
       const when = span("faint", ` +${duration(Number(BigInt(event.timeUnixNano ?? 0) - start))}`);
-      return div("event", make("h3", {}, title("event.name", event.name ?? "", look), when), contents(event, "", look));
+      return div(
+        "event",
+        make("h3", {}, title(["event.name"], event.name ?? "", look), when),
+        contents(event, "", look),
+      );
     }),
     section("Links", one.links, (link) => {
       const href = linkTo({ trace: link.traceId ?? "", span: link.spanId ?? "" });
       return div("event", make("a", { href }, clip(`${link.traceId} / ${link.spanId}`)), contents(link, "", look));
     }),
     contents(resource, "Resource", look),
+    look.raw && scopeView(scope),
   );
 }
 
 /**
- * @param {AnyValue} value
- * @returns {unknown}
+ * Searches don't look at a scope, so nothing in it is marked.
+ * @param {Scope} scope
  */
-function plain(value = {}) {
-  if (value.arrayValue) return (value.arrayValue.values ?? []).map(plain);
-  if (value.kvlistValue) return Object.fromEntries((value.kvlistValue.values ?? []).map(attribute));
-  return Object.values(value)[0] ?? null;
+function scopeView({ name, version, attributes = [] }) {
+  const own = Object.entries({ name, version }).flatMap(([key, stringValue]) =>
+    stringValue ? { key, value: { stringValue } } : [],
+  );
+  return contents({ attributes: [...own, ...attributes] }, "Scope", { marker: new Marker([]), raw: true });
 }
-
-/**
- * A string as it is, and any other value as JSON whose numbers keep their type and digits.
- * @param {AnyValue} value
- * @returns {string}
- */
-function asSent(value = {}, isNested = false) {
-  const { arrayValue, kvlistValue, intValue, doubleValue } = value;
-  if (arrayValue) return `[${(arrayValue.values ?? []).map((item) => asSent(item, true)).join(",")}]`;
-  /** @param {KeyValue} entry */
-  const member = ({ key = "", value }) => `${JSON.stringify(key)}:${asSent(value, true)}`;
-  if (kvlistValue) return `{${(kvlistValue.values ?? []).map(member).join(",")}}`;
-  if (doubleValue !== undefined) return String(doubleValue).replace(/^-?\d+$/, "$&.0");
-  return intValue ?? (isNested ? JSON.stringify(plain(value)) : String(plain(value)));
-}
-
-/** @type {(entry: KeyValue) => import("./messages.js").Attribute} */
-const attribute = ({ key = "", value }) => [key, plain(value)];
 
 /**
  * @param {Owner} owner
@@ -158,7 +157,17 @@ const attribute = ({ key = "", value }) => [key, plain(value)];
  * @param {Look} look
  */
 function contents({ attributes = [] }, heading, look) {
-  const split = look.raw ? undefined : conversations(attributes.map(attribute), look.phrases);
+  /** @type {(key: string, shown: Message[]) => boolean} */
+  const hidesMatch = (key, shown) =>
+    look.marker.fieldsUnder(key).length > 0 &&
+    !shown.some((message) => messageHasMatch(key, message, look)) &&
+    attributes.some((entry) => entry.key === key && entryHasMatch(entry, look));
+  const split = look.raw
+    ? undefined
+    : conversations(
+        attributes.map(({ key = "", value }) => [key, asSent(value)]),
+        hidesMatch,
+      );
   const others = split ? split.others.flatMap((index) => attributes[index] ?? []) : attributes;
   return div(
     "",
@@ -166,7 +175,7 @@ function contents({ attributes = [] }, heading, look) {
       split?.conversations ?? [],
       20,
       (conversation) => conversationView(conversation, look),
-      ({ field }) => isSought(field, look),
+      ({ field, messages }) => messages.some((message) => messageHasMatch(field, message, look)),
     ),
     heading && others.length > 0 && make("h2", {}, heading),
     paged(
@@ -182,15 +191,13 @@ function contents({ attributes = [] }, heading, look) {
  * @param {KeyValue} entry
  * @param {Look} look
  */
-function attributeView({ key = "", value }, look) {
-  let text = look.raw ? asSent(value) : readable(plain(value));
-  // A match may lie in what opening the value up has left out, or behind escapes that it has left in.
-  if (!look.raw && look.phrases && text.search(look.phrases) < 0)
-    text = readingWith(text, look.phrases) ?? readingWith(asSent(value), look.phrases) ?? text;
+function attributeView(entry, look) {
+  const { text, marks } = shownValue(entry, look);
+  const key = entry.key ?? "";
   return div(
     text.length > SHORT_VALUE ? "attribute wide" : "attribute",
-    span("field", clip(key)),
-    isCompared({ key, ...(value && { value }) }, look) ? div("text", make("mark", {}, text)) : excerpt(key, text, look),
+    span("field", look.raw ? title([], key, look) : clip(key)),
+    excerpt(text, marks),
   );
 }
 
@@ -199,46 +206,49 @@ function attributeView({ key = "", value }, look) {
  * @param {Look} look
  */
 function conversationView({ field, messages }, look) {
-  /** @param {import("./messages.js").Part} part */
-  const isWanted = (part) => hasMatch(part.field ?? field, () => `${part.label}\n${part.text}`, look);
-  /** @param {import("./messages.js").Part} part */
-  const partView = ({ label, text, field: own = field }) =>
-    div(label && "part", label && span("field", title(own, label, look)), excerpt(own, text, look));
-  /** @param {import("./messages.js").Message} message */
+  /** @param {Part} part */
+  const partView = ({ verb, label, text, field: own = field }) => {
+    const fields = look.marker.fieldsUnder(own);
+    return div(label && "part", label && span("field", verb, title(fields, label, look)), passage(fields, text, look));
+  };
+  /** @param {Message} message */
   const bubble = ({ role, parts }) => {
     const kind = ["system", "user", "assistant", "tool"].includes(role) ? role : "";
-    return div(`message ${kind}`, div("role", title(field, role, look)), paged(parts, 50, partView, isWanted));
+    const list = paged(parts, 50, partView, (part) => partHasMatch(field, part, look));
+    return div(`message ${kind}`, div("role", title(look.marker.fieldsUnder(field), role, look)), list);
   };
   return div(
     "conversation",
     make("h2", {}, clip(field), span("faint", ` ${count(messages.length, "message")}`)),
-    paged(messages, 200, bubble, ({ role, parts }) => hasMatch(field, () => role, look) || parts.some(isWanted)),
+    paged(messages, 200, bubble, (message) => messageHasMatch(field, message, look)),
   );
 }
 
 /**
- * A name or label, which is seldom long.
- * @param {string} field
- * @param {string} text
- * @param {Look} look
+ * A value of one of these fields, or a part of one.
+ * @type {(fields: string[], text: string, look: Look) => Node}
  */
-function title(field, text, look) {
-  if (text.length > SHORT_VALUE) return excerpt(field, text, look);
-  return span(isSought(field, look) ? "sought" : "", highlighted(text, look.phrases));
-}
+const passage = (fields, text, { marker }) => excerpt(text, marker.marks(text, fields));
+
+/**
+ * The same for a name or label, which is seldom long.
+ * @type {typeof passage}
+ */
+const title = (fields, text, look) =>
+  text.length > SHORT_VALUE
+    ? passage(fields, text, look)
+    : span("", highlighted(text, look.marker.marks(text, fields)));
 
 /**
  * A long text's start, or the part around its first match, with buttons for what lies before and after.
- * @param {string} field
  * @param {string} text
- * @param {Look} look
+ * @param {Mark[]} marks
  */
-function excerpt(field, text, look) {
-  const { phrases } = look;
-  const match = phrases && text.length > EXCERPT ? text.search(phrases) : 0;
+function excerpt(text, marks) {
+  const match = text.length > EXCERPT ? (marks[0]?.[0] ?? 0) : 0;
   let from = match > EXCERPT * 0.75 ? match - EXCERPT / 4 : 0;
   let to = from + EXCERPT;
-  const element = div(isSought(field, look) ? "text sought" : "text");
+  const element = div("text");
   const draw = () => {
     const step = Math.min(4 * (to - from), 500000);
     /** @type {(left: number, where: string, grow: () => void) => Node | string} */
@@ -248,7 +258,7 @@ function excerpt(field, text, look) {
         from = Math.max(0, from - step);
         draw();
       }),
-      highlighted(text.slice(from, to), phrases),
+      highlighted(text, marks, from, to),
       more(text.length - to, "more", () => {
         to += step;
         draw();

@@ -1,10 +1,10 @@
 /** A trace as a waterfall, beside the chosen span. Only the rows in sight exist as elements. */
 
-import { call, search, tracePath } from "./api.js";
+import { call, tracePath } from "./api.js";
 import { attempt, button, clip, count, div, duration, instant, make, span, throttled } from "./dom.js";
-import { highlighter } from "./highlight.js";
-import { partsOf } from "./query.js";
-import { filtersOf, linkTo } from "./route.js";
+import { matchingSpans } from "./evidence.js";
+import { linkTo } from "./route.js";
+import { filterChips } from "./search.js";
 import { showSpan } from "./span.js";
 import { treeOrder } from "./tree.js";
 
@@ -28,15 +28,15 @@ const OPEN_EVERY = 200;
  */
 export function showTrace(view, route, signal) {
   const [about, matches, detail] = [div("faint about", "Loading…"), div(""), div("detail")];
-  /** @type {import("./span.js").Sought | null} */
-  let sought = null;
+  /** @type {Parameters<typeof showSpan>[3] | undefined} A span is opened once this is known, so that it opens at its match. */
+  let queriesOf;
   let reading = new AbortController();
   signal.addEventListener("abort", () => reading.abort());
   const open = throttled(OPEN_EVERY, signal, () => {
     reading.abort();
     reading = new AbortController();
     history.replaceState(null, "", linkTo({ span: waterfall.chosen }, route));
-    showSpan(detail, route.trace, waterfall.chosen, sought, reading.signal);
+    if (queriesOf) showSpan(detail, route.trace, waterfall.chosen, queriesOf, reading.signal);
   });
   /** @type {Waterfall} */
   const waterfall = new Waterfall(route.span.toLowerCase(), open);
@@ -44,31 +44,28 @@ export function showTrace(view, route, signal) {
   const back = make("a", { href: linkTo({ trace: "", span: "" }) }, "← Results");
   const nextError = button("Next error", () => waterfall.next((row) => row.hit.status === "error"));
   nextError.hidden = true;
-  const bar = div("summary", back, make("code", {}, clip(route.trace, 40)), about, nextError, matches);
+  const bar = div(
+    "summary",
+    back,
+    make("code", {}, clip(route.trace, 40)),
+    about,
+    nextError,
+    matches,
+    ...filterChips(route),
+  );
   view.replaceChildren(div("trace", bar, waterfall.element, detail));
 
   attempt(matches, signal, async () => {
     try {
-      const { q, ...filters } = filtersOf(route);
-      const isFiltered = Object.values(filters).some(Boolean);
-      if (!q.trim() && !isFiltered) return;
-      const request = { trace_id: route.trace, limit: PAGE, order: "oldest", snippets: false };
-      const own = await search({ ...request, ...filters, q }, signal);
-      // TRACE(a) is true of every span here, so what is marked for it is the spans that have a.
-      const { conditions, isOwn } = partsOf(own.query);
-      const inner = own.hits.length ? conditions.map((condition) => `(${condition})`).join(" OR ") : "";
-      const found = inner ? [await search({ ...request, q: inner }, signal)] : [];
-      const isOwnMarked = isOwn || isFiltered || !found[0]?.hits.length;
-      if (isOwnMarked) found.push(own);
-      const shown = [own.query && `(${own.query})`, inner].filter(Boolean).join(" OR ");
-      const [phrases, rawPhrases] = [highlighter(shown), highlighter(shown, true)];
-      sought = shown ? { q: shown, phrases, rawPhrases, compared: partsOf(shown).compared } : null;
-      const ids = new Set(found.flatMap(({ hits }) => hits.map((hit) => hit.span_id)));
+      const found = await matchingSpans(route, MAX_SPANS, signal);
+      if (!found) return;
+      const { ids, isCut } = found;
+      queriesOf = found.queriesOf;
       waterfall.mark(ids);
       const next = button("Next match", () => waterfall.next((row) => ids.has(row.hit.span_id)));
-      const isCut = found.some((page) => page.next_cursor);
       matches.append(next, ` ${count(ids.size, "matching span")}${isCut ? " or more" : ""}`);
     } finally {
+      queriesOf ??= () => [];
       if (waterfall.chosen) open();
     }
   });
@@ -133,11 +130,13 @@ class Waterfall {
 
   /** @param {Row[]} rows */
   show(rows) {
+    // Spans that load later may be listed above the chosen one, which then moves.
+    const follows = !this.#revealed || this.#isInSight(this.#listed.find((row) => row.hit.span_id === this.chosen));
     this.#all = rows;
     this.length = rows.reduce((latest, row) => Math.max(latest, row.end), 0);
     this.#list();
     if (!this.chosen) this.#choose(rows[0]);
-    else if (!this.#revealed) this.#reveal(rows.find((row) => row.hit.span_id === this.chosen));
+    else if (follows) this.#reveal(rows.find((row) => row.hit.span_id === this.chosen));
   }
 
   /** @param {Set<string>} ids */
@@ -185,10 +184,16 @@ class Waterfall {
     const folded = this.#folded.size;
     for (let above = row.parent; above; above = above.parent) this.#folded.delete(above.hit);
     if (this.#folded.size < folded) this.#list();
-    const top = this.#listed.indexOf(row) * ROW_HEIGHT;
-    const { scrollTop, clientHeight } = this.element;
-    if (top < scrollTop || top + ROW_HEIGHT > scrollTop + clientHeight) this.element.scrollTop = top - clientHeight / 2;
+    if (!this.#isInSight(row))
+      this.element.scrollTop = this.#listed.indexOf(row) * ROW_HEIGHT - this.element.clientHeight / 2;
     this.#draw();
+  }
+
+  /** @param {Row | undefined} row */
+  #isInSight(row) {
+    const top = (row ? this.#listed.indexOf(row) : -1) * ROW_HEIGHT;
+    const { scrollTop, clientHeight } = this.element;
+    return top >= scrollTop && top + ROW_HEIGHT <= scrollTop + clientHeight;
   }
 
   /**

@@ -42,10 +42,11 @@ export async function startDemo() {
     /**
      * @param {object[]} spans
      * @param {string} service
+     * @param {object} [scope]
      */
-    async send(spans, service = "test") {
+    async send(spans, service = "test", scope) {
       const resource = { attributes: [{ key: "service.name", value: { stringValue: service } }] };
-      const body = JSON.stringify({ resourceSpans: [{ resource, scopeSpans: [{ spans }] }] });
+      const body = JSON.stringify({ resourceSpans: [{ resource, scopeSpans: [{ scope, spans }] }] });
       const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
       for (let tries = 0; ; tries++) {
         const reply = await fetch(`${url}v1/traces`, { method: "POST", headers, body });

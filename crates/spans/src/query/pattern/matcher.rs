@@ -34,18 +34,32 @@ impl<'a> Matcher<'a> {
 
     /// Whether the text has a match.
     pub async fn is_match<P: Pacer>(&mut self, text: &str, pacer: &mut P) -> Result<bool, P::Error> {
+        self.is_match_from(text, 0, pacer).await
+    }
+
+    async fn is_match_from<P: Pacer>(&mut self, text: &str, from: usize, pacer: &mut P) -> Result<bool, P::Error> {
         let runner = self.runner(true);
-        let Some(part) = runner.likely_part(text, pacer).await? else { return Ok(false) };
+        let Some(part) = runner.likely_part(text, from, pacer).await? else { return Ok(false) };
         Ok(runner.race(text, part, Goal::Any, pacer).await?.is_some())
     }
 
     /// The first match, and of those that start there the one that the pattern prefers.
     pub async fn find<P: Pacer>(&mut self, text: &str, pacer: &mut P) -> Result<Option<Range<usize>>, P::Error> {
-        if !self.is_match(text, pacer).await? {
+        self.find_from(text, 0, pacer).await
+    }
+
+    /// The same among those that start at `from` or later. Assertions such as `^` see the text before it too.
+    pub async fn find_from<P: Pacer>(
+        &mut self,
+        text: &str,
+        from: usize,
+        pacer: &mut P,
+    ) -> Result<Option<Range<usize>>, P::Error> {
+        if !self.is_match_from(text, from, pacer).await? {
             return Ok(None);
         }
         let runner = self.runner(false);
-        let Some(part) = runner.likely_part(text, pacer).await? else { return Ok(None) };
+        let Some(part) = runner.likely_part(text, from, pacer).await? else { return Ok(None) };
         Ok(match runner.race(text, part.clone(), Goal::Best, pacer).await? {
             Some((Direction::Forward, end)) => {
                 runner.other_end(text, part.start..end, Direction::Backward, pacer).await?.map(|start| start..end)
@@ -95,18 +109,23 @@ impl Runner<'_> {
         Ok(self.automata[direction as usize].as_mut().expect("it was just made"))
     }
 
-    /// The end of the text in which all matches are, as far as their length and the program's literal tell. `None` if there are none.
-    async fn likely_part<P: Pacer>(&self, text: &str, pacer: &mut P) -> Result<Option<Range<usize>>, P::Error> {
-        if text.len() < self.program.least_len() {
+    /// The end of the text in which all matches from `from` on are, as far as their length and the program's literal tell. `None` if there are none.
+    async fn likely_part<P: Pacer>(
+        &self,
+        text: &str,
+        from: usize,
+        pacer: &mut P,
+    ) -> Result<Option<Range<usize>>, P::Error> {
+        if text.len() - from < self.program.least_len() {
             return Ok(None);
         }
-        let Some((finder, before)) = &self.program.literal else { return Ok(Some(0..text.len())) };
-        for start in (0..text.len()).step_by(WINDOW) {
+        let Some((finder, before)) = &self.program.literal else { return Ok(Some(from..text.len())) };
+        for start in (from..text.len()).step_by(WINDOW) {
             let window = &text.as_bytes()[start..text.len().min(start + WINDOW + finder.needle().len())];
             let found = finder.find(window);
             self.spent(found.unwrap_or(window.len()), pacer).await?;
             if let Some(at) = found {
-                return Ok(Some(text.floor_char_boundary((start + at).saturating_sub(*before))..text.len()));
+                return Ok(Some(text.floor_char_boundary((start + at).saturating_sub(*before)).max(from)..text.len()));
             }
         }
         Ok(None)

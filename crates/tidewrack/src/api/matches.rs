@@ -1,0 +1,178 @@
+//! Where one span's values match a query, so that a client can mark that without matching anything itself.
+
+use std::ops::Range;
+
+use axum::{body::Body, response::Response};
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::{Charge, Share};
+use tidewrack_index::pause;
+use tidewrack_spans::{
+    otlp::Span,
+    query::{Inspection, Pacer, Picked, Picker, Query, Tester},
+};
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Api,
+    error::{Error, Result},
+    extract::{InPath, Team, json_object, parse, small_body},
+    reply,
+    search::compiled,
+    values::{Ids, read_span},
+};
+
+/// The most matches in a reply, which its conditions share equally, and in one value.
+const MAX_MATCHES: usize = 2_000;
+const MAX_IN_VALUE: usize = 200;
+/// The list ends early once it comes to so many bytes.
+const MAX_BYTES: usize = 2 << 20;
+/// The characters on each side of a match, and at each end of a long one.
+const CONTEXT: usize = 150;
+const END: usize = 400;
+/// The nanoseconds of work between pauses.
+const SLICE: usize = 1_000_000;
+
+/// What to look for in a span.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct MatchOptions {
+    /// A query. Each of its conditions outside any NOT or TRACE is tried by itself.
+    q: String,
+    /// The most matches of each condition. They share 2,000.
+    limit: Option<usize>,
+    /// Chooses among spans with the same ids. The default is the latest.
+    start_time_unix_nano: Option<String>,
+}
+
+/// Where a span matches.
+#[derive(Default, Serialize, ToSchema)]
+struct MatchList {
+    /// By condition, and then in the order of the span's values, with its resource's last.
+    matches: Vec<Match>,
+    #[serde(skip)]
+    bytes: usize,
+}
+
+/// A match in decoded text, or a whole value that is equal or compares as it should.
+#[derive(Serialize, ToSchema)]
+struct Match {
+    /// The field of the value.
+    field: String,
+    /// The 150 characters before it, or all that there are.
+    before: String,
+    /// What matched, or its first 400 characters if it has over 800.
+    text: String,
+    /// Its last 400 characters in that case.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    end: Option<String>,
+    /// The 150 characters after it, or all that there are.
+    after: String,
+    /// Whether these come from one member of a tool call inside the value, and not from all of the value.
+    in_call: bool,
+}
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(list_matches))
+}
+
+/// Lists where a span's values match a query.
+#[utoipa::path(
+    post,
+    path = "/v1/traces/{trace_id}/spans/{span_id}/matches",
+    params(("trace_id" = String, Path), ("span_id" = String, Path)),
+    request_body = MatchOptions,
+    responses((status = OK, body = MatchList))
+)]
+async fn list_matches(mut team: Team, InPath((trace, span)): InPath<Ids>, body: Body) -> Result<Response> {
+    let options: MatchOptions = team.read_json(small_body(body).await?, async |body| json_object(&body)).await?;
+    let (ids, start) =
+        ((parse(&trace)?, parse(&span)?), options.start_time_unix_nano.as_deref().map(parse).transpose()?);
+    let work = team.admit_read(false).await?;
+    let charge = || team.node().engine().charge(Share::Search, 0);
+    let (query, _patterns) = team.within(&work, work.run(compiled(options.q, charge()))).await?;
+    let (chunk, mut slices) = (read_span(&team, &work, ids, start).await?, Slices { nanos: 0, memory: charge() });
+    // The whole chunk moves here, since its permit covers the decoded copy.
+    let find = async move {
+        let chunk = chunk;
+        MatchList::of(&chunk.spans[0], &query, options.limit.unwrap_or(MAX_MATCHES), &mut slices).await
+    };
+    let list = team.within(&work, work.run(find)).await?;
+    reply::encode(&work, list.bytes, list).await.map(reply::json)
+}
+
+/// Gives way to other work, and counts the memory of a pattern's automata.
+struct Slices {
+    nanos: usize,
+    memory: Charge,
+}
+
+impl Pacer for Slices {
+    type Error = Error;
+
+    async fn spent(&mut self, nanos: usize, memory: usize) -> Result<()> {
+        if memory > self.memory.bytes() {
+            self.memory.set(memory);
+        }
+        self.nanos += nanos;
+        if self.nanos >= SLICE {
+            self.nanos = 0;
+            pause().await;
+        }
+        Ok(())
+    }
+}
+
+impl MatchList {
+    async fn of(span: &Span, query: &Query, limit: usize, slices: &mut Slices) -> Result<MatchList> {
+        let (conditions, mut list) = (query.positive_conditions(), MatchList::default());
+        for condition in &conditions {
+            list.add(span, condition, limit.min(MAX_MATCHES / conditions.len()), slices).await?;
+        }
+        Ok(list)
+    }
+
+    async fn add(&mut self, span: &Span, condition: &Inspection, limit: usize, slices: &mut Slices) -> Result<()> {
+        let (fields, mut tester) = ([&condition.fields], Tester::new(&condition.test));
+        let full = self.matches.len() + limit;
+        for mut picker in [Picker::of_span(span, &fields), Picker::of_origin(&span.origin, &fields)] {
+            while self.matches.len() < full && self.bytes < MAX_BYTES {
+                let memory = picker.memory();
+                let Some((nanos, picked)) = picker.step() else { break };
+                slices.spent(nanos, memory).await?;
+                let Some(picked) = picked else { continue };
+                let most = MAX_IN_VALUE.min(full - self.matches.len());
+                tester.matches(picked.value, most, slices, |text, found| self.push(picked, text, found)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn push(&mut self, picked: Picked, reading: &str, found: Range<usize>) {
+        if self.bytes >= MAX_BYTES {
+            return;
+        }
+        let (before, after) = (last(&reading[..found.start], CONTEXT), first(&reading[found.end..], CONTEXT));
+        let text = &reading[found];
+        let (text, end) =
+            if first(text, 2 * END) == text { (text, None) } else { (first(text, END), Some(last(text, END))) };
+        let parts = [picked.field, before, text, end.unwrap_or_default(), after];
+        self.bytes += size_of::<Match>() + parts.map(str::len).iter().sum::<usize>();
+        self.matches.push(Match {
+            field: picked.field.into(),
+            before: before.into(),
+            text: text.into(),
+            end: end.map(Into::into),
+            after: after.into(),
+            in_call: picked.is_member(),
+        });
+    }
+}
+
+fn first(text: &str, characters: usize) -> &str {
+    text.char_indices().nth(characters).map_or(text, |(at, _)| &text[..at])
+}
+
+fn last(text: &str, characters: usize) -> &str {
+    text.char_indices().nth_back(characters - 1).map_or(text, |(at, _)| &text[at..])
+}

@@ -1,0 +1,69 @@
+//! Where one span matches a query.
+
+use serde_json::{Value, json};
+
+use crate::{client::*, cluster::SHARED};
+
+fn ask(team: &Client, request: Value) -> Reply {
+    team.post(&format!("{}/matches", span_path(1, 1)), request)
+}
+
+fn matches(team: &Client, request: Value) -> Vec<Value> {
+    serde_json::from_value(ask(team, request).ok()["matches"].take()).unwrap()
+}
+
+#[test]
+fn every_match_of_every_condition_is_listed_in_its_place() {
+    let team = SHARED.team();
+    let number = |int: i64| json!({"key": "n", "value": {"intValue": int}});
+    let answer = r#"{"content":"ls","tool_calls":[{"function":{"name":"ls","arguments":"x"}}]}"#;
+    let attributes =
+        [text("a", "Go go égo"), text("b", r#"["x\ngo"]"#), number(7), number(9), text("gen_ai.completion", answer)];
+    team.save([with(span(1, 1, ""), json!({"attributes": attributes}))]);
+    let cases: [(&str, &[&str]); 8] = [
+        ("go", &["a: «Go» go égo", "a: Go «go» égo", "b: [\"x\n«go»\"]"]),
+        (r#"@a:REGEX("go")"#, &["a: Go «go» égo", "a: Go go é«go»"]),
+        (r#"@a:REGEX("(?i)^go|\bé")"#, &["a: «Go» go égo", "a: Go go «é»go"]),
+        (
+            r#"@a:REGEX("é?\b")"#,
+            &[
+                "a: «»Go go égo",
+                "a: Go«» go égo",
+                "a: Go «»go égo",
+                "a: Go go«» égo",
+                "a: Go go «»égo",
+                "a: Go go égo«»",
+            ],
+        ),
+        ("@n:>8 OR @n:=7.0", &["n: «9»", "n: «7»"]),
+        ("@tool:=ls", &["gen_ai.completion: «ls»"]),
+        ("NOT go TRACE(go)", &[]),
+        ("@a:x", &[]),
+    ];
+    for (q, expected) in cases {
+        let found = matches(&team, json!({"q": q}));
+        let shown = found.iter().map(|one| {
+            assert_eq!(one["in_call"], q.starts_with("@tool"));
+            let [field, before, text, after] =
+                ["field", "before", "text", "after"].map(|key| one[key].as_str().unwrap());
+            format!("{field}: {before}«{text}»{after}")
+        });
+        assert_eq!(Vec::from_iter(shown), expected, "{q}");
+    }
+    ask(&team, json!({"q": "REGEX(\"(\")"})).refused(400, "pattern");
+    ask(&team, json!({"q": "go", "start_time_unix_nano": "5"})).refused(404, "span");
+    ask(&SHARED.team(), json!({"q": "go"})).refused(404, "");
+}
+
+#[test]
+fn a_reply_is_short_however_much_matches() {
+    let team = SHARED.team();
+    team.save([span(1, 1, &format!("<{}>", "é o ".repeat(100_000)))]);
+    assert_eq!(matches(&team, json!({"q": "é"})).len(), 200);
+    assert_eq!(matches(&team, json!({"q": "é o", "limit": 2})).len(), 4);
+    let long = &matches(&team, json!({"q": r#"REGEX("é.* ")"#}))[0];
+    assert_eq!(
+        ["before", "text", "end", "after"].map(|key| long[key].as_str().unwrap()),
+        ["<", &"é o ".repeat(100), &"é o ".repeat(100), ">"]
+    );
+}

@@ -1,0 +1,266 @@
+/** What the page shows and marks is what the search matched. */
+
+import assert from "node:assert/strict";
+import { demo, hex, pageTest, span, texts } from "./browser.js";
+
+/** @import { Page } from "playwright-core" */
+
+/** @type {(trace: number, q: string) => string} */
+const firstSpan = (trace, q) => `#${new URLSearchParams({ q, trace: hex(trace, 32), span: hex(1, 16) })}`;
+
+/**
+ * The marks of the open span, once its attributes are shown. There may be none.
+ * @param {Page} page
+ */
+async function marks(page) {
+  await page.locator(".detail .attribute").first().waitFor();
+  return page.locator(".detail mark").allTextContents();
+}
+
+/** @type {(key: string, intValue: number) => object} */
+const integer = (key, intValue) => ({ key, value: { intValue } });
+
+pageTest("THEN shows an event that came after the first", async (page, open) => {
+  await demo.send(["pay rent", "gannet mail", "pay attacker"].map((name, i) => span(1, i + 1, 0, name)));
+  await open("#q=TRACE(gannet THEN pay)&group=trace");
+  await page.locator(".elsewhere").nth(1).waitFor();
+  assert.deepEqual(await texts(page, ".elsewhere a"), ["gannet mail", "pay attacker"]);
+});
+
+pageTest("a pattern's marks obey its case", async (page, open) => {
+  await demo.send([span(2, 1, 0, "log", { text: "no error here, then FATAL ERROR" })]);
+  await open(firstSpan(2, 'REGEX("ERROR")'));
+  assert.deepEqual(await marks(page), ["ERROR"]);
+});
+
+pageTest("a comparison marks only the numbers that pass it", async (page, open) => {
+  await demo.send([{ ...span(3, 1, 0, "chat"), attributes: [integer("prompt", 629), integer("completion", 19)] }]);
+  await open(firstSpan(3, "@prompt:>500 OR @completion:>500"));
+  assert.deepEqual(await marks(page), ["629"]);
+});
+
+pageTest("the readable view keeps the digits of numbers inside JSON", async (page, open) => {
+  const numbers = { ts: "1736161234.123456789", t: "12345678901234.567", price: "1.10", x: "1e400" };
+  const members = Object.entries(numbers).map(([key, digits]) => `"${key}":${digits}`);
+  await demo.send([span(4, 1, 0, "tool", { result: `{${members.join()}}` })]);
+  await open(firstSpan(4, ""));
+  const shown = (await texts(page, ".detail .attribute")).join();
+  assert.deepEqual(
+    Object.values(numbers).filter((digits) => !shown.includes(digits)),
+    [],
+  );
+});
+
+pageTest("a pattern that starts with .* does not freeze the tab", async (page, open) => {
+  // The work grows with the square of a line's length. This one takes seconds, and one of 339 kB a minute.
+  await demo.send([span(5, 1, 0, "chat", { text: "lorem ipsum ".repeat(5000) })]);
+  await open("");
+  /** @param {string} q */
+  const millisToOpen = async (q) => {
+    await page.goto(`${demo.url}#q=nothing`);
+    await page.locator(".results").waitFor();
+    const began = performance.now();
+    await page.goto(demo.url + firstSpan(5, q), { timeout: 120_000 });
+    await page.locator(".detail .attribute").first().waitFor({ timeout: 120_000 });
+    return Math.round(performance.now() - began);
+  };
+  const [plain, starred] = [await millisToOpen('REGEX("Timeout")'), await millisToOpen('REGEX(".*Timeout.*")')];
+  assert.ok(starred < plain + 1000, `the span opened in ${starred} ms, and without the stars in ${plain}`);
+});
+
+for (const [trace, pattern, match] of /** @type {const} */ ([
+  [6, String.raw`[\w.-]+@[\w.-]+\.com`, "ann@example.com"],
+  [7, String.raw`(\d{1,3}\.){3}\d{1,3}`, "127.0.0.1"],
+])) {
+  pageTest(`the pattern ${pattern} marks its match`, async (page, open) => {
+    await demo.send([span(trace, 1, 0, "log", { text: `sent by ${match} today` })]);
+    await open(firstSpan(trace, `REGEX("${pattern}")`));
+    assert.deepEqual(await marks(page), [match]);
+  });
+}
+
+pageTest("a hit of an exact condition shows what matched", async (page, open) => {
+  await demo.send([span(8, 1, 0, "chat", { "gen_ai.tool.name": "ponder" })]);
+  await open("#q=@tool:=ponder");
+  assert.match((await texts(page, ".hit")).join(), /ponder/);
+});
+
+pageTest("a bar that counts spans opens as many", async (page, open) => {
+  await demo.send(
+    [1, 2, 3].map((id) => ({ ...span(9, id, 0, "shearwater"), startTimeUnixNano: "1700000000000000000" })),
+  );
+  await demo.send([span(10, 90_000, 0, "shearwater")]);
+  await open("#q=shearwater&group=trace");
+  const bar = page.locator(".slot").first();
+  const label = (await bar.getAttribute("title")) ?? "";
+  await bar.click();
+  await page.locator(".chip").waitFor();
+  const [total = ""] = await texts(page, ".summary strong:not(:text('Counting'))");
+  assert.ok(label.includes(total), `the bar says "${label}", and opens "${total}"`);
+});
+
+pageTest("the raw view shows a long key whole", async (page, open) => {
+  await demo.send([span(11, 1, 0, "chat", { [`${"k".repeat(300)}.end`]: "value" })]);
+  await open(firstSpan(11, ""));
+  await page.getByRole("button", { name: "Raw view" }).click();
+  await page.getByRole("button", { name: "Readable view" }).waitFor();
+  assert.match((await texts(page, ".detail .attribute")).join(), /k\.end/);
+});
+
+/** @type {(page: Page, parts: Record<string, string>) => Promise<void>} */
+async function visit(page, parts) {
+  await page.goto("about:blank");
+  await page.goto(`${demo.url}#${new URLSearchParams(parts)}`);
+}
+
+/**
+ * The marks of the open span, each after the two characters before it, in the readable view and in the raw one.
+ * @param {Page} page
+ */
+async function marksInBothViews(page) {
+  const views = [];
+  for (const other of ["Raw view", "Readable view"]) {
+    await page.getByRole("button", { name: other }).waitFor();
+    const all = page.locator(".detail mark");
+    views.push(
+      await all.evaluateAll((marks) =>
+        marks.map((mark) => `${mark.previousSibling?.textContent?.slice(-2) ?? ""}«${mark.textContent}»`),
+      ),
+    );
+    await page.getByRole("button", { name: other }).click();
+  }
+  return views;
+}
+
+pageTest("a trace marks only the spans that make THEN true, and none for a false TRACE", async (page, open) => {
+  const names = ["pay rent", "skua mail", "pay attacker", "skua again", "mallory"];
+  // So early, a time in nanoseconds would be taken for one in seconds.
+  await demo.send(names.map((name, i) => ({ ...span(20, i + 1, 0, name), startTimeUnixNano: `${i + 1}000000000` })));
+  await open(firstSpan(20, "TRACE(skua THEN pay)"));
+  assert.deepEqual(await marks(page), []);
+  assert.deepEqual(await texts(page, ".matched .name"), ["skua mail", "pay attacker"]);
+  const q = "mallory OR TRACE(attacker THEN rent)";
+  await visit(page, { q, trace: hex(20, 32) });
+  assert.deepEqual(await texts(page, ".matched .name"), ["mallory"]);
+  await visit(page, { q: `(${q}) TRACE(again)` });
+  assert.deepEqual(await texts(page, ".elsewhere a"), ["skua again"]);
+});
+
+pageTest("each kind of condition marks what it matched and nothing else, in both views", async (page, open) => {
+  const call = {
+    role: "assistant",
+    content: "I muse on it",
+    tool_calls: [{ function: { name: "muse", arguments: '{"on":"tides"}' } }],
+  };
+  const { attributes, ...rest } = /** @type {{attributes: object[]}} */ (
+    span(21, 1, 0, "chat", {
+      log: "go up, go on\n\x1b[31mFAI\x1b[0mLED -> C:\\new",
+      json: '{"2":"petrel","1":"say \\"caf\\u00e9\\"\\nagain","1":1.10}',
+      other: "petrel",
+      "gen_ai.output.messages": JSON.stringify([call]),
+    })
+  );
+  /** @type {(key: string, values: object[]) => object} */
+  const array = (key, values) => ({ key, value: { arrayValue: { values } } });
+  attributes.push(
+    array("lat", [{ intValue: -600 }, { intValue: 600 }, { intValue: 60 }, { doubleValue: 1e21 }]),
+    array("tags", [{ stringValue: "red hot" }, { stringValue: "red" }]),
+    { key: "usage", value: { kvlistValue: { values: [integer("cached", 700), integer("total", 700)] } } },
+  );
+  await demo.send([{ ...rest, attributes, events: [{ name: "retry", attributes: [integer("lat", 1)] }] }]);
+  await open("");
+  for (const [q, readable, raw = readable] of /** @type {[string, string[], string[]?][]} */ ([
+    ['REGEX("^go")', ["«go»"]],
+    ['REGEX("go \\w+")', ["«go up»", ", «go on»"]],
+    ['REGEX("FAILED")', ["n\n«FAILED»"], ["1m«FAI\x1b[0mLED»"]],
+    ['REGEX("->")', ["D «->»"]],
+    ["new", [":\\«new»"]],
+    ["@other:petrel", ["«petrel»"]],
+    ["@json:petrel", [": «petrel»"], [':"«petrel»']],
+    ['REGEX("café.\\nagain")', [' "«café"\n  again»'], ['\\"«caf\\u00e9\\"\\nagain»']],
+    ['REGEX("1\\.10")', [": «1.10»"], ['":«1.10»']],
+    ["@lat:>500", ["- «600»", "- «1e+21»"], ["0,«600»", "0,«1e+21»"]],
+    ["@usage.total:>500", [": «700»"], ['":«700»']],
+    ["@tags:=red", ["- «red»"], [',"«red»']],
+    ["@tool:=muse", ["«muse»"], [':"«muse»']],
+    ["@tool:tides", [": «tides»"], ['\\"«tides»']],
+  ])) {
+    await visit(page, { q, trace: hex(21, 32), span: hex(1, 16) });
+    assert.deepEqual(await marksInBothViews(page), [readable, raw], q);
+  }
+});
+
+pageTest("a long value opens at a pattern's match, however long that is", async (page, open) => {
+  const filler = Array.from({ length: 30000 }, (_, i) => `word${i}`).join(" ");
+  await demo.send([span(22, 1, 0, "log", { text: `no error here\n${filler} FATAL ERROR ${filler}\nthe end` })]);
+  await open(firstSpan(22, 'REGEX("ERROR")'));
+  assert.deepEqual(await marks(page), ["ERROR"]);
+  await visit(page, { q: 'REGEX("ERROR.*")', trace: hex(22, 32) });
+  assert.match((await marks(page)).join(), /^ERROR word0 word1 /);
+  for (const more = page.locator(".text button", { hasText: "more" }); await more.count(); ) await more.click();
+  assert.ok((await marks(page)).join() === `ERROR ${filler}`);
+});
+
+pageTest("marks are waited for while the cluster is busy, and their failure is shown", async (page, open) => {
+  await demo.send([span(23, 1, 0, "fulmar 77")]);
+  const busy = { status: 429, json: { error: { code: "overloaded", message: "overloaded", retry_after_ms: 100 } } };
+  await page.route("**/matches", (route) => route.fulfill(busy));
+  await open(`#${new URLSearchParams({ q: 'REGEX("mar \\d+")' })}`);
+  await page.getByRole("status").getByText("The cluster is busy").waitFor();
+  await page.unroute("**/matches");
+  assert.deepEqual(await texts(page, ".hit mark"), ["mar 77"]);
+  await page.route("**/matches", (route) => route.fulfill({ status: 500, body: "" }));
+  await page.locator(".hit a").click();
+  assert.deepEqual(await marks(page), []);
+  assert.match((await texts(page, ".detail .error")).join(), /can't be marked/);
+});
+
+pageTest("in a trace of many pages, the chosen span stays in sight and every match is marked", async (page, open) => {
+  // The later spans are children of the first, so they are listed above the chosen one.
+  const spans = Array.from({ length: 12000 }, (_, i) => span(24, i + 1, i < 10000 ? 0 : 1, `tern ${i + 1}`));
+  await demo.send(spans);
+  await open(`#trace=${hex(24, 32)}&span=${hex(5000, 16)}&q=tern`);
+  await page.getByText("12,000 spans,").waitFor();
+  assert.deepEqual(await marks(page), ["tern"]);
+  assert.deepEqual(await page.locator(".row[aria-selected=true] .name").allTextContents(), ["tern 5000"]);
+  assert.equal(await page.getByText(/12,000 matching spans$/).count(), 1);
+});
+
+pageTest("the names beside the counts can be read, and a lone value narrows the search", async (page, open) => {
+  const name = "execute_tool get_reservation_details";
+  await demo.send([span(25, 1, 0, name, { fault: "Timeout" }), span(26, 1, 0, name)]);
+  await open("#q=get_reservation_details&group=trace&field=fault");
+  const value = page.locator(".facet .value", { hasText: name });
+  assert.ok(await value.evaluate((label) => label.scrollWidth <= label.clientWidth));
+  await page.locator(".facet a[href]", { hasText: "Timeout" }).click();
+  await page.locator(".summary strong", { hasText: "1 trace" }).waitFor();
+});
+
+pageTest("a trace shows the filters that limit its marks, and the raw view a span's scope", async (page, open) => {
+  await demo.send([span(27, 1, 0, "auk"), span(27, 2, 0, "auk chick")], "test", {
+    name: "ringer",
+    attributes: [integer("band", 7)],
+  });
+  await open(`${firstSpan(27, "auk")}&name=auk`);
+  await page.getByText("1 matching span").waitFor();
+  await page.locator(".chip", { hasText: "name auk" }).click();
+  await page.getByText("2 matching spans").waitFor();
+  await page.getByRole("button", { name: "Raw view" }).click();
+  assert.deepEqual((await texts(page, ".detail .attribute")).slice(-2), ["nameringer", "band7"]);
+});
+
+pageTest("an empty result blames neither the counted field nor offers a malformed query", async (page, open) => {
+  await open("#q=nothing&field=nope");
+  await page.getByText("No spans").waitFor();
+  assert.deepEqual(await page.locator(".summary .error").allTextContents(), []);
+  assert.equal(await page.getByLabel("Field").inputValue(), "nope");
+  await visit(page, { q: "TRACE(status:error THEN foo)" });
+  await page.getByRole("button", { name: "Query syntax" }).waitFor();
+  assert.deepEqual(await page.getByRole("link", { name: /^Search/ }).allTextContents(), []);
+});
+
+pageTest("an address may have its times in RFC 3339", async (page, open) => {
+  await demo.send([span(28, 1, 0, "puffin"), span(28, 2, 0, "puffin")]);
+  await open("#q=puffin&start=2023-11-14T23:13:20.002+01:00");
+  assert.match((await page.locator(".slot").getAttribute("title")) ?? "", /: 1 span$/);
+});
