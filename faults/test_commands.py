@@ -19,7 +19,6 @@ def start_export(site, key, nodes, *more):
     return site.spawn(output.name, site.lane.load_cores, argv, stdout=output), output
 
 
-@bug(73)
 @takes(130)
 def test_export_ends_though_a_node_pauses_in_the_middle_of_a_trace(rig):
     site = rig.quick_cluster()
@@ -40,10 +39,9 @@ def test_export_ends_though_a_node_pauses_in_the_middle_of_a_trace(rig):
     expect(ended, f"export ended within 100 s: {ended}; it wrote {spans} of 1500 spans")
 
 
-@bug(73, strict=True)
 @takes(115)
 def test_export_keeps_its_pace_beside_a_paused_node(rig):
-    """It waits 30 s for every third request. With the two healthy nodes alone, all takes about a second."""
+    """A wait for every third request would take hours. With the two healthy nodes alone, all takes about a second."""
     site = rig.quick_cluster()
     key = site.team("a")
     site.put(key, [span(i, i) for i in range(1, 2001)])
@@ -56,10 +54,9 @@ def test_export_keeps_its_pace_beside_a_paused_node(rig):
     expect(traces == 2000, f"export wrote {traces} of 2000 traces in at most 100 s")
 
 
-@bug(74, strict=True)
 @takes(30)
 def test_export_writes_a_team_with_long_names(rig):
-    """It asks for pages of 10,000 hits, which is too many with names of 6 kB."""
+    """Pages of 10,000 hits are too large with names of 6 kB."""
     site = rig.quick_cluster()
     key = site.team("a")
     for first in range(1, 10001, 500):
@@ -69,7 +66,6 @@ def test_export_writes_a_team_with_long_names(rig):
     expect(traces == 10000, f"export wrote {traces} of 10000 traces")
 
 
-@bug(110)
 @pytest.mark.parametrize("command", [["search", "-n", 10000], ["export"], ["trace", f"{1:032x}"]], ids=lambda c: c[0])
 def test_a_command_asks_another_node_when_a_reply_is_cut(rig, command):
     site = rig.quick_cluster()

@@ -98,7 +98,6 @@ def grow_until_a_count_takes(site, key, seconds):
     missed(f"the count got {reply}")
 
 
-@bug(74)
 @takes(210, cores=3)
 def test_the_search_command_gets_an_answer_that_takes_over_30_seconds(rig):
     """It takes such silence for a frozen node, and starts again on the next."""

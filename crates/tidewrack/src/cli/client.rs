@@ -5,23 +5,30 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use prost::Message;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{settings, up::files};
+use super::{
+    nodes::{Node, Nodes, Silent},
+    settings,
+    up::files,
+};
 use crate::api::types::{CreatedTeam, ErrorReply, Key, NewKey, NewTeam};
 
 const API_KEY: &str = "TIDEWRACK_API_KEY";
 const DEFAULT_URL: &str = "http://127.0.0.1:4318";
-/// A node that has said nothing for this long is frozen or cut off.
-const SILENCE: Duration = Duration::from_secs(30);
+/// Longer than a node may work on a search, or on one part of a reply.
+const SILENCE: Duration = tidewrack_engine::LONGEST_READ.saturating_add(Duration::from_secs(15));
+/// How often a reply may break off, beside once for each node.
+const BREAKS: usize = 2;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// Which cluster to ask.
@@ -102,7 +109,7 @@ impl Target {
             http = http.tls_certs_only([]);
         }
         let http = http.connect_timeout(Duration::from_secs(5)).build()?;
-        let shared = Arc::new(Shared { nodes, next: AtomicUsize::new(0), reached: AtomicBool::new(false) });
+        let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached: AtomicBool::new(false) });
         Ok(Client { http, shared, token, retry_for: self.retry_for, silence: SILENCE })
     }
 
@@ -181,12 +188,13 @@ pub fn status_of(error: &anyhow::Error) -> Option<StatusCode> {
 }
 
 impl Refusal {
-    async fn read(response: Response) -> Refusal {
-        let status = response.status();
-        let seconds = response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+    async fn read(reply: Reply) -> Refusal {
+        let status = reply.response.status();
+        let seconds =
+            reply.response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
         let passing = matches!(status.as_u16(), 429 | 502..=504);
         let usual = passing.then(|| Duration::from_secs(seconds.unwrap_or(1)));
-        let body = response.bytes().await.unwrap_or_default();
+        let body = reply.bytes().await.unwrap_or_default();
         let (message, hint) = match serde_json::from_slice::<ErrorReply>(&body) {
             Ok(ErrorReply { error }) => (error.message, error.retry_after_ms.map(Duration::from_millis)),
             Err(_) => (OtlpError::decode(body).map_or_else(|_| "refused".into(), |reply| reply.message), None),
@@ -195,10 +203,46 @@ impl Refusal {
     }
 }
 
+/// A reply that is not whole, and is worth asking for again.
+#[derive(Debug, thiserror::Error)]
+#[error("the reply broke off: {0}")]
+pub struct Broken(pub String);
+
+/// A reply whose body is still to be read.
+pub struct Reply {
+    response: Response,
+    node: Arc<Node>,
+    silence: Duration,
+}
+
+impl Reply {
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, Broken> {
+        self.node.wait_for(self.silence, self.response.chunk()).await.map_err(|error| Broken(error.to_string()))
+    }
+
+    pub async fn bytes(mut self) -> Result<Bytes> {
+        let mut body = Vec::new();
+        while let Some(chunk) = self.chunk().await? {
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body.into())
+    }
+
+    pub async fn json<T: DeserializeOwned>(self) -> Result<T> {
+        serde_json::from_slice(&self.bytes().await?).map_err(unreadable)
+    }
+}
+
+/// A proxy may end a reply in good order though its source broke off, so only the text itself can tell.
+pub fn unreadable(error: serde_json::Error) -> anyhow::Error {
+    match error.is_eof() {
+        true => Broken(error.to_string()).into(),
+        false => anyhow::Error::new(error).context("the reply is not from a Tidewrack node"),
+    }
+}
+
 struct Shared {
-    nodes: Vec<Url>,
-    /// Requests take the nodes in turn.
-    next: AtomicUsize,
+    nodes: Nodes,
     /// Until some node has answered, a failure to connect means a wrong address rather than a passing fault.
     reached: AtomicBool,
 }
@@ -223,61 +267,78 @@ impl Client {
         &self.token
     }
 
-    /// Sends a request to `/v1/` and `path` until it succeeds, fails for good, or the time for retries is over.
-    pub async fn send(
+    /// Sends a request to `/v1/` and `path` and reads the reply, until that succeeds, fails for good, or the time for retries is over.
+    pub async fn ask<T, F: Future<Output = Result<T>>>(
         &self,
         method: Method,
         path: &[&str],
         with: impl Fn(RequestBuilder) -> RequestBuilder,
-    ) -> Result<Response> {
+        read: impl Fn(Reply) -> F,
+    ) -> Result<T> {
         ensure!(!path.iter().any(|part| matches!(*part, "" | "." | "..")), "a name or id can't be empty, . or ..");
         // The URL would drop tabs and line ends, and so name another team.
         ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
-        let Shared { nodes, next, reached } = &*self.shared;
-        let (began, first) = (Instant::now(), next.fetch_add(1, Relaxed));
-        let mut tries = 0;
+        let Shared { nodes, reached } = &*self.shared;
+        let (mut next_node, mut first_failure, mut unanswered, mut breaks) = (nodes.in_turn(), None, 0, 0);
         loop {
-            let node = &nodes[(first + tries) % nodes.len()];
-            tries += 1;
-            let mut url = node.clone();
-            if let Ok(mut segments) = url.path_segments_mut() {
-                segments.pop_if_empty().push("v1").extend(path);
-            }
+            let node = next_node();
+            let url = node.url(["v1"].into_iter().chain(path.iter().copied()));
             let request = with(self.http.request(method.clone(), url).bearer_auth(&self.token)).build()?;
-            let outcome = tokio::time::timeout(self.silence, self.http.execute(request)).await;
-            let (error, wait) = match outcome.map_err(anyhow::Error::new).and_then(|sent| Ok(sent?)) {
+            let (error, wait) = match node.wait_for(self.silence, self.http.execute(request)).await {
                 Ok(response) => {
                     reached.store(true, Relaxed);
-                    if response.status().is_success() {
-                        return Ok(response);
+                    let reply = Reply { response, node: node.clone(), silence: self.silence };
+                    if reply.response.status().is_success() {
+                        match read(reply).await {
+                            Err(error) if error.is::<Broken>() => {
+                                breaks += 1;
+                                nodes.pass_over(node);
+                                if breaks < nodes.len() {
+                                    continue;
+                                }
+                                (error, (breaks < nodes.len() + BREAKS).then_some(PAUSE_AFTER_FAILURE))
+                            }
+                            outcome => return outcome,
+                        }
+                    } else {
+                        let refusal = Refusal::read(reply).await;
+                        let wait = refusal.retry_after;
+                        (refusal.into(), wait)
                     }
-                    let refusal = Refusal::read(response).await;
-                    let wait = refusal.retry_after;
-                    (refusal.into(), wait)
                 }
-                Err(_) if tries < nodes.len() => continue,
                 Err(error) => {
-                    let error = anyhow::anyhow!("no answer from {node}: {}", error.root_cause());
+                    unanswered += 1;
+                    reached.fetch_or(error.is::<Silent>(), Relaxed);
+                    let error = anyhow::anyhow!("no answer from {}: {error}", node.url([""]));
+                    nodes.pass_over(node);
+                    if unanswered < nodes.len() {
+                        continue;
+                    }
                     (error, reached.load(Relaxed).then_some(PAUSE_AFTER_FAILURE))
                 }
             };
+            let spent = first_failure.get_or_insert_with(Instant::now).elapsed();
             match wait {
-                Some(wait) if began.elapsed().saturating_add(wait) < self.retry_for => tokio::time::sleep(wait).await,
+                Some(wait) if spent.saturating_add(wait) < self.retry_for => tokio::time::sleep(wait).await,
                 _ => return Err(error),
             }
         }
     }
 
+    pub async fn send(
+        &self,
+        method: Method,
+        path: &[&str],
+        with: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes> {
+        self.ask(method, path, with, Reply::bytes).await
+    }
+
     pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
-        json(self.send(Method::GET, path, |request| request).await?).await
+        self.ask(Method::GET, path, |request| request, Reply::json).await
     }
 
     pub async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
-        json(self.send(Method::POST, path, |request| request.json(body)).await?).await
+        self.ask(Method::POST, path, |request| request.json(body), Reply::json).await
     }
-}
-
-/// The body of a reply.
-pub async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
-    response.json().await.context("the reply is cut short, or is not from a Tidewrack node")
 }

@@ -1,47 +1,33 @@
 //! Fetches the JSON of a trace, and prints it only once it is known to be whole.
-//!
-//! A proxy may end a reply in good order though its source broke off, so only the text itself can tell.
 
 use std::io::{self, BufRead, BufReader, IsTerminal, Seek, Write};
 
-use anyhow::{Context, Error, Result};
-use reqwest::{Method, Response};
+use anyhow::{Context, Result};
+use reqwest::Method;
 use serde::de::IgnoredAny;
 use tempfile::SpooledTempFile;
 
-use super::{client::Client, terminal};
+use super::{
+    client::{Client, Reply, unreadable},
+    terminal,
+};
 
 /// A larger trace goes to a temporary file.
 const IN_MEMORY: usize = 16 << 20;
-/// How often a trace is asked for, if its replies break off.
-const TRIES: usize = 3;
 
 pub async fn whole(client: &Client, path: &[&str]) -> Result<SpooledTempFile> {
-    let mut tries = 0;
-    loop {
-        tries += 1;
-        let reply = client.send(Method::GET, path, |request| request).await?;
-        match receive(reply).await.context("can't use a temporary file")? {
-            Err(_) if tries < TRIES => {}
-            json => return json.with_context(|| format!("the trace {} broke off", path[1])),
-        }
-    }
+    client.ask(Method::GET, path, |request| request, receive).await
 }
 
-/// The inner error says why the reply is not whole.
-async fn receive(mut reply: Response) -> io::Result<Result<SpooledTempFile>> {
+async fn receive(mut reply: Reply) -> Result<SpooledTempFile> {
     let mut json = SpooledTempFile::new(IN_MEMORY);
-    loop {
-        match reply.chunk().await {
-            Ok(Some(chunk)) => json.write_all(&chunk)?,
-            Ok(None) => break,
-            Err(error) => return Ok(Err(error.into())),
-        }
+    while let Some(chunk) = reply.chunk().await? {
+        json.write_all(&chunk).context("can't use a temporary file")?;
     }
     let check = move || {
         json.rewind()?;
-        let parsed = serde_json::from_reader::<_, IgnoredAny>(BufReader::new(&mut json));
-        Ok(parsed.map(|_| json).map_err(Error::from))
+        serde_json::from_reader::<_, IgnoredAny>(BufReader::new(&mut json)).map_err(unreadable)?;
+        Ok(json)
     };
     tokio::task::spawn_blocking(check).await?
 }

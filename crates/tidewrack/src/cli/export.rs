@@ -4,13 +4,14 @@ use std::num::NonZero;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
-use reqwest::{Method, StatusCode};
+use reqwest::StatusCode;
 use tempfile::SpooledTempFile;
 
 use super::{
-    client::{AsTeam, Client, json, status_of},
+    client::{AsTeam, Client, status_of},
     download,
-    search::{Filters, PAGE},
+    pages::Pages,
+    search::Filters,
     terminal::{count, note},
 };
 use crate::api::{
@@ -51,18 +52,15 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn matching_traces(client: &Client, filters: Search, limit: usize) -> Result<Vec<String>> {
-    let mut search = Search { group_by: Some(GroupBy::Trace), snippets: Some(false), ..filters };
-    let mut ids = Vec::new();
+    let search = Search { group_by: Some(GroupBy::Trace), snippets: Some(false), ..filters };
+    let (mut pages, mut ids) = (Pages::new(client, search, limit), Vec::new());
     loop {
-        search.limit = Some(PAGE.min(limit - ids.len()));
-        let reply = client.send(Method::POST, &["search"], |request| request.header(EXPORT_HEADER, "1").json(&search));
-        let page: SearchResults = json(reply.await?).await?;
+        let page = pages.next(|request| request.header(EXPORT_HEADER, "1")).await?;
         ids.extend(page.hits.iter().map(|hit| hit.trace_id.clone()));
-        if ids.len() >= limit || page.next_cursor.is_none() {
+        if pages.are_all_read() {
             super::search::note_unknown_fields(&page);
             return Ok(ids);
         }
-        search.cursor = page.next_cursor;
     }
 }
 
@@ -70,7 +68,7 @@ async fn matching_traces(client: &Client, filters: Search, limit: usize) -> Resu
 async fn fetch(client: Client, id: String) -> Result<Option<SpooledTempFile>> {
     let missing = match download::whole(&client, &["traces", &id]).await {
         Err(error) if status_of(&error) == Some(StatusCode::NOT_FOUND) => error,
-        trace => return trace.map(Some),
+        trace => return trace.map(Some).with_context(|| format!("can't read the trace {id}")),
     };
     // A proxy or a wrong URL gives a 404 too, but no search that finds nothing.
     let any = Search { trace_id: Some(id.clone()), limit: Some(1), snippets: Some(false), ..Search::default() };

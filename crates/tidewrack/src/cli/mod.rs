@@ -10,6 +10,8 @@ mod download;
 mod export;
 mod import;
 mod node;
+mod nodes;
+mod pages;
 mod process;
 mod restore;
 mod samples;

@@ -53,7 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let asked = Restore { confirmed: args.yes, without_damaged: args.without_damaged, quick: args.quick };
     let report = tidewrack_cluster::restore(&store, &secret, process::random()?, asked).await?;
-    terminal::print_text(&report)?;
+    terminal::report(&report)?;
     ensure!(args.yes, "nothing was changed; add --yes to restore");
     Ok(())
 }

@@ -9,12 +9,11 @@ use tidewrack_spans::{Status, query::Query, text::first_match};
 
 use super::{
     client::{AsTeam, Client},
+    pages::Pages,
     terminal::{self, Style, count, line, note, print},
 };
 use crate::api::types::{Dimension, FieldList, GroupBy, Hit, Search, SearchResults};
 
-/// The most hits in one reply.
-pub const PAGE: usize = 10_000;
 /// How much of a snippet is shown on each side of the match, in characters.
 const CONTEXT: usize = 70;
 
@@ -122,22 +121,21 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Prints the first `limit` hits.
-pub async fn show(client: &Client, mut search: Search, limit: usize, json: bool) -> Result<()> {
+pub async fn show(client: &Client, search: Search, limit: usize, json: bool) -> Result<()> {
     let query = Query::parse(search.q.as_deref().unwrap_or_default())?;
-    let mut shown = 0;
+    let noun = search.group_by.map_or("span", |_| "trace");
+    let (mut pages, mut shown) = (Pages::new(client, search, limit), 0);
     loop {
-        search.limit = Some(PAGE.min(limit - shown));
-        let page: SearchResults = client.post(&["search"], &search).await?;
+        let page = pages.next(|request| request).await?;
         shown += page.hits.len();
         if json {
             terminal::print_text(&serde_json::to_string(&page)?)?;
         } else {
             page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?;
         }
-        if shown >= limit || page.next_cursor.is_none() {
-            return if json { Ok(()) } else { summarise(&page, shown, search.group_by.map_or("span", |_| "trace")) };
+        if pages.are_all_read() {
+            return if json { Ok(()) } else { summarise(&page, shown, noun) };
         }
-        search.cursor = page.next_cursor;
     }
 }
 

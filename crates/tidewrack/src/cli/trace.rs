@@ -11,7 +11,7 @@ use tidewrack_spans::{
 };
 
 use super::{
-    client::AsTeam,
+    client::{AsTeam, Broken, Reply},
     search::headline,
     terminal::{self, Style, print},
 };
@@ -41,11 +41,13 @@ pub async fn run(args: Args) -> Result<()> {
         return super::download::print_line(super::download::whole(&client, &path).await?);
     }
     if args.span_id.is_some() {
-        let reply = client.send(Method::GET, &path, |request| request.header(header::ACCEPT, "application/x-protobuf"));
-        return otlp::parse_saved(reply.await?.bytes().await?)?.iter().try_for_each(print_values);
+        let read =
+            async |reply: Reply| Ok(otlp::parse_saved(reply.bytes().await?).map_err(|it| Broken(it.to_string()))?);
+        let spans = client.ask(Method::GET, &path, |it| it.header(header::ACCEPT, "application/x-protobuf"), read);
+        return spans.await?.iter().try_for_each(print_values);
     }
-    let reply = client.send(Method::GET, &path, |request| request.query(&[("view", "outline")])).await?;
-    let Outline { spans, .. } = super::client::json(reply).await?;
+    let Outline { spans, .. } =
+        client.ask(Method::GET, &path, |request| request.query(&[("view", "outline")]), Reply::json).await?;
     let line = |&(index, depth): &(usize, usize)| {
         let span = &spans[index];
         let size = Style::Faint.paint(&ByteSize(span.size_bytes.unwrap_or(0)).to_string());

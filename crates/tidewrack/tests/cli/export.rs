@@ -88,7 +88,9 @@ fn a_trace_that_breaks_off_is_read_again_and_never_written_in_part() {
 
     let output = export_through(&cluster, |line| line.contains(&id(2))).unwrap();
     assert_eq!(ids(std::str::from_utf8(&output.stdout).unwrap()), [id(3)]);
-    assert!(fails(output).contains(&format!("stopped after 1 trace: the trace {} broke off", id(2))));
+    assert!(
+        fails(output).contains(&format!("stopped after 1 trace: can't read the trace {}: the reply broke off", id(2)))
+    );
 }
 
 /// In HTTP/1.0 a stream has no end of its own, so the relay's cut looks like one.
@@ -100,6 +102,19 @@ fn a_cut_trace_that_a_proxy_ends_in_good_order_is_not_written() {
         assert!(output.stdout.is_empty());
         assert!(fails(output).contains("broke off"));
         assert_eq!(ids(&succeeds(run_through(&cluster, command, "HTTP/1.0", |_| false).unwrap())), [id(1)]);
+    }
+}
+
+#[test]
+fn any_reply_that_breaks_off_is_asked_for_again() {
+    let (cluster, trace) = (with_traces(1), id(1));
+    let span = ["trace", &trace, "0000000000000001"];
+    for command in [&["search", "heron"][..], &["export", "heron"], &["trace", &trace], &span] {
+        for protocol in ["HTTP/1.1", "HTTP/1.0"] {
+            let mut is_first = true;
+            let output = run_through(&cluster, command, protocol, |_| std::mem::take(&mut is_first)).unwrap();
+            assert_eq!(succeeds(output).matches("step").count(), 1, "{command:?}");
+        }
     }
 }
 

@@ -166,5 +166,5 @@ async fn post(client: &Client, signal: Signal, spans: Vec<Span>) -> Result<Expor
         let request = request.header(header::CONTENT_TYPE, "application/x-protobuf");
         request.header(header::CONTENT_ENCODING, "zstd").body(body.clone())
     });
-    ExportResponse::decode(reply.await?.bytes().await?).context("the reply is not OTLP")
+    ExportResponse::decode(reply.await?).context("the reply is not OTLP")
 }
