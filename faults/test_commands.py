@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from rig import background, bug, expect, missed, now, takes, wait
+from rig import background, expect, missed, now, takes, wait
 from rig.otlp import prose, span
 from rig.proxies import Tripwire
 
@@ -79,7 +79,6 @@ def test_a_command_asks_another_node_when_a_reply_is_cut(rig, command):
     expect(code == 0, f"{command[0]} exited with {code}")
 
 
-@bug(108)
 @takes(90)
 def test_a_rotation_that_fails_leaves_the_old_key_working(rig):
     """The majority pauses for 5 s between the key's look-up and its change, which commits after the 503."""

@@ -51,6 +51,10 @@ fn no_such_key() -> Error {
     Error::NotFound("the team has no key with that id".into())
 }
 
+fn find_key(view: &View, id: &str) -> Option<([u8; 32], Scope)> {
+    view.settings.keys.iter().find(|(hash, _)| key_id(hash) == id).map(|(&hash, &scope)| (hash, scope))
+}
+
 impl Node {
     /// Hides a trace from every later request, and keeps its spans from ever being saved again.
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
@@ -62,6 +66,11 @@ impl Node {
 
     /// Makes a team and its first key.
     pub async fn create_team(&self, name: &str) -> Result<NewKey> {
+        self.create_team_once(name, None).await
+    }
+
+    /// The same, and the same key again for a `request` that is repeated.
+    pub async fn create_team_once(&self, name: &str, request: Option<&[u8]>) -> Result<NewKey> {
         let parts = &self.0;
         if name.is_empty() || name.len() > MAX_NAME || name.contains(char::is_control) {
             return Err(Error::Invalid(format!("a team's name is 1 to {MAX_NAME} bytes, with no control characters")));
@@ -74,9 +83,15 @@ impl Node {
             return Err(Error::Unavailable("this node has not joined its cluster yet".into()));
         }
         let command = Command::CreateTeam { name: name.into(), nonce: parts.cx.random.number() };
-        let created = match parts.amend(parts.group_of_name(name), Subject::Names, command).await {
-            Ok(Done::Id(team)) => parts.add_key(team as TeamId, Scope::Full, None, true).await,
+        let team = match parts.amend(parts.group_of_name(name), Subject::Names, command).await {
+            Ok(Done::Id(team)) => Ok(team as TeamId),
+            // The ledger takes a first key again only if the team has that very one.
+            Err(Fault::Ledger(Refusal::Taken)) if request.is_some() => parts.find_team(name).await,
             other => Err(other.err().unwrap_or_else(Fault::garbled)),
+        };
+        let created = match team {
+            Ok(team) => parts.add_key(team, parts.new_key(team, Scope::Full, "first", request), None, true).await,
+            Err(fault) => Err(fault),
         };
         match created {
             Err(Fault::Ledger(Refusal::Taken)) => Err(Error::Conflict("a team has that name already".into())),
@@ -140,12 +155,20 @@ impl Node {
 
     /// Gives a team another key.
     pub async fn create_key(&self, team: &str, scope: Scope) -> Result<NewKey> {
-        Ok(self.0.add_key(self.0.find_team(team).await?, scope, None, false).await?)
+        self.create_key_once(team, scope, None).await
+    }
+
+    /// The same, and the same key again for a `request` that is repeated.
+    pub async fn create_key_once(&self, team: &str, scope: Scope, request: Option<&[u8]>) -> Result<NewKey> {
+        let team = self.0.find_team(team).await?;
+        let key = self.0.new_key(team, scope, &format!("{scope:?}"), request);
+        Ok(self.0.add_key(team, key, None, false).await?)
     }
 
     /// Revokes a key. No request that starts after this returns is served with it, on any node.
     pub async fn revoke_key(&self, team: &str, id: &str) -> Result<()> {
-        let (team, hash, _) = self.0.find_key(team, id).await?;
+        let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
+        let (team, (hash, _)) = (view.team, find_key(&view, id).ok_or_else(no_such_key)?);
         self.0
             .ledger
             .propose(team, TeamCommand::Keys { add: None, revoke: Some(hash), first: false })
@@ -156,8 +179,18 @@ impl Node {
 
     /// Revokes a key and makes one of the same scope, in one step.
     pub async fn rotate_key(&self, team: &str, id: &str) -> Result<NewKey> {
-        let (team, hash, scope) = self.0.find_key(team, id).await?;
-        match self.0.add_key(team, scope, Some(hash), false).await {
+        self.rotate_key_once(team, id, None).await
+    }
+
+    /// The same, and the same key again for a `request` that is repeated.
+    pub async fn rotate_key_once(&self, team: &str, id: &str, request: Option<&[u8]>) -> Result<NewKey> {
+        let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
+        let new = self.0.new_key(view.team, Scope::default(), &format!("after {id}"), request);
+        if let Some((_, scope)) = find_key(&view, &new.id) {
+            return Ok(NewKey { scope, ..new });
+        }
+        let (old, scope) = find_key(&view, id).ok_or_else(no_such_key)?;
+        match self.0.add_key(view.team, NewKey { scope, ..new }, Some(old), false).await {
             Err(Fault::Ledger(Refusal::NoKey)) => Err(no_such_key()),
             outcome => Ok(outcome?),
         }
@@ -230,16 +263,24 @@ impl Parts {
         self.amend(self.ledger.group_of(team), subject(team), Command::Team(team, command)).await.map_err(no_such_team)
     }
 
-    async fn find_key(&self, team: &str, id: &str) -> Outcome<(TeamId, [u8; 32], Scope)> {
-        let view = self.views.latest(self.find_team(team).await?).await?.view;
-        let key = view.settings.keys.iter().find(|(hash, _)| key_id(hash) == id);
-        key.map(|(&hash, &scope)| (view.team, hash, scope)).ok_or_else(|| no_such_key().into())
+    /// A key that is not yet added. No secret is stored, so that of a request which may be repeated is derived, alike on any node.
+    fn new_key(&self, team: TeamId, scope: Scope, purpose: &str, request: Option<&[u8]>) -> NewKey {
+        let secret = match request {
+            None => hex::encode(self.cx.random.bytes::<24>()),
+            Some(request) => {
+                let key =
+                    blake3::derive_key("tidewrack API keys of repeatable requests", self.cx.config.secret.as_bytes());
+                let subject = format!("{team} {purpose:?} {}", hex::encode(request));
+                hex::encode(&blake3::keyed_hash(&key, subject.as_bytes()).as_bytes()[..24])
+            }
+        };
+        let api_key = format!("tw_{team}_{secret}");
+        NewKey { id: key_id(&hash(&api_key)), api_key, scope }
     }
 
-    async fn add_key(&self, team: TeamId, scope: Scope, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
-        let api_key = format!("tw_{team}_{}", hex::encode(self.cx.random.bytes::<24>()));
-        let hash = hash(&api_key);
-        self.amend_team(team, Subject::Keys, TeamCommand::Keys { add: Some((hash, scope)), revoke, first }).await?;
-        Ok(NewKey { id: key_id(&hash), api_key, scope })
+    async fn add_key(&self, team: TeamId, key: NewKey, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
+        let add = Some((hash(&key.api_key), key.scope));
+        self.amend_team(team, Subject::Keys, TeamCommand::Keys { add, revoke, first }).await?;
+        Ok(key)
     }
 }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use axum::Json;
+use axum::{
+    Json,
+    http::{HeaderMap, HeaderValue},
+};
 use tidewrack_cluster::{self as cluster, NodeStatus, TeamStatus};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -19,6 +22,11 @@ use super::{
 
 /// Times are 64-bit nanoseconds.
 const MAX_RETENTION_SECONDS: u64 = u64::MAX / 1_000_000_000;
+
+/// The id by which a client may repeat a request that makes a key, and get the same key.
+fn request_id(headers: &HeaderMap) -> Option<&[u8]> {
+    headers.get("idempotency-key").map(HeaderValue::as_bytes).filter(|id| !id.is_empty())
+}
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
@@ -38,8 +46,13 @@ pub fn routes() -> OpenApiRouter<Api> {
 
 /// Creates a team with its first key.
 #[utoipa::path(post, path = "/v1/admin/teams", request_body = NewTeam, responses((status = OK, body = CreatedTeam)))]
-async fn create_team(Admin(node): Admin, JsonBody(team): JsonBody<NewTeam>) -> Result<Json<CreatedTeam>> {
-    let key = logged_with(format!("create team {:?}", team.name), node.create_team(&team.name), made).await?;
+async fn create_team(
+    Admin(node): Admin,
+    headers: HeaderMap,
+    JsonBody(team): JsonBody<NewTeam>,
+) -> Result<Json<CreatedTeam>> {
+    let create = node.create_team_once(&team.name, request_id(&headers));
+    let key = logged_with(format!("create team {:?}", team.name), create, made).await?;
     Ok(Json(CreatedTeam { name: team.name, api_key: key.api_key, key_id: key.id }))
 }
 
@@ -128,9 +141,11 @@ async fn list_keys(Admin(node): Admin, InPath(team): InPath<String>) -> Result<J
 async fn create_key(
     Admin(node): Admin,
     InPath(team): InPath<String>,
+    headers: HeaderMap,
     JsonBody(key): JsonBody<NewKey>,
 ) -> Result<Json<Key>> {
-    Ok(new_key(logged_with(format!("create key of team {team:?}"), node.create_key(&team, key.scope), made).await?))
+    let create = node.create_key_once(&team, key.scope, request_id(&headers));
+    Ok(new_key(logged_with(format!("create key of team {team:?}"), create, made).await?))
 }
 
 /// Revokes a key, at once and on every node.
@@ -152,8 +167,13 @@ async fn revoke_key(Admin(node): Admin, InPath((team, id)): InPath<(String, Stri
     params(("team" = String, Path), ("id" = String, Path)),
     responses((status = OK, body = Key))
 )]
-async fn rotate_key(Admin(node): Admin, InPath((team, id)): InPath<(String, String)>) -> Result<Json<Key>> {
-    Ok(new_key(logged_with(format!("rotate key {id:?} of team {team:?}"), node.rotate_key(&team, &id), made).await?))
+async fn rotate_key(
+    Admin(node): Admin,
+    InPath((team, id)): InPath<(String, String)>,
+    headers: HeaderMap,
+) -> Result<Json<Key>> {
+    let rotate = node.rotate_key_once(&team, &id, request_id(&headers));
+    Ok(new_key(logged_with(format!("rotate key {id:?} of team {team:?}"), rotate, made).await?))
 }
 
 /// Reports the nodes, the teams and the backlog.

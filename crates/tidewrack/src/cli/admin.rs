@@ -5,11 +5,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use reqwest::Method;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_cluster::Scope;
 
 use super::{
-    client::{AsAdmin, Client},
+    client::{AsAdmin, Client, request_id, status_of},
     terminal::{self, count, line, note, print, table},
 };
 use crate::api::types::{
@@ -77,10 +77,41 @@ pub struct Common {
     admin: AsAdmin,
 }
 
+/// The option of the commands that make a key.
+#[derive(Debug, clap::Args)]
+pub struct Once {
+    /// Repeat the command that named this id when it failed, and get the key that it may have made
+    #[arg(long, value_name = "ID")]
+    request_id: Option<String>,
+}
+
+impl Once {
+    /// Makes a key and shows it, or says how to get it.
+    async fn make<T: DeserializeOwned>(
+        self,
+        client: &Client,
+        path: &[&str],
+        body: &impl Serialize,
+        show: impl FnOnce(&T) -> Result<()>,
+    ) -> Result<()> {
+        let id = self.request_id.map_or_else(request_id, Ok)?;
+        match client.post_once(path, body, &id).await.and_then(|made| show(&made)) {
+            Err(error) if status_of(&error).is_none_or(|status| status.is_server_error() || status == 429) => {
+                bail!("{error:#}. It may take effect all the same. To get the key, repeat it with --request-id {id}")
+            }
+            outcome => outcome,
+        }
+    }
+}
+
 #[derive(Debug, clap::Subcommand)]
 pub enum TeamCommand {
     /// Create a team, and print its first API key
-    Create { name: String },
+    Create {
+        name: String,
+        #[command(flatten)]
+        once: Once,
+    },
     /// List the teams
     List,
     /// Delete a team for good, with its keys and all its spans
@@ -110,11 +141,18 @@ pub enum KeyCommand {
         /// `read` searches, `write` sends spans, `full` does both and deletes traces
         #[arg(long, default_value = "full", value_parser = super::word::<Scope>)]
         scope: Scope,
+        #[command(flatten)]
+        once: Once,
     },
     /// List a team's keys, without their secrets
     List { team: String },
     /// Replace a key with a new one of the same scope, and print that
-    Rotate { team: String, id: String },
+    Rotate {
+        team: String,
+        id: String,
+        #[command(flatten)]
+        once: Once,
+    },
     /// Make a key stop working at once
     Revoke { team: String, id: String },
 }
@@ -161,9 +199,9 @@ impl Common {
 
 async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<()> {
     match command {
-        TeamCommand::Create { name } => {
-            let created: CreatedTeam = client.post(&["admin", "teams"], &NewTeam { name }).await?;
-            common.show(&created, |team| new_key(&team.key_id, &team.api_key))
+        TeamCommand::Create { name, once } => {
+            let show = |team: &CreatedTeam| common.show(team, |team| new_key(&team.key_id, &team.api_key));
+            once.make(client, &["admin", "teams"], &NewTeam { name }, show).await
         }
         TeamCommand::List => common.show(&client.get(&["admin", "teams"]).await?, |list: &TeamList| teams(&list.teams)),
         TeamCommand::Delete { name, yes: false } => {
@@ -199,13 +237,13 @@ async fn confirm_retention(client: &Client, team: &str, keep: &Retention) -> Res
 }
 
 async fn key(command: KeyCommand, client: &Client, common: &Common) -> Result<()> {
-    let created = |key: &Key| new_key(&key.id, key.api_key.as_deref().unwrap_or_default());
+    let show = |key: &Key| common.show(key, |key| new_key(&key.id, key.api_key.as_deref().unwrap_or_default()));
     match command {
-        KeyCommand::Create { team, scope } => {
-            common.show(&client.post(&["admin", "teams", &team, "keys"], &NewKey { scope }).await?, created)
+        KeyCommand::Create { team, scope, once } => {
+            once.make(client, &["admin", "teams", &team, "keys"], &NewKey { scope }, show).await
         }
-        KeyCommand::Rotate { team, id } => {
-            common.show(&client.post(&["admin", "teams", &team, "keys", &id, "rotate"], &Done {}).await?, created)
+        KeyCommand::Rotate { team, id, once } => {
+            once.make(client, &["admin", "teams", &team, "keys", &id, "rotate"], &Done {}, show).await
         }
         KeyCommand::List { team } => {
             let row = |key: &Key| [key.id.clone(), format!("{:?}", key.scope).to_lowercase()];

@@ -124,17 +124,25 @@ impl Target {
                 outcome => return outcome.map(|_| client),
             }
         }
-        let admin = self.client(None)?;
-        let key = match admin.post::<Key>(&["admin", "teams", team, "keys"], &NewKey::default()).await {
+        let (admin, id) = (self.client(None)?, request_id()?);
+        let key = match admin.post_once::<Key>(&["admin", "teams", team, "keys"], &NewKey::default(), &id).await {
             Err(error) if status_of(&error) == Some(StatusCode::NOT_FOUND) => {
                 ensure!(create, "there is no team {team:?}; name one with --team, or import some traces first");
-                admin.post::<CreatedTeam>(&["admin", "teams"], &NewTeam { name: team.to_owned() }).await?.api_key
+                admin
+                    .post_once::<CreatedTeam>(&["admin", "teams"], &NewTeam { name: team.to_owned() }, &id)
+                    .await?
+                    .api_key
             }
             outcome => outcome?.api_key.context("the reply holds no key")?,
         };
         files::write_private(&path, key.as_bytes())?;
         Ok(Client { token: key, ..admin })
     }
+}
+
+/// A new id for [`Client::post_once`].
+pub fn request_id() -> Result<String> {
+    Ok(format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?))
 }
 
 fn base_url(text: &str) -> Result<Url> {
@@ -332,6 +340,11 @@ impl Client {
         with: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes> {
         self.ask(method, path, with, Reply::bytes).await
+    }
+
+    /// Posts a request that makes a key. However often it is sent under one id, it makes the same.
+    pub async fn post_once<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize, id: &str) -> Result<T> {
+        self.ask(Method::POST, path, |request| request.header("idempotency-key", id).json(body), Reply::json).await
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {

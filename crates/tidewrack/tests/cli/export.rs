@@ -39,7 +39,7 @@ fn export_through(cluster: &Cluster, cuts: impl FnMut(&str) -> bool + Send) -> i
 }
 
 /// Runs a command through a relay, which asks `cuts` about each request's first line before passing it on in `protocol`.
-fn run_through(
+pub fn run_through(
     cluster: &Cluster,
     command: &[&str],
     protocol: &str,
@@ -48,7 +48,9 @@ fn run_through(
     let key = succeeds(cluster.run(&["key", "create", "default"]));
     let (relay, node) =
         (TcpListener::bind("127.0.0.1:0")?, cluster.described["nodes"][0]["url"].as_str().expect("a URL"));
-    let address = relay.local_addr()?;
+    let token = cluster.described["admin_token"].as_str().expect("a token");
+    let (address, credentials) =
+        (relay.local_addr()?, [("TIDEWRACK_API_KEY", key.trim()), ("TIDEWRACK_ADMIN_TOKEN", token)]);
     let serve = || -> io::Result<()> {
         loop {
             let (mut client, mut head) = (BufReader::new(relay.accept()?.0), String::new());
@@ -69,7 +71,7 @@ fn run_through(
     std::thread::scope(|scope| {
         scope.spawn(serve);
         let url = format!("http://{address}");
-        let output = tidewrack().args(command).args(["--url", &url, "--key", key.trim()]).output();
+        let output = tidewrack().args(command).args(["--url", &url]).envs(credentials).output();
         // A connection with no request ends the relay.
         TcpStream::connect(address)?;
         output
