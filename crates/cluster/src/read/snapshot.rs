@@ -42,6 +42,8 @@ pub struct Snapshot {
     pub turn: u64,
     caller: Caller,
     extents: Vec<(u64, Arc<Extent>, Bounds)>,
+    /// The objects of the segments that are no part of it.
+    left_out: Arc<BTreeSet<u128>>,
     /// The segments that were searched.
     pub read: Mutex<BTreeSet<u32>>,
     /// What other nodes have spent.
@@ -71,6 +73,7 @@ impl Snapshot {
             turn: reading.cx.random.number(),
             extents: view.extents.iter().map(|(&id, extent)| (id, extent.clone(), extent.bounds())).collect(),
             caller: *caller,
+            left_out: Arc::default(),
             read: Mutex::default(),
             remote: Arc::default(),
             scratch: Scratch::new(&reading.cx.config.scratch, &reading.spilled, &reading.cx.space),
@@ -78,6 +81,11 @@ impl Snapshot {
             placement,
             current,
         })
+    }
+
+    /// Only its unsealed spans, which can be read without the bucket. Segments that a later view adds may hold them, and others.
+    pub fn unsealed(self) -> Self {
+        Self { left_out: Arc::new(self.current.view.segments.keys().copied().collect()), ..self }
     }
 
     /// Takes a snapshot and reads it, again whenever data has moved meanwhile.
@@ -148,7 +156,7 @@ impl Snapshot {
             }
             sleep(Duration::from_millis(100)).await;
         }
-        Ok(Self { remote: self.remote.clone(), ..newer })
+        Ok(Self { remote: self.remote.clone(), left_out: self.left_out.clone(), ..newer })
     }
 
     /// The team's searchers, of which the fit ones may be asked.
@@ -191,7 +199,10 @@ impl Snapshot {
         let mut segments = Vec::from_iter(0..self.segments());
         let times = filter.start..=filter.end.map_or(u64::MAX, |end| end.saturating_sub(1));
         let catalog = self.current.catalog();
-        segments.retain(|at| relevant(at) && catalog.segments[*at as usize].segment.may_start_within(&times));
+        segments.retain(|at| {
+            let sealed = &catalog.segments[*at as usize];
+            relevant(at) && sealed.segment.may_start_within(&times) && !self.left_out.contains(&sealed.id())
+        });
         ((self.segments()..).take(self.extents.len()).filter(relevant).collect(), segments)
     }
 

@@ -64,6 +64,12 @@ impl Reading {
         let snapshot = work.within(Snapshot::take(self, caller, work, None)).await??;
         Ok(TraceReader::new(snapshot, Query::And(Vec::new()), filter, Box::new(|_| ())))
     }
+
+    /// See [`Node::read_unsealed`](crate::Node::read_unsealed).
+    pub async fn read_unsealed(self: &Arc<Self>, caller: &Caller, work: &Work) -> Result<TraceReader> {
+        let snapshot = work.within(Snapshot::take(self, caller, work, None)).await??.unsealed();
+        Ok(TraceReader::new(snapshot, Query::And(Vec::new()), Filter::default(), Box::new(|_| ())))
+    }
 }
 
 impl TraceReader {

@@ -249,6 +249,11 @@ impl Message {
         fields.get(number.wrapping_sub(fields[0].number) as usize)
     }
 
+    /// Whether no version of OTLP that is read here gives it a field of this number.
+    pub fn lacks(self, number: u32) -> bool {
+        self.field(number).is_none() && self.older_fields().iter().all(|spec| spec.number != number)
+    }
+
     /// Whether it gathers the spans or log records of one resource or scope.
     pub fn is_group(self) -> bool {
         matches!(self, Message::ResourceSpans | Message::ScopeSpans | Message::ResourceLogs | Message::ScopeLogs)

@@ -1,4 +1,4 @@
-//! Reading and deleting a trace, and reading one span.
+//! Reading and deleting a trace, and reading one span or all that are unsealed.
 
 use axum::{
     Json,
@@ -25,8 +25,16 @@ use super::{
 };
 
 pub fn routes() -> OpenApiRouter<Api> {
-    OpenApiRouter::new().routes(routes!(read_trace, delete_trace)).routes(routes!(read_span))
+    OpenApiRouter::new()
+        .routes(routes!(read_trace, delete_trace))
+        .routes(routes!(read_span))
+        .routes(routes!(read_unsealed))
 }
+
+/// What stands before, between and after the chunks of a reply in JSON.
+type Layout = [&'static str; 3];
+const ONE_REQUEST: Layout = [r#"{"resourceSpans":["#, ",", "]}"];
+const REQUESTS: Layout = [r#"[{"resourceSpans":["#, "]},\n{\"resourceSpans\":[", "]}]"];
 
 /// Streams a trace as OTLP, or its outline.
 ///
@@ -78,6 +86,20 @@ async fn read_span(
     headers: HeaderMap,
 ) -> Result<Response> {
     otlp_reply(&team, parse(&trace)?, Some(parse(&span)?), &headers).await
+}
+
+/// Streams the spans that are not yet in the bucket, and needs nothing from there.
+#[utoipa::path(
+    get,
+    path = "/v1/unsealed",
+    responses((status = OK, description = "An array of OTLP ExportTraceServiceRequests.", body = Vec<Object>))
+)]
+async fn read_unsealed(team: Team, headers: HeaderMap) -> Result<Response> {
+    let work = team.admit_read(true).await?;
+    let mut reader = team.node().read_unsealed(&team.caller, &work).await?;
+    audit::export(&team.caller);
+    let (first, keeps_unknown) = (reader.next().await?, keeps_unknown(&headers));
+    Ok(reply::streamed(work, JSON, |parts| send_json(reader, first, REQUESTS, keeps_unknown, parts)))
 }
 
 /// Deletes a trace for good. It needs a key of full scope.
@@ -171,8 +193,14 @@ async fn otlp_reply(team: &Team, trace: TraceId, span: Option<SpanId>, headers: 
     let (reader, first) = open(team, &work, trace, span).await?;
     Ok(match wants_protobuf(headers) {
         true => reply::streamed(work, PROTOBUF, |parts| send_protobuf(reader, first, parts)),
-        false => reply::streamed(work, JSON, |parts| send_json(reader, first, parts)),
+        false => reply::streamed(work, JSON, |parts| {
+            send_json(reader, Some(first), ONE_REQUEST, keeps_unknown(headers), parts)
+        }),
     })
+}
+
+fn keeps_unknown(headers: &HeaderMap) -> bool {
+    headers.get("tidewrack-unknown-fields").is_some_and(|value| value == "keep")
 }
 
 /// Whether `Accept` ranks protobuf above JSON, or first of the two.
@@ -225,22 +253,27 @@ async fn send_protobuf(mut reader: TraceReader, mut chunk: TraceChunk, parts: Pa
     }
 }
 
-async fn send_json(mut reader: TraceReader, mut chunk: TraceChunk, parts: Parts) -> Result<()> {
-    let (mut part, mut any) = (br#"{"resourceSpans":["#.to_vec(), false);
-    loop {
+async fn send_json(
+    mut reader: TraceReader,
+    mut next: Option<TraceChunk>,
+    [before, between, after]: Layout,
+    keeps_unknown: bool,
+    parts: Parts,
+) -> Result<()> {
+    let (mut part, mut any) = (before.as_bytes().to_vec(), false);
+    while let Some(chunk) = next {
         if !chunk.spans.is_empty() && std::mem::replace(&mut any, true) {
-            part.push(b',');
+            part.extend_from_slice(between.as_bytes());
         }
-        let mut writer = JsonWriter::new(&chunk.spans);
+        let mut writer = JsonWriter::new(&chunk.spans).keeping_unknown(keeps_unknown);
         while writer.fill(&mut part, PART - PART / 8) {
             parts.send(std::mem::replace(&mut part, Vec::with_capacity(PART))).await?;
             pause().await;
         }
         drop(writer);
         drop(chunk);
-        let Some(next) = reader.next().await? else { break };
-        chunk = next;
+        next = reader.next().await?;
     }
-    part.extend_from_slice(b"]}");
+    part.extend_from_slice(after.as_bytes());
     parts.send(part).await
 }

@@ -1,4 +1,4 @@
-//! Fetches the JSON of a trace, and prints it only once it is known to be whole.
+//! Fetches spans as JSON, and prints them only once that is known to be whole.
 
 use std::io::{self, BufRead, BufReader, IsTerminal, Seek, Write};
 
@@ -16,7 +16,7 @@ use super::{
 const IN_MEMORY: usize = 16 << 20;
 
 pub async fn whole(client: &Client, path: &[&str]) -> Result<SpooledTempFile> {
-    client.ask(Method::GET, path, |request| request, receive).await
+    client.ask(Method::GET, path, |request| request.header("tidewrack-unknown-fields", "keep"), receive).await
 }
 
 async fn receive(mut reply: Reply) -> Result<SpooledTempFile> {

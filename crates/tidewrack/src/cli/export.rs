@@ -24,6 +24,9 @@ use crate::api::{
 pub struct Args {
     #[command(flatten)]
     filters: Filters,
+    /// Write instead every span that is not yet in the bucket, as for a cluster that has lost it
+    #[arg(long, conflicts_with_all = ["Filters", "limit"])]
+    unsealed: bool,
     /// The most traces to write
     #[arg(long, short = 'n')]
     limit: Option<usize>,
@@ -36,6 +39,9 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let client = args.team.connect(false).await?;
+    if args.unsealed {
+        return download::print_line(download::whole(&client, &["unsealed"]).await?);
+    }
     // All ids come first, since a slow reader of the output could outlast the cursor.
     let ids = matching_traces(&client, args.filters.search(), args.limit.unwrap_or(usize::MAX)).await?;
     let mut traces =

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use tidewrack_spans::otlp;
 
-use crate::running::{Cluster, fails, succeeds};
+use crate::running::{Cluster, fails, free_ports, succeeds};
 
 const JSON: &str = "application/json";
 const PROTOBUF: &str = "application/x-protobuf";
@@ -48,6 +48,11 @@ fn value(rng: &mut Rng, depth: u32) -> Vec<u8> {
     }
 }
 
+/// Fields of a later OTLP, or mostly none.
+fn unknown(rng: &mut Rng) -> Vec<u8> {
+    Vec::from_iter((5..rng.u8(..8)).flat_map(|_| field(rng.u32(30..900), text(rng, 5))))
+}
+
 /// The requests of a trace whose resources and scopes take turns, as processes would send them.
 fn requests(rng: &mut Rng, trace: u64) -> Vec<Vec<u8>> {
     let (resources, scopes) = (1 + rng.u64(..4) / 3, [1, 2, 5, 60][rng.usize(..4)]);
@@ -57,10 +62,12 @@ fn requests(rng: &mut Rng, trace: u64) -> Vec<Vec<u8>> {
         Vec::from_iter((0..resources).map(|_| field(1, field(1, entry("args", field(1, text(rng, size)))))));
     let origins = resources.len() as u64 * scopes;
     let request = |origin: u64| {
-        let mut group = field(1, field(1, format!("scope {}", origin % scopes)));
+        let mut group = field(1, [field(1, format!("scope {}", origin % scopes)), unknown(rng)].concat());
         for id in (1..=spans).filter(|id| id % origins == origin) {
-            let attributes = Vec::from_iter((0..rng.u8(..4)).flat_map(|_| field(9, entry("key", value(rng, 3)))));
-            group.extend(span(trace, id, &[field(5, text(rng, 9)), attributes].concat()));
+            let attributes = Vec::from_iter(
+                (0..rng.u8(..4)).flat_map(|_| field(9, [entry("key", value(rng, 3)), unknown(rng)].concat())),
+            );
+            group.extend(span(trace, id, &[field(5, text(rng, 9)), attributes, unknown(rng)].concat()));
         }
         field(1, [resources[(origin / scopes) as usize].clone(), field(2, group)].concat())
     };
@@ -118,6 +125,37 @@ fn seeded_traces_come_back_through_import_and_through_the_api() {
     for seed in seeds {
         let spans = first.spans(seed);
         assert!(spans.len() >= 100 && spans == imported.spans(seed) && spans == posted.spans(seed), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_unsealed_spans_are_exported_whenever_they_started_and_no_others() {
+    let cluster = {
+        let port = free_ports().to_string();
+        let options =
+            ["--nodes", "1", "--base-port", &port, "--memory-limit", "1GiB", "--cores", "1", "--seal-after", "1h"];
+        Cluster::start(tempfile::tempdir().unwrap(), &options)
+    };
+    let [first, copy] = ["first", "copy"].map(|name| Team::new(&cluster, name));
+    let send = |spans: Vec<u8>| first.ask("traces", PROTOBUF, Some(field(1, field(2, spans))));
+    let rescue = || succeeds(copy.import(succeeds(cluster.run(&["export", "--unsealed", "--key", &first.1]))));
+    send([span(1, 1, &[]), span(1, 20_000, &[])].concat());
+    succeeds(cluster.run(&["flush"]));
+    assert!(rescue().starts_with("Imported 0 spans"));
+    send(Vec::from_iter((2..10_002).flat_map(|id| span(1 + id % 2, id, &field(99, "later")))));
+    assert!(rescue().starts_with("Imported 10000 spans"));
+    assert!(copy.spans(2) == first.spans(2) && copy.spans(1) == first.spans(1)[1..5_001]);
+    assert!(fails(cluster.run(&["export", "--unsealed", "--since", "1h"])).contains("cannot be used with"));
+}
+
+#[test]
+fn known_fields_do_not_pass_for_unknown_ones() {
+    use base64::{Engine, prelude::BASE64_STANDARD};
+    for bytes in [span(1, 2, &[]), [field(99, "a"), span(1, 2, &[])].concat(), field(99, "cut")[..4].to_vec()] {
+        let (ids, fields) = (format!(r#""traceId":"{:032x}","spanId":"{:016x}""#, 1, 1), BASE64_STANDARD.encode(bytes));
+        let scope = format!(r#"{{"spans":[{{{ids}}}],"tidewrackUnknownFields":["{fields}"]}}"#);
+        let refusal = otlp::json_to_protobuf(format!(r#"{{"resourceSpans":[{{"scopeSpans":[{scope}]}}]}}"#).as_bytes());
+        assert!(refusal.unwrap_err().to_string().contains("tidewrackUnknownFields is not"));
     }
 }
 

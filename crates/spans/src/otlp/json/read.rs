@@ -8,13 +8,14 @@
 //! that can't be read spoils the span, scope or resource around it, which is taken back out of the output when it ends.
 
 use super::{
+    UNKNOWN_FIELDS,
     buffer::Buffer,
     scalar::{Number, base64_in_place, double, id_in_place},
 };
 use crate::otlp::{
     Invalid, Losses, Signal,
     schema::{Kind, Message, Spec},
-    wire::Varint,
+    wire::{Fields, Varint},
 };
 
 /// Far more than the deepest legal attribute needs.
@@ -75,6 +76,8 @@ enum Frame {
         seen: u32,
     },
     Array(&'static Spec),
+    /// The array of a message's [`UNKNOWN_FIELDS`].
+    Fields(Message),
     UnknownObject,
     UnknownArray,
 }
@@ -106,7 +109,8 @@ impl JsonReader {
             if self.buffer.consumed() >= until {
                 return Ok(None);
             }
-            let closer = if matches!(frame, Frame::Array(_) | Frame::UnknownArray) { b']' } else { b'}' };
+            let closer =
+                if matches!(frame, Frame::Array(_) | Frame::Fields(_) | Frame::UnknownArray) { b']' } else { b'}' };
             let fresh = std::mem::take(&mut self.fresh);
             if self.buffer.eat(closer) {
                 self.close(frame);
@@ -119,6 +123,7 @@ impl JsonReader {
                 Frame::Object { message, .. } => self.member(Some(message))?,
                 Frame::UnknownObject => self.member(None)?,
                 Frame::Array(spec) => self.value(spec, true)?,
+                Frame::Fields(message) => self.unknown_field(message)?,
                 Frame::UnknownArray => self.skip()?,
             }
         }
@@ -176,7 +181,12 @@ impl JsonReader {
         let key = self.buffer.scratch_string()?;
         let among = |fields| find(fields, self.buffer.slice(key.clone()));
         let spec = message.and_then(|message| among(message.fields()).or_else(|| among(message.older_fields())));
-        if message.is_some() && spec.is_none() {
+        if let (Some(message), None) = (message, spec) {
+            if !self.units.is_empty() && self.buffer.slice(key.clone()) == UNKNOWN_FIELDS.as_bytes() {
+                self.buffer.expect(b':')?;
+                self.buffer.expect(b'[')?;
+                return self.open(Frame::Fields(message));
+            }
             let is_signal = || [Message::Request, Message::LogsRequest].iter().any(|it| among(it.fields()).is_some());
             if self.is_file && self.frames.len() == 1 && is_signal() {
                 self.has_other_signal = true;
@@ -199,6 +209,22 @@ impl JsonReader {
             },
             _ => self.skip(),
         }
+    }
+
+    /// Reads the bytes of one field. A known one is refused, since it could be anything, such as spans that nothing counted.
+    fn unknown_field(&mut self, message: Message) -> Result<(), Invalid> {
+        let start = self.buffer.written();
+        self.buffer.copy_string()?;
+        let len = base64_in_place(self.buffer.output_from(start)).unwrap_or(0);
+        self.buffer.truncate(start + len);
+        if !Fields(self.buffer.output_from(start))
+            .next()
+            .is_some_and(|it| it.raw.len() == len && message.lacks(it.number))
+        {
+            self.buffer.truncate(start);
+            self.spoil_member(UNKNOWN_FIELDS, "a list of unknown protobuf fields in base64");
+        }
+        Ok(())
     }
 
     /// Whether this member of the innermost object overrides an earlier one, which then counts as ignored.
@@ -339,8 +365,12 @@ impl JsonReader {
     /// Notes that the value just read, or about to be, is not what its field expects.
     #[cold]
     fn spoil(&mut self, spec: &Spec, expected: &'static str) {
+        self.spoil_member(spec.name, expected);
+    }
+
+    fn spoil_member(&mut self, name: &'static str, expected: &'static str) {
         if let Some(unit) = self.units.last_mut() {
-            unit.flaw.get_or_insert((spec.name, expected, self.buffer.consumed()));
+            unit.flaw.get_or_insert((name, expected, self.buffer.consumed()));
         }
     }
 

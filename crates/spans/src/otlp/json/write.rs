@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::Serialize;
 
+use super::UNKNOWN_FIELDS;
 use crate::otlp::{
     Span,
     allowance::{FREE_RESOURCE_BYTES, REPEATS},
@@ -17,7 +18,7 @@ use crate::otlp::{
 const PART: usize = 12 << 10;
 
 /// Appends the elements of a `resourceSpans` array, with commas between them and no brackets, so that a trace can be
-/// streamed in parts. Neighbours share their resource and scope. Unknown protobuf fields have no JSON form.
+/// streamed in parts. Neighbours share their resource and scope. Unknown protobuf fields are left out.
 pub fn write_json(spans: &[Span], out: &mut Vec<u8>) {
     out.reserve(spans.iter().map(|span| span.body.len() + span.body.len() / 4 + 256).sum());
     JsonWriter::new(spans).fill(out, usize::MAX);
@@ -31,6 +32,7 @@ pub struct JsonWriter<'a> {
     comma: bool,
     /// The digests of the origins so far that have a large resource.
     origins: HashSet<u128>,
+    keeps_unknown: bool,
 }
 
 enum Todo<'a> {
@@ -48,6 +50,8 @@ enum Todo<'a> {
     },
     /// A repeated field's remaining elements, which need not be neighbours on the wire.
     Elements(&'static Spec, &'a [u8]),
+    /// The remaining elements of [`UNKNOWN_FIELDS`].
+    Unknown(Message, &'a [u8]),
     Text(&'a str),
     Base64(&'a [u8]),
     Hex(&'a [u8]),
@@ -57,7 +61,12 @@ enum Todo<'a> {
 impl<'a> JsonWriter<'a> {
     /// Starts on these spans.
     pub fn new(spans: &'a [Span]) -> JsonWriter<'a> {
-        JsonWriter { stack: vec![Todo::Resources(spans)], comma: false, origins: HashSet::new() }
+        JsonWriter { stack: vec![Todo::Resources(spans)], comma: false, origins: HashSet::new(), keeps_unknown: false }
+    }
+
+    /// Whether to write unknown protobuf fields too, in a member that only [`JsonReader`](super::JsonReader) knows.
+    pub fn keeping_unknown(self, keeps_unknown: bool) -> Self {
+        JsonWriter { keeps_unknown, ..self }
     }
 
     /// Appends until `out` has `len` bytes or a little more. Returns whether anything is left.
@@ -93,6 +102,12 @@ impl<'a> JsonWriter<'a> {
                 let Some(element) = fields.find(|field| field.number == spec.number) else { return };
                 self.stack.push(Todo::Elements(spec, fields.0));
                 self.value(spec.kind, element, out);
+            }
+            Todo::Unknown(message, rest) => {
+                let mut fields = Fields(rest);
+                let Some(unknown) = fields.find(|field| message.lacks(field.number)) else { return };
+                self.stack.push(Todo::Unknown(message, fields.0));
+                self.enclose(b"\"\"", [Todo::Base64(unknown.raw)], out);
             }
             Todo::Spans([]) | Todo::Text("") | Todo::Base64([]) | Todo::Hex([]) => {}
             Todo::Text(text) => {
@@ -161,13 +176,21 @@ impl<'a> JsonWriter<'a> {
     }
 
     fn object(&mut self, message: Message, rest: &'a [u8], out: &mut Vec<u8>) {
-        self.enclose(b"{}", [Todo::Members { message, rest, written: 0 }], out);
+        self.enclose(b"{}", [], out);
+        self.members(message, rest);
+    }
+
+    fn members(&mut self, message: Message, rest: &'a [u8]) {
+        if self.keeps_unknown && Fields(rest).any(|field| message.lacks(field.number)) {
+            self.stack.extend([Todo::Close(b']'), Todo::Unknown(message, rest), Todo::OpenArray(UNKNOWN_FIELDS)]);
+        }
+        self.stack.push(Todo::Members { message, rest, written: 0 });
     }
 
     /// An object with one more member: the array `name` of its children.
     fn parent(&mut self, message: Message, rest: &'a [u8], name: &'static str, children: Todo<'a>, out: &mut Vec<u8>) {
-        let own = Todo::Members { message, rest, written: 0 };
-        self.enclose(b"{}", [Todo::Close(b']'), children, Todo::OpenArray(name), own], out);
+        self.enclose(b"{}", [Todo::Close(b']'), children, Todo::OpenArray(name)], out);
+        self.members(message, rest);
     }
 
     fn member(&mut self, message: Message, rest: &'a [u8], written: u32, out: &mut Vec<u8>) {
