@@ -100,7 +100,7 @@ def grow_until_a_count_takes(site, key, seconds):
 
 @takes(210, cores=3)
 def test_the_search_command_gets_an_answer_that_takes_over_30_seconds(rig):
-    """It takes such silence for a frozen node, and starts again on the next."""
+    """It must not take such silence for a frozen node, and start again on the next."""
     site = rig.quick_cluster(cores=1)
     key = site.team("a")
     seconds = grow_until_a_count_takes(site, key, 39).seconds
