@@ -268,10 +268,9 @@ struct FieldPlace {
 }
 
 impl FieldPlace {
-    /// The place of the `next` name, once these have been shown from here.
-    fn after(&self, shown: &[String], next: &str) -> FieldPlace {
-        let (start, before) =
-            (&next[..next.floor_char_boundary(NAME_IN_CURSOR)], self.before.saturating_add(shown.len()));
+    /// The place of the next name, which has this `start`, once names with those starts have been shown from here.
+    fn after(&self, shown: &[String], start: &str) -> FieldPlace {
+        let before = self.before.saturating_add(shown.len());
         match shown.iter().rev().position(|name| !name.starts_with(start)) {
             Some(listed) => FieldPlace { start: start.to_owned(), listed, before },
             None => FieldPlace { start: self.start.clone(), listed: self.listed.saturating_add(shown.len()), before },
@@ -301,18 +300,23 @@ async fn list_fields(team: &Team, given: FieldArguments, room: usize) -> Result<
     let (own, inner) = (team.clone(), work.clone());
     let page = async move {
         let (mut fields, mut passed, mut next) = (Vec::new(), 0, Some(FieldCursor::at(from.start.clone())));
+        // A name that is clipped for the reply may sort elsewhere, so the cursor goes by how each really starts.
+        let mut starts = Vec::new();
         while let Some(cursor) = next.filter(|_| fitting(&fields, room) == fields.len()) {
             let names;
             (names, next) = own.node().fields(&own.caller, &inner, cursor).await?;
             for mut field in names.into_iter().filter(|field| field.to_lowercase().contains(&wanted)) {
                 passed += 1;
-                clip(&mut field, 1000);
-                fields.extend((passed > from.listed).then_some(field));
+                if passed > from.listed {
+                    starts.push(field[..field.floor_char_boundary(NAME_IN_CURSOR)].to_owned());
+                    clip(&mut field, 1000);
+                    fields.push(field);
+                }
             }
         }
-        let (shown, rest) = fields.split_at(fitting(&fields, room));
-        let next = rest.first().map(|name| from.after(shown, name)).map(|place| (place.before, place.cursor()));
-        Ok(skipping(next, json!({"fields": shown})))
+        let (shown, rest) = starts.split_at(fitting(&fields, room));
+        let next = rest.first().map(|start| from.after(shown, start)).map(|place| (place.before, place.cursor()));
+        Ok(skipping(next, json!({"fields": fields[..shown.len()]})))
     };
     team.within(&work, work.run(page)).await
 }
