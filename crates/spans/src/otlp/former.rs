@@ -14,6 +14,8 @@ use super::{
 
 /// The fields that a record's span may have, in their order.
 const SHAPE: [u32; 9] = [1, 2, 4, 5, 7, 8, 9, 10, 16];
+/// The order in which such a span is given out, and by which it is known when it comes back. No encoder parts the two ids.
+const GIVEN_OUT: [u32; 9] = [1, 5, 2, 4, 7, 8, 9, 10, 16];
 const SEVERITY: [&str; 2] = ["severity_text", "severity_number"];
 
 /// The records of a request, to be told among the spans that format 2 saved.
@@ -51,16 +53,29 @@ impl Span {
     /// Whether it is a log record of format 2 whose event's name is in no field `event.name`. That is told by its shape, which
     /// must include a body or a severity: without both it is like any span of no duration.
     pub fn is_former_event(&self) -> bool {
-        has_shape(self)
+        (has_shape(self, &SHAPE) || has_shape(self, &GIVEN_OUT))
             && self.name() != "log"
             && self.attributes_among(&[EVENT_NAME]).all(|name| name != self.name())
             && readings(self).nth(1).is_some()
     }
 
+    /// Lets such a record remain one if it is exported and sent back: its name moves between its ids, which changes nothing
+    /// that it says.
+    pub fn keep_recognizable(&mut self) {
+        if has_shape(self, &SHAPE) && self.is_former_event() {
+            let mut body = Vec::with_capacity(self.body.len());
+            for number in GIVEN_OUT {
+                let fields = Fields(&self.body).filter(|field| field.number == number);
+                fields.for_each(|field| body.extend_from_slice(field.raw));
+            }
+            self.body = body.into();
+        }
+    }
+
     /// Keeps a new span from being taken for such a record by its shape alone: its trace id moves behind its other fields.
     /// Returns whether it was copied for that.
     pub(super) fn tell_apart(&mut self) -> bool {
-        let is_alike = self.is_former_event() && !is_proven(self);
+        let is_alike = has_shape(self, &SHAPE) && self.is_former_event() && !is_proven(self);
         if is_alike {
             let (trace, rest) = self.body.split_at(Fields(&self.body).next().map_or(0, |field| field.raw.len()));
             self.body = [rest, trace].concat().into();
@@ -78,8 +93,7 @@ fn is_proven(span: &Span) -> bool {
     whole.flatten().any(|former| has_id(span, &former))
 }
 
-fn has_shape(span: &Span) -> bool {
-    let mut left = &SHAPE[..];
+fn has_shape(span: &Span, mut left: &[u32]) -> bool {
     let is_next = |field: Field| {
         left = &left[left.iter().take_while(|&&number| number != field.number).count()..];
         !left.is_empty()

@@ -232,6 +232,7 @@ async fn send_protobuf(mut reader: TraceReader, mut chunk: TraceChunk, parts: Pa
         std::mem::replace(part, next)
     };
     loop {
+        chunk.spans.iter_mut().for_each(otlp::Span::keep_recognizable);
         // One origin at a time: spans that alternate between two large resources are far longer once encoded.
         for run in chunk.spans.chunk_by(|a, b| a.origin == b.origin) {
             // The parts are copies, so that the chunk's memory is free before the next one asks for its own.
@@ -261,10 +262,11 @@ async fn send_json(
     parts: Parts,
 ) -> Result<()> {
     let (mut part, mut any) = (before.as_bytes().to_vec(), false);
-    while let Some(chunk) = next {
+    while let Some(mut chunk) = next {
         if !chunk.spans.is_empty() && std::mem::replace(&mut any, true) {
             part.extend_from_slice(between.as_bytes());
         }
+        chunk.spans.iter_mut().for_each(otlp::Span::keep_recognizable);
         let mut writer = JsonWriter::new(&chunk.spans).keeping_unknown(keeps_unknown);
         while writer.fill(&mut part, PART - PART / 8) {
             parts.send(std::mem::replace(&mut part, Vec::with_capacity(PART))).await?;

@@ -202,9 +202,7 @@ fn a_node_does_not_start_beside_a_seed_of_the_first_release() {
     });
 }
 
-/// Known issue 117.
 #[test]
-#[should_panic(expected = "the names are lost")]
 fn log_records_of_format_2_keep_their_event_names_when_they_are_posted_again() {
     let sample = committed_sample(2).with_file_name("logs-v2");
     let dir = copy_of(&sample);
@@ -216,4 +214,17 @@ fn log_records_of_format_2_keep_their_event_names_when_they_are_posted_again() {
         team.export(JSON, "identity", trace.body).ok();
     }
     assert!(team.count("@event.name:choice") == 4, "the names are lost");
+
+    let run = |arguments: &[&str], key: &str| {
+        let output = Command::new(BINARY).args(arguments).args(["--dir", ".", "--key", key]).current_dir(&dir).output();
+        Some(output.unwrap()).filter(|output| output.status.success()).unwrap().stdout
+    };
+    let other = cluster.team();
+    fs::write(dir.path().join("export.jsonl"), run(&["export", ""], &team.key)).unwrap();
+    run(&["import", "export.jsonl"], &other.key);
+    assert_eq!([other.count("@event.name:choice"), other.count("heron")], [4, 8]);
+
+    // They are still known when the records themselves are sent again.
+    run(&["import", sample.join("requests.json").to_str().unwrap()], &team.key);
+    assert_eq!(team.count("heron"), 8);
 }
