@@ -1,5 +1,7 @@
 //! All that the ledger knows of one team: its view, and the state that only commits need.
 
+mod turns;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, OnceLock},
@@ -8,6 +10,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
+use self::turns::Turns;
 use super::{
     Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View,
     epoch::{self, Epoch},
@@ -71,6 +74,8 @@ pub struct Account {
     /// The last request that had too many of them to list.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub repeated_in_bulk: u64,
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub turns: Turns,
     /// The changes that led to the view. They only shorten answers, so snapshots leave them out.
     #[serde(skip)]
     changes: VecDeque<Arc<Change>>,
@@ -236,6 +241,7 @@ impl Account {
         for request in idle.map(|(&request, _)| request).collect::<Vec<_>>() {
             self.unstage(request);
         }
+        self.turns.tick(now);
         self.raise_floor(now);
         self.raise_horizon(now);
         self.follow_clocks(tick);

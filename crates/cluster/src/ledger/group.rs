@@ -231,10 +231,16 @@ impl Ledger {
             TeamCommand::Stage { request, spans, parts } => account.stage(request, spans, parts, context),
             TeamCommand::Unstage { request } => {
                 account.unstage(request);
+                account.turns.leave(request);
                 Ok(Done::Plain)
             }
-            TeamCommand::Commit { request, key, parts, staged, seen } => {
-                account.commit(request, &key, (parts, staged), seen, context)
+            TeamCommand::Commit { request, key, parts, staged, seen: None } => {
+                account.commit(request, &key, (parts, staged), None, context)
+            }
+            TeamCommand::Commit { request, key, parts, staged, seen: Some(seen) } => {
+                account.in_turn((request, seen), parts.clone(), context.clock, |account| {
+                    account.commit(request, &key, (parts, staged), Some(seen), context)
+                })
             }
             TeamCommand::Delete { key, trace } => account.delete(&key, trace, is_full),
             TeamCommand::Begin(job) => account.begin(job),

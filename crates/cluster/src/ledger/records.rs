@@ -93,6 +93,7 @@ pub enum TeamCommand {
         spans: u64,
         parts: Vec<Arc<Part>>,
     },
+    /// Gives up a request's parts, and its place among those that were overtaken.
     Unstage {
         request: u64,
     },
@@ -236,7 +237,7 @@ pub enum Done {
         advice: Advice,
         retain_from: u64,
     },
-    /// The commit changed nothing, since it would undo a request that it had not seen. It may be proposed again.
+    /// The commit changed nothing, since it would undo a request that it had not seen, or it is another's turn. It may be proposed again.
     Overtaken(Advice),
 }
 

@@ -93,6 +93,8 @@ struct Attempt {
     request: u64,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
+    /// Whether it may have a place in the line of overtaken requests.
+    is_in_line: bool,
     /// Whether an earlier try was refused, so that writers should look at the ledger before they write.
     again: bool,
     /// Parts share this, but one that was refused has it alone.
@@ -197,6 +199,7 @@ impl Writing {
                 gate: gate.clone(),
                 request,
                 staged: false,
+                is_in_line: false,
                 again,
                 company: RwLock::default(),
             };
@@ -301,14 +304,14 @@ impl Attempt {
                     break retain_from;
                 }
                 // Its client is still waiting, so it may come after what has overtaken it.
-                Done::Overtaken(Advice { sequence, .. }) => seen = sequence,
+                Done::Overtaken(Advice { sequence, .. }) => (seen, self.is_in_line) = (sequence, true),
                 _ => return Err(Fault::garbled()),
             }
         };
         if began.elapsed() > SLOW {
             tracing::debug!(group = self.writing.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }
-        self.staged = false;
+        (self.staged, self.is_in_line) = (false, false);
         Ok(retain_from)
     }
 
@@ -407,9 +410,9 @@ fn is_refused<T>(outcome: &Outcome<T>) -> bool {
 }
 
 impl Drop for Attempt {
-    /// A stage would expire by itself, but until then it holds memory and delays sealing.
+    /// A stage would expire by itself, but until then it holds memory and delays sealing. A place in line holds up others.
     fn drop(&mut self) {
-        if let (true, Ok(runtime)) = (self.staged, tokio::runtime::Handle::try_current()) {
+        if let (true, Ok(runtime)) = (self.staged || self.is_in_line, tokio::runtime::Handle::try_current()) {
             let (writing, team, request) = (self.writing.clone(), self.caller.team, self.request);
             runtime.spawn(async move { writing.ledger.propose(team, TeamCommand::Unstage { request }).await });
         }

@@ -1,6 +1,7 @@
 //! Sending a span again never makes a second one, and never brings back one that was replaced or deleted.
 
-use tidewrack_cluster::Roles;
+use tidewrack_cluster::{Node, Roles};
+use tidewrack_engine::Class;
 
 use super::*;
 use crate::{bucket::Verb, history::NEVER, spans::trace};
@@ -168,5 +169,23 @@ fn a_resend_outlives_the_loss_of_the_copy_that_it_repeats() {
         world.save(TEAM, &[span(1)]).await;
         world.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
         assert_eq!(world.spans().await, [span(1)]);
+    });
+}
+
+/// The gateways that are not the leader hear of each winner later than it does.
+#[test]
+fn many_clients_update_one_span_in_turns() {
+    play(3, calm(), async |world| {
+        let (machines, origin) = (world.machines(), std::sync::Arc::default());
+        let client = async |at: usize| {
+            for _ in 0..10 {
+                let update = vec![Version { name: world.clients.fresh_name(), ..span(1) }.span(&origin)];
+                let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, update).await;
+                let reply = world.request((TEAM, &machines[at % 3]), Class::Ingest, ingest).await;
+                assert_eq!(reply, Some(Ok(0)));
+            }
+        };
+        futures::future::join_all((0..48).map(client)).await;
+        assert_eq!(world.team_statuses().await[0].spans, 1);
     });
 }

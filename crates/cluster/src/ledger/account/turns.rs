@@ -1,0 +1,98 @@
+//! Gives requests that overtake each other their turns.
+//!
+//! Of the commits that replace one copy with an equal end, one wins and the others are [overtaken](Done::Overtaken). The
+//! winner's gateway is the first to hear of it, and so would win again. Here an overtaken request takes a place in line for its
+//! spans, and later ones are overtaken until it has been saved or has left.
+//!
+//! That only puts commits off. What one may replace is still decided by `ledger/settle.rs` alone.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewrack_spans::SpanKey;
+
+use super::Account;
+use crate::ledger::{Done, Part, Refusal};
+
+/// The most requests in a team's line, and the most spans that each waits for. Any others race.
+const MOST: (usize, usize) = (256, 32);
+/// A request loses its place when it has not been proposed for this long, since its gateway may be gone.
+const PATIENCE_MS: u64 = 1_000;
+
+/// The requests that wait, first come first.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Turns(Vec<Waiting>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Waiting {
+    request: u64,
+    /// Each with its end.
+    spans: Vec<(SpanKey, u64)>,
+    /// The group's clock at its last try.
+    tried: u64,
+}
+
+impl Turns {
+    /// Those of a request's spans for which an earlier one waits.
+    fn taken(&self, request: u64, parts: &[Arc<Part>]) -> Vec<(SpanKey, u64)> {
+        let has = |(key, end): &(SpanKey, u64), part: &Part| {
+            part.spans.binary_search_by_key(key, |(key, _)| *key).is_ok_and(|at| part.spans[at].1.end == *end)
+        };
+        let ahead = self.0.iter().take_while(|waiting| waiting.request != request).flat_map(|waiting| &waiting.spans);
+        ahead.copied().filter(|span| parts.iter().any(|part| has(span, part))).collect()
+    }
+
+    fn wait(&mut self, request: u64, spans: Vec<(SpanKey, u64)>, clock: u64) {
+        if self.0.len() < MOST.0 && self.0.iter().all(|waiting| waiting.request != request) {
+            self.0.push(Waiting { request, spans: Vec::new(), tried: clock });
+        }
+        let Some(waiting) = self.0.iter_mut().find(|waiting| waiting.request == request) else { return };
+        waiting.tried = clock;
+        for span in spans {
+            if waiting.spans.len() < MOST.1 && !waiting.spans.contains(&span) {
+                waiting.spans.push(span);
+            }
+        }
+    }
+
+    pub fn leave(&mut self, request: u64) {
+        self.0.retain(|waiting| waiting.request != request);
+    }
+
+    pub fn tick(&mut self, clock: u64) {
+        self.0.retain(|waiting| clock <= waiting.tried + PATIENCE_MS);
+    }
+}
+
+impl Account {
+    /// Has a request of today's format committed, unless it must wait for another.
+    pub fn in_turn(
+        &mut self,
+        (request, seen): (u64, u64),
+        mut parts: Vec<Arc<Part>>,
+        clock: u64,
+        commit: impl FnOnce(&mut Self) -> Result<Done, Refusal>,
+    ) -> Result<Done, Refusal> {
+        parts.extend(self.staged.get(&request).into_iter().flat_map(|stage| stage.parts.values().cloned()));
+        let mut spans = self.turns.taken(request, &parts);
+        if spans.is_empty() || self.was_applied(request) {
+            let outcome = commit(self);
+            if !matches!(outcome, Ok(Done::Overtaken(_))) {
+                self.turns.leave(request);
+                return outcome;
+            }
+            spans = parts.iter().flat_map(|part| self.overtaken(part, seen)).take(MOST.1).collect();
+        }
+        self.turns.wait(request, spans, clock);
+        Ok(Done::Overtaken(self.advice()))
+    }
+
+    /// The spans of a part that have been sent with an equal end since the sequence number `seen`.
+    fn overtaken<'a>(&self, part: &'a Part, seen: u64) -> impl Iterator<Item = (SpanKey, u64)> + use<'a> {
+        let sent = self.recent.standing(part).into_iter().zip(self.repeats.standing(part));
+        part.spans.iter().zip(sent).filter_map(move |(&(key, version), (saved, repeated))| {
+            let mut copies = saved.into_iter().chain(repeated);
+            copies.any(|copy| copy.saved > seen && copy.version.end == version.end).then_some((key, version.end))
+        })
+    }
+}
