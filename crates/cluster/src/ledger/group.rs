@@ -335,7 +335,9 @@ impl Machine for Ledger {
             Query::Advice { team } if self.living(*team)?.has_too_many_extents() => return Err(Refusal::Backlog),
             Query::Advice { team } => Answer::Advice(self.living(*team)?.advice()),
             Query::Find { name } => Answer::Find(self.names.get(name).ok_or(Refusal::NoTeam)?.0),
-            Query::Teams(caps) => Answer::Teams(self.views().map(|(view, _)| status(view, caps)).collect()),
+            Query::Teams(caps) => {
+                Answer::Teams(self.views().map(|(view, _)| (status(view, caps), hides_spans(view))).collect())
+            }
             Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),
             Query::Sealed(extents) => {
                 Answer::Sealed(extents.iter().copied().filter(|&(team, id)| self.is_sealed(team, id)).collect())
@@ -362,6 +364,14 @@ fn fair_allowance(mut held: Vec<u64>, mut budget: u64) -> u64 {
         budget -= held;
     }
     share
+}
+
+/// Whether its extents' and segments' records may count copies that are replaced, deleted or expired.
+fn hides_spans(view: &View) -> bool {
+    let (settings, segments) = (&view.settings, view.segments.values().map(|sealed| sealed.bounds()));
+    view.marks.len() > 0
+        || view.purging.values().any(|&number| number > settings.buried_through)
+        || segments.chain(view.extents.values().map(|extent| extent.bounds())).any(|bounds| settings.hides_some(bounds))
 }
 
 fn status(view: &View, caps: &Caps) -> TeamStatus {

@@ -324,7 +324,8 @@ pub enum Answer {
     Key(Scope),
     Advice(Advice),
     Find(TeamId),
-    Teams(Vec<TeamStatus>),
+    /// Each with whether its `spans` is only an estimate.
+    Teams(Vec<(TeamStatus, bool)>),
     Extents(Vec<ExtentSummary>),
     Durable(u64),
     Sealed(Vec<(TeamId, u64)>),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Done, Settings, Tick, account::Account};
+use super::{Bounds, Done, Settings, Tick, account::Account};
 
 /// Clocks that are further apart than these nanoseconds disagree.
 pub const SKEW: u64 = 60_000_000_000;
@@ -40,6 +40,11 @@ impl Settings {
     /// A copy that was saved at this sequence number has expired if it starts before the time returned.
     pub fn cutoff_for(&self, saved: u64) -> u64 {
         self.former_cutoffs.iter().find(|&&(through, _)| saved <= through).map_or(self.retain_from, |&(_, from)| from)
+    }
+
+    /// Whether a copy in an extent or segment with these bounds may have expired.
+    pub fn hides_some(&self, bounds: Bounds) -> bool {
+        bounds.starts.0 < self.cutoff_for(bounds.saved.1)
     }
 
     fn move_cutoff(&mut self, to: u64, sequence: u64) {

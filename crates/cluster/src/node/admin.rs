@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Order};
 use tidewrack_spans::TraceId;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Parts;
 use crate::{
-    Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest,
+    Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest, TeamStatus,
     base::fault::{Fault, Outcome},
     ledger::{
         Answer, Command, Done, Query, Refusal, TeamCommand, TeamId, View,
@@ -26,6 +26,9 @@ use crate::{
 const RIVALRY: Duration = Duration::from_secs(3);
 /// How long a longer retention waits for the present one to catch up.
 const CATCHING_UP: Duration = Duration::from_secs(2);
+/// How long the status may take if spans have to be counted, and how long while the bucket is silent.
+const COUNTING: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(500));
+const COUNTED_AT_ONCE: usize = 64;
 const MAX_NAME: usize = 128;
 
 fn key_id(hash: &[u8; 32]) -> String {
@@ -199,6 +202,7 @@ impl Node {
     /// The cluster's nodes and teams.
     pub async fn status(&self) -> Result<ClusterStatus> {
         let parts = &self.0;
+        let deadline = Instant::now() + if parts.bucket.answers() { COUNTING.0 } else { COUNTING.1 };
         let roster = parts.ledger.root.query(0, ()).map(|roster| Ok(roster?));
         let (roster, answers) =
             futures::try_join!(roster, parts.ledger.query_all(Query::Teams(parts.upkeep.merge_caps())))?;
@@ -207,8 +211,19 @@ impl Node {
             let Answer::Teams(more) = answer else { return Err(Fault::garbled().into()) };
             teams.extend(more);
         }
+        // The status is needed most when data is out of reach, so the estimate has to do then.
+        let counted = async |(mut team, is_estimate): (TeamStatus, bool)| {
+            if is_estimate
+                && Instant::now() < deadline
+                && let Ok(Ok(spans)) = timeout_at(deadline, parts.reading.standing_spans(team.number)).await
+            {
+                team.spans = spans;
+            }
+            team
+        };
+        let teams = stream::iter(teams).map(counted).buffer_unordered(COUNTED_AT_ONCE).collect::<Vec<_>>().boxed();
+        let (mut teams, figures) = futures::join!(teams, parts.census(&roster));
         teams.sort_by(|a, b| a.name.cmp(&b.name));
-        let figures = parts.census(&roster).await;
         teams.iter_mut().for_each(|team| team.demand = figures.teams.get(&team.number).copied().unwrap_or_default());
         let members = roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
         let nodes = members.map(|(address, member)| NodeStatus {

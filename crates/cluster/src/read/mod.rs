@@ -25,6 +25,7 @@ mod sequence;
 mod shared_traces;
 mod snapshot;
 mod spill;
+mod standing;
 mod tails_page;
 mod target;
 mod totals;

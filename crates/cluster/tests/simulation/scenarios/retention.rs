@@ -200,3 +200,26 @@ fn a_jump_of_every_clock_is_not_taken_for_a_stop_by_the_next_leader() {
         assert_eq!(world.retained().await, [soon, aged(2, 29)]);
     });
 }
+
+#[test]
+fn the_status_counts_no_replaced_deleted_or_expired_span() {
+    for is_sealed in [false, true] {
+        play(3, calm(), async |world| {
+            let counts = async || [world.team_statuses().await[0].spans, world.retained().await.len() as u64];
+            let deleted = Version::new(2, 4, 0);
+            world.offer(&[aged(1, 40), aged(2, 40), span(3), deleted]).await;
+            if is_sealed {
+                world.flush().await;
+            }
+            world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Put && path.starts_with("data"));
+            world.offer(&[finished(aged(1, 40)), finished(span(3)), finished(deleted)]).await;
+            assert_eq!(counts().await, [4; 2]);
+            assert!(world.delete(TEAM, &world.any(), deleted.key.trace).await);
+            assert_eq!(counts().await, [3; 2]);
+            for days in [Some(30), None] {
+                world.retain_days(&world.any(), days).await;
+                assert_eq!(counts().await, [1; 2]);
+            }
+        });
+    }
+}
