@@ -8,6 +8,7 @@
 //! | `mark` | at each endpoint, if there are several, a number that they share |
 //! | `id`, `ids` | at each endpoint but the first, a number of its own; at the first, the list of those |
 //! | `epochs/{number}` | a random number; it claims that epoch for one `accept-loss` or `restore` |
+//! | `cursors/{number}` | ids of traces that a cursor has listed, in a form of their own; see `read/shelves.rs` |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
 //! | `{cluster}/lists/{hash}/{seat}` | nothing; it says which list of several endpoints a founder has |
 //! | `{cluster}/voters-of/{group}/{number}` | a group's voters, or those it is about to get; the highest number counts |

@@ -10,7 +10,7 @@ use tidewrack_spans::query::{Fields, Query};
 use super::{
     Reading,
     cursor::{Cursor, Signer},
-    listed::Listed,
+    listed::Repeats,
     matches::Matches,
     searcher::Operation,
     snapshot::Snapshot,
@@ -47,10 +47,11 @@ impl Reading {
             ..plain_search(request.query.with_mixed_fields(), request.filter.clone(), request.order, request.limit)
         };
         let reply = async |snapshot: Arc<Snapshot>| {
-            let limit = request.limit + listed.repeats(&snapshot)?;
+            let repeats = listed.repeats(&snapshot).await?;
+            let limit = request.limit + repeats.spare;
             // An ordinary page is covered by its place at the door.
             let _memory = if limit > 100 { Some(work.reserve(limit * HIT_MEMORY).await?) } else { None };
-            let reply = snapshot.reply(&Search { limit, ..search.clone() }, request, &listed).await?;
+            let reply = snapshot.reply(&Search { limit, ..search.clone() }, request, &repeats).await?;
             let Some((last, _)) = reply.hits.last().filter(|_| reply.hits.len() == request.limit) else {
                 return Ok(reply);
             };
@@ -77,13 +78,20 @@ impl Snapshot {
         self: &Arc<Self>,
         search: &Search,
         request: &SearchRequest,
-        listed: &Listed,
+        repeats: &Repeats<'_>,
     ) -> Outcome<SearchReply> {
         let is_counted = search.count || request.count_by != CountBy::default();
         let matches = &Matches::new(self, search, is_counted).await?;
         let hits_in = move |snapshot: Arc<Self>| async move {
-            let mut hits = matches.page(&snapshot).await?;
-            hits.retain(|(_, hit)| !listed.has(hit));
+            let (mut found, mut hits) = (matches.page(&snapshot).await?, Vec::new());
+            loop {
+                let after = found.last().filter(|_| found.len() == search.limit).map(|(_, hit)| hit.key);
+                hits.extend(found.into_iter().filter(|(_, hit)| !repeats.has(hit)));
+                if hits.len() >= request.limit || after.is_none() {
+                    break;
+                }
+                found = snapshot.further_page(Search { after, count: false, ..search.clone() }).boxed().await?;
+            }
             hits.truncate(request.limit);
             let values = snapshot.values(&request.fields, &hits).await?;
             if search.snippets {
@@ -117,6 +125,12 @@ impl Snapshot {
             segments_read: self.read.lock().len() as u64,
             stats: self.stats(),
         })
+    }
+
+    /// For a page that has lost too many of its hits as repeats.
+    async fn further_page(self: &Arc<Self>, search: Search) -> Outcome<Vec<(u32, Hit)>> {
+        self.work.forgive_waits();
+        Matches::new(self, &search, false).await?.page(self).await
     }
 
     /// Fetches the snippets that the hits didn't come with.

@@ -1,26 +1,42 @@
 //! What a cursor remembers of the traces that its pages have listed, oldest first.
 //!
 //! A later page leaves out the traces that match before its cursor. Those matches are the first to expire, and their rows
-//! are then dropped. So the cursor names the listed traces that go on past it.
+//! are then dropped. So the cursor names the listed traces that go on past it: a few itself, and the rest on [`Shelf`]s.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tidewrack_engine::Permit;
 use tidewrack_index::{Filter, Hit, Order, Search};
 use tidewrack_spans::{
     TraceId,
     query::{Query, Traces},
 };
+use tokio::time::timeout;
 
-use super::{plan::Plan, snapshot::Snapshot};
-use crate::{Error, base::fault::Outcome};
+use super::{
+    plan::Plan,
+    shelves::{Ids, Shelf},
+    snapshot::Snapshot,
+};
+use crate::{
+    Error,
+    base::{
+        Context,
+        fault::{Fault, Outcome},
+    },
+};
 
-/// A cursor names so many traces whatever the retention, and without asking whether they go on.
+/// A cursor names so many traces itself, and without asking whether they go on.
 const FEW: usize = 24;
-/// It names up to so many of those whose hits may expire while it lasts. That is half of a request's body.
+/// It names up to so many while the bucket takes no shelf. That is half of a request's body.
 const MOST: usize = 2_048;
-/// How far a cutoff moves while a cursor lasts, at twice real time.
-const REACH: u64 = 22 * 60 * 1_000_000_000;
+/// How long a page waits for the bucket to take one.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Shelves are joined into ones of up to so many traces.
+const JOINED: usize = 64 << 10;
+const READ_AT_ONCE: usize = 16;
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Listed {
@@ -28,27 +44,47 @@ pub struct Listed {
     open: Vec<TraceId>,
     /// Where the first hit of those started, or earlier.
     named: Option<u64>,
-    /// Where the first hit started whose trace is open too, but found no room.
+    /// More of them, those of the earliest pages first.
+    shelves: Vec<Shelf>,
+    /// Where the first hit started whose trace is open too, but is named nowhere.
     unnamed: Option<u64>,
 }
 
-impl Listed {
-    /// How many of the traces that a search finds in this snapshot may have been listed already.
-    pub fn repeats(&self, snapshot: &Snapshot) -> Outcome<usize> {
-        match snapshot.cutoff() {
-            cutoff if self.unnamed.is_some_and(|start| start < cutoff) => Err(Error::CursorExpired.into()),
-            0 => Ok(0),
-            _ => Ok(self.open.len()),
-        }
-    }
+/// The listed traces that a search of one snapshot may find again.
+pub struct Repeats<'a> {
+    open: &'a [TraceId],
+    shelved: Vec<Ids>,
+    /// How many more hits than its page has a search should ask for at a time.
+    pub spare: usize,
+    _memory: Option<Permit>,
+}
 
-    /// The same without its names, if they are many.
-    pub fn shortened(&self) -> Option<Self> {
-        (self.open.len() > FEW).then(|| Self { unnamed: self.named, ..Self::default() })
-    }
-
+impl Repeats<'_> {
     pub fn has(&self, hit: &Hit) -> bool {
-        self.open.binary_search(&hit.key.trace).is_ok()
+        self.open.binary_search(&hit.key.trace).is_ok() || self.shelved.iter().any(|ids| ids.has(&hit.key.trace))
+    }
+}
+
+impl Listed {
+    /// Reads only the shelves with a hit that has expired.
+    pub async fn repeats(&self, snapshot: &Snapshot) -> Outcome<Repeats<'_>> {
+        let has_expired = |start: u64| start < snapshot.cutoff();
+        if self.unnamed.is_some_and(has_expired) {
+            return Err(Error::CursorExpired.into());
+        }
+        let needed = Vec::from_iter(self.shelves.iter().copied().filter(|shelf| has_expired(shelf.first)));
+        let traces: usize = needed.iter().map(|shelf| shelf.traces).sum();
+        let _memory =
+            if traces > MOST { Some(snapshot.work.reserve(traces * size_of::<TraceId>()).await?) } else { None };
+        let reads = stream::iter(needed).map(|shelf| shelf.read(&snapshot.reading.cx));
+        let shelved = reads.buffered(READ_AT_ONCE).boxed().try_collect().await?;
+        let spare = MOST.min(traces + if self.named.is_some_and(has_expired) { self.open.len() } else { 0 });
+        Ok(Repeats { open: &self.open, shelved, spare, _memory })
+    }
+
+    /// The same without the names that it has itself, if they are many.
+    pub fn shortened(&self) -> Option<Self> {
+        (self.open.len() > FEW).then(|| Self { unnamed: self.named, shelves: self.shelves.clone(), ..Self::default() })
     }
 
     /// What is listed after one more page.
@@ -75,17 +111,37 @@ impl Listed {
             self.open.retain(|trace| going_on.binary_search(trace).is_ok());
             page.retain(|hit| going_on.binary_search(&hit.key.trace).is_ok());
         }
-        let cutoff = snapshot.cutoff();
         self.named = self.named.filter(|_| !self.open.is_empty()).or(page.first().map(|hit| hit.key.start));
-        for hit in page {
-            let may_expire = cutoff > 0 && hit.key.start < cutoff.saturating_add(REACH);
-            if self.open.len() >= if may_expire { MOST } else { FEW } {
-                self.unnamed = Some(hit.key.start);
-                break;
-            }
-            self.open.push(hit.key.trace);
-        }
+        self.open.extend(page.iter().map(|hit| hit.key.trace));
         self.open.sort_unstable();
-        Ok(self)
+        let Some(first) = self.named.filter(|_| self.open.len() > FEW) else { return Ok(self) };
+        // Few cursors ever read a shelf, so a page is not refused for want of one.
+        let shelved = timeout(PATIENCE, self.shelved(&snapshot.reading.cx, first).boxed()).await;
+        Ok(match shelved {
+            Ok(Ok(shelved)) => shelved,
+            _ => self.shortened().filter(|_| self.open.len() > MOST).unwrap_or(self),
+        })
+    }
+
+    /// The same with its own names on a shelf. That takes in the last ones unless they are much longer, so there are few.
+    async fn shelved(&self, cx: &Context, mut first: u64) -> Outcome<Self> {
+        let (mut shelves, mut traces) = (self.shelves.clone(), self.open.clone());
+        let mut count = traces.len();
+        let mut reads = Vec::new();
+        while let Some(last) = shelves.pop_if(|last| last.traces <= 2 * count && last.traces + count <= JOINED) {
+            (first, count) = (last.first, count + last.traces);
+            reads.push(last.read(cx));
+        }
+        match futures::future::try_join_all(reads).await {
+            Ok(joined) => traces.extend(joined.iter().flat_map(Ids::iter)),
+            // The cursor has outlasted its promise, and goes on until it would need them.
+            Err(Fault::Final(Error::CursorExpired)) => {
+                return Ok(Self { shelves, unnamed: Some(first), ..Self::default() });
+            }
+            Err(fault) => return Err(fault),
+        }
+        traces.sort();
+        shelves.push(Shelf::write(cx, &traces, first).await?);
+        Ok(Self { shelves, ..Self::default() })
     }
 }

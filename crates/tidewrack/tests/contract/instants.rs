@@ -73,7 +73,7 @@ fn a_cursor_of_many_open_traces_fits_the_budget_of_an_mcp_reply() {
     assert_eq!(hits, 150);
 }
 
-/// Lists the team's traces, oldest first, and calls `between` after the first page.
+/// Lists the team's traces, oldest first, and calls `between` between pages.
 fn pages_by_trace(team: &Client, limit: u64, between: impl Fn()) -> Result<Vec<u64>, u16> {
     let mut search = json!({"group_by": "trace", "order": "oldest", "limit": limit});
     let mut traces = Vec::new();
@@ -85,9 +85,7 @@ fn pages_by_trace(team: &Client, limit: u64, between: impl Fn()) -> Result<Vec<u
         if page["next_cursor"].is_null() {
             return Ok(traces);
         }
-        if search["cursor"].is_null() {
-            between();
-        }
+        between();
         search["cursor"] = page["next_cursor"].clone();
     }
 }
@@ -99,7 +97,7 @@ fn long_traces(count: u64) -> impl Iterator<Item = Value> {
 
 #[test]
 fn a_trace_is_listed_once_though_its_first_span_expires_between_pages() {
-    for (count, limit, retention) in [(10, 5, None), (10, 3, Some(DAY)), (700, 300, Some(DAY))] {
+    for (count, limit, retention) in [(10, 5, None), (10, 3, Some(DAY)), (700, 300, Some(DAY)), (100, 60, None)] {
         let (name, team) = SHARED.named_team();
         retention.inspect(|&seconds| retain(&name, seconds));
         team.save(long_traces(count));
@@ -111,12 +109,23 @@ fn a_trace_is_listed_once_though_its_first_span_expires_between_pages() {
     }
 }
 
+/// The last traces are found only behind more repeats than one search asks for.
 #[test]
-fn a_cursor_that_could_not_name_its_open_traces_lasts_until_their_hits_expire() {
-    let (name, team) = SHARED.named_team();
-    team.save(long_traces(100));
-    assert_eq!(pages_by_trace(&team, 60, || retain(&name, 2 * DAY)), Ok(Vec::from_iter(1..=100)));
-    assert_eq!(pages_by_trace(&team, 60, || retain(&name, DAY / 2)), Err(410));
+fn a_cursor_by_trace_lasts_however_many_of_its_hits_expire() {
+    for (count, limit, pages) in [(400, 30, 7), (5_000, 900, 5)] {
+        let (name, team) = SHARED.named_team();
+        team.save(long_traces(count));
+        let passed = std::cell::Cell::new(0);
+        let between = || {
+            match passed.replace(passed.get() + 1) + 1 {
+                1 => retain(&name, 2 * DAY),
+                page if page == pages => retain(&name, DAY / 2),
+                _ => return,
+            }
+            SHARED.flush();
+        };
+        assert_eq!(pages_by_trace(&team, limit, between), Ok(Vec::from_iter(1..=count)));
+    }
 }
 
 /// All of their names together are more than a node has for one search.
