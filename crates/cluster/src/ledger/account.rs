@@ -138,6 +138,14 @@ impl Account {
         }
     }
 
+    /// Comes before each commit of today's format.
+    pub fn note_inherited(&mut self) {
+        if self.view.settings.inherited.is_none() {
+            let inherited = Some(self.view.inherited());
+            self.change_settings(|settings| settings.inherited = inherited);
+        }
+    }
+
     /// The number for a new extent or job. It skips ahead at random for the one loss that no epoch marks: a lone node's
     /// disk that was rolled back unnoticed.
     pub fn new_id(&self, nonce: u64) -> u64 {

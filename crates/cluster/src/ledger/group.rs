@@ -238,6 +238,7 @@ impl Ledger {
                 account.commit(request, &key, (parts, staged), None, context)
             }
             TeamCommand::Commit { request, key, parts, staged, seen: Some(seen) } => {
+                account.note_inherited();
                 account.in_turn((request, seen), parts.clone(), context.clock, |account| {
                     account.commit(request, &key, (parts, staged), Some(seen), context)
                 })

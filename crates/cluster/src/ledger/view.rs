@@ -171,6 +171,9 @@ pub struct Settings {
     /// The traces of the deletions up to this number are left only in dead rows, so searches need not be told of them.
     #[serde(with = "tidewrack_index::stored::since_3")]
     pub buried_through: u64,
+    /// See [`View::inherited`]. The first commit of a later format sets it.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub inherited: Option<(u64, u64)>,
     /// Sequence numbers that were given up, and whose marks can't be repaired while a segment is damaged. Those stay as they are.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub undecided: BTreeSet<u64>,
@@ -319,6 +322,15 @@ impl View {
     /// Every batch up to this sequence number is in a segment.
     pub fn sealed_through(&self) -> u64 {
         self.extents.values().flat_map(|extent| extent.sequences()).min().map_or(self.sequence, |first| first - 1)
+    }
+
+    /// The last sequence number and the latest start time of what formats before 4 have saved.
+    pub fn inherited(&self) -> (u64, u64) {
+        self.settings.inherited.unwrap_or_else(|| {
+            let sealed = self.segments.values().map(|sealed| sealed.segment.last_start);
+            let unsealed = self.extents.values().map(|extent| extent.content.last_start);
+            (self.sequence, sealed.chain(unsealed).max().unwrap_or(0))
+        })
     }
 
     /// The bytes of the segments and extents that an earlier release wrote.

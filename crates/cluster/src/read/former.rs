@@ -1,6 +1,6 @@
 //! Finds the log records of a request that format 2 has saved under other ids than today's.
 //!
-//! Nothing stored says which spans those are. But an upgrade stops every node, so they were all saved before this one started.
+//! Nothing stored says which spans those are. But they are among what the team has inherited from earlier releases.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -20,9 +20,9 @@ use tidewrack_spans::{
 use super::{Reading, TraceReader, snapshot::Snapshot};
 use crate::{Caller, Result, base::fault::Outcome, ledger::TeamId};
 
-/// For each team that has sent logs here: its sequence number when it first did, and the latest start time that it then had.
+/// For each team that has sent logs here: the latest start time that it has inherited.
 #[derive(Default)]
-pub struct Earlier(Mutex<BTreeMap<TeamId, (u64, u64)>>);
+pub struct Earlier(Mutex<BTreeMap<TeamId, u64>>);
 
 impl Reading {
     /// Leaves out the spans of the `records` that are saved already under a former id.
@@ -34,7 +34,7 @@ impl Reading {
         records: Vec<Record>,
     ) -> Result<Vec<Span>> {
         let first = spans.iter().map(|span| span.key.start).min().unwrap_or(u64::MAX);
-        if self.earlier.0.lock().get(&caller.team).is_some_and(|&(_, last)| last < first) {
+        if self.earlier.0.lock().get(&caller.team).is_some_and(|&last| last < first) {
             return Ok(spans);
         }
         // The request holds ingest memory meanwhile, so these reads must not need any.
@@ -100,7 +100,7 @@ impl Reading {
         Ok(spans)
     }
 
-    /// A snapshot, and start times that take in those of all that was saved before this node started. They are apart and in order.
+    /// A snapshot, and start times that take in those of all that the team has inherited. They are apart and in order.
     async fn earlier_starts(
         self: &Arc<Self>,
         caller: &Caller,
@@ -113,8 +113,8 @@ impl Reading {
         let unsealed = view.extents.values().map(|extent| extent.bounds());
         let all = sealed.chain(unsealed.map(|bounds| (bounds.saved.0, bounds.starts.0..=bounds.starts.1)));
         let mut all = Vec::from_iter(all.filter(|(_, starts)| !starts.is_empty()));
-        let latest = all.iter().map(|(_, starts)| *starts.end()).max().unwrap_or(0);
-        let (sequence, last) = *self.earlier.0.lock().entry(caller.team).or_insert((view.sequence, latest));
+        let (sequence, last) = view.inherited();
+        self.earlier.0.lock().insert(caller.team, last);
         all.retain(|(saved, starts)| *saved <= sequence && *starts.start() <= last);
         all.sort_unstable_by_key(|(_, starts)| *starts.start());
         let mut apart = Vec::<RangeInclusive<u64>>::new();
