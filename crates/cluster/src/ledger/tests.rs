@@ -18,6 +18,8 @@ struct Team {
     requests: u64,
     /// What its commits say they have seen, if not all.
     seen: Option<u64>,
+    /// Whether they say nothing of that, as in the logs of released formats.
+    is_replayed: bool,
 }
 
 fn key(span: u64) -> SpanKey {
@@ -36,9 +38,14 @@ impl Team {
     fn new() -> Self {
         let mut ledger = Ledger::new(0, 1);
         let Ok(Done::Id(id)) = ledger.apply(Command::CreateTeam { name: "acme".into(), nonce: 1 }) else { panic!() };
-        let mut team = Self { ledger, id: id as TeamId, batches: 0, requests: 0, seen: None };
+        let mut team = Self { ledger, id: id as TeamId, batches: 0, requests: 0, seen: None, is_replayed: false };
         team.run(TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: true }).unwrap();
         team
+    }
+
+    /// One whose commits are today's, and one whose commits are as the last release logged them.
+    fn of_each_format() -> [Self; 2] {
+        [Self::new(), Self { is_replayed: true, ..Self::new() }]
     }
 
     fn run(&mut self, command: TeamCommand) -> Result<Done, Refusal> {
@@ -77,7 +84,7 @@ impl Team {
 
     fn commit(&mut self, part: Part) -> Result<Done, Refusal> {
         self.requests += 1;
-        let seen = self.seen.or(Some(self.view().sequence));
+        let seen = self.seen.or(Some(self.view().sequence)).filter(|_| !self.is_replayed);
         self.run(TeamCommand::Commit { request: self.requests, key: KEY, parts: vec![Arc::new(part)], staged: 0, seen })
     }
 
@@ -111,14 +118,15 @@ impl Team {
 
 #[test]
 fn the_later_end_stands_and_then_the_later_copy() {
-    let mut team = Team::new();
-    let extent = team.open();
-    for (end, text) in [(5, 1), (9, 2), (5, 1), (9, 2), (9, 3)] {
-        team.save(extent, 1, version(end, text)).unwrap();
+    for mut team in Team::of_each_format() {
+        let extent = team.open();
+        for (end, text) in [(5, 1), (9, 2), (5, 1), (9, 2), (9, 3)] {
+            team.save(extent, 1, version(end, text)).unwrap();
+        }
+        // The second replaces the first. A late retry and an exact resend never stand. The last replaces the second.
+        assert_eq!(team.marks(), [(1, 2), (2, 5)]);
+        assert_eq!(team.view().extents[&extent].visible(), [1, 2, 0, 0, 5]);
     }
-    // The second replaces the first. A late retry and an exact resend never stand. The last replaces the second.
-    assert_eq!(team.marks(), [(1, 2), (2, 5)]);
-    assert_eq!(team.view().extents[&extent].visible(), [1, 2, 0, 0, 5]);
 }
 
 #[test]
@@ -132,6 +140,56 @@ fn an_exact_resend_stands_only_if_its_copy_is_unsealed_in_another_extent() {
     team.seal(second);
     team.save(first, 1, version(5, 1)).unwrap();
     assert_eq!(team.marks(), [(1, 3)]);
+}
+
+#[test]
+fn a_replayed_exact_resend_loses_wherever_its_copy_is() {
+    let [_, mut team] = Team::of_each_format();
+    let (first, second) = (team.open(), team.open());
+    for extent in [first, second] {
+        team.save(extent, 1, version(5, 1)).unwrap();
+    }
+    assert_eq!((team.marks(), team.view().extents[&second].sequences().count()), (vec![], 0));
+}
+
+#[test]
+fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
+    for end in ["saved", "left", "silent"] {
+        let mut team = Team::new();
+        let extent = team.open();
+        team.save(extent, 1, version(5, 1)).unwrap();
+        let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 2))]))];
+        let slow = |seen| TeamCommand::Commit { request: 99, key: KEY, parts: parts.clone(), staged: 0, seen };
+        let is_overtaken = |outcome| matches!(outcome, Ok(Done::Overtaken(_)));
+        // Its place is no leave to replace what it has not seen, however often that try arrives.
+        assert!(is_overtaken(team.run(slow(Some(0)))) && is_overtaken(team.run(slow(Some(0)))));
+        let rival = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 3))]))];
+        let quick = |seen| TeamCommand::Commit { request: 98, key: KEY, parts: rival.clone(), staged: 0, seen };
+        assert!(is_overtaken(team.run(quick(Some(1)))));
+        assert!(!is_overtaken(team.save(extent, 2, version(5, 1))), "other spans don't wait");
+        match end {
+            "saved" => assert!(matches!(team.run(slow(Some(1))), Ok(Done::Saved { .. }))),
+            "left" => drop(team.run(TeamCommand::Unstage { request: 99 })),
+            _ => team.wait(2, 0, 1_000),
+        }
+        assert!(matches!(team.run(quick(Some(team.view().sequence))), Ok(Done::Saved { .. })), "{end}");
+        let before = team.view();
+        assert_eq!((is_overtaken(team.run(slow(Some(1)))), team.view()), (end != "saved", before));
+    }
+}
+
+#[test]
+fn a_team_inherits_what_released_formats_have_saved() {
+    let [mut new, mut old] = Team::of_each_format();
+    for (team, inherited) in [(&mut new, (0, 0)), (&mut old, (1, key(1).start))] {
+        let extent = team.open();
+        team.save(extent, 1, version(5, 1)).unwrap();
+        team.is_replayed = false;
+        for span in [2, 3] {
+            team.save(extent, span, version(5, 1)).unwrap();
+            assert_eq!(team.view().inherited(), inherited);
+        }
+    }
 }
 
 #[test]
@@ -167,33 +225,40 @@ fn a_commit_undoes_no_request_that_it_has_not_seen() {
 
 #[test]
 fn a_resend_takes_marks_only_beside_spans_that_stand() {
-    let mut team = Team::new();
-    let extent = team.open();
-    let spans = |count| (0..count).map(|span| (key(span), version(5, 1))).collect();
-    let (first, again, more) = (team.part(extent, spans(2)), team.part(extent, spans(2)), team.part(extent, spans(3)));
-    team.commit(first).unwrap();
-    team.commit(again.clone()).unwrap();
-    assert_eq!(team.marks(), []);
-    assert_eq!(team.commit(again), Err(Refusal::Gone), "a void batch is committed, and can't be again");
-    team.commit(more).unwrap();
-    assert_eq!(team.marks(), [(3, 3), (3, 3)]);
+    for mut team in Team::of_each_format() {
+        let extent = team.open();
+        let spans = |count| (0..count).map(|span| (key(span), version(5, 1))).collect();
+        let (first, again, more) =
+            (team.part(extent, spans(2)), team.part(extent, spans(2)), team.part(extent, spans(3)));
+        team.commit(first).unwrap();
+        team.commit(again.clone()).unwrap();
+        assert_eq!(team.marks(), []);
+        assert_eq!(team.commit(again), Err(Refusal::Gone), "a void batch is committed, and can't be again");
+        team.commit(more).unwrap();
+        assert_eq!(team.marks(), [(3, 3), (3, 3)]);
+    }
 }
 
 #[test]
 fn large_parts_are_settled_like_small_ones() {
-    let mut team = Team::new();
-    let extent = team.open();
-    for text in [1, 1, 2] {
-        let part = team.part(extent, (0..1_000).map(|span| (key(span), version(5, text))).collect());
-        team.commit(part).unwrap();
+    for mut team in Team::of_each_format() {
+        let extent = team.open();
+        for text in [1, 1, 2] {
+            let part = team.part(extent, (0..1_000).map(|span| (key(span), version(5, text))).collect());
+            team.commit(part).unwrap();
+        }
+        team.save(extent, 500, version(6, 0)).unwrap();
+        let view = team.view();
+        let of = |span| {
+            view.marks
+                .iter()
+                .filter(|(mark, _)| mark.0 == key(span))
+                .map(|(mark, &at)| (mark.1, at))
+                .collect::<Vec<_>>()
+        };
+        assert_eq!(of(499), [(1, 3)]);
+        assert_eq!(of(500), [(1, 3), (3, 4)]);
     }
-    team.save(extent, 500, version(6, 0)).unwrap();
-    let view = team.view();
-    let of = |span| {
-        view.marks.iter().filter(|(mark, _)| mark.0 == key(span)).map(|(mark, &at)| (mark.1, at)).collect::<Vec<_>>()
-    };
-    assert_eq!(of(499), [(1, 3)]);
-    assert_eq!(of(500), [(1, 3), (3, 4)]);
 }
 
 #[test]
@@ -258,23 +323,24 @@ fn a_request_commits_whole_and_once() {
 
 #[test]
 fn a_job_swaps_only_while_it_holds_its_inputs_and_keeps_later_marks() {
-    let mut team = Team::new();
-    let (extent, other) = (team.open(), team.open());
-    team.save(extent, 1, version(5, 1)).unwrap();
-    team.save(extent, 1, version(5, 1)).unwrap();
-    let Ok(Done::Id(given_up)) = team.begin(extent, 1) else { panic!() };
-    assert_eq!(team.begin(extent, 2), Err(Refusal::Taken));
-    assert_eq!(team.save(extent, 2, version(5, 1)), Err(Refusal::Gone));
-    assert!(team.view().may_need(object_id(team.id, given_up, 0)));
-    team.run(TeamCommand::Abort { job: given_up }).unwrap();
-    assert!(!team.view().may_need(object_id(team.id, given_up, 0)));
+    for mut team in Team::of_each_format() {
+        let (extent, other) = (team.open(), team.open());
+        team.save(extent, 1, version(5, 1)).unwrap();
+        team.save(extent, 1, version(5, 1)).unwrap();
+        let Ok(Done::Id(given_up)) = team.begin(extent, 1) else { panic!() };
+        assert_eq!(team.begin(extent, 2), Err(Refusal::Taken));
+        assert_eq!(team.save(extent, 2, version(5, 1)), Err(Refusal::Gone));
+        assert!(team.view().may_need(object_id(team.id, given_up, 0)));
+        team.run(TeamCommand::Abort { job: given_up }).unwrap();
+        assert!(!team.view().may_need(object_id(team.id, given_up, 0)));
 
-    let Ok(Done::Id(job)) = team.begin(extent, 2) else { panic!() };
-    team.save(other, 1, version(6, 1)).unwrap();
-    assert_eq!(team.finish(given_up, Vec::new()), Err(Refusal::Gone));
-    team.finish(job, vec![Mark { key: key(1), saved: 2, replaced: 2 }]).unwrap();
-    assert_eq!(team.finish(job, Vec::new()), Err(Refusal::Gone));
-    assert_eq!(team.marks(), [(1, 3)]);
+        let Ok(Done::Id(job)) = team.begin(extent, 2) else { panic!() };
+        team.save(other, 1, version(6, 1)).unwrap();
+        assert_eq!(team.finish(given_up, Vec::new()), Err(Refusal::Gone));
+        team.finish(job, vec![Mark { key: key(1), saved: 2, replaced: 2 }]).unwrap();
+        assert_eq!(team.finish(job, Vec::new()), Err(Refusal::Gone));
+        assert_eq!(team.marks(), [(1, 3)]);
+    }
 }
 
 #[test]
