@@ -240,6 +240,6 @@ fn what_a_cursor_keeps_in_the_bucket_outlasts_it_and_then_goes() {
         wait(120_000).await;
         assert_eq!(shelves().await, 0);
         pager.fetch(3, Duration::ZERO).await;
-        assert_eq!(pager.read.hits.len(), 60);
+        assert_eq!(pager.read.hits.iter().filter(|hit| !Version::is_marker(&hit.key)).count(), 60);
     });
 }
