@@ -195,7 +195,6 @@ def test_restarts_do_not_keep_a_mended_segment_from_being_erased(rig):
     expect(not damaged, f"{now() - began:.0f} s after the segment was put back, these count as damaged: {damaged}")
 
 
-@bug(93)
 @takes(100)
 def test_spans_that_expired_during_a_stop_are_hidden_after_it(rig):
     """Two teams keep 20 s, and all nodes are down for 60 s. Then one team's retention is lifted."""
@@ -220,7 +219,6 @@ def test_spans_that_expired_during_a_stop_are_hidden_after_it(rig):
     )
 
 
-@bug(96, strict=True)
 @takes(100)
 def test_status_counts_no_deleted_expired_or_replaced_spans(rig):
     site = rig.cluster(fail=0)
@@ -242,7 +240,6 @@ def test_status_counts_no_deleted_expired_or_replaced_spans(rig):
     expect(not wrong, f"status and search differ: {wrong}")
 
 
-@bug(115)
 @takes(20)
 def test_a_cursor_by_trace_lasts_while_its_first_spans_expire(rig):
     """3,000 traces begin just above the cutoff, and each has a later span. They are paged oldest first."""

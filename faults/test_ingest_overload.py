@@ -108,7 +108,6 @@ def test_starved_nodes_do_not_take_each_other_for_dead(rig):
     expect(not taken, f"nodes took a peer for dead {taken} times; the flood got {statuses}")
 
 
-@bug(119)
 @takes(30)
 def test_many_clients_can_update_one_span_with_equal_end_times(rig):
     site = rig.cluster()

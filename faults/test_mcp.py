@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from rig import bug, expect
+from rig import expect
 from rig.otlp import NOW, SECOND, span
 
 LASTING = {f"llm.input_messages.{i}.message.{part}": "x" for i in range(500) for part in ("role", "content")}
@@ -59,7 +59,6 @@ def test_read_value_finds_the_words_of_a_snippet(rig):
     expect("error" not in part, f"the snippet is {snippet['text']!r}, and read_value says {part}")
 
 
-@bug(121)
 def test_the_cursor_of_fields_passes_no_name_of_control_characters(rig):
     site = rig.single()
     key, names, more = site.team("a"), [], {}

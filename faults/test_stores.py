@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from rig import bug, expect, missed, takes, wait
+from rig import expect, missed, takes, wait
 from rig.api import ADMIN, PATIENCE
 from rig.otlp import NOW, batch, field, request, span
 
@@ -105,7 +105,6 @@ def test_a_cluster_without_its_bucket_refuses_to_delete_a_team(rig):
     expect(not reply.ok, f"the deletion got {reply}")
 
 
-@bug(118)
 @takes(30)
 def test_late_log_records_are_saved_in_an_outage_as_spans_are(rig):
     """The caches are empty, and records of new traces start among the team's saved spans."""

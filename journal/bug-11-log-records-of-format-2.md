@@ -36,14 +36,14 @@ observed time. I tried the id for records with only one time, but a search reads
 - An old record with neither body nor severity is like any span of no duration, and is found only by `@name`.
 - A span of just that shape that an earlier release saved is taken for a record. SDKs give every span a kind. A new span is not: its trace id is
   moved behind its other fields, which changes nothing that it says.
-- That move also hits an old record that comes back by `export` and `import`, which is then no longer found. A model tester showed it, and it is open as bug 117.
+- That move also hit an old record that came back by `export` and `import`, which was [bug 117](bug-117-event-names-of-format-2.md).
 - `/v1/fields` lists only fields that are stored.
 
 ## Cost
 
 A team's first log request at a node takes a snapshot. One with records that start among what was saved before then is also a search, and needs the
 bucket. `@event.name` reads the spans whose `name` alone matches, and a count by it reads all matches of no duration. None of this was measured.
-Clusters that never had format 2 pay for the search too, and refuse such records in an outage. That is open as bug 118.
+Clusters that never had format 2 paid for the search too, and refused such records in an outage. [Bug 118](bug-118-late-logs-in-an-outage.md) narrowed it.
 
 ## Test
 

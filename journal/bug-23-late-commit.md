@@ -22,7 +22,7 @@ Letting an overtaken span simply lose was ruled out. The rest of its request wou
 A model tester then found two costs. Large resends filled the team's allowance, so a part with over 512 leaves only its sequence number. And with 32 clients updating one span, 5% of writes starved, since each round has one winner.
 
 For that, a request was made to lose on its second try if none of its spans would stand. This was wrong twice, as the next tester showed: its rival could be the very late commit that the rule is for, and two spans could lose to
-two rivals, which no order explains. It was taken out again, and the starving is open as bug 119.
+two rivals, which no order explains. It was taken out again, and the starving was mended as [bug 119](bug-119-updates-starve.md).
 
 ## Cost
 

@@ -220,7 +220,7 @@ pub struct TeamStatus {
     pub demand: tidewrack_engine::Demand,
     /// Its name.
     pub name: String,
-    /// Saved spans. Deleted and expired ones count until they have left storage.
+    /// What a search for everything counts. It is an estimate while the team's data can't be read in time.
     pub spans: u64,
     /// Its segments.
     pub segments: u64,

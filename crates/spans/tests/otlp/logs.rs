@@ -197,3 +197,19 @@ fn equal_records_in_one_request_are_as_many_spans() {
     assert_eq!(std::collections::HashSet::<_>::from_iter(&all).len(), 12);
     assert_eq!([keys(2, 3, 2), keys(12, 1, 1), keys(1, 1, 1)], [&all[..], &all, &all[..1]]);
 }
+
+/// Known issue 117. This is what format 2 made of a record with the times 1000 and 1234, and an event's name.
+#[test]
+#[should_panic(expected = "it is taken for a span")]
+fn a_record_of_format_2_with_neither_body_nor_severity_is_known_as_an_event() {
+    let span = trace::Span {
+        trace_id: vec![1; 16],
+        span_id: 0x1da0_aab4_7fc6_5357_u64.to_be_bytes().into(),
+        name: "gen_ai.choice".into(),
+        start_time_unix_nano: 1000,
+        end_time_unix_nano: 1000,
+        ..trace::Span::default()
+    };
+    let span = otlp::Span::new(Default::default(), span.encode_to_vec().into()).unwrap();
+    assert!(span.is_former_event(), "it is taken for a span");
+}

@@ -426,7 +426,7 @@ pub struct TeamList {
 pub struct TeamReport {
     /// Its name.
     pub name: String,
-    /// Saved spans. Deleted and expired ones count until they have left storage.
+    /// What a search for everything counts. It is an estimate while the team's data can't be read in time.
     pub spans: u64,
     /// Its segments.
     pub segments: u64,
