@@ -6,13 +6,12 @@ import shutil
 import threading
 import time
 
-from rig import background, bug, expect, takes
+from rig import background, expect, takes
 from rig.api import ADMIN
 from rig.client import call
 from rig.otlp import NOW, SECOND, batch, request, span
 
 
-@bug(58)
 @takes(85)
 def test_a_missing_segment_does_not_stop_writes_after_a_loss(rig):
     """The unsealed replacement of a span is lost, and the repair needs the segment that has the earlier copy."""
@@ -42,7 +41,6 @@ def test_a_missing_segment_does_not_stop_writes_after_a_loss(rig):
     expect(reply.ok, f"a new span gets {reply}")
 
 
-@bug(58)
 @takes(50)
 def test_status_counts_all_spans_after_a_loss(rig):
     """Running spans are lost with the ingest nodes, and the marks that name them outlast a flush and a compaction."""
@@ -150,7 +148,6 @@ def test_spans_that_every_holder_has_survive_the_loss_of_the_ledger_nodes(rig):
     site.flush()
     for key in keys:
         survivor.put(key, batch(100, 10, "unsealed"))
-    time.sleep(12)  # Two rounds of checkpoints.
     site.kill(0, 1, 2)
     time.sleep(2)
     site.cli("accept-loss", node=3)

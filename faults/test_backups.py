@@ -1,10 +1,12 @@
 """`backup` and `restore`."""
 
+import threading
 import time
 
-from rig import bug, expect, missed, now, side_by_side, takes, wait
+from rig import expect, missed, now, side_by_side, takes, wait
 from rig.files import flip_bit
 from rig.otlp import batch
+from rig.proxies import Link
 
 
 def test_backups_to_different_urls_stay_apart(rig):
@@ -25,7 +27,6 @@ def test_backups_to_different_urls_stay_apart(rig):
     expect(got == 50, f"of the 50 spans of the first backup, its restore has: {got}")
 
 
-@bug(92)
 @takes(35)
 def test_old_nodes_neither_acknowledge_nor_answer_after_a_restore(rig):
     """They are paused while `restore` takes their bucket and a new cluster starts, and then wake."""
@@ -60,7 +61,22 @@ def test_old_nodes_neither_acknowledge_nor_answer_after_a_restore(rig):
     )
 
 
-@bug(94)
+@takes(25)
+def test_a_restore_gives_way_to_nodes_that_run_without_the_bucket(rig):
+    site = rig.site()
+    (is_connected := threading.Event()).set()
+    link = Link(site.store_port(1), site.store_port(), watch=lambda _: is_connected.wait())
+    site.serve(0, 1, 2, bucket=link.url("/live"))
+    key = site.team("acme")
+    site.put(key, batch(1, 10))
+    is_connected.clear()
+    restore = site.cli("restore", "--store-url", site.bucket, "--yes")
+    is_connected.set()
+    expect(b"can't reach the bucket" in restore.stderr, f"restore exited with {restore.returncode}")
+    site.flush()
+    link.close()
+
+
 @takes(80)
 def test_a_restore_revives_no_revoked_key_and_leaves_no_lost_team_in_the_bucket(rig):
     """A key is revoked and a new team's spans are sealed. All disks are lost before the next checkpoint."""
@@ -92,7 +108,6 @@ def test_a_restore_revives_no_revoked_key_and_leaves_no_lost_team_in_the_bucket(
     expect(got != 10 and gone, f"the revoked key gets: {got}; the lost team's objects are gone: {gone}")
 
 
-@bug(95)
 def test_a_backup_that_succeeds_can_be_restored_though_an_earlier_copy_decayed(rig):
     site = rig.single(latency="0", fail=0)
     site.put(site.team("acme"), batch(1, 500))

@@ -6,13 +6,24 @@
 
 **Cause.** A commit of spans asked for no checkpoint, so a quiet group's checkpoint never listed it. The report counted only what the checkpoint listed.
 
-**Fix, in part.** A leader now asks for a checkpoint within a second of a commit (`Command::Count`), so the bucket lists it about 6 s later. The report counts the batches that
-remaining nodes hold and nothing lists, before `--yes` too.
+**First fix, in part.** A leader asks for a checkpoint within a second of a commit (`Command::Count`), so the bucket lists it about 6 s later. That left the last seconds: a journal has their bytes,
+but not whether they were committed, or in which order.
 
-**Still lost:** the commits of those last seconds. A journal has their bytes, but not whether they were committed, in which order, or whether the other parts of their request
-survive. Saving them again as new writes would need each extent replayed and sent through the write path, and was not built.
+**Fix** (`ledger/strays.rs`, `write/salvage.rs`). The command that a group goes on with lists the batches that remaining nodes hold and that may have been committed later: the *strays*.
+It must be that very command, since holders drop what the new epoch does not list. The group's leader then sends each through a writer again, and one command commits it and strikes it off, so a late or doubled one does nothing.
+The same holds for a survivor whose log is behind. Searches wait until it is done, and writes don't.
 
-**Cost.** A group that takes any spans writes a checkpoint every 5 s, and one small record a second. There is a new command in format 4.
+| Question | Answer |
+|---|---|
+| Does a stray undo a later version? | The later end stands, as ever. Of equal ends, a stray wins only over a copy that is known to be older. Strays go newest first, so they yield to each other and to clients in the same way |
+| Does a deleted trace come back? | Not if the log or checkpoint has the deletion. Otherwise nobody knows of it, and the report says to delete it again |
+| Its team was created in those seconds? | It goes on without keys, under a name that the report gives |
 
-**Test.** `losses::rescues::holders_keep_their_spans_when_every_voter_is_lost_and_the_last_seconds_are_reported`, in the simulation.
-`holders_keep_the_spans_of_the_last_seconds_when_every_voter_is_lost` shows what is still lost, and is expected to fail.
+**What nobody can know.** Whether a stray was acknowledged: one of a refused request is saved too, even if it was for a revoked key, or if its other parts are gone. The report says so.
+Two strays of equal end in different extents go by the extents' numbers.
+
+**Not done.** Committing the batches where they lie saves the copying, but the repair after a loss must seal those extents first. At first the saving began before the roster had dropped the lost nodes, and its failed extents got a client's write refused. Holding writes back makes the order simpler, but a damaged segment could then stop a team for good.
+
+**Cost.** A group that takes any spans writes a checkpoint every 5 s, and one small record a second. After a loss, a team's searches wait for about one write for each stray. Three commands and a field in format 4.
+
+**Tests.** The simulation's `losses/strays.rs`, and `spans_that_every_holder_has_survive_the_loss_of_the_ledger_nodes` in `faults/test_accept_loss.py`, which no longer waits for checkpoints.

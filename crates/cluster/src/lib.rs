@@ -27,7 +27,7 @@ pub use base::peer::Service;
 pub use bucket::{
     StartError,
     backup::backup,
-    restore::{Restore, nodes_without_roll_call, restore, undo_restore},
+    restore::{Restore, nodes_without_roll_call, restore, restore_asking, undo_restore},
 };
 pub use node::Node;
 pub use read::{FieldCursor, TraceReader};

@@ -40,7 +40,14 @@ pub enum Error {
     /// No majority, or needed data is out of reach.
     #[error("{0}")]
     Unavailable(String),
+    /// Needed data is missing or corrupt in the bucket, until an operator puts it back.
+    #[error("{0}")]
+    Damaged(String),
 }
+
+/// Why a cluster refuses reads once a restore has replaced it, unless the caller is [rescuing](Caller::rescuing) its spans.
+pub const SUPERSEDED: &str = "this cluster has lost its bucket to another, so its answers would be out of date; \
+                              `/readyz` says what to do";
 
 impl Error {
     /// For a queue or a budget that is full, and does not know for how long.
@@ -94,6 +101,8 @@ pub struct Caller {
     pub(crate) key: [u8; 32],
     /// What the request went through before this node's door: looking up the key, or all it did on another node.
     pub(crate) past: Past,
+    /// It wants what this cluster has, even if a restore has put another in its place.
+    pub rescuing: bool,
 }
 
 /// One search.

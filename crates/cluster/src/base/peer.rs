@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewrack_engine::{Permit, Share, Work};
-use tidewrack_mesh::{Addr, Lane, SHORT_REPLY};
+use tidewrack_mesh::{Addr, Lane, Network, SHORT_REPLY};
 
 use super::{
     Context,
@@ -52,6 +52,7 @@ pub enum Service {
     WhoIs,
     StillAsked,
     Journaled,
+    Sees,
 }
 
 impl Service {
@@ -132,6 +133,11 @@ fn unframe<T: DeserializeOwned>(message: &Bytes) -> Outcome<(T, Bytes)> {
     let (rest, length) = message.split_last_chunk().ok_or_else(Fault::garbled)?;
     let start = rest.len().checked_sub(u32::from_le_bytes(*length) as usize).ok_or_else(Fault::garbled)?;
     Ok((postcard::from_bytes(&rest[start..]).map_err(|_| Fault::garbled())?, message.slice(..start)))
+}
+
+/// Makes a call for a command, which is no node of the cluster.
+pub async fn call_from_outside<C: Call>(network: &dyn Network, cluster: u64, to: &Addr, call: &C) -> Outcome<C::Reply> {
+    Ok(outcome_of::<C>(&network.call(to, C::SERVICE.number(cluster), C::LANE, frame(call, Vec::new())).await?)?.0)
 }
 
 impl Context {

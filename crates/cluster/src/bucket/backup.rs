@@ -4,8 +4,8 @@
 //! checkpoints: each round fetches what the newest one lists and the backup lacks, which is less each time. A team's view
 //! stands alone, so each team is finished by the first round that gets all of its objects.
 //!
-//! Nothing is written to the source, and nothing whole in the backup is written over. Its checkpoints list only objects that were
-//! seen to be whole there, and get the next number, which one run alone can take. What they no longer need is deleted last.
+//! Nothing is written to the source, and nothing whole in the backup is written over. Its checkpoints list only objects that this
+//! run has seen to be whole there, and get the next number, which one run alone can take. What they no longer need is deleted last.
 //! So a run that fails, or is overtaken by another, leaves the earlier backup whole, and its work for the next run.
 
 use std::{
@@ -34,8 +34,6 @@ const ROUNDS: u32 = 100;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 /// An object is damaged when it has failed this often, and a checkpoint that was read afterwards still lists it.
 const TRIES: u32 = 3;
-/// Backups of earlier formats may list objects that arrived damaged.
-const FIRST_VERIFIED_FORMAT: u8 = 3;
 
 /// Brings the backup in `to`, which is empty at first, up to date with `from`, and says what it then holds.
 /// `without_damaged` goes on without the segments that `from` has lost.
@@ -46,8 +44,8 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
     let earlier = try_join_all((0..charter.groups).map(|group| Earlier::read(to, &charter, group))).await?;
     // What this lists and the source's later checkpoints don't is of no use to any other run either.
     let listed: BTreeSet<_> = to.list().try_collect().await?;
-    let present = earlier.iter().flat_map(|earlier| earlier.whole.intersection(&listed)).copied().collect();
-    let mut copier = Copier { from, to, charter: &charter, listed, present, failures: BTreeMap::new(), copied: (0, 0) };
+    let (present, failures) = Default::default();
+    let mut copier = Copier { from, to, charter: &charter, listed, present, failures, copied: (0, 0) };
     let mut checkpoints = Vec::new();
     for (group, earlier) in (0..).zip(&earlier) {
         checkpoints.push(Some(copier.copy_group(group, earlier.durable).await?));
@@ -59,11 +57,6 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
             "the bucket is not whole, so any earlier backup stays as it was.{losses}\n\
              Put those objects back, or add --without-damaged to replace it with one that lacks them."
         )));
-    }
-    if !needed.is_subset(&copier.present) {
-        // A later run would take a damaged copy for whole once a checkpoint lists it.
-        let is_damaged = |id: &u128| std::future::ready(needed.contains(id) && !copier.present.contains(id));
-        to.delete(&to.list().try_filter(is_damaged).try_collect::<Vec<_>>().await?).await?;
     }
     let own = deed.title.charter.clone();
     if let Stage::Earlier(_) = deed.title.stage {
@@ -140,8 +133,6 @@ struct Earlier {
     /// The highest that a checkpoint has.
     number: u64,
     durable: u64,
-    /// The objects that were seen to be whole.
-    whole: BTreeSet<u128>,
 }
 
 impl Earlier {
@@ -156,9 +147,6 @@ impl Earlier {
             };
             let checkpoint: Checkpoint = bucket::decode(&name, &bytes)?;
             earlier.durable = checkpoint.durable;
-            if bytes[0] >= FIRST_VERIFIED_FORMAT {
-                earlier.whole.extend(views(&[Some(checkpoint)]).flat_map(View::objects).map(|object| object.id));
-            }
             break;
         }
         Ok(earlier)
@@ -184,7 +172,7 @@ struct Copier<'a> {
     from: &'a Store,
     to: &'a Store,
     charter: &'a Charter,
-    /// The objects that the backup had at first. One that a failed run left may be damaged.
+    /// The objects that the backup had at first. Any of them may have decayed, or be what a failed run left.
     listed: BTreeSet<u128>,
     /// The objects that it is known to have whole.
     present: BTreeSet<u128>,

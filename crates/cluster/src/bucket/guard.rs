@@ -1,9 +1,11 @@
 //! Watches whether the bucket is still this cluster's. If not, the node changes nothing there and acknowledges nothing.
 
+pub mod lease;
+
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -12,8 +14,8 @@ use futures::{FutureExt, future::try_join_all};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Addr;
 use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep, timeout},
+    sync::{Mutex, watch},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
@@ -43,14 +45,30 @@ pub struct Bucket {
     endpoints: Watch,
     /// Whether the list of endpoints has been seen to be the right one.
     has_fitted: AtomicBool,
+    /// When the last round began that got its answers.
+    seen: parking_lot::Mutex<Option<Instant>>,
+    /// The same, or the last that counts for the [`lease`] without them.
+    vouched: watch::Sender<Option<Instant>>,
+    /// The looks under way that have found the deed changed, and don't know yet how.
+    doubts: AtomicUsize,
 }
 
 /// What the last look that got an answer found, and when.
 struct Watch(parking_lot::Mutex<(Option<Loss>, Instant)>);
 
 impl Watch {
+    fn loss(&self) -> Option<Loss> {
+        self.0.lock().0
+    }
+
     fn note(&self, loss: Option<Loss>) {
-        match (std::mem::replace(&mut *self.0.lock(), (loss, Instant::now())).0, loss) {
+        self.0.lock().1 = Instant::now();
+        self.hear(loss);
+    }
+
+    /// Notes what another node has found.
+    fn hear(&self, loss: Option<Loss>) {
+        match (std::mem::replace(&mut self.0.lock().0, loss), loss) {
             (before, Some(cause)) if before != loss => tracing::error!(%cause, "this node saves nothing more"),
             (Some(_), None) => tracing::info!("the bucket is this cluster's again"),
             _ => {}
@@ -73,6 +91,9 @@ impl Bucket {
             owner,
             endpoints,
             has_fitted: false.into(),
+            seen: Default::default(),
+            vouched: Default::default(),
+            doubts: 0.into(),
         }
     }
 
@@ -97,7 +118,7 @@ impl Bucket {
 
     /// What the last looks at the bucket found. A bucket that can't be reached is not lost.
     pub fn loss(&self) -> Option<Loss> {
-        self.owner.0.lock().0.or(self.endpoints.0.lock().0)
+        self.owner.loss().or(self.endpoints.loss())
     }
 
     /// Whether all of the bucket's endpoints have answered lately.
@@ -133,7 +154,12 @@ impl Bucket {
         let known = self.deed.lock().clone();
         let found = match known {
             Some(deed) if deed.stands(&self.store).await? => Ok(deed),
-            _ => self.charter.deed(&self.store).await?,
+            Some(_) => {
+                self.doubts.fetch_add(1, Ordering::Relaxed);
+                scopeguard::defer!(_ = self.doubts.fetch_sub(1, Ordering::Relaxed));
+                self.charter.deed(&self.store).await?
+            }
+            None => self.charter.deed(&self.store).await?,
         };
         let loss = found.as_ref().err().copied();
         *self.deed.lock() = found.ok();
@@ -164,13 +190,38 @@ impl Bucket {
         old.delete_records(&self.store, "restored/").await.map(|()| true)
     }
 
+    fn vouch(&self, began: Instant) {
+        self.vouched.send_modify(|latest| *latest = Some(began).max(*latest));
+    }
+
     /// Notices a loss of the bucket and its end, and tells a restore that the cluster is running. The node's health is
     /// judged elsewhere, so a store that fails is only asked again.
     pub async fn watch(self: Arc<Self>, me: Addr) {
+        let (answered, mut rounds) = watch::channel(None);
+        let answer = async {
+            loop {
+                let began = Instant::now();
+                if roll_call::answer(&self.store, &self.charter, &me).await.is_ok() {
+                    answered.send_replace(Some(began));
+                }
+                sleep_until(began + LOOK_EVERY).await;
+            }
+        };
+        // A round is an answer and then a look. The looks go on even if the answers hang.
+        let look = async {
+            loop {
+                timeout(LOOK_EVERY * 5 / 4, rounds.changed()).await.ok();
+                let round = *rounds.borrow_and_update();
+                if let (Ok(_), Some(began)) = (self.look().await, round) {
+                    *self.seen.lock() = round;
+                    self.vouch(began);
+                }
+            }
+        };
         futures::join!(
-            repeat(|| self.look().map(|_| false)),
+            answer,
+            look,
             repeat(|| self.look_at_endpoints().map(|_| false)),
-            repeat(|| roll_call::answer(&self.store, &self.charter, &me).map(|_| false)),
             repeat(|| self.clear_predecessor().map(|cleared| cleared == Ok(true))),
         );
     }

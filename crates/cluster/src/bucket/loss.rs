@@ -1,5 +1,6 @@
 //! Whether the bucket is a certain cluster's, and if not, why.
 
+use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
 
 use super::{
@@ -8,8 +9,11 @@ use super::{
     get,
 };
 
+const NOT_ITS_OWN: &str = "the bucket is empty or another cluster's, and not this one's. Keep the data folders, which hold \
+     acknowledged spans that are nowhere else, and check the store's URL or put the bucket's objects back";
+
 /// How a cluster came to be without its bucket.
-#[derive(Debug, Clone, Copy, PartialEq, thiserror::Error)]
+#[derive(Debug, Clone, Copy, PartialEq, thiserror::Error, Serialize, Deserialize)]
 pub enum Loss {
     #[error(
         "`tidewrack restore` has taken the bucket from this cluster. Keep the data folders, which hold acknowledged \
@@ -22,16 +26,23 @@ pub enum Loss {
          spans over with `tidewrack export` and `tidewrack import`"
     )]
     Succeeded,
-    #[error(
-        "the bucket is empty or another cluster's, and not this one's. Keep the data folders, which hold acknowledged \
-         spans that are nowhere else, and check the store's URL or put the bucket's objects back"
-    )]
+    #[error("{NOT_ITS_OWN}")]
     Missing,
+    /// Its owner may come from this cluster by more than one restore.
+    #[error("{NOT_ITS_OWN}")]
+    Foreign,
     #[error(
         "one of the store's URLs has been emptied, or is not this cluster's. Keep the data folders, which hold \
          acknowledged spans that are nowhere else, and check the URLs or put the objects back"
     )]
     Endpoint,
+}
+
+impl Loss {
+    /// Whether another cluster may be taking spans in this one's place.
+    pub fn is_to_another(self) -> bool {
+        matches!(self, Self::Restored | Self::Succeeded | Self::Foreign)
+    }
 }
 
 impl Charter {
@@ -62,13 +73,13 @@ impl Charter {
             Stage::Restored { from, .. } if from.charter == *self => Loss::Restored,
             Stage::Succeeded(from) if from == self => Loss::Succeeded,
             // The loss stands even if its cause can't be read.
-            _ => self.loss_to_earlier(&owner.charter, store).await.unwrap_or(Loss::Missing),
+            _ => self.loss_to_earlier(&owner.charter, store).await.unwrap_or(Loss::Foreign),
         }
     }
 
     async fn loss_to_earlier(&self, owner: &Self, store: &Store) -> Result<Loss, StoreError> {
         if owner.earlier_predecessor(store).await?.as_ref() != Some(self) {
-            return Ok(Loss::Missing);
+            return Ok(Loss::Foreign);
         }
         Ok(if owner.is_formed(store).await? { Loss::Succeeded } else { Loss::Restored })
     }

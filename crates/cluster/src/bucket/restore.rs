@@ -9,13 +9,14 @@ use std::{collections::BTreeSet, fmt::Write, sync::Arc};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::Object;
-use tidewrack_mesh::Addr;
+use tidewrack_mesh::{Addr, Network};
 use tokio::time::sleep;
 
 use super::{
     Charter,
     deed::{Deed, Stage, Title},
     encode, endpoints, epochs, get,
+    guard::lease::refuse_if_cut_off,
     roll_call::{TIME_TO_ANSWER, while_stopped},
     sound,
 };
@@ -45,6 +46,17 @@ pub struct Restore {
 /// Reports what the bucket holds and what a restore would lose. If confirmed, and no node is running on it, it also makes
 /// the bucket that of a new cluster with this `secret`, which nodes with empty data folders then found from the checkpoints.
 pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore) -> Result<String, StartError> {
+    restore_asking(store, secret, seed, asked, &[]).await
+}
+
+/// The same, and it also looks on these networks for nodes that run without the bucket.
+pub async fn restore_asking(
+    store: &Store,
+    secret: &str,
+    seed: [u8; 32],
+    asked: Restore,
+    networks: &[Arc<dyn Network>],
+) -> Result<String, StartError> {
     let (before, random) = (Deed::required(store, asked.without_damaged).await?, Random::new(&seed));
     let old = before.title.origin();
     if !asked.confirmed {
@@ -53,7 +65,7 @@ pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore
     // An earlier restore's id is not taken again, even with the same seed.
     let new = old.charter.successor(random.number().wrapping_add(before.number << 32), secret);
     let unstarted = Some(&before.title.charter).filter(|_| before.title.displaced().is_some());
-    let prepared = prepare(store, &before, &new, &random, asked);
+    let prepared = prepare(store, &before, &new, &random, asked, networks);
     let prepared = match unstarted {
         Some(unstarted) => while_stopped(store, unstarted, random.number(), prepared).left_future(),
         None => prepared.right_future(),
@@ -89,6 +101,7 @@ async fn prepare(
     new: &Charter,
     random: &Random,
     asked: Restore,
+    networks: &[Arc<dyn Network>],
 ) -> Result<(Deed, String), StartError> {
     let old = before.title.origin();
     let look = async {
@@ -98,6 +111,10 @@ async fn prepare(
     // A cluster that is running must not be disturbed, so it gets its time to answer first.
     let answers = sleep(TIME_TO_ANSWER * u32::from(!before.title.charter.is_of_backup()));
     let ((read, (checkpoints, report)), ()) = futures::try_join!(look, answers.map(Ok))?;
+    // Nodes of earlier releases can't be asked.
+    if !matches!(old.stage, Stage::Earlier(_)) {
+        refuse_if_cut_off(store, &old.charter, networks).await?;
+    }
     if !endpoints::claim(store, &old.charter, random.number()).await? {
         return Err(overtaken());
     }
@@ -216,7 +233,9 @@ fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
         "The bucket holds {} teams with their keys, and about {} spans in {} segments: what was saved before the last \
          flush, and most of what was sealed since.\n\
          A restore loses the rest: {} spans that were unsealed at the last checkpoints, and all spans, teams, keys and \
-         deletions that came after them. A request that was partly sealed is partly kept. The old nodes must be stopped \
+         deletions that came after them. So a deleted trace may be back. So may a key or a team, if it was revoked or \
+         deleted while the bucket was down or after this backup was made: check `tidewrack key list`. \
+         A request that was partly sealed is partly kept. The old nodes must be stopped \
          first, and the restored cluster can't use their data folders.",
         views(checkpoints).count(),
         segments().map(|sealed| u64::from(sealed.segment.standing)).sum::<u64>(),

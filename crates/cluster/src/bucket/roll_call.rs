@@ -11,6 +11,7 @@ use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Addr;
 use tokio::time::sleep;
 
+pub use super::guard::lease;
 use super::{Charter, Record, StartError, decode, encode, get};
 
 /// How often a node looks.

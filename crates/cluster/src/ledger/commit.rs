@@ -7,7 +7,7 @@ use tidewrack_mesh::Addr;
 use super::{
     Advice, Change, Content, Done, Extent, Part, Refusal,
     account::{Account, Staged},
-    settle::{Fate, Settled},
+    settle::{Fate, Origin, Settled},
 };
 
 /// A team's writes are refused while it has more unsealed extents than this for each of its writers.
@@ -121,13 +121,18 @@ impl Account {
         let earlier = self.staged.get(&request).map(|stage| &stage.parts);
         let (is_admitted, is_whole) = (earlier.is_some(), earlier.map_or(0, BTreeMap::len) == staged);
         parts.extend(earlier.into_iter().flat_map(BTreeMap::values).cloned());
-        let allowed = if is_whole { self.may_commit(key, &parts, is_admitted, context) } else { Err(Refusal::Gone) };
-        let Some(settled) = allowed.map(|()| self.settle(&parts, seen)).transpose() else {
+        let allowed = if is_whole { self.check_key(key) } else { Err(Refusal::Gone) };
+        let allowed = allowed.and_then(|_| self.may_commit(&parts, is_admitted, context));
+        let Some(settled) = allowed.map(|()| self.settle(&parts, seen, Origin::Client)).transpose() else {
             return Ok(Done::Overtaken(self.advice()));
         };
         self.unstage(request);
-        let Settled { fates, marks } = settled?;
+        self.save(parts, settled?);
+        self.remember(request);
+        Ok(Done::Saved { advice: self.advice(), retain_from: self.view.settings.retain_from })
+    }
 
+    pub(super) fn save(&mut self, parts: Vec<Arc<Part>>, Settled { fates, marks }: Settled) {
         self.spread.inflow += parts.iter().map(|part| part.bytes).sum::<u64>();
         let (saved, mut batches) = (self.view.sequence + 1, Vec::new());
         for (part, fates) in parts.into_iter().zip(fates) {
@@ -138,18 +143,9 @@ impl Account {
             self.recent.add(saved, part, &those(Fate::Stands));
         }
         self.change(Change::Commit(batches, marks));
-        self.remember(request);
-        Ok(Done::Saved { advice: self.advice(), retain_from: self.view.settings.retain_from })
     }
 
-    fn may_commit(
-        &self,
-        key: &[u8; 32],
-        parts: &[Arc<Part>],
-        is_admitted: bool,
-        context: Context,
-    ) -> Result<(), Refusal> {
-        self.check_key(key)?;
+    pub(super) fn may_commit(&self, parts: &[Arc<Part>], is_admitted: bool, context: Context) -> Result<(), Refusal> {
         if !self.view.settings.lost.is_empty() {
             return Err(Refusal::Repairing);
         }

@@ -26,3 +26,8 @@ pub fn next_team(last: Option<TeamId>, (group, groups): (u32, u32), epoch: Epoch
     let place = last.map_or(0, |last| last / groups).max(u32::from(epoch) << TEAM_BITS).checked_add(1)?;
     (place % (1 << TEAM_BITS) != 0).then_some(place)?.checked_mul(groups)?.checked_add(group)
 }
+
+/// The epoch in which a team was created.
+pub fn of_team(team: TeamId, groups: u32) -> Epoch {
+    ((team / groups) >> TEAM_BITS) as Epoch
+}

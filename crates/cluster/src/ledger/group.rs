@@ -16,6 +16,7 @@ use super::{
     object_maker,
     policy::{self, Caps},
     room::Records,
+    strays::Holdings,
 };
 use crate::TeamStatus;
 
@@ -67,14 +68,14 @@ impl Ledger {
     /// The state that a checkpoint holds. Extents' bytes were with their replicas, so they are given up.
     pub fn restored(group: u32, groups: u32, epoch: Epoch, checkpoint: Option<Checkpoint>) -> Self {
         let mut ledger = Self::new(group, groups);
-        ledger.leap(epoch, checkpoint);
+        ledger.leap(epoch, checkpoint, &Holdings::default());
         for ExtentSummary { team, extent, .. } in ledger.extents(None) {
             ledger.edit(team, |account| account.give_up(extent, 0));
         }
         ledger
     }
 
-    fn leap(&mut self, epoch: Epoch, checkpoint: Option<Checkpoint>) {
+    fn leap(&mut self, epoch: Epoch, checkpoint: Option<Checkpoint>, holdings: &Holdings) {
         if let Some(checkpoint) = checkpoint.filter(|checkpoint| checkpoint.durable > self.durable) {
             *self = Self {
                 durable: checkpoint.durable,
@@ -89,6 +90,7 @@ impl Ledger {
                 self.accounts.insert(view.team, Arc::new(Account::restored(view, deleted)));
             }
         }
+        self.list_strays(holdings);
         self.accounts.values_mut().for_each(|account| Arc::make_mut(account).leap(epoch));
         self.epoch = epoch;
         self.abandoned += 1;
@@ -108,7 +110,7 @@ impl Ledger {
 
     /// Whether the bucket may have objects of this group.
     pub fn has_had_teams(&self) -> bool {
-        !self.accounts.is_empty()
+        !self.accounts.is_empty() || self.epoch > 0
     }
 
     pub(super) fn living(&self, team: TeamId) -> Result<&Account, Refusal> {
@@ -257,6 +259,12 @@ impl Ledger {
             TeamCommand::Bury { epoch, segment, burial, clean_through } => {
                 account.bury(epoch, segment, burial, clean_through)
             }
+            TeamCommand::Salvage { stray, part } => account.salvage(stray, part, context),
+            TeamCommand::Postpone { undecided } => {
+                account.change_settings(|settings| settings.undecided.extend(undecided));
+                Ok(Done::Plain)
+            }
+            TeamCommand::Resolve { epoch, marks, decided } => account.resolve(epoch, marks, &decided),
             TeamCommand::Buried { epoch, through } => account.buried(epoch, through),
             TeamCommand::CatchUp { time } => Ok(account.catch_up(time)),
         });
@@ -270,12 +278,19 @@ impl Ledger {
     /// An extent that this log has not reached is not sealed: a checkpoint may list it once a loss is accepted.
     fn is_sealed(&self, team: TeamId, extent: u64) -> bool {
         let view = self.accounts.get(&team).map(|account| &account.view);
-        view.is_none_or(|view| !view.may_issue(extent) && !view.extents.contains_key(&extent))
+        let needs = |view: &View| view.extents.contains_key(&extent) || view.settings.strays.contains_key(&extent);
+        view.is_none_or(|view| !view.may_issue(extent) && !needs(view))
+    }
+
+    /// For a team that the group does not have: whether it never will, since its number is of an earlier epoch.
+    fn is_lost(&self, team: TeamId) -> bool {
+        team % self.groups == self.group && epoch::of_team(team, self.groups) < self.epoch
     }
 
     /// Whether no view lists the object and no job can commit it. That stays true in every later state.
     pub fn is_garbage(&self, object: u128) -> bool {
-        self.accounts.get(&object_maker(object).0).is_some_and(|account| !account.view.may_need(object))
+        let (team, _) = object_maker(object);
+        self.accounts.get(&team).map_or(self.is_lost(team), |account| !account.view.may_need(object))
     }
 
     pub fn extents(&self, holder: Option<&Addr>) -> Vec<ExtentSummary> {
@@ -316,8 +331,13 @@ impl Machine for Ledger {
             Command::Rule(rule) => self.adopt(rule),
             Command::At { subject, seen, command } => return self.apply_at(subject, seen, *command),
             Command::Room(room) => self.room = Some(room),
-            Command::Leap { epoch, checkpoint } if epoch > self.epoch => self.leap(epoch, checkpoint),
-            Command::Leap { .. } => {}
+            Command::Leap { epoch, checkpoint } if epoch > self.epoch => {
+                self.leap(epoch, checkpoint, &Holdings::default())
+            }
+            Command::GoOn { epoch, checkpoint, holdings } if epoch > self.epoch => {
+                self.leap(epoch, checkpoint, &holdings)
+            }
+            Command::Leap { .. } | Command::GoOn { .. } => {}
             Command::Count => self.durable += 1,
             Command::Compact => self.edit_all(|account| {
                 let sealed = account.view.sealed_through();

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use tidewrack_index::Mark;
 
 use super::{
-    Change, Done, Extent, Inputs, Job, Listing, Outputs, Refusal, Sealed, Swap, VOID, account::Account, recent::Recent,
+    Change, Done, Extent, Inputs, Job, Listing, Outputs, Refusal, Sealed, Swap, VOID, account::Account, epoch::Epoch,
+    recent::Recent,
 };
 
 impl Account {
@@ -138,6 +139,22 @@ impl Account {
             (self.floor, self.recent, self.repeats) = (self.view.sequence, Recent::default(), Recent::default());
             self.change_settings(|settings| settings.lost.clear());
         }
+        Ok(Done::Plain)
+    }
+
+    /// Spans have been saved since the repair, and may have put other marks in the place of these.
+    pub fn resolve(&mut self, epoch: Epoch, mut marks: Vec<Mark>, decided: &BTreeSet<u64>) -> Result<Done, Refusal> {
+        if epoch != self.view.epoch() || !self.view.settings.lost.is_empty() {
+            return Err(Refusal::Gone);
+        }
+        marks.retain(|mark| {
+            let place = (mark.key, mark.saved);
+            self.view.marks.starting_at(&place).next() == Some(&(place, mark.replaced))
+        });
+        if !marks.is_empty() {
+            self.swap(Swap { marks, ..Swap::default() });
+        }
+        self.change_settings(|settings| settings.undecided = &settings.undecided - decided);
         Ok(Done::Plain)
     }
 }

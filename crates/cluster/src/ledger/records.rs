@@ -4,7 +4,7 @@
 //! the end of its enum, and a new field as [`tidewrack_index::stored`] says. What a released command does must not change
 //! (`released.rs`).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Burial, Mark, Segment, directory::Directory};
@@ -53,6 +53,12 @@ pub enum Command {
     },
     /// Asks for a new checkpoint, which commits of spans alone do not.
     Count,
+    /// A [`Self::Leap`] that also lists the [strays](super::strays) among what the remaining nodes hold.
+    GoOn {
+        epoch: Epoch,
+        checkpoint: Option<Checkpoint>,
+        holdings: Arc<super::strays::Holdings>,
+    },
 }
 
 /// A command about one team.
@@ -152,6 +158,21 @@ pub enum TeamCommand {
     /// Moves the cutoff of retention on to where it is at this time, which has been shown to have passed.
     CatchUp {
         time: u64,
+    },
+    /// Saves a part that has the spans of a stray, which is named by its extent and batch.
+    Salvage {
+        stray: (u64, u32),
+        part: Arc<Part>,
+    },
+    /// A repair leaves the marks of these lost sequence numbers for later.
+    Postpone {
+        undecided: BTreeSet<u64>,
+    },
+    /// Removes some of those marks, and says which numbers are done.
+    Resolve {
+        epoch: Epoch,
+        marks: Vec<Mark>,
+        decided: BTreeSet<u64>,
     },
 }
 

@@ -20,6 +20,14 @@ pub enum Fate {
     Repeats,
 }
 
+/// Who wants a request saved.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Client,
+    /// It is a [stray](super::strays) batch, so a span of it loses where a client's request would be overtaken.
+    Stray,
+}
+
 /// What a request would do if it were the next.
 pub struct Settled {
     /// For each span of each part.
@@ -31,13 +39,15 @@ pub struct Settled {
 impl Account {
     /// `None` if it would undo a request after the one `seen`. Without that it follows the rules of formats 2 and 3.
     /// A request has each identity once, so its parts are settled against earlier requests only.
-    pub(super) fn settle(&self, parts: &[Arc<Part>], seen: Option<u64>) -> Option<Settled> {
+    pub(super) fn settle(&self, parts: &[Arc<Part>], seen: Option<u64>, origin: Origin) -> Option<Settled> {
         let (settings, saved) = (&self.view.settings, self.view.sequence + 1);
         // These may have been lost with their holders. A holder that has just taken a part has all of that extent.
         let doubtful = LazyCell::new(|| {
             let others = self.view.extents.iter().filter(|(id, _)| parts.iter().all(|part| part.extent != **id));
             BTreeSet::from_iter(others.flat_map(|(_, extent)| extent.sequences()))
         });
+        // Until a loss is mended, a stray may yet replace a copy, and a mark may hide it for nothing.
+        let is_mended = settings.strays.is_empty() && settings.undecided.is_empty();
         let (mut all_fates, mut marks) = (Vec::new(), Vec::new());
         for part in parts {
             let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());
@@ -53,15 +63,18 @@ impl Account {
                     _ if self.deleted.contains(&key.trace) => Fate::Loses,
                     (Some(copy), _) if copy.version.end > version.end => Fate::Loses,
                     (Some(copy), None) if copy.version == version => Fate::Loses,
-                    (Some(copy), Some(_)) if copy.version == version && !doubtful.contains(&copy.saved) => {
+                    (Some(copy), Some(_))
+                        if copy.version == version && is_mended && !doubtful.contains(&copy.saved) =>
+                    {
                         Fate::Repeats
                     }
                     (Some(copy), Some(seen)) if copy.version.end == version.end && copy.version != version => {
                         let mut sent = repeats[index as usize].into_iter().chain([copy]);
-                        if self.repeated_in_bulk > seen || sent.any(|copy| copy.saved > seen) {
-                            return None;
+                        match (self.repeated_in_bulk > seen || sent.any(|copy| copy.saved > seen), origin) {
+                            (true, Origin::Client) => return None,
+                            (true, Origin::Stray) => Fate::Loses,
+                            (false, _) => Fate::Stands,
                         }
-                        Fate::Stands
                     }
                     _ => Fate::Stands,
                 };

@@ -61,10 +61,9 @@ fn find_key(view: &View, id: &str) -> Option<([u8; 32], Scope)> {
 impl Node {
     /// Hides a trace from every later request, and keeps its spans from ever being saved again.
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
-        self.0.bucket.is_kept()?;
         let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
-        work.within(delete).await?.map_err(Error::from).inspect_err(|error| self.0.views.keys.heed(caller, error))?;
-        Ok(())
+        let deleted = self.while_kept(work, async { Ok(work.within(delete).await??) }).await;
+        deleted.map(drop).inspect_err(|error| self.0.views.keys.heed(caller, error))
     }
 
     /// Makes a team and its first key.
@@ -104,11 +103,12 @@ impl Node {
 
     /// Deletes a team for good. Its keys stop at once, and the collector then removes its objects.
     pub async fn delete_team(&self, name: &str) -> Result<()> {
-        self.0.bucket.is_kept()?;
+        self.0.lease.may_acknowledge().await?;
         let team = self.0.find_team(name).await?;
         let deleted = self.0.ledger.groups.propose(self.0.ledger.group_of(team), Command::DeleteTeam(team)).await;
         deleted.map_err(Fault::from)?.map_err(Fault::from)?;
-        Ok(())
+        self.0.checkpoint_revocation(self.0.ledger.group_of(team)).await;
+        Ok(self.0.lease.may_acknowledge().await?)
     }
 
     /// Sets how long after its start a span is kept. Copies that have expired stay expired.
@@ -120,7 +120,7 @@ impl Node {
             timeout(CATCHING_UP, self.0.upkeep.catch_up(vec![view])).await.ok();
         }
         let now = if retention.is_some() {
-            self.0.bucket.is_kept()?;
+            self.0.lease.may_acknowledge().await?;
             self.0.members.agreed_now().await?
         } else {
             Now { earliest: 0, latest: u64::MAX }
@@ -177,6 +177,7 @@ impl Node {
             .propose(team, TeamCommand::Keys { add: None, revoke: Some(hash), first: false })
             .await
             .map_err(no_such_team)?;
+        self.0.checkpoint_revocation(self.0.ledger.group_of(team)).await;
         Ok(())
     }
 
@@ -190,6 +191,7 @@ impl Node {
         let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
         let new = self.0.new_key(view.team, Scope::default(), &format!("after {id}"), request);
         if let Some((_, scope)) = find_key(&view, &new.id) {
+            self.0.checkpoint_revocation(self.0.ledger.group_of(view.team)).await;
             return Ok(NewKey { scope, ..new });
         }
         let (old, scope) = find_key(&view, id).ok_or_else(no_such_key)?;
@@ -245,7 +247,7 @@ impl Node {
 }
 
 impl Parts {
-    fn group_of_name(&self, name: &str) -> u32 {
+    pub(super) fn group_of_name(&self, name: &str) -> u32 {
         (xxh3_64(name.as_bytes()) % u64::from(self.ledger.group_count)) as u32
     }
 
@@ -296,6 +298,9 @@ impl Parts {
     async fn add_key(&self, team: TeamId, key: NewKey, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
         let add = Some((hash(&key.api_key), key.scope));
         self.amend_team(team, Subject::Keys, TeamCommand::Keys { add, revoke, first }).await?;
+        if revoke.is_some() {
+            self.checkpoint_revocation(self.ledger.group_of(team)).await;
+        }
         Ok(key)
     }
 }

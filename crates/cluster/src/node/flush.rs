@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Parts, join::left_of};
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
 const POLL: Duration = Duration::from_millis(100);
 /// A flush gives up when no extent has been sealed for this long.
 const STUCK: Duration = Duration::from_secs(60);
+const REVOCATION_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Node {
     /// Returns once everything saved before the call is sealed, and can be restored from the bucket alone.
@@ -93,6 +94,22 @@ impl Parts {
                  `tidewrack restore` without --yes names them, so that you can put them back",
                 lost.len()
             ))),
+        }
+    }
+
+    /// Keeps a loss from bringing back keys that the group has just revoked. They must be revocable in an outage of the
+    /// bucket too, so a failure is only logged: the group stores its checkpoint once it can.
+    pub(super) async fn checkpoint_revocation(&self, group: u32) {
+        let stored = async {
+            match self.bucket.answers() && self.bucket.loss().is_none() {
+                true => timeout(REVOCATION_PATIENCE, self.bucket.while_reachable(self.wait_for_checkpoint(group)))
+                    .await
+                    .ok(),
+                false => None,
+            }
+        };
+        if !matches!(stored.await, Some(Ok(_))) {
+            tracing::warn!(group, "the bucket has not heard of a revocation yet, so a restore would undo it");
         }
     }
 

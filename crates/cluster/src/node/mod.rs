@@ -20,7 +20,10 @@ use tidewrack_mesh::{Disk, Journal};
 use crate::{
     Config, Host, StartError,
     base::{Context, random::Random},
-    bucket::{Bucket, Charter},
+    bucket::{
+        Bucket, Charter,
+        roll_call::lease::{Lease, Sees},
+    },
     duplicates::Checkers,
     ledger_client::LedgerClient,
     members::{self, Members},
@@ -44,6 +47,7 @@ struct Parts {
     cx: Arc<Context>,
     disk: Arc<dyn Disk>,
     bucket: Arc<Bucket>,
+    lease: Arc<Lease>,
     ledger: Arc<LedgerClient>,
     members: Arc<Members>,
     views: Arc<Views>,
@@ -83,9 +87,21 @@ impl Node {
         let worker = Arc::new(Worker::new(&cx, &bucket, &ledger, &members, &views, &replica, &checkers));
         let writing = Arc::new(Writing::new(&cx, &ledger, &members, &views, &replica, &checkers, &worker));
         let upkeep = Arc::new(Upkeep::new(&cx, &bucket, &ledger, &members, &views, &checkers, &worker, &writing));
-        let rescuing = Default::default();
-        let parts =
-            Arc::new(Parts { cx, disk, bucket, ledger, members, views, replica, writing, reading, upkeep, rescuing });
+        let (lease, rescuing) = (Arc::new(Lease::new(cx.clone(), bucket.clone())), Default::default());
+        let parts = Arc::new(Parts {
+            cx,
+            disk,
+            bucket,
+            lease,
+            ledger,
+            members,
+            views,
+            replica,
+            writing,
+            reading,
+            upkeep,
+            rescuing,
+        });
 
         parts.cx.serve::<rescue::AcceptLoss>(&parts);
         parts.cx.serve::<rescue::StillAsked>(&parts);
@@ -95,6 +111,10 @@ impl Node {
         let writing = parts.writing.clone();
         parts.members.start(join::join(parts.clone()), move || _ = writing.retire_open());
         parts.cx.tasks.keep_running(parts.bucket.clone().watch(parts.cx.me.clone()));
+        parts.cx.serve::<Sees>(&parts.lease);
+        let members = parts.members.clone();
+        let voters = move || members.placement().roster.voters.last().cloned().unwrap_or_default();
+        parts.cx.tasks.keep_running(parts.lease.clone().bridge_outages(voters));
         parts.writing.start();
         parts.reading.start();
         parts.upkeep.start();

@@ -64,8 +64,7 @@ impl Node {
     ///
     /// Returns how many were left out for being past the team's retention.
     pub async fn ingest(&self, caller: &Caller, work: &Work, spans: Vec<Span>) -> Result<u64, Error> {
-        self.0.bucket.is_kept()?;
-        self.0.writing.ingest(caller, work, spans).await
+        self.while_kept(work, self.0.writing.ingest(caller, work, spans)).await
     }
 
     /// The same for the spans of log records, which come in the same order as their `records`.
@@ -82,12 +81,12 @@ impl Node {
     /// The same for a request that is still compressed, which only its writer then decodes. `None` means that nothing
     /// was saved, and that the caller has to decode it and use [`Node::ingest`].
     pub async fn pass_on(&self, caller: &Caller, work: &Work, packed: Packed) -> Result<Option<u64>, Error> {
-        self.0.bucket.is_kept()?;
-        self.0.writing.pass_on(caller, work, packed).await
+        self.while_kept(work, self.0.writing.pass_on(caller, work, packed)).await
     }
 
     /// Searches one snapshot, which holds every span acknowledged before this call.
     pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply, Error> {
+        self.may_answer(caller, work).await?;
         self.0.reading.search(caller, work, request).await.inspect_err(|error| self.0.views.keys.heed(caller, error))
     }
 
@@ -98,6 +97,7 @@ impl Node {
         work: &Work,
         cursor: FieldCursor,
     ) -> Result<(Vec<String>, Option<FieldCursor>), Error> {
+        self.may_answer(caller, work).await?;
         self.0.reading.fields(caller, work, cursor).await
     }
 
@@ -114,6 +114,26 @@ impl Node {
         trace: TraceId,
         span: Option<SpanId>,
     ) -> Result<TraceReader, Error> {
+        self.may_answer(caller, work).await?;
         self.0.reading.read_trace(caller, work, trace, span).await
+    }
+
+    /// Makes a change, and acknowledges it only if the cluster still has its bucket afterwards.
+    pub(super) async fn while_kept<T>(
+        &self,
+        work: &Work,
+        change: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        self.0.bucket.is_kept()?;
+        let done = change.await?;
+        work.within(self.0.lease.may_acknowledge()).await??;
+        Ok(done)
+    }
+
+    async fn may_answer(&self, caller: &Caller, work: &Work) -> Result<(), Error> {
+        if !caller.rescuing {
+            work.within(self.0.lease.may_answer()).await??;
+        }
+        Ok(())
     }
 }

@@ -63,7 +63,9 @@ impl Snapshot {
         if !(view.settings.horizon..=view.sequence).contains(&sequence) {
             return Err(Error::CursorExpired.into());
         }
-        if !view.settings.lost.is_empty() {
+        // A damaged segment may keep strays from being saved for good.
+        let awaits_strays = !view.settings.strays.is_empty() && !view.segments.values().any(|sealed| sealed.damaged);
+        if !view.settings.lost.is_empty() || awaits_strays {
             return Err(Refusal::Repairing.into());
         }
         Ok(Self {
@@ -146,17 +148,28 @@ impl Snapshot {
     /// view, which hides what was deleted or has expired since.
     pub async fn replan(&self, fault: Fault, replans: usize) -> Outcome<Self> {
         if !matches!(fault, Fault::Moved(_)) || replans >= REPLANS {
-            return Err(fault);
+            return Err(self.lasting(fault).await);
         }
         self.reading.cx.metrics.replans.inc();
         let newer = Self::take(&self.reading, &self.caller, &self.work, Some(self.sequence)).await?;
         if newer.current.view.layout == self.current.view.layout {
             if self.work.arrived().elapsed() > PATIENCE {
-                return Err(fault);
+                return Err(self.lasting(fault).await);
             }
             sleep(Duration::from_millis(100)).await;
         }
         Ok(Self { remote: self.remote.clone(), left_out: self.left_out.clone(), ..newer })
+    }
+
+    /// A segment that is gone or corrupt, though the team still has it, is not worth asking for again.
+    async fn lasting(&self, fault: Fault) -> Fault {
+        let (Fault::Moved(cause) | Fault::Corrupt(cause)) = &fault else { return fault };
+        let named = cause.split(' ').filter_map(|word| u128::from_str_radix(word, 16).ok());
+        let Ok(Current { view, .. }) = self.reading.views.latest(self.caller.team).await else { return fault };
+        match named.into_iter().any(|id| view.segments.contains_key(&id)) {
+            true => Error::Damaged(format!("{cause}; an operator must put it back into the bucket")).into(),
+            false => fault,
+        }
     }
 
     /// The team's searchers, of which the fit ones may be asked.

@@ -41,7 +41,7 @@ const OPERATOR: [u8; 32] = [0; 32];
 
 impl Caller {
     pub(crate) fn operator(team: TeamId) -> Self {
-        Self { team, key: OPERATOR, past: Past::default() }
+        Self { team, key: OPERATOR, past: Past::default(), rescuing: false }
     }
 
     /// The same caller, for the rest of a request that has begun with some other work.
@@ -56,7 +56,7 @@ impl Views {
         let team =
             api_key.strip_prefix("tw_").and_then(|rest| rest.split_once('_')).and_then(|(team, _)| team.parse().ok());
         let team = team.ok_or(Fault::Ledger(Refusal::NoKey))?;
-        let mut caller = Caller { team, key: hash(api_key), past: Past::default() };
+        let mut caller = Caller { team, key: hash(api_key), past: Past::default(), rescuing: false };
         let known = self.keys.0.lock().get(&caller.key).copied();
         let scope = match known {
             Some(scope) => scope,

@@ -10,6 +10,7 @@ mod limits;
 mod packed;
 mod pressure;
 mod replica;
+mod salvage;
 mod setbacks;
 mod split;
 mod uploads;
@@ -94,5 +95,6 @@ impl Writing {
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
         self.cx.tasks.keep_running(balance::balance(self.clone()));
         self.cx.tasks.keep_running(replica::drop_sealed(self.clone()));
+        self.cx.tasks.keep_running(salvage::salvage(self.clone()));
     }
 }

@@ -28,6 +28,8 @@ pub struct Clients {
     keys: RefCell<Vec<String>>,
     histories: RefCell<Vec<History>>,
     names: Cell<u64>,
+    /// Whether they read even a cluster that a restore has replaced.
+    pub rescuing: Cell<bool>,
 }
 
 impl Clients {
@@ -101,9 +103,10 @@ impl World {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send,
     {
-        let key = self.clients.key(team);
+        let (key, rescuing) = (self.clients.key(team), self.clients.rescuing.get());
         let request = async move |node: Node| {
-            let caller = node.authenticate(&key, Scope::Full).await?;
+            let mut caller = node.authenticate(&key, Scope::Full).await?;
+            caller.rescuing = rescuing;
             let work = match class {
                 Class::Search => node.admit_read(&caller, false).await?,
                 _ => node.admit_write(&caller).await?,
@@ -124,7 +127,7 @@ impl World {
         let paused = pauses % 2 == 1 || pauses != via.pauses.get();
         assert!(took <= ANSWER_WITHIN || paused, "{} took {took:?} over a request of {class:?}: {error:?}", via.addr);
         match outcome {
-            Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => {
+            Err(error @ (Error::Unavailable(_) | Error::Damaged(_) | Error::Overloaded(_))) => {
                 tracing::info!(%error, "{} refused a request of {class:?} after {took:?}", via.addr);
                 None
             }

@@ -100,6 +100,7 @@ impl From<NodeError> for Error {
             NodeError::NotFound(_) => StatusCode::NOT_FOUND,
             NodeError::Conflict(_) => StatusCode::CONFLICT,
             NodeError::CursorExpired => StatusCode::GONE,
+            NodeError::Damaged(_) => StatusCode::SERVICE_UNAVAILABLE,
             NodeError::Overloaded(wait) => return Error::overloaded(wait),
             NodeError::Unavailable(message) => return Error::unavailable(message),
         };

@@ -17,6 +17,7 @@ use super::{
     Api,
     error::{Error, Result},
     server::SMALL_BODY,
+    types::RESCUE_HEADER,
 };
 
 /// The bearer token in a value of `Authorization`.
@@ -40,7 +41,7 @@ pub struct Team {
 impl Team {
     pub async fn authenticate(api: &Api, headers: &HeaderMap, needs: Scope) -> Result<Team> {
         let mut check = pin!(api.node.authenticate(bearer(headers)?, needs));
-        let caller = match futures::poll!(&mut check) {
+        let mut caller = match futures::poll!(&mut check) {
             Poll::Ready(caller) => caller?,
             // A key that this node has not seen is looked up in the ledger, before any door can bound the waiting.
             Poll::Pending => {
@@ -48,6 +49,7 @@ impl Team {
                 check.await?
             }
         };
+        caller.rescuing = headers.contains_key(RESCUE_HEADER);
         Ok(Team { api: api.clone(), caller })
     }
 

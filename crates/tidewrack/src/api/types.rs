@@ -12,6 +12,9 @@ use utoipa::{
     openapi::{Object, ObjectBuilder, Type},
 };
 
+/// With this header a cluster that a restore has replaced still answers reads.
+pub const RESCUE_HEADER: &str = "tidewrack-rescue";
+
 fn one_of(words: &[&str], description: &str) -> Object {
     let schema = ObjectBuilder::new().schema_type(Type::String).enum_values(Some(words.iter().copied()));
     schema.description(Some(description)).build()

@@ -15,13 +15,15 @@ use bytes::Bytes;
 use prost::Message;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
+use tidewrack_cluster::SUPERSEDED;
 
 use super::{
     nodes::{Node, Nodes, Silent},
     settings,
+    terminal::note,
     up::files,
 };
-use crate::api::types::{CreatedTeam, ErrorReply, Key, NewKey, NewTeam};
+use crate::api::types::{CreatedTeam, ErrorReply, Key, NewKey, NewTeam, RESCUE_HEADER};
 
 const API_KEY: &str = "TIDEWRACK_API_KEY";
 const DEFAULT_URL: &str = "http://127.0.0.1:4318";
@@ -47,6 +49,9 @@ pub struct Target {
     /// How long to keep asking a cluster that is overloaded or unavailable
     #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration, global = true)]
     retry_for: Duration,
+    /// Whether to read a cluster that a restore has replaced.
+    #[arg(skip)]
+    may_rescue: bool,
 }
 
 /// A cluster and the admin token.
@@ -75,7 +80,8 @@ pub struct AsTeam {
 impl Target {
     /// The cluster that `tidewrack up` runs in `dir`.
     pub fn local(dir: &Path) -> Target {
-        Target { url: Vec::new(), dir: Some(dir.to_owned()), ca_cert: None, retry_for: Duration::from_secs(60) }
+        let retry_for = Duration::from_secs(60);
+        Target { url: Vec::new(), dir: Some(dir.to_owned()), ca_cert: None, retry_for, may_rescue: false }
     }
 
     fn dir(&self) -> Option<PathBuf> {
@@ -109,7 +115,8 @@ impl Target {
             http = http.tls_certs_only([]);
         }
         let http = http.connect_timeout(Duration::from_secs(5)).build()?;
-        let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached: AtomicBool::new(false) });
+        let rescuing = self.may_rescue.then(AtomicBool::default);
+        let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached: AtomicBool::new(false), rescuing });
         Ok(Client { http, shared, token, retry_for: self.retry_for, silence: SILENCE })
     }
 
@@ -162,6 +169,12 @@ impl AsAdmin {
 }
 
 impl AsTeam {
+    /// Has it read even a cluster that a restore has replaced, and say so.
+    pub fn or_replaced(mut self) -> Self {
+        self.target.may_rescue = true;
+        self
+    }
+
     /// With `create`, a team that is named by `--team` and does not exist is created.
     pub async fn connect(&self, create: bool) -> Result<Client> {
         match (&self.team, self.key.clone().or(settings::variable(API_KEY)?)) {
@@ -203,11 +216,11 @@ impl Refusal {
         let passing = matches!(status.as_u16(), 429 | 502..=504);
         let usual = passing.then(|| Duration::from_secs(seconds.unwrap_or(1)));
         let body = reply.bytes().await.unwrap_or_default();
-        let (message, hint) = match serde_json::from_slice::<ErrorReply>(&body) {
+        let (message, retry_after) = match serde_json::from_slice::<ErrorReply>(&body) {
             Ok(ErrorReply { error }) => (error.message, error.retry_after_ms.map(Duration::from_millis)),
-            Err(_) => (OtlpError::decode(body).map_or_else(|_| "refused".into(), |reply| reply.message), None),
+            Err(_) => (OtlpError::decode(body).map_or_else(|_| "refused".into(), |reply| reply.message), usual),
         };
-        Refusal { status, message, retry_after: hint.or(usual) }
+        Refusal { status, message, retry_after }
     }
 }
 
@@ -253,6 +266,8 @@ struct Shared {
     nodes: Nodes,
     /// Until some node has answered, a failure to connect means a wrong address rather than a passing fault.
     reached: AtomicBool,
+    /// If it may read a cluster that a restore has replaced: whether it has met one.
+    rescuing: Option<AtomicBool>,
 }
 
 /// Sends requests to a cluster.
@@ -286,12 +301,15 @@ impl Client {
         ensure!(!path.iter().any(|part| matches!(*part, "" | "." | "..")), "a name or id can't be empty, . or ..");
         // The URL would drop tabs and line ends, and so name another team.
         ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
-        let Shared { nodes, reached } = &*self.shared;
+        let Shared { nodes, reached, rescuing } = &*self.shared;
         let (mut next_node, mut first_failure, mut unanswered, mut breaks) = (nodes.in_turn(), None, 0, 0);
         loop {
             let node = next_node();
             let url = node.url(["v1"].into_iter().chain(path.iter().copied()));
-            let request = with(self.http.request(method.clone(), url).bearer_auth(&self.token)).build()?;
+            let mut request = with(self.http.request(method.clone(), url).bearer_auth(&self.token)).build()?;
+            if rescuing.as_ref().is_some_and(|rescuing| rescuing.load(Relaxed)) {
+                request.headers_mut().insert(RESCUE_HEADER, 1.into());
+            }
             let (error, wait) = match node.wait_for(self.silence, self.http.execute(request)).await {
                 Ok(response) => {
                     reached.store(true, Relaxed);
@@ -310,6 +328,12 @@ impl Client {
                         }
                     } else {
                         let refusal = Refusal::read(reply).await;
+                        if let Some(rescuing) = rescuing.as_ref().filter(|_| refusal.message == SUPERSEDED)
+                            && !rescuing.swap(true, Relaxed)
+                        {
+                            note("A restore has replaced this cluster. What follows is what it had until then.");
+                            continue;
+                        }
                         let wait = refusal.retry_after;
                         (refusal.into(), wait)
                     }

@@ -38,7 +38,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = args.team.connect(false).await?;
+    let client = args.team.or_replaced().connect(false).await?;
     if args.unsealed {
         return download::print_line(download::whole(&client, &["unsealed"]).await?);
     }

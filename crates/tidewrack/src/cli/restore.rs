@@ -1,11 +1,11 @@
 //! `tidewrack restore`.
 
-use std::time::Duration;
+use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tidewrack_cluster::Restore;
-use tidewrack_mesh::Addr;
+use tidewrack_mesh::{Addr, NetConfig, TcpNetwork};
 use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 use super::{
@@ -47,12 +47,18 @@ pub async fn run(args: Args) -> Result<()> {
         return terminal::print_text(&tidewrack_cluster::undo_restore(&store, getrandom::u64()?).await?);
     }
     let secret = settings::secret(settings::SECRET)?;
+    let mut networks = Vec::new();
     if args.yes {
+        // The bucket does not say whether the old nodes use TLS. Nobody calls back.
+        for tls in [false, true] {
+            let (listen, advertise) = ((Ipv4Addr::LOCALHOST, 0).into(), "restore".into());
+            networks.push(TcpNetwork::bind(NetConfig { listen, advertise, secret: secret.clone(), tls }).await?);
+        }
         let nodes = tidewrack_cluster::nodes_without_roll_call(&store).await?;
         join_all(nodes.iter().map(refuse_if_running)).await.into_iter().collect::<Result<()>>()?;
     }
     let asked = Restore { confirmed: args.yes, without_damaged: args.without_damaged, quick: args.quick };
-    let report = tidewrack_cluster::restore(&store, &secret, process::random()?, asked).await?;
+    let report = tidewrack_cluster::restore_asking(&store, &secret, process::random()?, asked, &networks).await?;
     terminal::report(&report)?;
     ensure!(args.yes, "nothing was changed; add --yes to restore");
     Ok(())

@@ -20,6 +20,7 @@ use crate::{
         Answer, Checkpoint, Command, ExtentSummary, Ledger, Query, TeamId, View,
         epoch::{self, Epoch},
         root::Roster,
+        strays::Holdings,
     },
     tails::{self, team_of},
 };
@@ -44,6 +45,7 @@ pub struct Group {
     extents: Vec<ExtentSummary>,
     /// What it goes on from, unless it has its majority.
     views: BTreeMap<TeamId, View>,
+    pub holdings: Holdings,
 }
 
 /// What a group goes on from.
@@ -83,11 +85,20 @@ impl Plan {
         let journaled = roll.journaled().await?;
         for held in plan.groups.iter().flat_map(|group| &group.extents) {
             let left = journaled.get(&tails::stream(held.team, held.extent));
-            plan.missing += held.batches.saturating_sub(left.copied().unwrap_or(0));
+            plan.missing += held.batches.saturating_sub(left.map_or(0, |&(batches, _)| batches));
         }
-        for (&stream, &batches) in &journaled {
-            let group = &plan.groups[parts.ledger.group_of(team_of(stream)) as usize];
-            plan.unlisted += group.unlisted(team_of(stream), stream as u64, batches);
+        for (stream, held) in journaled {
+            let (team, number) = (team_of(stream), parts.ledger.group_of(team_of(stream)));
+            let group = &mut plan.groups[number as usize];
+            if group.holdings.has_lost_its_end {
+                plan.unlisted += group.unlisted(team, stream as u64, held.0);
+                if !group.views.contains_key(&team) {
+                    let mut names = (1..).map(|turn| format!("recovered-{team}-{turn}"));
+                    let name = names.find(|name| parts.group_of_name(name) == number);
+                    group.holdings.foundlings.extend(name.map(|name| (team, name)));
+                }
+            }
+            group.holdings.extents.insert((team, stream as u64), held);
         }
         Ok(plan)
     }
@@ -127,6 +138,7 @@ impl Group {
                     checkpoint: None,
                     extents,
                     views: BTreeMap::new(),
+                    holdings: Holdings::default(),
                 });
             }
             Left::Log { state, passed } => (state.clone(), *passed),
@@ -142,7 +154,8 @@ impl Group {
         let checkpoint = checkpoint.filter(|_| !passed);
         let teams = checkpoint.as_ref().map_or_else(|| state.checkpoint().teams, |checkpoint| checkpoint.teams.clone());
         let views = teams.into_iter().map(|(view, _)| (view.team, view)).collect();
-        let mut planned = Self { remains, source, checkpoint, extents: Vec::new(), views };
+        let holdings = Holdings { has_lost_its_end: true, ..Holdings::default() };
+        let mut planned = Self { remains, source, checkpoint, extents: Vec::new(), views, holdings };
         state.apply(planned.leap(Epoch::MAX))?;
         planned.extents = state.extents(None);
         Ok(planned)
@@ -150,12 +163,8 @@ impl Group {
 
     /// How many of an extent's first `batches` the group knows nothing of.
     fn unlisted(&self, team: TeamId, extent: u64, batches: u32) -> u32 {
-        let view = self.views.get(&team);
-        match view.and_then(|view| view.extents.get(&extent)) {
-            Some(listed) => batches.saturating_sub(listed.saved.len() as u32),
-            None if self.source != Source::Majority && view.is_none_or(|view| view.may_issue(extent)) => batches,
-            None => 0,
-        }
+        let runs = self.views.get(&team).map(|view| view.unlisted(extent, batches));
+        runs.map_or(batches, |runs| runs.iter().map(|(run, _)| run.end - run.start).sum())
     }
 
     /// The command that the group goes on with.
@@ -167,6 +176,13 @@ impl Group {
             checkpoint.durable -= 1;
             checkpoint
         };
-        Command::Leap { epoch, checkpoint: self.checkpoint.as_ref().map(outranking) }
+        let checkpoint = self.checkpoint.as_ref().map(outranking);
+        Command::GoOn { epoch, checkpoint, holdings: Arc::new(self.holdings.clone()) }
+    }
+
+    /// The same if it turns out to have its majority.
+    pub fn leap_intact(&self, epoch: Epoch) -> Command {
+        let holdings = Holdings { extents: self.holdings.extents.clone(), ..Holdings::default() };
+        Command::GoOn { epoch, checkpoint: None, holdings: Arc::new(holdings) }
     }
 }

@@ -23,7 +23,7 @@ use crate::{
     },
     bucket::epochs,
     ledger::{
-        Answer, Command, ExtentSummary, Ledger, Query, Refusal, TeamCommand,
+        Answer, ExtentSummary, Ledger, Query, Refusal, TeamCommand,
         epoch::{self, Epoch},
         revision::Subject,
         root::RootCommand,
@@ -140,7 +140,7 @@ impl Parts {
             let (leap, empty) = (planned.leap(epoch), Ledger::new(group, self.ledger.group_count));
             let voters = self.ledger.groups.force(&planned.remains, epoch, &leap, &empty).await?;
             // A group that kept its majority has not leapt yet, and its cursors may name batches that are given up.
-            self.ledger.groups.propose(group, Command::Leap { epoch, checkpoint: None }).await??;
+            self.ledger.groups.propose(group, planned.leap_intact(epoch)).await??;
             Outcome::Ok(voters)
         };
         let forced = Vec::from_iter((0..).zip(&plan.groups).map(force));

@@ -64,13 +64,22 @@ fn sources(plan: &Plan) -> String {
     }
     if plan.from(Source::Majority).len() < plan.groups.len() {
         lines += "What a group without its majority acknowledged after that log or checkpoint can't be known, and is lost: \
-                  unflushed spans, and changes to teams, keys and deletions. So a revoked key or a deleted trace may be back.\n";
+                  spans that no remaining node holds, and changes to teams, keys and deletions. So a deleted trace may be \
+                  back, as may a key or a team that was revoked or deleted while the bucket was down.\n";
     }
     if plan.unlisted > 0 {
         lines += &format!(
-            "That includes {} batches which remaining nodes hold, but which no log or checkpoint that is left lists. They may \
-             have been acknowledged, so have clients send their last spans again.\n",
+            "Remaining nodes hold {} batches that no log or checkpoint that is left lists. They may have been acknowledged, \
+             so they are saved again. Some may be of requests that were refused, or of traces that were deleted in the \
+             last seconds: delete those again.\n",
             plan.unlisted
+        );
+    }
+    let foundlings = BTreeSet::from_iter(plan.groups.iter().flat_map(|group| group.holdings.foundlings.values()));
+    if !foundlings.is_empty() {
+        lines += &format!(
+            "Some are of teams whose names and keys are lost. These go on without keys, as: {}.\n",
+            list(&foundlings)
         );
     }
     lines

@@ -79,11 +79,15 @@ impl<'a> Roll<'a> {
 
     /// Reads the roster, and asks its members. They may have a better one.
     pub async fn inspect_root(&mut self) -> Outcome<Remains<Roster>> {
-        let root = &self.parts.ledger.root;
+        let (root, mut may_look_again) = (&self.parts.ledger.root, true);
         loop {
             let remains = root.inspect(0, &self.answering, |_, _| true).await?;
             match &remains.left {
-                Left::Working => self.roster = root.query(0, ()).await?,
+                Left::Working => match root.query(0, ()).await {
+                    // Its leader had not yet missed its majority, and has by now.
+                    Err(_) if std::mem::take(&mut may_look_again) => continue,
+                    roster => self.roster = roster?,
+                },
                 Left::Log { state, .. } => self.roster = state.clone(),
                 Left::Nothing => {}
             }
@@ -130,14 +134,18 @@ impl<'a> Roll<'a> {
         self.roster.members.get(node).is_some_and(|member| member.standing == Standing::Left)
     }
 
-    /// For each extent in the journals of the nodes that answer, the most batches that one of them holds.
-    pub async fn journaled(&self) -> Outcome<BTreeMap<u128, u32>> {
+    /// For each extent in the journals of the nodes that answer: the most batches that one of them holds, and who has any.
+    pub async fn journaled(&self) -> Outcome<BTreeMap<u128, (u32, Vec<Addr>)>> {
         let calls = Vec::from_iter(self.answering.iter().map(|node| self.parts.cx.call(node, &Journaled)));
-        let mut most = BTreeMap::new();
-        for (stream, batches) in try_join_all(calls).await?.concat() {
-            most.entry(stream).and_modify(|most| *most = batches.max(*most)).or_insert(batches);
+        let mut held = BTreeMap::<_, (u32, Vec<_>)>::new();
+        for (node, streams) in self.answering.iter().zip(try_join_all(calls).await?) {
+            for (stream, batches) in streams.into_iter().filter(|&(_, batches)| batches > 0) {
+                let (most, holders) = held.entry(stream).or_default();
+                *most = batches.max(*most);
+                holders.push(node.clone());
+            }
         }
-        Ok(most)
+        Ok(held)
     }
 
     /// How many of an extent's batches a node that answers holds.

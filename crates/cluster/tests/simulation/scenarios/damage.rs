@@ -1,7 +1,7 @@
 //! A store that damages, loses or is slow to list objects costs no span, and status says what is left.
 
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
-use tidewrack_cluster::{Restore, TeamStatus, restore};
+use tidewrack_cluster::{Error, Restore, Scope, TeamStatus, backup, restore};
 
 use super::*;
 use crate::{
@@ -201,5 +201,47 @@ fn a_restore_notices_a_lost_checkpoint_and_passes_over_one_that_arrived_damaged(
         let (folder, _) = checkpoint.as_ref().rsplit_once('/').unwrap();
         bucket.objects().put(&format!("{folder}/{:020}", 1_000).into(), "damaged".into()).await.unwrap();
         examine_restored(world, flushed, bucket).await;
+    });
+}
+
+#[test]
+fn only_a_refusal_for_a_damaged_segment_says_that_retrying_cannot_help() {
+    for damage in ["missing", "corrupt", "out of reach"] {
+        play(3, calm(), async |world| {
+            let [segment, _] = world.seal_objects(1).await;
+            match damage {
+                "missing" => world.bucket.objects().delete(&segment).await.unwrap(),
+                "corrupt" => flip(&world.bucket, &segment).await,
+                _ => world.bucket.hold(move |_, path| path == segment.as_ref()),
+            }
+            world.restart_all().await;
+            for machine in world.machines() {
+                let key = world.clients.key(TEAM);
+                let read = machine.ask(async move |node| {
+                    let caller = node.authenticate(&key, Scope::Read).await?;
+                    let work = node.admit_read(&caller, false).await?;
+                    node.read_trace(&caller, &work, trace(1), None).await?.next().await.map(drop)
+                });
+                let refusal = read.await.unwrap().unwrap_err();
+                assert_eq!(matches!(refusal, Error::Damaged(_)), damage != "out of reach", "{damage}: {refusal:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_backup_replaces_its_copies_that_have_decayed_and_fails_if_it_cannot() {
+    play(1, calm(), async |world| {
+        let ([segment, _], kept) = (world.seal_objects(1).await, Bucket::new(world.sim.rng()));
+        let back_up = async || backup(&world.bucket.store(None), &kept.store(None), 1, false).await;
+        back_up().await.unwrap();
+        flip(&kept, &segment).await;
+        let report = back_up().await.unwrap();
+        assert!(report.contains(" 1 objects were copied"), "{report}");
+        try_restore(&kept.copy()).await.unwrap();
+
+        flip(&kept, &segment).await;
+        flip(&world.bucket, &segment).await;
+        assert!(back_up().await.unwrap_err().to_string().contains(segment.filename().unwrap()));
     });
 }

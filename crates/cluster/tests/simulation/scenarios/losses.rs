@@ -2,7 +2,9 @@
 
 mod folders;
 mod old_disks;
+mod repairs;
 mod rescues;
+mod strays;
 
 use futures::future::join_all;
 
@@ -15,6 +17,17 @@ fn play_with_bystanders(bystanders: usize, scenario: impl AsyncFnOnce(&World, Ve
         for _ in 0..bystanders {
             world.add_machine().roles.set(tidewrack_cluster::Roles { ledger: false, ..world.config.roles });
         }
+        world.start_all().await;
+        wait(1_500).await;
+        scenario(world, world.machines()).await;
+    });
+}
+
+/// The first three nodes have the ledger's role alone, and three more have all the others.
+fn play_with_ledger_nodes(scenario: impl AsyncFnOnce(&World, Vec<Rc<Machine>>)) {
+    let only = |ledger: bool| tidewrack_cluster::Roles { ledger, ingest: !ledger, search: !ledger, compact: !ledger };
+    play(3, Config { replicas: Some(3), roles: only(true), ..calm() }, async |world| {
+        (0..3).for_each(|_| world.add_machine().roles.set(only(false)));
         world.start_all().await;
         wait(1_500).await;
         scenario(world, world.machines()).await;

@@ -186,14 +186,19 @@ fn the_override_keeps_what_was_flushed_and_what_the_survivor_holds() {
 
         let warning = world.admin("the loss is described", async |node| node.accept_loss(false).await).await;
         assert!(warning.contains(first.addr.as_str()) && world.spans_via(&survivor).await.is_none());
-        world.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
-        // The promise is knowingly broken here.
-        world.clients.history(TEAM).writes.last_mut().unwrap().acknowledged = crate::history::NEVER;
+        let report = world.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
+        // The last request may have been on its way to the survivor as the links healed.
+        let mut kept = vec![finished(span(1)), span(2), span(3), span(4)];
+        if !report.contains("hold 1 batches") {
+            // The promise is knowingly broken here.
+            world.clients.history(TEAM).writes.last_mut().unwrap().acknowledged = crate::history::NEVER;
+            kept = [1, 2, 3].map(span).into();
+        }
         assert!(world.write(TEAM, &survivor, &[span(1)]).await, "the survivor takes writes at once");
-        assert_eq!(world.spans().await, [1, 2, 3].map(span));
+        assert_eq!(world.spans().await, kept);
         (0..2).for_each(|_| drop(world.add_machine()));
         world.start_all().await;
         world.save(TEAM, &[1, 2, 3, 4].map(span)).await;
-        assert_eq!(world.spans().await, [1, 2, 3, 4].map(span));
+        assert_eq!(world.spans().await, [kept[0], span(2), span(3), span(4)]);
     });
 }

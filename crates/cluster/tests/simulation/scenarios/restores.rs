@@ -3,6 +3,7 @@
 mod late;
 mod races;
 mod records;
+mod unawares;
 
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
@@ -147,6 +148,8 @@ fn once_the_restored_cluster_has_started_the_old_one_still_gives_out_its_spans()
         assert!(world.try_undo().await.is_err());
         world.machines().iter().for_each(|machine| world.boot(machine));
         world.assert_shut("tidewrack export").await;
+        assert_eq!(world.spans_via(&world.any()).await, None);
+        world.clients.rescuing.set(true);
         assert_eq!((world.spans().await, restored.spans().await), (vec![span(1), span(2)], vec![span(1)]));
     });
 }

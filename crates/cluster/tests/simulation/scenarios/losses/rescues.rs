@@ -207,58 +207,12 @@ fn a_node_that_the_report_did_not_name_is_not_removed_unawares() {
         machines[3..].iter().for_each(|machine| world.switch_off(machine));
         world.accept_loss_via(&machines[0], false).await.unwrap();
         world.sim.pause(&machines[1].addr);
-        // While a leader has not yet missed its majority, the refusal is a 503.
-        let names_it = async || {
-            let refusal = world.accept_loss_via(&machines[0], true).await.unwrap_err().to_string();
-            assert!(world.named("epochs").await.is_empty(), "{refusal}");
-            refusal.contains("did not name n1").then_some(())
-        };
-        world.until("the refusal names the node", names_it).await;
+        let refusal = world.accept_loss_via(&machines[0], true).await.unwrap_err().to_string();
+        assert!(refusal.contains("did not name n1") && world.named("epochs").await.is_empty(), "{refusal}");
         world.sim.resume(&machines[1].addr);
         wait(3_000).await;
         let report = world.accept_loss_via(&machines[0], true).await.unwrap();
         assert!(report.starts_with("Removed nodes: n3, n4."), "{report}");
         world.assert_all_is_kept().await;
-    });
-}
-
-#[test]
-fn holders_keep_their_spans_when_every_voter_is_lost_and_the_last_seconds_are_reported() {
-    play(3, Config { replicas: Some(3), roles: only(true), ..calm() }, async |world| {
-        (0..3).for_each(|_| world.add_machine().roles.set(only(false)));
-        world.start_all().await;
-        world.seal_each([1]).await;
-        world.save(TEAM, &[span(2)]).await;
-        wait(7_000).await;
-        world.save(TEAM, &[span(3)]).await;
-        wait(7_000).await;
-        world.hold_checkpoints();
-        world.save(TEAM, &[span(4)]).await;
-        world.machines()[..3].iter().for_each(|voter| world.switch_off(voter));
-        let report = world.accept_loss_via(&world.any(), true).await.unwrap();
-        assert!(report.contains("includes 1 batches"), "{report}");
-        world.clients.history(TEAM).writes.last_mut().unwrap().acknowledged = NEVER;
-        assert_eq!(world.spans().await, [1, 2, 3].map(span));
-    });
-}
-
-/// The ledger's role, or all the others.
-fn only(ledger: bool) -> tidewrack_cluster::Roles {
-    tidewrack_cluster::Roles { ledger, ingest: !ledger, search: !ledger, compact: !ledger }
-}
-
-/// The holders have the bytes, but only the lost voters knew that they were committed.
-#[test]
-#[should_panic(expected = "the last span is lost")]
-fn holders_keep_the_spans_of_the_last_seconds_when_every_voter_is_lost() {
-    play_with_bystanders(3, async |world, machines| {
-        world.seal_each([1]).await;
-        world.hold_checkpoints();
-        machines[..3].iter().for_each(|voter| voter.roles.set(only(true)));
-        world.restart_all().await;
-        world.save(TEAM, &[span(2)]).await;
-        machines[..3].iter().for_each(|voter| world.switch_off(voter));
-        world.accept_loss_via(&world.any(), true).await.unwrap();
-        assert!(world.spans().await.contains(&span(2)), "the last span is lost");
     });
 }

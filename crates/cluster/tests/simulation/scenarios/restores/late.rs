@@ -2,6 +2,7 @@
 
 use std::pin::{Pin, pin};
 
+use futures::{FutureExt, future::LocalBoxFuture};
 use tokio::time::timeout;
 
 use super::*;
@@ -87,15 +88,23 @@ fn at_each_stage(from: u64, race: impl AsyncFn(&World, u64) -> bool) {
     assert!((from..).step_by(60).find(has_ended) > Some(from));
 }
 
-#[test]
-fn a_paused_restore_loses_to_the_old_cluster_that_has_gone_on() {
+/// The same for a restore of a stopped cluster, which `race` gets while it is paused.
+fn at_each_stage_of_a_restore(race: impl AsyncFn(&World, LocalBoxFuture<'_, Result<String, String>>)) {
     at_each_stage(6_000, async |world, millis| {
         world.stop_all();
-        let mut paused = pin!(world.try_restore());
-        if run_for(millis, paused.as_mut()).await.is_some() {
+        let mut paused = world.try_restore().boxed_local();
+        if run_for(millis, Pin::new(&mut paused)).await.is_some() {
             return true;
         }
         wait(200).await;
+        race(world, paused).await;
+        false
+    });
+}
+
+#[test]
+fn a_paused_restore_loses_to_the_old_cluster_that_has_gone_on() {
+    at_each_stage_of_a_restore(async |world, paused| {
         let node = world.any();
         world.boot(&node);
         let has_started = async || node.ready().is_ok().then_some(true).or(node.mismatch().map(|_| false));
@@ -108,25 +117,17 @@ fn a_paused_restore_loses_to_the_old_cluster_that_has_gone_on() {
             paused.await.unwrap();
             assert_eq!(world.spans_of_restored(&world.bucket).await, [span(1)]);
         }
-        false
     });
 }
 
 #[test]
 fn a_paused_restore_loses_to_the_cluster_of_a_later_one() {
-    at_each_stage(6_000, async |world, millis| {
-        world.stop_all();
-        let mut paused = pin!(world.try_restore());
-        if run_for(millis, paused.as_mut()).await.is_some() {
-            return true;
-        }
-        wait(200).await;
+    at_each_stage_of_a_restore(async |world, paused| {
         let new = world.restore("new", world.bucket.clone(), false).await;
         new.replace_all_objects(2).await;
         _ = paused.await;
         new.restart_all().await;
         assert_eq!(world.spans_in(&world.bucket).await, [1, 2].map(span));
-        false
     });
 }
 

@@ -1,0 +1,159 @@
+//! Keeps a node from answering for a cluster that a restore has replaced while the node was not looking.
+//!
+//! A restore lets its roll call stand for [`TIME_TO_ANSWER`]. So no restore ends within that time of a round in which the
+//! node found no call, and then found the deed its own. A node whose last such round is older, as after a pause, holds its
+//! answers back until the next.
+//!
+//! An outage of the bucket must not stop it. So a round also counts if the node has tried in vain, and has then asked
+//! the voters what they see. A restore in turn asks the voters directly, and gives way to one that is without the bucket.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::Store;
+use tidewrack_mesh::{Addr, Network};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Bucket;
+use crate::{
+    SUPERSEDED, StartError,
+    base::{
+        Context,
+        fault::{Fault, Outcome},
+        peer::{Call, Service, call_from_outside},
+    },
+    bucket::{
+        Charter, get,
+        loss::Loss,
+        roll_call::{LOOK_EVERY, TIME_TO_ANSWER},
+        sound,
+        voters::Voters,
+    },
+};
+
+/// Rounds with a bucket that works are never this far apart.
+const OVERDUE: Duration = Duration::from_secs(3);
+/// With two tries and this, an outage leaves no gap between the rounds that count.
+const PEER_PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct Lease {
+    cx: Arc<Context>,
+    bucket: Arc<Bucket>,
+    clocks: Mutex<Clocks>,
+}
+
+/// The steady clock stands still while a machine is suspended. That shows as a leap of the wall clock.
+struct Clocks {
+    steady: Instant,
+    wall: u64,
+    woke: Option<Instant>,
+}
+
+/// Asks a node whether it has lost the bucket. The reply is `None` unless it has lately seen that for itself.
+#[derive(Serialize, Deserialize)]
+pub struct Sees;
+
+impl Call for Sees {
+    const SERVICE: Service = Service::Sees;
+    type Server = Lease;
+    type Reply = Option<Option<Loss>>;
+
+    async fn serve(self, lease: Arc<Lease>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let seen = *lease.bucket.seen.lock();
+        Ok((lease.is_within(seen, TIME_TO_ANSWER).then(|| lease.bucket.owner.loss()), Vec::new()))
+    }
+}
+
+impl Lease {
+    pub fn new(cx: Arc<Context>, bucket: Arc<Bucket>) -> Self {
+        let clocks = Mutex::new(Clocks { steady: Instant::now(), wall: (cx.wall_clock)(), woke: None });
+        Self { cx, bucket, clocks }
+    }
+
+    /// Succeeds if what was committed before the call may be acknowledged.
+    pub async fn may_acknowledge(&self) -> Outcome<()> {
+        self.renewed().await;
+        self.bucket.is_kept()
+    }
+
+    /// Succeeds if no other cluster had taken this one's place before the call.
+    pub async fn may_answer(&self) -> Outcome<()> {
+        self.renewed().await;
+        if self.bucket.owner.loss().is_some_and(Loss::is_to_another) {
+            return Err(Fault::unavailable(SUPERSEDED));
+        }
+        Ok(())
+    }
+
+    async fn renewed(&self) {
+        self.bucket.vouched.subscribe().wait_for(|&round| self.is_within(round, TIME_TO_ANSWER)).await.ok();
+    }
+
+    fn is_within(&self, round: Option<Instant>, term: Duration) -> bool {
+        let mut clocks = self.clocks.lock();
+        let (steady, wall) = (Instant::now(), (self.cx.wall_clock)());
+        let has_leapt = Duration::from_nanos(wall.saturating_sub(clocks.wall)) > steady - clocks.steady + LOOK_EVERY;
+        *clocks = Clocks { steady, wall, woke: if has_leapt { Some(steady) } else { clocks.woke } };
+        round >= clocks.woke && round.is_some_and(|began| steady - began < term)
+    }
+
+    /// Renews the lease while the bucket does not answer.
+    pub async fn bridge_outages(self: Arc<Self>, voters: impl Fn() -> Vec<Addr>) {
+        let bucket = &self.bucket;
+        loop {
+            let began = Instant::now();
+            sleep(LOOK_EVERY).await;
+            let seen = *bucket.seen.lock();
+            if self.is_within(seen, OVERDUE) {
+                continue;
+            }
+            let ask = async |voter: Addr| timeout(PEER_PATIENCE, self.cx.call(&voter, &Sees)).await.ok()?.ok()?;
+            let others = Vec::from_iter(voters().into_iter().filter(|voter| *voter != self.cx.me).map(ask));
+            let told = join_all(others).boxed().await;
+            let taken = told.into_iter().flatten().map(|loss| loss.filter(|loss| loss.is_to_another()));
+            if let Some(taken) = taken.reduce(Option::or)
+                && *bucket.seen.lock() == seen
+                && (taken.is_some() || bucket.owner.loss().is_some_and(Loss::is_to_another))
+            {
+                bucket.owner.hear(taken);
+            }
+            if bucket.doubts.load(Ordering::Relaxed) == 0 {
+                bucket.vouch(began);
+            }
+        }
+    }
+}
+
+/// For a restore whose roll call has stood for its time. It fails if a founder or a voter runs that could not have heard that.
+pub async fn refuse_if_cut_off(
+    store: &Store,
+    charter: &Charter,
+    networks: &[Arc<dyn Network>],
+) -> Result<(), StartError> {
+    let bucket = Arc::new(Bucket::new(charter.clone(), store.clone()));
+    let noted = Voters { bucket, store: store.clone(), of_root: true }.last_noted(0).await?;
+    let founders = sound(get::<Vec<Addr>>(store, &charter.name("founders")).await)?;
+    let nodes = BTreeSet::from_iter(founders.into_iter().chain(noted.map(|noted| noted.voters)).flatten());
+    let is_cut_off = async |node: Addr| {
+        for network in networks {
+            if let Ok(seen) = call_from_outside(&**network, charter.id, &node, &Sees).await {
+                return seen.is_none().then_some(node);
+            }
+        }
+        None
+    };
+    match join_all(Vec::from_iter(nodes.into_iter().map(is_cut_off))).await.into_iter().flatten().next() {
+        None => Ok(()),
+        Some(node) => Err(StartError::Mismatch(format!(
+            "node {node} is running, though it can't reach the bucket, so nothing was changed. It may hold spans that \
+             the bucket lacks: reconnect it and run `tidewrack flush`, and stop every node first"
+        ))),
+    }
+}

@@ -1,0 +1,106 @@
+//! Saves the [strays](crate::ledger::strays) of the groups that this node leads.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, stream};
+use tidewrack_engine::Class;
+use tidewrack_index::{Search, Source, Visible};
+use tidewrack_spans::{otlp::Span, query::Query as Text};
+use tokio::time::sleep;
+
+use super::{Writing, split, wire::Content, writer::Write};
+use crate::{
+    base::{
+        fault::{Fault, Outcome},
+        objects::{Reader, USUAL_MEMORY, metered},
+    },
+    ledger::{Answer, Query, Refusal, TeamCommand, TeamId, View, epoch},
+    tails::{self, Lender},
+};
+
+const ROUND: Duration = Duration::from_millis(500);
+const TEAMS_AT_ONCE: usize = 4;
+
+pub async fn salvage(writing: Arc<Writing>) {
+    loop {
+        sleep(ROUND).await;
+        let mut teams = Vec::new();
+        for ledger in (0..writing.ledger.group_count).filter_map(|group| writing.ledger.groups.leading(group)) {
+            teams.extend(
+                ledger.views().filter(|(view, _)| writing.next_stray(view).is_some()).map(|(view, _)| view.team),
+            );
+        }
+        let save = async |team| {
+            if let Err(fault) = writing.salvage_team(team).await {
+                tracing::warn!(team, %fault, "saving the last spans from before a loss failed, and will be tried again");
+            }
+        };
+        stream::iter(teams).for_each_concurrent(TEAMS_AT_ONCE, save).boxed().await;
+    }
+}
+
+impl Writing {
+    /// A team takes no commits until it is repaired. And until the roster has leapt too, the lost nodes would be chosen as holders.
+    fn next_stray(&self, view: &View) -> Option<(u64, u32)> {
+        let has_leapt = || epoch::of(self.members.placement().roster.version) >= view.epoch();
+        view.next_stray().filter(|_| view.settings.lost.is_empty() && has_leapt())
+    }
+
+    async fn salvage_team(self: &Arc<Self>, team: TeamId) -> Outcome<()> {
+        loop {
+            let view = self.views.latest(team).await?.view;
+            let Some((extent, batch)) = self.next_stray(&view) else { return Ok(()) };
+            let holders = &view.settings.strays[&extent].holders;
+            self.replica.complete(&self.cx, tails::stream(team, extent), batch + 1, holders).await?;
+            let spans = self.spans_of(team, extent, batch).await?;
+            match self.save_stray(team, (extent, batch), spans).await {
+                Err(Fault::Ledger(Refusal::Holders { rule })) => {
+                    self.members.compare_rules(self.ledger.group_of(team), rule).await?
+                }
+                saved => saved?,
+            }
+        }
+    }
+
+    async fn spans_of(&self, team: TeamId, extent: u64, batch: u32) -> Outcome<Vec<Span>> {
+        let work = self.cx.engine.work(team, Class::Upkeep);
+        let pinned = Arc::new(self.replica.pin_tail(&work, extent, batch + 1).await?);
+        let read = |io: Arc<Reader>| {
+            let pinned = pinned.clone();
+            async move {
+                let (tail, saved) = (&Lender::default(), &Vec::from_iter((0..=batch).map(|at| u64::from(at == batch))));
+                let spans = async {
+                    let (source, all) = (Source::Tail { tail, saved }, Search::new(Text::And(Vec::new()), usize::MAX));
+                    let visible = Visible { snapshot: 1, marks: Vec::new(), deleted: Arc::default() };
+                    let hits = source.search(&*io, &all, &visible).await?.hits;
+                    source.spans(&*io, &Vec::from_iter(hits.into_iter().map(|hit| hit.place))).await
+                };
+                pinned.lend(tail, spans).await
+            }
+        };
+        let (mut spans, mut origins) = (metered(&work, USUAL_MEMORY, read).await?, HashMap::new());
+        // Only neighbours share an origin on the wire.
+        spans.sort_by_cached_key(|span| {
+            let next = origins.len();
+            *origins.entry(Arc::as_ptr(&span.origin) as usize).or_insert(next)
+        });
+        Ok(spans)
+    }
+
+    async fn save_stray(self: &Arc<Self>, team: TeamId, stray: (u64, u32), spans: Vec<Span>) -> Outcome<()> {
+        let Answer::Advice(advice) = self.ledger.query(self.ledger.group_of(team), Query::Advice { team }).await?
+        else {
+            return Err(Fault::garbled());
+        };
+        let (placement, bytes) = (self.members.placement(), split::weight(&spans));
+        let (content, mut written) = (Content::Spans(Arc::new(spans)), Err(Fault::unavailable("no node takes writes")));
+        for writer in self.members.healthy_first(&placement, placement.writers(team)) {
+            let write = Write { team, lane: 0, bytes, advice: advice.clone(), staged: None, again: true };
+            written = self.write_at(&writer, write, &content, &self.cx.engine.work(team, Class::Ingest)).await;
+            if !matches!(written, Err(Fault::Elsewhere(_))) {
+                break;
+            }
+        }
+        self.ledger.propose(team, TeamCommand::Salvage { stray, part: written?.part }).await.map(drop)
+    }
+}

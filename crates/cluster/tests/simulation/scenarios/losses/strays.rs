@@ -1,0 +1,143 @@
+//! What holders have is saved again, though only lost voters knew that it was committed.
+
+use super::*;
+use crate::spans::trace;
+
+/// Another copy with the same end.
+fn renamed(span: Version, name: u64) -> Version {
+    Version { name, ..span }
+}
+
+impl World {
+    async fn lose_the_voters(&self, machines: &[Rc<Machine>]) -> String {
+        machines[..3].iter().for_each(|voter| self.switch_off(voter));
+        self.accept_loss_via(&self.any(), true).await.unwrap()
+    }
+
+    async fn checkpoint_no_more(&self) {
+        wait(7_000).await;
+        self.hold_checkpoints();
+    }
+}
+
+#[test]
+fn holders_keep_their_spans_when_every_voter_is_lost_and_the_last_seconds_are_reported() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.seal_each([1]).await;
+        world.save(TEAM, &[span(2)]).await;
+        wait(7_000).await;
+        world.save(TEAM, &[span(3)]).await;
+        world.checkpoint_no_more().await;
+        world.save(TEAM, &[span(4)]).await;
+        let report = world.lose_the_voters(&machines).await;
+        assert!(report.contains("hold 1 batches") && report.contains("delete those again"), "{report}");
+        assert_eq!(world.spans().await, [1, 2, 3, 4].map(span));
+    });
+}
+
+#[test]
+fn holders_keep_the_spans_of_the_last_seconds_when_every_voter_is_lost() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.seal_each([1]).await;
+        world.hold_checkpoints();
+        world.save(TEAM, &Vec::from_iter((2..500).map(span))).await;
+        world.lose_the_voters(&machines).await;
+        assert_eq!(world.spans().await, Vec::from_iter((1..500).map(span)));
+        world.bucket.release();
+        world.flush().await;
+        wait(10_000).await;
+        assert_eq!(world.spans().await, Vec::from_iter((1..500).map(span)));
+    });
+}
+
+#[test]
+fn a_survivor_whose_log_is_behind_keeps_the_spans_that_it_holds() {
+    play(3, calm(), async |world| {
+        let [first, second, survivor] = [0, 1, 2].map(|at| world.machines()[at].clone());
+        world.seal_each([1]).await;
+        world.hold_checkpoints();
+        let behind = survivor.addr.clone();
+        world
+            .sim
+            .intercept(move |message| only_if(is(message, Service::TeamGroups) && message.to == behind, Verdict::Hold));
+        world.save_via(&first, &[span(2)]).await;
+        wait(1_000).await;
+        world.switch_off(&first);
+        world.switch_off(&second);
+        world.sim.power_loss(&survivor.addr);
+        world.sim.intercept(|_| Verdict::Pass);
+        world.boot(&survivor);
+        wait(2_000).await;
+        let report = world.accept_loss_via(&survivor, true).await.unwrap();
+        assert!(report.contains("node's log: 0.") && report.contains("hold 1 batches"), "{report}");
+        assert_eq!(world.spans().await, [1, 2].map(span));
+    });
+}
+
+#[test]
+fn strays_undo_no_later_copy_and_no_deletion_that_is_known() {
+    // The extent is listed, or is not.
+    for is_flushed in [false, true] {
+        play_with_ledger_nodes(async |world, machines| {
+            let deleted = Version::new(2, 9, 9_000);
+            world.save(TEAM, &[span(1), finished(span(2)), span(3), span(4), span(5), deleted]).await;
+            assert!(world.delete(TEAM, &world.any(), trace(2)).await);
+            if is_flushed {
+                world.flush().await;
+            }
+            world.checkpoint_no_more().await;
+            world.save(TEAM, &[finished(span(1)), span(2), deleted]).await;
+            world.save(TEAM, &[3, 4, 5].map(|id| renamed(span(id), 70))).await;
+            world.save(TEAM, &[renamed(span(3), 71), span(4)]).await;
+            world.lose_the_voters(&machines).await;
+            let due = [finished(span(1)), finished(span(2)), renamed(span(3), 71), span(4), renamed(span(5), 70)];
+            assert_eq!(world.spans().await, due);
+        });
+    }
+}
+
+#[test]
+fn strays_yield_to_what_clients_send_after_the_loss_and_outlast_a_second() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.seal_each([1]).await;
+        world.checkpoint_no_more().await;
+        world.save(TEAM, &[renamed(span(1), 70), span(2), span(3)]).await;
+        // The node that leads next is an empty one, which can't fetch the stray.
+        let (leader, holders) = (&machines[0], &machines[3..]);
+        machines[1..3].iter().for_each(|voter| world.switch_off(voter));
+        world.sim.disk(&leader.addr).wipe();
+        world.boot(leader);
+        world.sim.intercept(|message| only_if(is(message, Service::Records), Verdict::Hold));
+        wait(2_000).await;
+        world.accept_loss_via(&holders[0], true).await.unwrap();
+        world.bucket.release();
+        world.save_via(&holders[0], &[span(1), renamed(span(2), 71)]).await;
+        world.flush_via(&holders[0]).await;
+        wait(20_000).await;
+        assert_eq!(world.spans_via(&holders[0]).await, None, "a search would lack the stray");
+        world.switch_off(leader);
+        world.let_everything_pass();
+        world.accept_loss_via(&holders[0], true).await.unwrap();
+        assert_eq!(world.spans().await, [span(1), renamed(span(2), 71), span(3)]);
+    });
+}
+
+#[test]
+fn the_spans_of_a_team_that_only_the_lost_voters_knew_go_on_under_a_new_name() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.checkpoint_no_more().await;
+        world.add_team().await;
+        world.save(1, &[span(1)]).await;
+        let report = world.lose_the_voters(&machines).await;
+        let name = world.team_statuses().await.remove(0).name;
+        assert!(name.starts_with("recovered-") && report.contains(&name), "{report}");
+        assert!(world.is_shut_out(&world.clients.key(1), &world.any()).await);
+        let create = |node: tidewrack_cluster::Node| {
+            let name = name.clone();
+            async move { node.create_key(&name, Default::default()).await }
+        };
+        let (key, history) = (world.admin("a key is made", create).await, world.clients.history(1).clone());
+        world.clients.adopt(key.api_key, history);
+        assert!(world.audit(2).await.contains(&span(1)));
+    });
+}
