@@ -1,12 +1,14 @@
 """Deleted and expired spans are hidden at once, and leave the disks and the bucket in the stated time."""
 
+import itertools
 import os
 import time
+from collections import defaultdict
 from contextlib import closing
 
-from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig import background, expect, missed, now, side_by_side, sleep_until, takes, wait
 from rig.clock import FastClock
-from rig.files import holding, overwrite
+from rig.files import holding, matches, overwrite
 from rig.otlp import DAY, NOW, SECOND, blob, random_words, span
 from rig.proxies import HOLD, StoreProxy
 
@@ -30,13 +32,13 @@ def expect_both_erased(site, key, later_trace, first_wait, later_wait):
     site.delete(key, later_trace)
     done = site.erased("acme", later_wait)
     first, later = in_bucket(site, FIRST), in_bucket(site, LATER)
-    expect(done or not first, f"deletions are done: {done}; the first trace is in {first}, the later one in {later}")
+    said = f"deletions are done: {done}; the first trace is in {first}, the later one in {later}"
+    expect(done and not first and not later, said)
 
 
-@bug(67)
 @takes(160, cores=2)
 def test_a_span_with_a_giant_name_is_erased(rig):
-    """Nodes of 1 GiB acknowledge a name of 63 MiB, and have too little memory to rewrite its segment."""
+    """Nodes of 1 GiB acknowledge a name of 63 MiB, and have too little memory for an ordinary merge of it."""
     site = rig.quick_cluster()
     key = site.team("acme")
     site.put(key, [span(1, 1, {"a": FIRST}, name=random_words((63 << 20) // 6, 5))])
@@ -45,7 +47,6 @@ def test_a_span_with_a_giant_name_is_erased(rig):
     expect_both_erased(site, key, 2, 60, 70)
 
 
-@bug(67)
 @takes(230, cores=4)
 def test_nodes_erase_from_a_segment_that_larger_nodes_merged(rig):
     """690 MB of text become one segment on nodes of 4 GiB, which then restart with 1 GiB. It needs 3 GB of disk."""
@@ -68,7 +69,6 @@ def test_nodes_erase_from_a_segment_that_larger_nodes_merged(rig):
     expect_both_erased(site, key, 10**6, 30, 75)
 
 
-@bug(68)
 @takes(160)
 def test_an_upload_that_a_kill_broke_off_keeps_no_deleted_text(rig):
     site = rig.cluster(fail=0)
@@ -94,7 +94,6 @@ def test_an_upload_that_a_kill_broke_off_keeps_no_deleted_text(rig):
     expect(not left, f"after the trace and then its team were deleted, its text is in {left}")
 
 
-@bug(68)
 @takes(465)
 def test_a_late_upload_does_not_bring_deleted_text_back(rig):
     """A segment's PUT gets no answer and is sent again. The first copy arrives after its trace has been erased."""
@@ -120,10 +119,112 @@ def test_a_late_upload_does_not_bring_deleted_text_back(rig):
     expect(gone, f"up to 240 s after the deletion was done, the bucket has {list(site.objects(containing='data/'))}")
 
 
-@bug(69)
+@takes(60)
+def test_a_store_that_does_not_list_uploads_is_reported_and_holds_up_nothing(rig):
+    site = rig.site(seeds=1, fail=0)
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    denied = (403, b"<Error><Code>AccessDenied</Code></Error>")
+    proxy.rule = lambda method, target: denied if method == "GET" and "?uploads" in target else None
+    site.serve(0, bucket=proxy.url("/live"))
+    key = site.team("acme")
+    site.put(key, [span(1, 1, name=FIRST)])
+    site.flush()
+    site.delete(key, 1)
+    done, left = site.erased("acme", 120), in_bucket(site, FIRST)
+    expect(done and not left, f"the deletion is done: {done}; its text is in {left}")
+    metric, logged = site.metric("tidewrack_uploads_unlisted"), "s3:ListBucketMultipartUploads" in site.log(0)
+    expect(metric == 1 and logged, f"the metric is {metric}; the log names the permission: {logged}")
+
+
+@takes(260)
+def test_no_deleted_text_is_left_anywhere_after_a_run_under_faults(rig):
+    """Scans all that nodes and store have written: the bucket, unfinished uploads, journals, caches and logs. Each
+    canary is in a name and amid random bytes, neither of which is compressed."""
+    site = rig.cluster(flags=["--seal-after", "10s", "--memory-cache", 0], fail=0.02)
+    keys = {name: site.team(name) for name in ("acme", "leaving", "expiring")}
+    numbers, kept, gone, seen = itertools.count(1), {}, {}, set()
+
+    def save(team, fate, spans=1, size=2000):
+        number, canary = next(numbers), f"canary{os.urandom(8).hex()}".encode()
+        texts = (os.urandom(size) + canary + os.urandom(size) for _ in range(spans))
+        start = time.time_ns()
+        site.put(keys[team], [span(number, n + 1, blob("b", text), canary, start) for n, text in enumerate(texts)])
+        (kept if fate == "kept" else gone)[canary] = team
+        return number
+
+    def scan():
+        """The canaries in each kind of place."""
+        places = defaultdict(set)
+        for path, canaries in matches(site.dir, rb"canary[0-9a-f]{16}").items():
+            places[path.split("/")[1] if "/" in path else "log"] |= canaries
+        seen.update(place for place, canaries in places.items() if canaries & gone.keys())
+        return places
+
+    def break_off_an_upload(_):
+        uploads = site.store_folder() / ".partial"
+        before = set(uploads.glob("*/1"))
+        large = [save("acme", "gone", 8, 500_000) for _ in range(4)]
+        flush = background(site.flush)
+        wait(lambda: flush.done() or set(uploads.glob("*/1")) - before, 200, step=0.002)
+        site.kill(0, 1, 2)
+        scan()
+        site.serve(0, 1, 2)
+        flush.result()
+        return large
+
+    def pause(node):
+        site.pause(node)
+        time.sleep(8)
+        site.resume(node)
+
+    def lose_a_disk(node):
+        site.kill(node)
+        site.wipe(node)
+        site.serve(node)
+
+    def lose_the_bucket(_):
+        site.outage(True)
+        time.sleep(8)
+        site.outage(False)
+
+    for turn, fault in enumerate([break_off_an_upload, pause, lose_a_disk, lose_the_bucket, break_off_an_upload]):
+        doomed = [save("acme", "gone") for _ in range(5)]
+        for team, fate in (("acme", "kept"), ("leaving", "gone"), ("expiring", "gone")):
+            save(team, fate)
+        scan()
+        site.delete(keys["acme"], doomed.pop())
+        doomed += fault(turn % 3) or []
+        site.flush()
+        for node, number in enumerate(doomed):
+            assert site.at(node % 3).trace(keys["acme"], number).ok
+        scan()
+        for number in doomed:
+            site.delete(keys["acme"], number)
+    if not seen >= {"live", ".partial", "journal", "cache"}:
+        missed(f"before their deletion, canaries were seen only in {seen}")
+
+    done = site.erased("acme", 150)
+    stored = {canary for place, canaries in scan().items() if place in ("live", ".partial") for canary in canaries}
+    early = [canary for canary in stored if gone.get(canary) == "acme"]
+    expect(done and not early, f"the deletions are done: {done}; the bucket has {early} of their canaries")
+    site.admin("DELETE", "/teams/leaving")
+    site.retain("expiring", 60)
+
+    def left():
+        # Unsealed spans of another team keep the journals' files.
+        save("acme", "kept")
+        return {place: len(found) for place, canaries in scan().items() if (found := canaries & gone.keys())}
+
+    wait(lambda: not left(), 190, step=3)
+    expect(not (places := left()), f"deleted canaries are left: {places}")
+    site.flush()
+    unseen, count = kept.keys() - scan()["live"], site.count(keys["acme"])
+    expect(not unseen and count == len(kept), f"of {len(kept)} kept, {count} are found and {len(unseen)} not stored")
+
+
 @takes(130)
 def test_a_deleted_team_leaves_the_journals_within_about_a_minute(rig):
-    """A journal file goes only when every team's extent in it is sealed, and others write to it for 55 s more."""
+    """Other teams write to the same journal file for 55 s more, and keep it until they are sealed."""
     site = rig.cluster(flags=["--seal-after", "60s"])
     key, others = site.team("acme"), site.teams(12)
 
@@ -143,7 +244,6 @@ def test_a_deleted_team_leaves_the_journals_within_about_a_minute(rig):
     expect(not journals(), f"{now() - deleted:.0f} s after the team's deletion, {journals()} journals have its text")
 
 
-@bug(69)
 @takes(370)
 def test_segments_that_expire_in_a_long_outage_leave_the_bucket_after_it(rig):
     """The ledger keeps the names of retired objects for five minutes, and the outage is longer. That takes 12 minutes
@@ -165,7 +265,6 @@ def test_segments_that_expire_in_a_long_outage_leave_the_bucket_after_it(rig):
     expect(gone, f"up to 140 s after the bucket came back, the expired span is in {in_bucket(site, FIRST)}")
 
 
-@bug(111)
 @takes(400)
 def test_restarts_do_not_keep_a_mended_segment_from_being_erased(rig):
     """A damaged segment is tried again after five minutes. A node restarts every 40 s, for six minutes."""

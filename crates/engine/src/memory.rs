@@ -102,6 +102,10 @@ impl Memory {
     pub async fn reserve(&self, account: &Arc<Account>, share: Share, bytes: usize) -> Permit {
         let mut permit = self.branch(share).acquire(account, bytes).await;
         if bytes.min(self.shares.largest) > permit.bytes() {
+            // A rewrite that borrows may take minutes, so it gives sealing's part back if the loan can cover that too.
+            if share == Share::Upkeep && bytes <= self.shares.largest.saturating_sub(self.shares.sealing) {
+                permit.shrink_to(self.shares.merging);
+            }
             // From here on the other shares grant no more than their floors, so room comes as their holders finish.
             permit.borrow(bytes.min(self.shares.largest));
             let _waiting = account.enter(Phase::Waiting);

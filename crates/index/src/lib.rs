@@ -32,7 +32,7 @@ pub mod v1;
 
 pub use counts::{Breakdown, Counts, Facets, Key};
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
-pub use merge::{filter, filter_memory, merge, merge_memory, merge_memory_within};
+pub use merge::{filter, filter_memory, lean_merge_memory, merge, merge_memory, merge_memory_within};
 pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
 pub use rewrite::rewrite_memory;
 pub use scalar::{Scalar, Values};

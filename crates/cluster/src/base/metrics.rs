@@ -25,6 +25,7 @@ pub struct Metrics {
     pub nodes: Gauge,
     pub nodes_up: Gauge,
     pub damaged_objects: Gauge,
+    pub uploads_unlisted: Gauge,
     pub sick: Gauge,
     pub tail_bytes: Gauge,
     pub journal_bytes: Gauge,
@@ -51,7 +52,11 @@ impl Metrics {
             ("merges", "Merges of segments or directories that this node finished", &self.merges),
             ("merged_bytes", "Stored bytes that those merges wrote", &self.merged_bytes),
             ("failed_jobs", "Seals and merges that failed, and will be tried again", &self.failed_jobs),
-            ("deleted_objects", "Objects that this node deleted", &self.deleted_objects),
+            (
+                "deleted_objects",
+                "Deletions of objects and unfinished uploads that this node made",
+                &self.deleted_objects,
+            ),
             ("damage_found", "Segments and directories that this node found missing or corrupt", &self.damage_found),
             ("tail_replays", "Times that a tail was caught up from the log on disk", &self.tail_replays),
         ] {
@@ -61,6 +66,9 @@ impl Metrics {
         registry.register("nodes_up", "Those of them that are up", self.nodes_up.clone());
         let about = "Segments that are missing or corrupt, in the groups that this node leads";
         registry.register("damaged_objects", about, self.damaged_objects.clone());
+        let about =
+            "1 if the store refused this node's last listing of unfinished uploads, which may keep deleted spans";
+        registry.register("uploads_unlisted", about, self.uploads_unlisted.clone());
         let about = "1 while this node lacks the bucket, large packets, its disk or CPU time, though others don't";
         registry.register("sick", about, self.sick.clone());
         registry.register("tail_bytes", "Memory of unsealed extents", self.tail_bytes.clone());

@@ -4,14 +4,14 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewrack_engine::{self as engine, Class, Permit, StoreError, Upload, Work};
+use tidewrack_engine::{self as engine, Class, Permit, StoreError, Upload, Uploaded, Work};
 use tidewrack_index::{self as index, Io, Object, Output, Reuse};
 use tokio::task::JoinSet;
 
 use super::{cpu::step_unless, fault::Outcome};
 use crate::{
     Error,
-    ledger::{TeamId, object_id},
+    ledger::{Leftovers, TeamId, object_id},
 };
 
 /// What most operations on one segment need. Those that need more grow, or start again with more.
@@ -118,21 +118,35 @@ pub struct Uploader {
     work: Work,
     next_id: u128,
     current: Option<(Upload, u64)>,
-    finishing: JoinSet<Result<u64, StoreError>>,
+    finishing: JoinSet<(u128, Result<Uploaded, StoreError>)>,
     finishing_bytes: u64,
+    /// Shared by all tries of the job.
+    leftovers: Arc<Mutex<Leftovers>>,
+    /// Whether it has begun objects that its job won't commit if it is dropped now.
+    has_orphans: bool,
 }
 
 impl Uploader {
     /// `nonce` keeps a second try of one job from using the names of the first.
-    pub fn new(work: &Work, team: TeamId, job: u64, nonce: u64) -> Self {
+    pub fn new(work: &Work, team: TeamId, job: u64, nonce: u64, leftovers: Arc<Mutex<Leftovers>>) -> Self {
         let next_id = object_id(team, job, nonce as u32 >> 1);
-        Self { work: work.clone(), next_id, current: None, finishing: JoinSet::new(), finishing_bytes: 0 }
+        Self {
+            work: work.clone(),
+            next_id,
+            current: None,
+            finishing: JoinSet::new(),
+            finishing_bytes: 0,
+            leftovers,
+            has_orphans: false,
+        }
     }
 
     async fn wait_for_one(&mut self) -> index::Result<()> {
         if let Some(joined) = self.finishing.join_next().await {
-            let uploaded = joined.map_err(|error| index::Error::Unavailable(error.to_string()))?;
-            self.finishing_bytes -= uploaded.map_err(index_error)?;
+            let (id, uploaded) = joined.map_err(|error| index::Error::Unavailable(error.to_string()))?;
+            let Uploaded { len, may_return } = uploaded.map_err(index_error)?;
+            self.finishing_bytes -= len;
+            self.leftovers.lock().may_return.extend(may_return.then_some(id));
         }
         Ok(())
     }
@@ -142,12 +156,20 @@ impl Uploader {
         while !self.finishing.is_empty() {
             self.wait_for_one().await?;
         }
+        self.has_orphans = false;
         Ok(())
+    }
+}
+
+impl Drop for Uploader {
+    fn drop(&mut self) {
+        self.leftovers.lock().has_orphans |= self.has_orphans;
     }
 }
 
 impl Output for Uploader {
     async fn write(&mut self, bytes: Bytes) -> index::Result<()> {
+        self.has_orphans = true;
         let (upload, len) = self.current.get_or_insert_with(|| (self.work.upload(self.next_id), 0));
         *len += bytes.len() as u64;
         upload.write(bytes).await.map_err(index_error)
@@ -158,7 +180,7 @@ impl Output for Uploader {
         let object = Object { id: self.next_id, len };
         self.next_id += 1;
         self.finishing_bytes += len;
-        self.finishing.spawn(upload.finish());
+        self.finishing.spawn(async move { (object.id, upload.finish_with_report().await) });
         while self.finishing.len() > UPLOADS.0 || self.finishing_bytes > UPLOADS.1 {
             self.wait_for_one().await?;
         }
@@ -173,12 +195,35 @@ mod tests {
 
     use super::*;
 
+    fn engine() -> Engine {
+        let limits = Limits { memory: 1 << 30, cores: 2, disk_cache: None, memory_cache: None, inline: false, seed: 1 };
+        Engine::new(limits, Store::new(vec![Arc::new(InMemory::new())])).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_job_that_outgrows_its_memory_after_storing_an_object_reports_orphans() {
+        for (before, after, expected) in [(0, 0, false), (300 << 20, 0, false), (0, 300 << 20, true)] {
+            let (work, leftovers, tries) = (engine().work(1, Class::Upkeep), Arc::default(), std::cell::Cell::new(0));
+            let operation = |io: Arc<Reader>| {
+                let mut out = Uploader::new(&work, 1, 1, tries.replace(tries.get() + 64), Arc::clone(&leftovers));
+                async move {
+                    io.claim(before)?;
+                    out.write("text".into()).await?;
+                    out.finish().await?;
+                    io.claim(after)?;
+                    out.stored().await
+                }
+            };
+            metered(&work, USUAL_MEMORY, operation).await.unwrap();
+            assert_eq!(*leftovers.lock(), Leftovers { has_orphans: expected, may_return: Vec::new() });
+        }
+    }
+
     #[tokio::test]
     async fn a_search_leaves_the_event_loop_before_it_works_on_much_memory() {
-        let limits = Limits { memory: 1 << 30, cores: 2, disk_cache: None, memory_cache: None, inline: false, seed: 1 };
         let here = std::thread::current().id();
         for (bytes, stays) in [(LIGHT_MEMORY, true), (LIGHT_MEMORY + 1, false)] {
-            let engine = Engine::new(limits.clone(), Store::new(vec![Arc::new(InMemory::new())])).unwrap();
+            let engine = engine();
             let operation = |io: Arc<Reader>| async move { io.claim(bytes).map(|()| std::thread::current().id()) };
             let thread = metered(&engine.work(1, Class::Search), USUAL_MEMORY, operation).await.unwrap();
             assert_eq!(thread == here, stays);

@@ -37,7 +37,7 @@ pub struct Ledger {
     pub clock: u64,
     /// Counts the changes that a checkpoint must cover.
     pub durable: u64,
-    /// Counts jobs that ended without a swap, and so may have left objects behind.
+    /// Counts the times that a job may have left objects behind.
     pub abandoned: u64,
     /// Objects that swaps replaced, with the clock at that time.
     pub retired: Arc<VecDeque<(u64, u128)>>,
@@ -51,6 +51,9 @@ pub struct Ledger {
     /// Which holders are enough, once a node has said so.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub(super) rule: Option<Arc<super::rule::Rule>>,
+    /// Objects that a late upload may bring back, with the clock when their jobs ended.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub may_return: Arc<VecDeque<(u64, u128)>>,
 }
 
 /// What a cluster can be rebuilt from.
@@ -173,6 +176,7 @@ impl Ledger {
         if self.retired.front().is_some_and(|&(at, _)| at + RETIRED_MS < self.clock) {
             Arc::make_mut(&mut self.retired).retain(|&(at, _)| at + RETIRED_MS >= self.clock);
         }
+        self.forget_leftovers();
         let budget = tick.budget - (self.deleted() / DELETED_PER_IDENTITY).min(tick.budget / 2);
         self.allowance = fair_allowance(self.views().map(|(_, held)| held).collect(), budget);
         let (held, allowance) = (self.held(), self.allowance);
@@ -200,7 +204,10 @@ impl Ledger {
         }
     }
 
-    fn team_command(&mut self, team: TeamId, command: TeamCommand) -> Result<Done, Refusal> {
+    fn team_command(&mut self, team: TeamId, mut command: TeamCommand) -> Result<Done, Refusal> {
+        if let TeamCommand::Finish { leftovers, .. } = &mut command {
+            self.note_leftovers(std::mem::take(leftovers));
+        }
         self.living(team)?;
         if let TeamCommand::Open { replicas, roster, .. } = &command {
             self.admit(replicas, *roster)?;
@@ -248,10 +255,10 @@ impl Ledger {
             TeamCommand::Delete { key, trace } => account.delete(&key, trace, is_full),
             TeamCommand::Begin(job) => account.begin(job),
             TeamCommand::Abort { job } => account.abort(job).map(|_| Done::Plain).ok_or(Refusal::Gone),
-            TeamCommand::Finish { job, outputs } => account.finish(job, outputs),
+            TeamCommand::Finish { job, outputs, .. } => account.finish(job, outputs),
             TeamCommand::Damaged { objects } => Ok(account.damaged(&objects)),
-            TeamCommand::Purged { through } => {
-                account.change(Change::Purged(through));
+            TeamCommand::Purged { through, except } => {
+                account.change(Change::Purged(through, except));
                 Ok(Done::Plain)
             }
             TeamCommand::GiveUp { extent, batches } => Ok(account.give_up(extent, batches)),
@@ -338,6 +345,7 @@ impl Machine for Ledger {
                 self.leap(epoch, checkpoint, &holdings)
             }
             Command::Leap { .. } | Command::GoOn { .. } => {}
+            Command::Stopped => self.abandoned += 1,
             Command::Count => self.durable += 1,
             Command::Compact => self.edit_all(|account| {
                 let sealed = account.view.sealed_through();

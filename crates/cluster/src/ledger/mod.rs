@@ -12,6 +12,7 @@ pub mod epoch;
 mod group;
 mod identities;
 mod jobs;
+mod leftovers;
 mod lineage;
 mod paged;
 pub mod policy;
@@ -37,6 +38,7 @@ mod tests;
 
 pub use account::{Deleted, MAX_PURGING};
 pub use group::{Checkpoint, Ledger, RETIRED_MS};
+pub use leftovers::Leftovers;
 pub use records::*;
 pub use view::*;
 

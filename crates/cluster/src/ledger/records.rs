@@ -12,7 +12,7 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
 use super::{
-    Change, Checkpoint, Content, Job, Listing, TeamId, View,
+    Change, Checkpoint, Content, Job, Leftovers, Listing, TeamId, View,
     epoch::Epoch,
     policy::Caps,
     retention::Now,
@@ -59,6 +59,8 @@ pub enum Command {
         checkpoint: Option<Checkpoint>,
         holdings: Arc<super::strays::Holdings>,
     },
+    /// A job that the ledger had given up has stopped, and may have uploaded until now.
+    Stopped,
 }
 
 /// A command about one team.
@@ -125,13 +127,18 @@ pub enum TeamCommand {
     Finish {
         job: u64,
         outputs: Outputs,
+        #[serde(with = "tidewrack_index::stored::since_4")]
+        leftovers: Leftovers,
     },
     /// These objects are missing or corrupt.
     Damaged {
         objects: Vec<u128>,
     },
+    /// The traces of the deletions up to this one have left the bucket, but for some, which are sorted.
     Purged {
         through: u64,
+        #[serde(with = "tidewrack_index::stored::since_4")]
+        except: Vec<TraceId>,
     },
     /// Gives up an extent's batches from `batches` on, which no holder has any more.
     GiveUp {

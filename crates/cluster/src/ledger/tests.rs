@@ -99,7 +99,7 @@ impl Team {
 
     fn finish(&mut self, job: u64, applied: Vec<Mark>) -> Result<Done, Refusal> {
         let outputs = Outputs::Segments { segments: Vec::new(), applied, marked_through: 0, purged_through: 0 };
-        self.run(TeamCommand::Finish { job, outputs })
+        self.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() })
     }
 
     fn seal(&mut self, extent: u64) {
@@ -355,7 +355,7 @@ fn a_directorys_parts_stay_and_go_together_and_its_segment_stays_for_a_new_filte
     (directory.object, directory.further) = (first, vec![second, third]);
     let segments = vec![(Segment::placeholder(id), directory)];
     let outputs = Outputs::Segments { segments, applied: Vec::new(), marked_through: 0, purged_through: 0 };
-    team.run(TeamCommand::Finish { job, outputs }).unwrap();
+    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() }).unwrap();
     assert_eq!(Vec::from_iter(team.view().objects()), [id, first, second, third]);
     assert!(team.view().may_need(third.id) && !team.view().may_need(third.id + 1));
 
@@ -363,7 +363,7 @@ fn a_directorys_parts_stay_and_go_together_and_its_segment_stays_for_a_new_filte
     let inputs = Inputs::Segments(vec![id.id]);
     let job = team.numbered(TeamCommand::Begin(Job { inputs, worker: "a".into(), ticket: 0 }));
     let outputs = Outputs::Directory(Some(Arc::new(Listing::new(filter.clone(), vec![id.id], None))));
-    team.run(TeamCommand::Finish { job, outputs }).unwrap();
+    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() }).unwrap();
     assert_eq!(Vec::from_iter(team.view().objects()), [id, filter.object]);
     assert_eq!(Vec::from_iter(team.ledger.retired.iter().map(|&(_, id)| id)), [first.id, second.id, third.id]);
 }
@@ -373,7 +373,7 @@ fn a_deleted_trace_and_a_revoked_key_stay_gone() {
     let mut team = Team::new();
     let extent = team.open();
     team.run(TeamCommand::Delete { key: KEY, trace: key(1).trace }).unwrap();
-    team.run(TeamCommand::Purged { through: 1 }).unwrap();
+    team.run(TeamCommand::Purged { through: 1, except: Vec::new() }).unwrap();
     team.save(extent, 1, version(5, 1)).unwrap();
     assert_eq!(team.view().extents[&extent].visible(), [0]);
     team.run(TeamCommand::Keys { add: None, revoke: Some(KEY), first: false }).unwrap();
@@ -438,7 +438,7 @@ fn deletions_wait_while_too_many_are_pending() {
     let delete = |number: usize| TeamCommand::Delete { key: KEY, trace: TraceId((number as u128).to_be_bytes()) };
     (1..=account::MAX_PURGING).for_each(|number| assert!(team.run(delete(number)).is_ok()));
     assert_eq!((team.run(delete(0)), team.run(delete(1))), (Err(Refusal::Backlog), Ok(Done::Plain)));
-    team.run(TeamCommand::Purged { through: 1 }).unwrap();
+    team.run(TeamCommand::Purged { through: 1, except: Vec::new() }).unwrap();
     assert!(team.run(delete(0)).is_ok());
 }
 

@@ -223,8 +223,8 @@ pub enum Change {
     Job(u64, Option<Job>),
     Swap(Arc<Swap>),
     Delete(TraceId),
-    /// The deletions up to this number have left storage.
-    Purged(u64),
+    /// The deletions up to this number have left storage, but for some traces, which are sorted.
+    Purged(u64, Vec<TraceId>),
 }
 
 impl Change {
@@ -271,19 +271,20 @@ impl View {
                 self.deletions += 1;
                 Arc::make_mut(&mut self.purging).insert(*trace, self.deletions);
             }
-            Change::Purged(through) => self.purged(*through),
+            Change::Purged(through, except) => self.purged(*through, except),
         }
     }
 
     /// The copies of those traces that once stood are gone, and no job will apply the marks that named them.
-    fn purged(&mut self, through: u64) {
-        let gone = |trace| self.purging.get(&trace).is_some_and(|&number| number <= through);
+    fn purged(&mut self, through: u64, except: &[TraceId]) {
+        let is_done = |trace: &TraceId, number: u64| number <= through && except.binary_search(trace).is_err();
+        let gone = |trace| self.purging.get(&trace).is_some_and(|&number| is_done(&trace, number));
         for (mark, replaced) in self.marks.clone().iter() {
             if mark.1 != *replaced && gone(mark.0.trace) {
                 self.marks.remove(mark);
             }
         }
-        Arc::make_mut(&mut self.purging).retain(|_, number| *number > through);
+        Arc::make_mut(&mut self.purging).retain(|trace, number| !is_done(trace, *number));
     }
 
     fn commit(&mut self, batches: &[(u64, u32, Content)], marks: &[Mark]) {

@@ -3,7 +3,10 @@
 //! An object is garbage when a committed state neither lists it nor has a job that could still commit it. That stays
 //! true in every later state, so a leader that is deposed or slow still deletes only garbage.
 //!
-//! A deletion of a trace stays pending until the garbage that may hold the trace has been deleted too.
+//! A deletion of a trace stays pending until the garbage that may hold the trace has been deleted too. That includes what
+//! [`sweeps`] find, and what a late upload has brought back.
+
+mod sweeps;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,14 +14,16 @@ use std::{
     time::Duration,
 };
 
-use futures::{
-    TryStreamExt,
-    future::{join_all, ready},
-};
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tidewrack_spans::TraceId;
+use tokio::time::sleep;
 
-use super::{Upkeep, deleter::Deleter};
+use self::sweeps::Sweeps;
+use super::{
+    Upkeep,
+    deleter::{Deleter, Garbage},
+};
 use crate::{
     base::fault::Outcome,
     ledger::{RETIRED_MS, TeamCommand, TeamId, object_maker},
@@ -29,31 +34,46 @@ const ROUND: Duration = Duration::from_secs(5);
 const GRACE_MS: u64 = 15_000;
 /// Or only this long, if a deletion waits for them: its trace is sent with every search meanwhile.
 const PURGING_GRACE_MS: u64 = 2_000;
-/// The bucket is swept this long after a job was given up, when its uploads have probably ended; and now and then anyway.
-const SWEEP_AFTER: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(3_600));
+/// A deletion waits for a look at the bucket this long after an upload's outcome was left open. Later looks follow.
+const SETTLED_AFTER: Duration = Duration::from_secs(20);
+/// How often garbage that a late upload may bring back is deleted again.
+const DELETE_AGAIN_MS: u64 = 15_000;
 
-/// Deletions whose traces are left only in garbage: a team's up to a number, with the group's clock when that was seen.
+/// A team's deletions whose traces are left only in garbage.
+#[derive(Clone)]
+pub struct Clearance {
+    pub through: u64,
+    /// The traces that a segment may still hold, sorted.
+    pub except: Arc<[TraceId]>,
+    /// The group's clock when that was seen.
+    pub at: u64,
+}
+
+/// Each team's clearances that the ledger has yet to hear of, oldest first.
 #[derive(Default)]
-pub struct Cleared(Mutex<BTreeMap<(TeamId, u64), u64>>);
+pub struct Cleared(Mutex<BTreeMap<TeamId, Vec<Clearance>>>);
 
 impl Cleared {
-    pub fn add(&self, team: TeamId, through: u64, clock: u64) {
-        self.0.lock().insert((team, through), clock);
+    pub fn add(&self, team: TeamId, clearance: Clearance) {
+        self.0.lock().entry(team).or_default().push(clearance);
     }
 
-    pub fn through(&self, team: TeamId) -> u64 {
-        self.0.lock().range((team, 0)..=(team, u64::MAX)).next_back().map_or(0, |(&(_, through), _)| through)
+    pub fn last(&self, team: TeamId) -> Option<Clearance> {
+        self.0.lock().get(&team)?.last().cloned()
     }
 
-    /// Each team's latest whose grace is over, as (number, clock).
-    fn due(&self, now: u64) -> BTreeMap<TeamId, (u64, u64)> {
-        let cleared = self.0.lock();
-        let due = cleared.iter().filter(|&(_, &at)| at + PURGING_GRACE_MS <= now);
-        due.map(|(&(team, through), &at)| (team, (through, at))).collect()
+    /// Each team's latest whose grace is over, and which passes a test of the team and the clock.
+    fn due(&self, now: u64, passes: impl Fn(TeamId, u64) -> bool) -> BTreeMap<TeamId, Clearance> {
+        let latest = |(&team, all): (&TeamId, &Vec<Clearance>)| {
+            Some((team, all.iter().rfind(|it| it.at + PURGING_GRACE_MS <= now && passes(team, it.at))?.clone()))
+        };
+        self.0.lock().iter().filter_map(latest).collect()
     }
 
-    fn forget(&self, team: TeamId, through: u64) {
-        self.0.lock().retain(|&(other, number), _| other != team || number > through);
+    fn forget(&self, team: TeamId, through_clock: u64) {
+        let mut cleared = self.0.lock();
+        cleared.entry(team).or_default().retain(|it| it.at > through_clock);
+        cleared.retain(|_, all| !all.is_empty());
     }
 }
 
@@ -63,10 +83,9 @@ struct Collector {
     group: u32,
     /// Objects retired before this reading of the group's clock are deleted.
     collected: u64,
-    abandoned: u64,
-    sweeps: Vec<Instant>,
-    /// Whether the bucket may have garbage that only a sweep can find.
-    unswept: bool,
+    /// The reading at which those that may return were last deleted again.
+    deleted_again: u64,
+    sweeps: Sweeps,
     cleared: Arc<Cleared>,
     /// For teams with deletions: their objects retired before this reading are deleted too.
     purged: BTreeMap<TeamId, u64>,
@@ -75,8 +94,7 @@ struct Collector {
 
 pub async fn collect(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
     let ((sweeps, purged), deleter) = (Default::default(), Deleter::new(upkeep.clone()));
-    let mut collector =
-        Collector { upkeep, group, collected: 0, abandoned: u64::MAX, sweeps, unswept: true, cleared, purged, deleter };
+    let mut collector = Collector { upkeep, group, collected: 0, deleted_again: 0, sweeps, cleared, purged, deleter };
     loop {
         sleep(ROUND).await;
         if let Err(fault) = collector.round().await {
@@ -88,48 +106,45 @@ pub async fn collect(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
 impl Collector {
     async fn round(&mut self) -> Outcome<()> {
         let Some(ledger) = self.upkeep.ledger.groups.leading(self.group) else { return Ok(()) };
-        let now = Instant::now();
-        if std::mem::replace(&mut self.abandoned, ledger.abandoned) != ledger.abandoned {
-            // The second is for a worker that was only paused, and uploads late.
-            self.sweeps.truncate(1);
-            self.sweeps.extend([now + SWEEP_AFTER.0, now + 10 * SWEEP_AFTER.0]);
-            self.sweeps.sort();
-            self.unswept = true;
-        }
-        self.unswept |= self.collected + RETIRED_MS < ledger.clock;
         self.upkeep.checkpoint(self.group, &ledger).await?;
+        self.sweeps.plan(&ledger, self.collected + RETIRED_MS < ledger.clock);
 
-        let (through, due) = (ledger.clock.saturating_sub(GRACE_MS), self.cleared.due(ledger.clock));
+        let (through, due) = (ledger.clock.saturating_sub(GRACE_MS), self.cleared.due(ledger.clock, |_, _| true));
         let mut purged = self.purged.clone();
-        purged.extend(due.iter().map(|(&team, &(_, at))| (team, at + 1)));
+        purged.extend(due.iter().map(|(&team, clearance)| (team, clearance.at + 1)));
         let is_before = |(at, id): &(u64, u128), all: u64, teams: &BTreeMap<TeamId, u64>| {
             *at < teams.get(&object_maker(*id).0).map_or(all, |&own| own.max(all))
         };
         let left = ledger.retired.iter().filter(|retired| !is_before(retired, self.collected, &self.purged));
         let (ripe, waiting): (Vec<_>, Vec<_>) = left.partition(|retired| is_before(retired, through, &purged));
-        self.deleter.delete(ripe.into_iter().map(|&(_, id)| id).collect()).await;
+        let waiting: BTreeSet<_> = waiting.into_iter().map(|&(_, id)| id).collect();
+
+        let may_return = ledger.may_return.iter().filter(|(_, id)| ledger.is_garbage(*id) && !waiting.contains(id));
+        let may_return = Vec::from_iter(may_return.map(|&(at, id)| (object_maker(id).0, at, id)));
+        let is_time = self.deleted_again + DELETE_AGAIN_MS <= ledger.clock;
+        let again = may_return.iter().filter(|(team, ..)| is_time || due.contains_key(team)).map(|&(.., id)| id);
+        let objects = BTreeSet::from_iter(ripe.into_iter().map(|&(_, id)| id).chain(again));
+        self.deleter.delete(objects.into_iter().map(Garbage::Object).chain(self.sweeps.take_found()).collect()).await;
         purged.retain(|_, own| *own > through);
         (self.collected, self.purged) = (through, purged);
-
-        if self.sweeps.first().is_some_and(|&due| due <= now) || (self.unswept && !due.is_empty()) {
-            let waiting: BTreeSet<_> = waiting.into_iter().map(|&(_, id)| id).collect();
-            let orphan = |id: &u128| ledger.is_garbage(*id) && !waiting.contains(id);
-            if ledger.has_had_teams() {
-                let listed = self.upkeep.cx.engine.store().list();
-                let orphans = listed.try_filter(|id| ready(orphan(id))).try_collect().await?;
-                self.deleter.delete(orphans).await;
-            }
-            self.sweeps.retain(|&due| due > now);
-            self.sweeps.extend(self.sweeps.is_empty().then_some(now + SWEEP_AFTER.1));
-            self.unswept = false;
+        if is_time {
+            self.deleted_again = ledger.clock;
         }
-        let finish = async |(team, (through, _))| {
-            if !self.deleter.is_behind(team) {
-                self.upkeep.ledger.tend(team, TeamCommand::Purged { through }).await?;
-                self.cleared.forget(team, through);
-            }
+
+        let is_settled = |team, cleared_at| {
+            let is_open = |at: u64| at <= cleared_at && ledger.clock < at + SETTLED_AFTER.as_millis() as u64;
+            due.get(&team).is_some_and(|collected| cleared_at <= collected.at)
+                && self.sweeps.have_covered(cleared_at)
+                && !self.deleter.is_behind(team)
+                && !may_return.iter().any(|&(other, at, _)| other == team && is_open(at))
+        };
+        let done = self.cleared.due(ledger.clock, is_settled);
+        self.sweeps.begin(&self.upkeep.cx, ledger, waiting);
+        let finish = async |(team, Clearance { through, except, at })| {
+            self.upkeep.ledger.tend(team, TeamCommand::Purged { through, except: except.to_vec() }).await?;
+            self.cleared.forget(team, at);
             Ok(())
         };
-        join_all(due.into_iter().map(finish)).await.into_iter().collect()
+        join_all(done.into_iter().map(finish)).await.into_iter().collect()
     }
 }

@@ -10,7 +10,9 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tidewrack_engine::Unfinished;
 use tokio::{
     sync::Semaphore,
     task::JoinSet,
@@ -28,6 +30,20 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_secs(5);
 /// How many teams' own requests may be under way. In an outage every team has one.
 const TEAMS_AT_ONCE: usize = 64;
+const ABORTS_AT_ONCE: usize = 8;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Garbage {
+    Object(u128),
+    Upload(Unfinished),
+}
+
+impl Garbage {
+    fn team(&self) -> TeamId {
+        let (Self::Object(id) | Self::Upload(Unfinished { object: id, .. })) = self;
+        object_maker(*id).0
+    }
+}
 
 pub struct Deleter {
     shared: Arc<Shared>,
@@ -37,7 +53,7 @@ pub struct Deleter {
 struct Shared {
     upkeep: Arc<Upkeep>,
     /// The garbage of the teams that have a task.
-    left: Mutex<BTreeMap<TeamId, BTreeSet<u128>>>,
+    left: Mutex<BTreeMap<TeamId, BTreeSet<Garbage>>>,
     turns: Semaphore,
 }
 
@@ -52,43 +68,51 @@ impl Deleter {
         self.shared.left.lock().contains_key(&team)
     }
 
-    /// Once this returns, each of the objects is gone or its team [is behind](Self::is_behind).
-    pub async fn delete(&mut self, mut ids: Vec<u128>) {
+    /// Once this returns, each piece is gone or its team [is behind](Self::is_behind).
+    pub async fn delete(&mut self, mut garbage: Vec<Garbage>) {
         while let Some(ended) = self.tasks.try_join_next() {
             if let Err(Ok(panic)) = ended.map_err(|error| error.try_into_panic()) {
                 resume_unwind(panic);
             }
         }
-        ids.retain(|&id| self.shared.left.lock().get_mut(&object_maker(id).0).map(|own| own.insert(id)).is_none());
-        if ids.is_empty() || matches!(timeout(PATIENCE, self.shared.delete(&ids)).await, Ok(Ok(()))) {
+        garbage.retain(|it| self.shared.left.lock().get_mut(&it.team()).map(|own| own.insert(it.clone())).is_none());
+        if garbage.is_empty() || matches!(timeout(PATIENCE, self.shared.delete(&garbage)).await, Ok(Ok(()))) {
             return;
         }
         let mut left = self.shared.left.lock();
-        for id in ids {
-            let team = object_maker(id).0;
+        for piece in garbage {
+            let team = piece.team();
             let start = || {
                 self.tasks.spawn(self.shared.clone().catch_up(team));
                 BTreeSet::new()
             };
-            left.entry(team).or_insert_with(start).insert(id);
+            left.entry(team).or_insert_with(start).insert(piece);
         }
     }
 }
 
 impl Shared {
-    async fn delete(&self, ids: &[u128]) -> Outcome<()> {
+    async fn delete(&self, garbage: &[Garbage]) -> Outcome<()> {
         let Upkeep { bucket, cx, .. } = &*self.upkeep;
         bucket.check().await?;
-        cx.engine.store().delete(ids).await?;
-        cx.metrics.deleted_objects.inc_by(ids.len() as u64);
+        let (store, mut objects, mut aborts) = (cx.engine.store(), Vec::new(), Vec::new());
+        for piece in garbage {
+            match piece {
+                Garbage::Object(id) => objects.push(*id),
+                Garbage::Upload(upload) => aborts.push(store.abort(upload)),
+            }
+        }
+        store.delete(&objects).await?;
+        stream::iter(aborts).buffered(ABORTS_AT_ONCE).try_collect::<()>().await?;
+        cx.metrics.deleted_objects.inc_by(garbage.len() as u64);
         Ok(())
     }
 
     async fn catch_up(self: Arc<Self>, team: TeamId) {
         loop {
             let turn = self.turns.acquire().await;
-            let ids = Vec::from_iter(self.left.lock()[&team].iter().copied());
-            let outcome = self.delete(&ids).await;
+            let garbage = Vec::from_iter(self.left.lock()[&team].iter().cloned());
+            let outcome = self.delete(&garbage).await;
             drop(turn);
             if let Err(fault) = outcome {
                 tracing::warn!(team, %fault, "the bucket did not delete a team's garbage, and will be asked again");
@@ -96,7 +120,7 @@ impl Shared {
                 continue;
             }
             let mut left = self.left.lock();
-            left.entry(team).or_default().retain(|id| ids.binary_search(id).is_err());
+            left.entry(team).or_default().retain(|piece| garbage.binary_search(piece).is_err());
             if left[&team].is_empty() {
                 left.remove(&team);
                 return;

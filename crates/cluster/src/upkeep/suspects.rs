@@ -53,6 +53,11 @@ impl Suspects {
         }
     }
 
+    /// The deletions of which a segment is known to be clean.
+    pub fn clean_through(&self, id: u128) -> u64 {
+        self.0.get(&id).map_or(0, |known| known.clean_through)
+    }
+
     /// Whether all segments are clean of the deletions up to this one.
     pub fn are_clean(&self, through: u64) -> bool {
         self.0.values().all(|known| known.clean_through >= through)

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::{self as index, Keep, Mark, Source, Written, directory::Directory};
@@ -17,7 +18,7 @@ use crate::{
         peer::{Call, Service},
     },
     ledger::{
-        Bounds, Inputs, Job, Listing, Outputs, Refusal, TeamCommand, TeamId, View,
+        Bounds, Command, Inputs, Job, Leftovers, Listing, Outputs, Refusal, Sealed, TeamCommand, TeamId, View,
         policy::{self, live_columns},
     },
     read::warm_outputs,
@@ -31,6 +32,16 @@ const AHEAD: Duration = Duration::from_secs(3_600);
 /// How often a job makes sure that the ledger still lists it.
 const LISTED_CHECK: Duration = Duration::from_secs(1);
 const HEAVY_BYTES: u64 = 16 << 20;
+
+/// How segments are written again.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Merge,
+    /// A merge without what only makes searches faster.
+    LeanMerge,
+    /// The spans are read and indexed anew, a part at a time.
+    Anew,
+}
 
 /// Asks a node to do a job. It answers once the job has begun, or will begin by itself.
 #[derive(Serialize, Deserialize)]
@@ -74,6 +85,7 @@ struct RunningJob {
     team: TeamId,
     inputs: Inputs,
     work: Work,
+    leftovers: Arc<Mutex<Leftovers>>,
 }
 
 impl Drop for RunningJob {
@@ -99,6 +111,7 @@ impl Worker {
             team,
             inputs: inputs.clone(),
             work: self.cx.engine.work(team, Class::Upkeep),
+            leftovers: Arc::default(),
         };
         let slot = match inputs {
             Inputs::Extent(_) => None,
@@ -140,12 +153,13 @@ impl RunningJob {
             () = self.given_up(job) => {
                 tracing::warn!(team = self.team, job, "a seal or merge was given up by the ledger, and is stopped");
                 worker.cx.metrics.failed_jobs.inc();
+                self.report_stop().await;
                 return Ok(());
             }
         };
         warm_outputs(&worker.members, &worker.cx, current.catalog(), &outputs).await;
         // The work is worth keeping through a change of leader.
-        let finish = TeamCommand::Finish { job, outputs: outputs.clone() };
+        let finish = TeamCommand::Finish { job, outputs: outputs.clone(), leftovers: self.leftovers.lock().clone() };
         while let Err(fault) = worker.ledger.propose(self.team, finish.clone()).await {
             match fault {
                 Fault::Final(Error::Unavailable(_)) => sleep(Duration::from_millis(200)).await,
@@ -193,11 +207,20 @@ impl RunningJob {
         worker.cx.metrics.failed_jobs.inc();
         worker.spare_tail(self.team, &self.inputs);
         worker.failed.lock().insert((self.team, self.inputs.clone()), Instant::now());
-        worker.ledger.propose(self.team, TeamCommand::Abort { job }).await.ok();
+        if let Err(Fault::Ledger(Refusal::NoTeam)) = worker.ledger.propose(self.team, TeamCommand::Abort { job }).await
+        {
+            self.report_stop().await;
+        }
+    }
+
+    /// A node that was paused or cut off uploads long after the sweeps that followed the end of its job, or of its team.
+    async fn report_stop(&self) {
+        let ledger = &self.worker.ledger;
+        ledger.groups.propose(ledger.group_of(self.team), Command::Stopped).await.ok();
     }
 
     fn uploader(&self, job: u64) -> Uploader {
-        Uploader::new(&self.work, self.team, job, self.worker.cx.random.number())
+        Uploader::new(&self.work, self.team, job, self.worker.cx.random.number(), self.leftovers.clone())
     }
 
     /// What a job on sources with these bounds keeps, and the sequence number through which it applies all marks.
@@ -273,38 +296,57 @@ impl RunningJob {
         metered(&self.work, memory + UPLOAD_MEMORY.min(memory), rewrite).await
     }
 
+    /// A lone segment may come from a node with more memory, or have a giant span. It must be rewritten all the same, to be rid of
+    /// what was deleted.
     async fn merge_segments(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
         let inputs: Vec<_> =
             ids.iter().map(|id| view.segments.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
+        let is_listed = |id| view.directories.values().any(|listing| listing.segments.contains(id));
+        let (mut outcome, further) = match inputs[..] {
+            [old] if old.segment.is_outdated() => return self.write_again(job, view, &inputs, Way::Anew).await,
+            // Only a rewrite clears `damaged`, once its object is back.
+            [only] if !only.damaged && !is_listed(&ids[0]) => {
+                (self.remake_filter(job, &only.segment).await, &[Way::LeanMerge, Way::Anew])
+            }
+            [_] => (self.write_again(job, view, &inputs, Way::Merge).await, &[Way::LeanMerge, Way::Anew]),
+            _ => return self.write_again(job, view, &inputs, Way::Merge).await,
+        };
+        for &way in further {
+            if let Err(Fault::Final(Error::Invalid(_))) = outcome {
+                tracing::info!(team = self.team, job, "a segment is rewritten in a way that takes less memory");
+                outcome = self.write_again(job, view, &inputs, way).await;
+            }
+        }
+        outcome
+    }
+
+    async fn write_again(&self, job: u64, view: &View, inputs: &[&Arc<Sealed>], way: Way) -> Outcome<Outputs> {
+        let ids: Vec<_> = inputs.iter().map(|sealed| sealed.id()).collect();
         let bounds: Vec<_> = inputs.iter().map(|sealed| sealed.bounds()).collect();
         let segments: Arc<[_]> = inputs.iter().map(|sealed| sealed.segment.clone()).collect();
         let stored = segments.iter().map(|segment| segment.object.len).sum();
         // The marks are gathered, sorted and reported, which makes three copies.
         let marks: usize = bounds.iter().map(|&bounds| view.marks_within(bounds).count()).sum();
-        let allowance = self.worker.caps.memory;
-        if let [only] = &segments[..]
-            && !only.is_outdated()
-            // Only a rewrite clears that, once its object is back.
-            && !inputs[0].damaged
-            && !view.directories.values().any(|listing| listing.segments.contains(&only.object.id))
-        {
-            return self.remake_filter(job, only).await;
-        }
-        let (is_rewrite, memory) = match &segments[..] {
-            [old] if old.is_outdated() => {
-                (true, index::rewrite_memory(old.spans as usize, old.text_bytes as usize, allowance))
-            }
-            _ => (false, index::merge_memory_within(&segments, allowance)),
+        let allowance = match way {
+            // What it has to spare goes to its filter.
+            Way::LeanMerge => self.worker.cx.engine.shares().largest / 3 * 2,
+            _ => self.worker.caps.memory,
+        };
+        let memory = match way {
+            Way::Merge => index::merge_memory_within(&segments, allowance),
+            Way::LeanMerge => index::lean_merge_memory(&segments, allowance),
+            Way::Anew => index::rewrite_memory(segments[0].spans as usize, segments[0].text_bytes as usize, allowance),
         };
         let merge = |io: Arc<_>| {
             let (segments, (mut keep, marked_through)) = (segments.clone(), self.keep(view, &bounds, None));
-            keep.filters = own_filters(view, ids);
+            (keep.memory, keep.is_lean) = (allowance, way == Way::LeanMerge);
+            keep.filters = own_filters(view, &ids);
             keep.is_interim = policy::is_interim(view, &segments, &self.worker.caps);
             let mut out = self.uploader(job);
             async move {
-                let written = match is_rewrite {
-                    true => Source::Segment(&segments[0]).rewrite(&*io, &keep, memory, &mut out).await?,
-                    false => index::merge(&*io, &segments, &keep, &mut out).await?,
+                let written = match way {
+                    Way::Anew => Source::Segment(&segments[0]).rewrite(&*io, &keep, memory, &mut out).await?,
+                    _ => index::merge(&*io, &segments, &keep, &mut out).await?,
                 };
                 out.stored().await.map(|()| (written, marked_through))
             }

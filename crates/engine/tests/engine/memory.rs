@@ -198,3 +198,14 @@ async fn one_step_at_a_time_borrows_more_than_its_share_once_there_is_room() {
     drop(request);
     assert_eq!(seal.await.unwrap().bytes(), 400 * MIB, "nothing else would free the tails");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rewrite_that_borrows_leaves_seals_their_memory() {
+    let engine = engine(limits());
+    let (work, sealing) = (|| engine.work(1, Class::Upkeep), engine.shares().sealing);
+    let rewrite = work().reserve_step(300 * MIB).await.unwrap();
+    let seal = work().reserve_step(sealing).now_or_never().unwrap().unwrap();
+    assert_eq!((rewrite.bytes(), seal.bytes()), (300 * MIB, sealing));
+    drop(seal);
+    assert!(work().reserve_step(300 * MIB).now_or_never().is_none(), "one borrows at a time");
+}

@@ -60,7 +60,7 @@ impl Keys {
         Keys::within(tokens_at_most, usize::MAX)
     }
 
-    /// Like [`Keys::new`], but it stays within `memory` if that is at least [`Keys::least_memory`]. The less it has,
+    /// Like [`Keys::new`], but it stays within `memory` if that is at least [`Keys::bare_memory`]. The less it has,
     /// the slower it is, and in the end the more false positives its filter gives.
     pub fn within(tokens_at_most: u64, memory: usize) -> Keys {
         let fits = |&scale: &usize| memory_at(scale, tokens_at_most) <= memory;
@@ -94,7 +94,12 @@ impl Keys {
     /// The least memory in which typical text still gets a filter that is worth having.
     pub fn least_memory(tokens_at_most: u64) -> usize {
         let for_quality = usize::try_from(tokens_at_most).unwrap_or(usize::MAX);
-        for_quality.clamp(memory_at(*SCALES.start(), tokens_at_most), Keys::memory(tokens_at_most))
+        for_quality.clamp(Keys::bare_memory(tokens_at_most), Keys::memory(tokens_at_most))
+    }
+
+    /// The least memory for a filter at all. It may rule out next to nothing.
+    pub fn bare_memory(tokens_at_most: u64) -> usize {
+        memory_at(*SCALES.start(), tokens_at_most)
     }
 
     /// What [`Keys::add_run`] needs to know of a token, or of its term.

@@ -66,8 +66,12 @@ pub fn merge_memory_within(inputs: &[Segment], allowance: usize) -> usize {
     if positions_at_most(inputs) >= MAX_POSITIONS.into() {
         return usize::MAX;
     }
-    let shares = Shares::of(inputs, allowance);
-    shares.opened + shares.claimed()
+    Shares::of(inputs, allowance, false).all()
+}
+
+/// The same with [`Keep::is_lean`]. Its least does not grow with the number of tokens.
+pub fn lean_merge_memory(inputs: &[Segment], allowance: usize) -> usize {
+    Shares::of(inputs, allowance, true).all()
 }
 
 /// The filter that a segment made of these needs.
@@ -92,19 +96,23 @@ struct Shares {
     fixed: usize,
     keys: usize,
     read_ahead: usize,
+    /// The budget for grams, and the text within which repeats are looked for.
+    gram_bytes: usize,
+    remembered: u64,
 }
 
 impl Shares {
-    fn of(inputs: &[Segment], allowance: usize) -> Shares {
+    fn of(inputs: &[Segment], allowance: usize, is_lean: bool) -> Shares {
         let sum = |of: fn(&Segment) -> u64| inputs.iter().map(of).sum::<u64>() as usize;
         let largest_block = inputs.iter().map(|input| input.layout.largest_block as usize).max().unwrap_or(0);
         let pieces = sum(|input| input.layout.pieces.into());
         let (positions, rows) = (positions_at_most(inputs), sum(|input| input.spans.into()));
+        let (gram_bytes, remembered) =
+            if is_lean { (0, 0) } else { (grams::budget(inputs), sum(|input| input.text_bytes) as u64) };
         // The table of written pieces is gone before the holders are built.
-        let text_pass = text::memory(pieces, sum(|input| input.text_bytes) as u64)
-            + 8 * sum(|input| input.layout.footer_len.into());
+        let text_pass = text::memory(pieces, remembered) + 8 * sum(|input| input.layout.footer_len.into());
         let mut tables_pass = HolderWriter::MEMORY + 3 * holders_len(inputs) / 2;
-        let mut grams = grams::budget(inputs);
+        let mut grams = gram_bytes;
         if grams > 0 {
             grams += grams::memory(largest_block);
             tables_pass += held_len(inputs) + sets::Room::new(positions, holders_len(inputs)).memory(rows);
@@ -121,14 +129,19 @@ impl Shares {
         let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
         // With less than two bytes a token the filter is both slow and coarse, and a smaller merge is the better choice.
         let keys = (2 * tokens as usize).min(AMPLE_KEYS).clamp(Keys::least_memory(tokens), Keys::memory(tokens));
+        let keys = if is_lean { Keys::bare_memory(tokens) } else { keys };
         let read_ahead = READ_AHEAD.0.min(streamed);
-        let mut shares = Shares { opened, fixed, keys, read_ahead };
-        let spare = allowance.saturating_sub(opened + shares.claimed());
+        let mut shares = Shares { opened, fixed, keys, read_ahead, gram_bytes, remembered };
+        let spare = allowance.saturating_sub(shares.all());
         shares.read_ahead = (read_ahead + spare / 8).min(READ_AHEAD.1).min(streamed);
-        let spare = allowance.saturating_sub(opened + shares.claimed());
+        let spare = allowance.saturating_sub(shares.all());
         let enough = Keys::memory(tokens).min(Keys::least_memory(tokens) + 8 * tokens as usize);
         shares.keys = keys.saturating_add(spare).min(enough).max(keys);
         shares
+    }
+
+    fn all(&self) -> usize {
+        self.opened + self.claimed()
     }
 
     fn claimed(&self) -> usize {
@@ -170,7 +183,7 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     if merge_memory(inputs) == usize::MAX {
         return Err(Error::Outgrown(usize::MAX));
     }
-    let shares = Shares::of(inputs, keep.memory);
+    let shares = Shares::of(inputs, keep.memory, keep.is_lean);
     let _claim = Claim::new(io, shares.claimed())?;
     let mut newest_first: Vec<&Segment> = inputs.iter().collect();
     newest_first.sort_by_key(|input| Reverse((input.last_start, input.last_saved)));
@@ -188,12 +201,13 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
         return Ok(written);
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
-    let budget = keep.gram_bytes.unwrap_or_else(|| grams::budget(inputs));
+    let budget = keep.gram_bytes.unwrap_or(shares.gram_bytes);
     let commonest = terms::commonest(&readers, Keys::common_words(u64::MAX)).await;
     let heritage = Heritage::settle(&readers, &census.inputs, &commonest, keep, &mut writer.keys).await?;
     // An interim segment is small enough that the lists of pairs are short.
     let mut grams = Collector::new(&commonest, budget, !keep.is_interim);
-    let (remaps, positions) = text::copy(&readers, &census.inputs, &heritage, grams.as_mut(), &mut writer).await?;
+    let (remaps, positions) =
+        text::copy(&readers, &census.inputs, &heritage, grams.as_mut(), shares.remembered, &mut writer).await?;
     if grams.is_none() {
         terms::merge(&readers, (&remaps, positions), None, None, &mut writer).await?;
     }

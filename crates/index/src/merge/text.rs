@@ -152,16 +152,18 @@ struct Copier<'a> {
     ranks: Vec<u8>,
 }
 
-/// Writes the output's text. Returns where each input's positions went, and how many positions there are.
+/// Writes the output's text, without repeats within about `remembered` bytes.
+/// Returns where each input's positions went, and how many positions there are.
 pub(super) async fn copy<I: Io>(
     opened: &Inputs<'_, I>,
     kept: &[Kept],
     heritage: &Heritage<'_>,
     grams: Option<&mut Collector>,
+    remembered: u64,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<(Vec<Remap>, u32)> {
     let pieces: usize = opened.readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
-    let generation = generation(opened.readers.iter().map(|reader| reader.segment.text_bytes).sum());
+    let generation = generation(remembered);
     let young = HashMap::with_capacity_and_hasher(pieces.min(generation), Default::default());
     let seed = foldhash::quality::RandomState::default().hash_one(0);
     let seen = Seen { young, old: HashMap::default(), generation, seed, key: Vec::new() };

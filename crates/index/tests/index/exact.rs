@@ -8,7 +8,7 @@ use tidewrack_index::directory::{Directory, Lookup};
 use tidewrack_index::{
     Error, Filter, Fingerprint, Keep, Mark, Order, Saved, Search, Segment, Source, Tail, Visible, Written,
 };
-use tidewrack_index::{merge, merge_memory_within, seal};
+use tidewrack_index::{lean_merge_memory, merge, merge_memory_within, seal};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Comparison, Equality, Fields, Phrase, Query, Traces};
 use tidewrack_spans::text::cut;
@@ -200,6 +200,7 @@ impl Case {
             gram_bytes: [None, Some(300), Some(5_000), Some(1 << 20)][self.rng().usize(..4)],
             filters: Vec::new(),
             is_interim: self.rng().bool(),
+            is_lean: false,
         }
     }
 
@@ -326,6 +327,12 @@ impl Case {
         let keep = Keep { filters, ..self.keep() };
         let (written, cost) = self.shelf.measure(merge(&self.shelf, &segments, &keep, &mut self.shelf.output()));
         assert!(cost.memory <= merge_memory_within(&segments, keep.memory));
+        if self.last_saved.is_multiple_of(3) {
+            let keep = Keep { is_lean: true, gram_bytes: None, ..keep.clone() };
+            let (written, cost) = self.shelf.measure(merge(&self.shelf, &segments, &keep, &mut self.shelf.output()));
+            assert!(cost.memory <= lean_merge_memory(&segments, keep.memory));
+            return self.check_written(written.unwrap(), &copies, &keep);
+        }
         self.check_written(written.unwrap(), &copies, &keep)
     }
 }

@@ -92,6 +92,9 @@ impl Case {
 
         let (first, last) = (&spans[0], &spans[spans.len() - 1]);
         assert_eq!(self.merge("deleting it", std::slice::from_ref(&sealed), first).spans as usize, spans.len() - 1);
+        let lean = Keep { deleted: vec![last.key.trace], memory: 0, is_lean: true, ..Keep::default() };
+        let rewrite = async |mut meter: &Meter| merge(meter, std::slice::from_ref(&sealed), &lean, &mut meter).await;
+        assert_eq!(self.run("lean", 0, rewrite).unwrap().segments[0].0.spans as usize, spans.len() - 1);
         let rest = self.merge("deleting another", &[sealed], last);
         let mut tail = Tail::new();
         self.meter.run(async {

@@ -24,6 +24,7 @@ impl From<&old::Ledger> for Ledger {
             clock: old.clock,
             durable: old.durable,
             abandoned: old.abandoned,
+            may_return: Default::default(),
             retired: Arc::new(old.retired.clone()),
             allowance: old.allowance,
             room: None,

@@ -7,6 +7,7 @@ use tidewrack_engine::Work;
 use tidewrack_index::{Burial, Mark};
 use tidewrack_spans::TraceId;
 
+use super::stuck::Stuck;
 use crate::{
     base::{
         fault::{Fault, Outcome},
@@ -37,7 +38,7 @@ pub struct Progress {
 
 impl Progress {
     /// An epoch may begin from a checkpoint that lacks the latest burials.
-    fn keep_to(&mut self, view: &View) {
+    pub fn keep_to(&mut self, view: &View) {
         if self.epoch != view.epoch() {
             *self = Progress { epoch: view.epoch(), ..Progress::default() };
         }
@@ -45,7 +46,7 @@ impl Progress {
 }
 
 /// The traces of the deletions after `since` and up to `through`, sorted.
-fn deleted(view: &View, since: u64, through: u64) -> Arc<[TraceId]> {
+pub fn deleted(view: &View, since: u64, through: u64) -> Arc<[TraceId]> {
     view.purging.iter().filter(|&(_, &number)| since < number && number <= through).map(|(&trace, _)| trace).collect()
 }
 
@@ -105,13 +106,20 @@ impl Upkeep {
 
     /// A deletion is buried when, in one view, no extent is older than it and every segment has its trace only in dead rows.
     /// Every later segment is made of those, or of extents in which the ledger marked the trace's spans as never saved.
-    pub(super) async fn bury_deletions(&self, view: &View, progress: &mut Progress, work: &Work) -> Outcome<()> {
+    pub(super) async fn bury_deletions(
+        &self,
+        view: &View,
+        progress: &mut Progress,
+        stuck: &Stuck,
+        work: &Work,
+    ) -> Outcome<()> {
         progress.keep_to(view);
         let (Progress { goal, suspects, .. }, before) = (progress, view.settings.buried_through);
         let reachable = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
-        // A damaged segment may hold up the goal for good, and the other segments must not wait for it.
-        let damaged = view.segments.values().any(|sealed| sealed.damaged);
-        if damaged || view.purging.values().all(|number| *number <= before || number > goal) {
+        // A segment that is stuck may hold up the goal for good, and the others must not wait for it.
+        if view.segments.keys().any(|&id| stuck.has(id))
+            || view.purging.values().all(|number| *number <= before || number > goal)
+        {
             *goal = reachable;
         }
         let through = reachable.min(*goal);

@@ -3,30 +3,37 @@
 mod allowance;
 mod burial;
 mod repair;
+mod stuck;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewrack_engine::Class;
+use tidewrack_engine::{Class, Work};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use self::{allowance::Allowance, burial::can_forget};
-use super::{Upkeep, collector::Cleared, suspects::Step};
+use self::{allowance::Allowance, burial::can_forget, stuck::Stuck};
+use super::{
+    Upkeep,
+    collector::{Clearance, Cleared},
+    suspects::Step,
+};
 use crate::{
     base::fault::Outcome,
     ledger::{Inputs, MAX_PURGING, Sealed, TeamId, View},
 };
 
 const ROUND: Duration = Duration::from_secs(2);
-/// A try that fails has read much of the object, and has the bucket swept.
-const RETRY_DAMAGED: Duration = Duration::from_secs(300);
 const REWRITES_PER_ROUND: usize = 32;
 
 /// What a leader remembers of one team.
 struct Team {
     burial: burial::Progress,
     allowance: Allowance,
-    retried: Instant,
+    stuck: Stuck,
 }
 
 /// Each team takes its turns by itself, so that one whose reads hang delays no other.
@@ -47,7 +54,7 @@ pub async fn purge(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
             _ = rounds.tick() => for view in upkeep.ledger.led_views(group) {
                 if view.settings.deleted {
                     teams.remove(&view.team);
-                } else if let Some(team) = teams.entry(view.team).or_insert_with(|| Some(Team::new())).take() {
+                } else if let Some(team) = teams.entry(view.team).or_insert_with(|| Some(Team::new(&view))).take() {
                     turns.push(turn(view, team));
                 }
             },
@@ -57,8 +64,8 @@ pub async fn purge(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
 }
 
 impl Team {
-    fn new() -> Team {
-        Team { burial: Default::default(), allowance: Allowance::new(Instant::now()), retried: Instant::now() }
+    fn new(view: &View) -> Team {
+        Team { burial: Default::default(), allowance: Allowance::new(Instant::now()), stuck: Stuck::new(view) }
     }
 }
 
@@ -69,18 +76,21 @@ impl Upkeep {
         if !led.settings.lost.is_empty() || may_decide {
             return self.repair(led.team).await;
         }
-        if team.retried.elapsed() > RETRY_DAMAGED {
-            // An operator may have put an object back. If so its segment can be rewritten, and the new one is not damaged.
-            for sealed in led.segments.values().filter(|sealed| sealed.damaged) {
-                self.rewrite(led, sealed).await.ok();
+        team.stuck.update(led);
+        // An operator may have put an object back. If so its segment can be rewritten, and the new one is not damaged.
+        for sealed in led.segments.values().filter(|sealed| sealed.damaged) {
+            if !team.stuck.is_resting(sealed.id()) {
+                self.rewrite(led, sealed, team).await.ok();
             }
-            team.retried = Instant::now();
         }
         let (work, latest) = (self.cx.engine.work(led.team, Class::Upkeep), async || self.views.latest(led.team).await);
         let mut outcome = Ok(());
         if !led.purging.is_empty() {
-            outcome = self.bury_deletions(&latest().await?.view, &mut team.burial, &work).await;
-            self.remove_deleted(&latest().await?.view, team, cleared).await;
+            outcome = self.bury_deletions(&latest().await?.view, &mut team.burial, &team.stuck, &work).await;
+            let view = latest().await?.view;
+            team.burial.keep_to(&view);
+            self.remove_deleted(&view, team).await;
+            self.clear(&view, team, cleared, &work).await;
         }
         if led.marks.len() > 0 || led.segments.values().any(|sealed| can_forget(led, sealed)) {
             self.bury_marks(&latest().await?.view, &mut team.burial, &work).await?;
@@ -89,35 +99,56 @@ impl Upkeep {
     }
 
     /// Rewrites the segments that hold deleted traces, those of the oldest deletions first. A rewrite drops all that were deleted
-    /// before it, so the longer a segment waits the fewer it needs. A deletion that is buried and in no segment any more is cleared, and
-    /// the collector finishes it.
-    async fn remove_deleted(&self, view: &View, team: &mut Team, cleared: &Cleared) {
+    /// before it, so the longer a segment waits the fewer it needs. Those that have failed come last, and only a first try is charged.
+    async fn remove_deleted(&self, view: &View, team: &mut Team) {
         let segments = || view.segments.values();
-        let holders = segments().filter(|sealed| sealed.segment.dead.has_deleted());
-        let through = holders.map(|sealed| sealed.purged_through).fold(view.settings.buried_through, u64::min);
-        let before = cleared.through(view.team);
-        if view.purging.values().any(|&number| before < number && number <= through)
-            && let Some(ledger) = self.ledger.groups.leading(self.ledger.group_of(view.team))
-        {
-            cleared.add(view.team, through, ledger.clock);
-        }
-
         let (busy, unread) = (view.busy(), team.burial.suspects.due(Step::Rewrite, view.deletions));
         let may_hold = |sealed: &&Arc<Sealed>| sealed.segment.dead.has_deleted() || unread.contains_key(&sealed.id());
         let mut holders = Vec::from_iter(segments().filter(may_hold));
-        holders.retain(|sealed| !busy.contains(&sealed.id()) && !sealed.damaged);
-        holders.sort_by_key(|sealed| sealed.purged_through);
+        holders.retain(|sealed| !busy.contains(&sealed.id()) && !sealed.damaged && !team.stuck.is_resting(sealed.id()));
+        holders.sort_by_key(|sealed| (team.stuck.has(sealed.id()), sealed.purged_through));
         team.allowance.earn(Instant::now(), segments().map(|sealed| sealed.segment.object.len).sum());
         // Waiting must not have further deletions refused.
         let is_urgent = view.purging.len() > MAX_PURGING / 2;
         for sealed in holders.into_iter().take(REWRITES_PER_ROUND) {
-            if (is_urgent || team.allowance.has_any()) && self.rewrite(view, sealed).await.is_ok() {
+            if team.stuck.has(sealed.id()) {
+                self.rewrite(view, sealed, team).await.ok();
+            } else if (is_urgent || team.allowance.has_any()) && self.rewrite(view, sealed, team).await.is_ok() {
                 team.allowance.spend(sealed.segment.object.len);
             }
         }
     }
 
-    async fn rewrite(&self, view: &View, sealed: &Sealed) -> Outcome<()> {
-        self.assign_merge(view, Inputs::Segments(vec![sealed.id()])).await
+    /// Hands the deletions whose traces are in no extent or segment to the collector. They go in order, except that a segment
+    /// that is stuck keeps back only those that it may hold.
+    async fn clear(&self, view: &View, team: &mut Team, cleared: &Cleared, work: &Work) {
+        let (buried, suspects) = (view.settings.buried_through, &team.burial.suspects);
+        let clean_through = |sealed: &Sealed| match sealed.segment.dead.has_deleted() {
+            true => sealed.purged_through,
+            false => sealed.purged_through.max(buried).max(suspects.clean_through(sealed.id())),
+        };
+        let (stuck, others): (Vec<_>, Vec<_>) = view.segments.values().partition(|sealed| team.stuck.has(sealed.id()));
+        let sealed = view.extents.values().map(|extent| extent.deletions).fold(view.deletions, u64::min);
+        let through = others.into_iter().map(|sealed| clean_through(sealed)).fold(sealed, u64::min);
+        let mut except = BTreeSet::new();
+        for sealed in stuck {
+            except.extend(team.stuck.held_by(view, sealed.id(), (clean_through(sealed), through), work).await);
+        }
+        let last = cleared.last(view.team);
+        let is_new = |(trace, &number): (_, &u64)| {
+            let is_known = |last: &Clearance| number <= last.through && last.except.binary_search(trace).is_err();
+            number <= through && !except.contains(trace) && !last.as_ref().is_some_and(is_known)
+        };
+        if view.purging.iter().any(is_new)
+            && let Some(ledger) = self.ledger.groups.leading(self.ledger.group_of(view.team))
+        {
+            cleared.add(view.team, Clearance { through, except: except.into_iter().collect(), at: ledger.clock });
+        }
+    }
+
+    async fn rewrite(&self, view: &View, sealed: &Sealed, team: &mut Team) -> Outcome<()> {
+        self.assign_merge(view, Inputs::Segments(vec![sealed.id()])).await?;
+        team.stuck.tried(sealed);
+        Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! A deletion costs the segments that hold its trace, and no others. A late replacement costs none.
 
+mod erasure;
+
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},

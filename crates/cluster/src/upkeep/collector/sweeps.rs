@@ -1,0 +1,102 @@
+//! Lists the bucket for garbage whose names the ledger does not have: what jobs left behind, and what it has forgotten.
+//!
+//! A sweep runs beside the collector's rounds, so a slow one holds up only the deletions that depend on it.
+
+use std::{collections::BTreeSet, panic::resume_unwind, sync::Arc, time::Duration};
+
+use futures::{TryStreamExt, future::ready};
+use tidewrack_engine::StoreError;
+use tokio::{task::JoinSet, time::Instant};
+
+use super::SETTLED_AFTER;
+use crate::{base::Context, ledger::Ledger, upkeep::deleter::Garbage};
+
+/// The seconds after a job was given up at which the bucket is swept again, for an upload that lands late. S3 refuses one
+/// that is over 15 minutes old.
+const AGAIN_AFTER: [u64; 4] = [80, 200, 500, 1_000];
+/// It is swept this often anyway.
+const EVERY: Duration = Duration::from_secs(3_600);
+
+/// What a sweep found, and whether it saw all.
+type Found = (Vec<Garbage>, Result<(), StoreError>);
+
+#[derive(Default)]
+pub struct Sweeps {
+    /// The ledger's count of jobs that left something behind, and its clock, in the last round.
+    seen: Option<(u64, u64)>,
+    /// Garbage may have been left from a reading of the clock on, and only a sweep that begins at an instant or later settles that.
+    doubts: Vec<(u64, Instant)>,
+    planned: BTreeSet<Instant>,
+    running: JoinSet<(Instant, Found)>,
+}
+
+impl Sweeps {
+    /// Plans the sweeps that a round's state calls for. A new leader does not know when a job was last given up.
+    pub fn plan(&mut self, ledger: &Ledger, has_forgotten: bool) {
+        let (now, before) = (Instant::now(), self.seen.replace((ledger.abandoned, ledger.clock)));
+        if before.is_none_or(|(abandoned, _)| abandoned != ledger.abandoned) {
+            // The next one stays, or jobs that keep failing would put it off for ever.
+            let next = self.planned.first().copied().filter(|&next| next < now + SETTLED_AFTER);
+            let again = AGAIN_AFTER.map(|seconds| now + Duration::from_secs(seconds));
+            self.planned = next.into_iter().chain([now + SETTLED_AFTER]).chain(again).collect();
+            self.doubts.push((before.map_or(0, |(_, clock)| clock), now + SETTLED_AFTER));
+        }
+        if has_forgotten && before.is_some() {
+            self.planned.insert(now);
+            self.doubts.push((0, now));
+        }
+    }
+
+    /// Whether all that was left behind by this reading of the clock has been [taken](Self::take_found).
+    pub fn have_covered(&self, clock: u64) -> bool {
+        self.doubts.iter().all(|&(since, _)| since > clock)
+    }
+
+    /// Begins a sweep if one is due. The bucket's checkpoint must need no garbage of this state.
+    pub fn begin(&mut self, cx: &Arc<Context>, ledger: Ledger, spared: BTreeSet<u128>) {
+        let (cx, began) = (cx.clone(), Instant::now());
+        if self.running.is_empty() && self.planned.first().is_some_and(|&due| due <= began) {
+            self.running.spawn(async move { (began, sweep(&cx, &ledger, &spared).await) });
+        }
+    }
+
+    /// The garbage of a sweep that has ended. One that failed stays due.
+    pub fn take_found(&mut self) -> Vec<Garbage> {
+        let (began, (garbage, outcome)) = match self.running.try_join_next() {
+            Some(Ok(ended)) => ended,
+            Some(Err(error)) if error.is_panic() => resume_unwind(error.into_panic()),
+            _ => return Vec::new(),
+        };
+        match outcome {
+            Ok(()) => {
+                self.doubts.retain(|&(_, from)| from > began);
+                self.planned.retain(|&due| due > began);
+                self.planned.extend(self.planned.is_empty().then_some(began + EVERY));
+            }
+            Err(error) => tracing::warn!(%error, "a sweep of the bucket failed, and will be tried again"),
+        }
+        garbage
+    }
+}
+
+async fn sweep(cx: &Context, ledger: &Ledger, spared: &BTreeSet<u128>) -> Found {
+    let (store, mut garbage) = (cx.engine.store(), Vec::new());
+    if !ledger.has_had_teams() {
+        return (garbage, Ok(()));
+    }
+    // Uploads come first, since one that is completed meanwhile turns into an object.
+    let uploads = store.unfinished().await.map(|listing| {
+        cx.metrics.uploads_unlisted.set(listing.refusal.is_some().into());
+        if let Some(refusal) = listing.refusal {
+            let advice = "Allow s3:ListBucketMultipartUploads, or deleted spans may stay in them";
+            tracing::warn!(refusal, "the store does not list unfinished uploads. {advice}");
+        }
+        garbage.extend(listing.uploads.into_iter().filter(|it| ledger.is_garbage(it.object)).map(Garbage::Upload));
+    });
+    let note = |id| {
+        garbage.extend((ledger.is_garbage(id) && !spared.contains(&id)).then_some(Garbage::Object(id)));
+        ready(Ok(()))
+    };
+    let objects = store.list().try_for_each(note).await;
+    (garbage, uploads.and(objects))
+}

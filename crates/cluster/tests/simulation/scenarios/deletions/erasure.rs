@@ -1,0 +1,172 @@
+//! Deleted and expired spans leave the bucket in the stated time, and whatever holds up one deletion holds up no other.
+
+use object_store::{ObjectStoreExt, path::Path};
+
+use super::*;
+use crate::bucket::Bucket;
+
+/// Longer than the sweeps that follow an election.
+const SETTLED_MS: u64 = 1_100_000;
+
+impl World {
+    async fn pending(&self) -> u64 {
+        self.team_statuses().await[0].deletions_pending
+    }
+
+    async fn until_pending(&self, count: u64) {
+        let is_done = async || (self.pending().await == count).then_some(());
+        self.until_within(seconds(60), "deletions are done", is_done).await;
+    }
+
+    async fn delete_trace(&self, number: u64) {
+        self.until("it is deleted", async || self.delete(TEAM, &self.any(), trace(number)).await.then_some(())).await;
+    }
+
+    /// Seals two traces from this number on, and returns their segment.
+    async fn seal_pair(&self, first: u64) -> Path {
+        let before = self.bucket.data().await;
+        self.save(TEAM, &[first, first + 1].map(|number| Version::new(number, 1, number))).await;
+        self.flush().await;
+        let new = self.bucket.data().await.into_iter().filter(|object| !before.contains(object));
+        new.map(|object| object.location).min_by_key(|path| path.filename().map(String::from)).unwrap()
+    }
+
+    async fn has(&self, path: &Path) -> bool {
+        self.bucket.objects().head(path).await.is_ok()
+    }
+
+    async fn until_gone(&self, path: &Path, within: u64) {
+        self.until_within(seconds(within), "an object is gone", async || (!self.has(path).await).then_some(())).await;
+    }
+
+    async fn put_back(&self, from: &Bucket, path: &Path) {
+        let bytes = from.objects().get(path).await.unwrap().bytes().await.unwrap();
+        self.bucket.objects().put(path, bytes.into()).await.unwrap();
+    }
+
+    /// Removes a segment that holds this trace, which is then deleted. Returns the bucket as it was.
+    async fn lose(&self, segment: &Path, number: u64) -> Bucket {
+        let intact = self.bucket.copy();
+        self.bucket.objects().delete(segment).await.unwrap();
+        self.restart_all().await;
+        self.delete_trace(number).await;
+        self.until("the damage is listed", async || self.team_statuses().await[0].damaged_objects.pop()).await;
+        intact
+    }
+}
+
+#[test]
+fn an_upload_without_an_answer_is_looked_for_before_a_deletion_ends_and_long_after() {
+    play(1, calm(), async |world| {
+        wait(SETTLED_MS).await;
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        let (segment, ()) = tokio::join!(world.seal_pair(1), async {
+            world.until_held().await;
+            wait(1_500).await;
+            world.bucket.release();
+        });
+        let sent = world.bucket.copy();
+        world.delete_trace(1).await;
+        world.until_gone(&segment, 60).await;
+        world.put_back(&sent, &segment).await;
+        world.until_pending(0).await;
+        assert!(!world.has(&segment).await);
+        for _ in 0..3 {
+            world.restart_all().await;
+            wait(250_000).await;
+            world.put_back(&sent, &segment).await;
+            world.until_gone(&segment, 25).await;
+        }
+    });
+}
+
+#[test]
+fn a_sweep_that_hangs_holds_up_no_deletion_that_needs_none() {
+    play(1, calm(), async |world| {
+        let segment = world.seal_pair(1).await;
+        wait(100_000).await;
+        world.bucket.hold(|verb, path| verb == Verb::List && path == "data");
+        let is_held = async || {
+            wait(1_000).await;
+            world.bucket.is_holding().then_some(())
+        };
+        world.until_within(seconds(200), "a sweep begins", is_held).await;
+        world.delete_trace(1).await;
+        world.until_pending(0).await;
+        assert!(!world.has(&segment).await);
+    });
+}
+
+#[test]
+fn what_was_retired_just_before_a_long_outage_is_deleted_after_it() {
+    play(1, calm(), async |world| {
+        wait(SETTLED_MS).await;
+        let segment = world.seal_pair(1).await;
+        world.seal_each(2..=4).await;
+        world.until_segments(1).await;
+        // The merge of their directories must not fail in the outage, and have the bucket swept.
+        world
+            .until("merges end", async || (world.team_statuses().await[0].compactions_pending == 0).then_some(()))
+            .await;
+        world.bucket.outage(seconds(400)).await;
+        assert!(world.has(&segment).await && world.total("failed_jobs") == 0);
+        world.until_gone(&segment, 60).await;
+    });
+}
+
+#[test]
+fn a_damaged_segment_keeps_only_its_own_deletions_pending() {
+    play(1, calm(), async |world| {
+        let (damaged, sound) = (world.seal_pair(1).await, world.seal_pair(3).await);
+        let intact = world.lose(&damaged, 1).await;
+        for number in [3, 2].into_iter().chain(100..140) {
+            world.delete_trace(number).await;
+        }
+        world.until_pending(2).await;
+        assert!(!world.has(&sound).await);
+        wait(100_000).await;
+        assert_eq!(world.pending().await, 2);
+        world.put_back(&intact, &damaged).await;
+        assert_eq!(world.spans().await, [Version::new(4, 1, 4)]);
+        world.until_gone(&damaged, 360).await;
+        world.until_pending(0).await;
+        assert_eq!(world.spans().await, [Version::new(4, 1, 4)]);
+    });
+}
+
+#[test]
+fn a_segment_whose_rewrite_keeps_failing_keeps_only_its_own_deletions_pending() {
+    play(1, calm(), async |world| {
+        let (failing, sound) = (world.seal_pair(1).await, world.seal_pair(3).await);
+        world.any().caches.set(Some(false));
+        world.restart_all().await;
+        // Its first rewrite fails for the upload, and all later ones for its reads.
+        world.bucket.corrupt_uploads(1.0);
+        world.delete_trace(1).await;
+        world.until("a rewrite fails", async || (world.total("failed_jobs") > 0).then_some(())).await;
+        let name = failing.to_string();
+        world.bucket.hold(move |verb, path| verb == Verb::Get && path == name);
+        world.bucket.corrupt_uploads(0.0);
+        world.delete_trace(3).await;
+        let is_done = async || (world.pending().await == 1).then_some(());
+        world.until_within(seconds(120), "the later deletion is done", is_done).await;
+        assert!(world.has(&failing).await && !world.has(&sound).await);
+        world.bucket.release();
+        world.until_gone(&failing, 120).await;
+        world.until_pending(0).await;
+        assert_eq!(world.spans().await, [2, 4].map(|number| Version::new(number, 1, number)));
+    });
+}
+
+#[test]
+fn restarts_do_not_put_off_the_retry_of_a_damaged_segment() {
+    play(1, calm(), async |world| {
+        let segment = world.seal_pair(1).await;
+        world.put_back(&world.lose(&segment, 1).await, &segment).await;
+        for _ in 0..5 {
+            world.restart_all().await;
+            wait(60_000).await;
+        }
+        assert!(!world.has(&segment).await && world.pending().await == 0);
+    });
+}
