@@ -6,7 +6,7 @@ import shutil
 import threading
 import time
 
-from rig import background, expect, takes
+from rig import background, expect, takes, wait
 from rig.api import ADMIN
 from rig.client import call
 from rig.otlp import NOW, SECOND, batch, request, span
@@ -154,3 +154,19 @@ def test_spans_that_every_holder_has_survive_the_loss_of_the_ledger_nodes(rig):
     site.must("accept-loss", "--yes", node=3)
     got = [survivor.count(key, "unsealed") for key in keys]
     expect(got == [10] * 8, f"of 80 unsealed spans that three remaining nodes held, the teams have {got}")
+
+
+@takes(45)
+def test_a_loss_is_accepted_through_the_folder_while_up_waits(rig):
+    site = rig.site()
+    folder = site.dir / "up"
+    site.start_up()
+    site.must("team", "create", "acme", "--dir", folder)
+    site.must("flush", "--dir", folder)
+    site.stop("up")
+    shutil.rmtree(folder / "node-0")
+    site.start_up()
+    assert wait(lambda: "accept-loss" in site.log("up"), 60)
+    accepted = site.cli("accept-loss", "--yes", "--dir", folder)
+    expect(accepted.returncode == 0, f"accept-loss says: {accepted.stderr!r}")
+    assert b"acme" in site.must("status", "--dir", folder)
