@@ -1,5 +1,7 @@
 //! The pages of one search, each as large as the cluster allows.
 
+use std::cell::Cell;
+
 use anyhow::Result;
 use reqwest::{Method, RequestBuilder};
 
@@ -16,29 +18,36 @@ pub struct Pages<'a> {
     search: Search,
     /// How many more hits are wanted, until the last page has come.
     left: Option<usize>,
+    /// The size of the next page, and the most that is not known to be too large.
     size: usize,
+    most: usize,
 }
 
 impl<'a> Pages<'a> {
     pub fn new(client: &'a Client, search: Search, limit: usize) -> Self {
-        Pages { client, search, left: Some(limit), size: PAGE }
+        Pages { client, search, left: Some(limit), size: PAGE, most: PAGE }
     }
 
     pub fn are_all_read(&self) -> bool {
         self.left.is_none()
     }
 
-    /// The next page. One that is refused for its size is asked for again with fewer hits.
+    /// The next page. Each further try asks for fewer hits, since a node that lacks the memory for them may only say that it is busy.
     pub async fn next(&mut self, with: impl Fn(RequestBuilder) -> RequestBuilder) -> Result<SearchResults> {
-        let left = self.left.unwrap_or(0);
+        let (left, asked) = (self.left.unwrap_or(0), Cell::new(None));
+        let request = |request| {
+            asked.set(Some(asked.get().map_or(self.size.min(left), |last: usize| last.div_ceil(8))));
+            with(request).json(&Search { limit: asked.get(), ..self.search.clone() })
+        };
         let page: SearchResults = loop {
-            let limit = self.size.min(left);
-            self.search.limit = Some(limit);
-            match self.client.ask(Method::POST, &["search"], |it| with(it).json(&self.search), Reply::json).await {
-                Err(error) if limit > 1 && error.to_string().contains(FEWER_HITS) => self.size = limit.div_ceil(8),
-                page => break page?,
+            match (self.client.ask(Method::POST, &["search"], &request, Reply::json).await, asked.get()) {
+                (Err(error), Some(limit @ 2..)) if error.to_string().contains(FEWER_HITS) => {
+                    self.most = limit.div_ceil(8)
+                }
+                (page, _) => break page?,
             }
         };
+        self.size = self.most.min(2 * asked.get().unwrap_or(PAGE));
         self.search.cursor = page.next_cursor.clone();
         self.left = left.checked_sub(page.hits.len()).filter(|&left| left > 0 && page.next_cursor.is_some());
         Ok(page)

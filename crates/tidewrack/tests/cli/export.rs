@@ -149,6 +149,27 @@ fn a_404_that_is_not_about_the_trace_is_a_failure() {
 }
 
 #[test]
+fn pages_shrink_for_a_node_that_is_only_ever_busy_for_large_ones() {
+    use axum::{Json, http::StatusCode, routing::post};
+    use serde_json::json;
+
+    let reply = with_traces(1).json(&["search", "heron"]);
+    let search = async move |Json(search): Json<Value>| match search["limit"].as_u64() {
+        Some(..=200) => (StatusCode::OK, Json(reply)),
+        _ => {
+            let error = json!({"code": "overloaded", "message": "overloaded", "retry_after_ms": 1});
+            (StatusCode::TOO_MANY_REQUESTS, Json(json!({"error": error})))
+        }
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, axum::Router::new().route("/v1/search", post(search))).into_future());
+    let output = tidewrack().args(["search", "heron", "-n", "50000", "--url", &url, "--key", "any"]).output();
+    assert!(succeeds(output.unwrap()).contains(&id(1)));
+}
+
+#[test]
 fn more_traces_than_a_page_holds_are_all_written_in_order() {
     let cluster = with_traces(10_003);
     assert!(

@@ -289,6 +289,12 @@ mod tests {
     }
 
     #[test]
+    fn lines_that_are_all_cut_alike_are_each_read_once() {
+        let line = "{\"resourceSpans\":[\n";
+        assert_eq!(split(line.repeat(3).as_bytes()), format!("1:{line}|2:{line}|3:{line}"));
+    }
+
+    #[test]
     fn a_cut_at_any_byte_is_named_and_spares_the_other_documents() {
         let request = |n| serde_json::json!({"resource_spans": [{"a": [{"b": "x\"{y"}, {"n": n}]}]});
         for pretty in [false, true] {

@@ -112,6 +112,10 @@ impl<R: BufRead> JsonDocuments<R> {
             match byte {
                 0 => return broken(at - 1),
                 b'{' if !b"[,:".contains(&last) => return broken(at - 1),
+                // Lines that are all cut alike would otherwise each be read to the end of the file.
+                b'{' if depth > 0 && self.text[at - 2] == b'\n' && self.starts_request(at - 1)? => {
+                    return broken(at - 1);
+                }
                 b'{' => depth += 1,
                 b'}' if depth == 1 => return Ok(End { at, is_closed: true }),
                 b'}' => depth -= 1,
