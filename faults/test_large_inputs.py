@@ -97,10 +97,9 @@ def test_spans_with_wide_maps_pass_between_nodes(rig):
     expect(read.ok and write.ok, f"the gateway answered the read with {read.status}, and the write with {write}")
 
 
-@bug(75)
 @takes(30)
 def test_the_grpc_exporter_delivers_a_large_span_from_afar(rig):
-    """A stream's window stays at 64 KiB, so 20 MB take 320 round trips of 40 ms, past the SDK's 10 s."""
+    """With a window of 64 KiB, 20 MB would take 320 round trips of 40 ms, past the SDK's 10 s."""
     # Imported late: gRPC starts threads, which the tests that fork must not inherit.
     from opentelemetry.exporter.otlp.proto.grpc.trace_exporter import OTLPSpanExporter as Grpc
     from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter as Http

@@ -10,7 +10,6 @@ use std::{
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use tidewrack_spans::otlp::MAX_REQUEST_BYTES;
 
 use super::{
@@ -28,7 +27,7 @@ static DRAINING: AtomicU32 = AtomicU32::new(0);
 /// A request's body.
 pub struct Upload {
     /// `None` once it has ended or failed.
-    open: Option<(Incoming, Busy)>,
+    open: Option<(axum::body::Body, Busy)>,
     debts: Vec<Debt>,
     received: usize,
     toll: Option<Toll>,
@@ -48,7 +47,7 @@ pub enum Unread {
 }
 
 impl Upload {
-    pub fn new(body: Incoming, busy: Busy, toll: Option<Toll>, unread: Unread) -> Upload {
+    pub fn new(body: axum::body::Body, busy: Busy, toll: Option<Toll>, unread: Unread) -> Upload {
         Upload { open: (!body.is_end_stream()).then_some((body, busy)), debts: Vec::new(), received: 0, toll, unread }
     }
 
@@ -72,9 +71,9 @@ impl Upload {
 
 impl Body for Upload {
     type Data = Bytes;
-    type Error = hyper::Error;
+    type Error = axum::Error;
 
-    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, hyper::Error>>> {
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let this = self.get_mut();
         let Some((body, busy)) = &mut this.open else { return Poll::Ready(None) };
         if this.unread == Unread::DrainIfStarted {

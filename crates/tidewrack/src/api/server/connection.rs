@@ -12,18 +12,14 @@ use std::{
     time::Duration,
 };
 
-use axum::http::{Request, Response, Version, header};
+use axum::{
+    BoxError,
+    http::{Request, Response, Version, header},
+};
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use hyper::{
-    body::{Body, Incoming},
-    server::conn::{http1, http2},
-    service::Service,
-};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
-    service::TowerToHyperService,
-};
+use hyper::{body::Body, server::conn::http1, service::Service};
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use tidewrack_engine::Class;
 use tokio::{
     net::TcpStream,
@@ -33,6 +29,7 @@ use tokio::{
 use super::{
     PATIENCE, QUANTUM, Server,
     bodies::{Download, Unread, Upload},
+    http2,
     lobby::Client,
     socket::{Socket, Stream},
     toll::Toll,
@@ -44,8 +41,6 @@ const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
 const TICK: Duration = Duration::from_secs(1);
 /// How long an idle connection that was told to go away may still start a request.
 const FAREWELL: Duration = Duration::from_millis(250);
-const MAX_STREAMS: u32 = 256;
-const ABANDONED_CALLS: usize = 4_096;
 /// Enough of the HTTP/2 preface to tell it from any HTTP/1 request.
 const PREFACE: &[u8; 4] = b"PRI ";
 
@@ -128,27 +123,14 @@ async fn serve_http1(socket: Socket, server: Arc<Server>) -> Option<Socket> {
     Some(socket)
 }
 
-async fn serve_http2(socket: Socket, server: &Arc<Server>) {
+async fn serve_http2(mut socket: Socket, server: &Arc<Server>) {
     let client = Arc::new(Client::default());
     let routes = Routes::new(server, &client, &socket);
-    let mut connection = http2::Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
-        .max_concurrent_streams(MAX_STREAMS)
-        .initial_stream_window_size(server.window)
-        // Any less, and streams that wait at the door could stop those that are through it.
-        .initial_connection_window_size(MAX_STREAMS * server.window)
-        .max_frame_size(QUANTUM as u32)
-        .max_send_buf_size(2 * QUANTUM)
-        // Data still in flight for a refused request counts as an error, and overload makes many of those.
-        .max_local_error_reset_streams(None)
-        // A node that wakes from a pause finds every call that its clients gave up meanwhile. Over this, the connection
-        // is closed with an error that SDKs take as final for the calls that still wait.
-        .max_pending_accept_reset_streams(ABANDONED_CALLS)
-        .serve_connection(TokioIo::new(socket), routes);
-    drive(&mut connection, http2::Connection::graceful_shutdown, None, &client, server).await;
+    let mut connection = http2::Connection::new(&mut socket, routes, server);
+    drive(&mut connection, http2::Connection::wind_down, None, &client, server).await;
 }
 
-/// Polls a hyper connection until it ends, or must be dropped, or (returning true) can be parked. Only HTTP/1 can, and
+/// Polls a connection until it ends, or must be dropped, or (returning true) can be parked. Only HTTP/1 can, and
 /// passes its socket's `blocked` flag.
 async fn drive<C: Future + Unpin>(
     connection: &mut C,
@@ -207,7 +189,7 @@ async fn drive<C: Future + Unpin>(
 }
 
 /// The router, with bodies that report to the connection.
-struct Routes {
+pub struct Routes {
     server: Arc<Server>,
     client: Arc<Client>,
     unframed: Arc<AtomicBool>,
@@ -219,12 +201,12 @@ impl Routes {
     }
 }
 
-impl Service<Request<Incoming>> for Routes {
+impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Request<B>> for Routes {
     type Response = Response<Download>;
     type Error = Infallible;
     type Future = BoxFuture<'static, Result<Response<Download>, Infallible>>;
 
-    fn call(&self, request: Request<Incoming>) -> Self::Future {
+    fn call(&self, request: Request<B>) -> Self::Future {
         let busy = self.client.busy();
         let unread = match request.version() {
             Version::HTTP_2 => Unread::Abandon,
@@ -236,7 +218,7 @@ impl Service<Request<Incoming>> for Routes {
             Some(Toll::new(&self.server, authorization, class))
         });
         let unframed = (request.version() == Version::HTTP_10).then(|| self.unframed.clone());
-        let request = request.map(|body| Upload::new(body, self.client.busy(), up, unread));
+        let request = request.map(|body| Upload::new(axum::body::Body::new(body), self.client.busy(), up, unread));
         let response = TowerToHyperService::new(self.server.router.clone()).call(request);
         Box::pin(async move {
             let response = response.await?;

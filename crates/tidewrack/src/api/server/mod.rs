@@ -9,10 +9,14 @@
 
 mod bodies;
 mod connection;
+mod http2;
 mod lobby;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod toll;
+mod windows;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -27,6 +31,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use super::bouncer::Bouncer;
 use lobby::Lobby;
 pub use tls::Tls;
+use windows::{Spare, WIDE};
 
 /// The unit of progress and of buffer space: about the most that one debt keeps in memory.
 pub const QUANTUM: usize = 64 << 10;
@@ -48,8 +53,9 @@ pub struct Server {
     tls: Option<Tls>,
     lobby: Lobby,
     parked: Lobby,
-    /// What an HTTP/2 client may send before its request has a permit, and in one round trip after.
+    /// What an HTTP/2 client may send before its request has a permit.
     window: u32,
+    spare: Arc<Spare>,
     stopping: CancellationToken,
     metrics: Metrics,
 }
@@ -82,8 +88,9 @@ impl Server {
         let most_parked = (files - OTHER_FILES.min(files / 2)).min(memory / PARKED_BYTES);
         let parked = Lobby::new(most_parked, metrics.parked.clone());
         // The door lets about a thousand requests wait.
-        let window = (memory / 1024).clamp(QUANTUM, 1 << 20) as u32;
-        Server { router, bouncer, tls, lobby, parked, window, stopping: CancellationToken::new(), metrics }
+        let window = (memory / 1024).clamp(QUANTUM, WIDE as usize) as u32;
+        let spare = Spare::new((memory / 4).min(256 << 20));
+        Server { router, bouncer, tls, lobby, parked, window, spare, stopping: CancellationToken::new(), metrics }
     }
 
     /// Serves until `shutdown`, then lets the requests in flight finish.

@@ -1,0 +1,70 @@
+//! The windows of HTTP/2, as a client sees them.
+
+use std::future::pending;
+
+use axum::{body::Body, http::Request, routing::post};
+use bytes::Bytes;
+use futures::{FutureExt, TryStreamExt};
+use h2::{
+    Reason, SendStream,
+    client::{Builder, ResponseFuture, SendRequest},
+};
+use tokio::{net::TcpStream, time::sleep};
+
+use super::*;
+
+/// It has narrow windows of a quantum, and 2 MiB to spare.
+async fn connect() -> SendRequest<Bytes> {
+    let read = async |body: Body| body.into_data_stream().try_for_each(async |_| Ok(())).await.unwrap();
+    let router =
+        Router::new().route("/read", post(read)).route("/wait", post(async |_body: Body| pending::<()>().await));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    tokio::spawn(Server::new(router, None, None, 8 << 20, Metrics::default()).run(vec![listener], pending()));
+    let (client, connection) = Builder::new().max_send_buffer_size(8 << 20).handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
+async fn open(client: &SendRequest<Bytes>, path: &str) -> (ResponseFuture, SendStream<Bytes>) {
+    let request = Request::post(format!("http://test{path}")).body(()).unwrap();
+    client.clone().ready().await.unwrap().send_request(request, false).unwrap()
+}
+
+async fn until_window_is(client: &SendRequest<Bytes>, window: usize, mut meanwhile: impl FnMut()) {
+    for _ in 0..3000 {
+        let (_reply, mut probe) = open(client, "/wait").await;
+        probe.reserve_capacity(4 << 20);
+        meanwhile();
+        sleep(Duration::from_millis(10)).await;
+        if probe.capacity() == window {
+            return;
+        }
+    }
+    panic!("the window never became {window}");
+}
+
+#[tokio::test]
+async fn windows_are_wide_only_beside_a_long_body_and_waiting_streams_get_only_what_is_spare() {
+    let client = connect().await;
+    let zeros = |len| Bytes::from(vec![0; len]);
+    // Two wide windows fit in the spare memory. The last round needs what the others have given back.
+    for streams in [2, 3, 2] {
+        until_window_is(&client, QUANTUM, || {}).await;
+        let (reply, mut long) = open(&client, "/read").await;
+        until_window_is(&client, WIDE as usize, || long.send_data(zeros(QUANTUM), false).unwrap()).await;
+
+        let mut waiting = Vec::new();
+        for _ in 0..streams {
+            let (reply, mut body) = open(&client, "/wait").await;
+            body.send_data(zeros(WIDE as usize), false).unwrap();
+            waiting.push((reply, body));
+        }
+        // Streams take turns, so all of that has arrived long before this has.
+        long.send_data(zeros(16 << 20), true).unwrap();
+        assert_eq!(reply.await.unwrap().status(), 200);
+        let refusal =
+            waiting.iter_mut().find_map(|(reply, _)| reply.now_or_never()).map(|reply| reply.unwrap_err().reason());
+        assert_eq!(refusal, (streams > 2).then_some(Some(Reason::REFUSED_STREAM)));
+    }
+}
