@@ -61,7 +61,7 @@ struct Api {
     key_lookups: Arc<Semaphore>,
 }
 
-/// Serves until `shutdown` ends, then stops accepting and gives the requests in flight ten seconds to finish.
+/// Serves until `shutdown` ends, then stops accepting and lets the requests in flight finish.
 pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()>) -> io::Result<()> {
     let Config { listeners, admin_token, tls, mut registry } = config;
     let own = registry.sub_registry_with_prefix("tidewrack_http");

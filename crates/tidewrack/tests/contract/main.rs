@@ -29,6 +29,7 @@ mod scans;
 mod search;
 mod spans;
 mod steps;
+mod stopping;
 mod streams;
 mod tools;
 mod traces;

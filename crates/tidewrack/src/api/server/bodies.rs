@@ -2,7 +2,10 @@
 
 use std::{
     pin::Pin,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -13,7 +16,7 @@ use http_body_util::BodyExt;
 use tidewrack_spans::otlp::MAX_REQUEST_BYTES;
 
 use super::{
-    QUANTUM, SMALL_BODY,
+    QUANTUM, SMALL_BODY, Server,
     lobby::{Busy, Debt},
     toll::Toll,
 };
@@ -32,6 +35,7 @@ pub struct Upload {
     received: usize,
     toll: Option<Toll>,
     unread: Unread,
+    server: Arc<Server>,
 }
 
 /// What becomes of a body that its handler leaves unread.
@@ -47,8 +51,15 @@ pub enum Unread {
 }
 
 impl Upload {
-    pub fn new(body: axum::body::Body, busy: Busy, toll: Option<Toll>, unread: Unread) -> Upload {
-        Upload { open: (!body.is_end_stream()).then_some((body, busy)), debts: Vec::new(), received: 0, toll, unread }
+    pub fn new(body: axum::body::Body, busy: Busy, toll: Option<Toll>, unread: Unread, server: Arc<Server>) -> Upload {
+        Upload {
+            open: (!body.is_end_stream()).then_some((body, busy)),
+            debts: Vec::new(),
+            received: 0,
+            toll,
+            unread,
+            server,
+        }
     }
 
     async fn drain(mut self) {
@@ -56,7 +67,7 @@ impl Upload {
         let _draining = scopeguard::guard((), |()| _ = DRAINING.fetch_sub(1, Relaxed));
         let mut rested_at = 0;
         // Well past the limit, so that a client whose request is too large gets to hear that.
-        while self.received < 4 * MAX_REQUEST_BYTES && self.frame().await.is_some() {
+        while self.received < 4 * MAX_REQUEST_BYTES && !self.server.has_given_notice() && self.frame().await.is_some() {
             let others = DRAINING.load(Relaxed) - 1;
             if let Some((_, busy)) =
                 self.open.as_ref().filter(|_| others > 0 && self.received > rested_at + DRAIN_STEP.0)
@@ -121,7 +132,10 @@ impl Drop for Upload {
         let Some((body, busy)) = self.open.take() else { return };
         match tokio::runtime::Handle::try_current() {
             Ok(runtime) if self.unread == Unread::Drain => {
-                drop(runtime.spawn(Upload::new(body, busy, self.toll.take(), Unread::Abandon).drain()));
+                drop(
+                    runtime
+                        .spawn(Upload::new(body, busy, self.toll.take(), Unread::Abandon, self.server.clone()).drain()),
+                );
             }
             _ => busy.0.left_mid_body(),
         }
@@ -133,6 +147,7 @@ pub struct Download {
     body: axum::body::Body,
     /// What is left of the body's current frame.
     rest: Bytes,
+    sent: usize,
     /// Open while hyper is not asking for more, which it doesn't when the client isn't reading.
     debt: Option<Debt>,
     toll: Option<Toll>,
@@ -153,7 +168,7 @@ impl AsRef<[u8]> for Unsent {
 
 impl Download {
     pub fn new(body: axum::body::Body, busy: Busy, toll: Option<Toll>) -> Download {
-        Download { body, rest: Bytes::new(), debt: Some(busy.0.debt()), toll, busy }
+        Download { body, rest: Bytes::new(), sent: 0, debt: Some(busy.0.debt()), toll, busy }
     }
 }
 
@@ -178,6 +193,10 @@ impl Body for Download {
         let bytes =
             if this.rest.len() > QUANTUM { this.rest.split_to(QUANTUM) } else { std::mem::take(&mut this.rest) };
         this.debt = Some(this.busy.0.debt());
+        this.sent += bytes.len();
+        if this.sent > QUANTUM {
+            this.busy.0.sent_long_reply();
+        }
         this.toll.iter_mut().for_each(|toll| toll.add(bytes.len()));
         Poll::Ready(Some(Ok(Frame::data(Bytes::from_owner(Unsent { bytes, _debt: this.busy.0.debt() })))))
     }

@@ -41,6 +41,8 @@ const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
 const TICK: Duration = Duration::from_secs(1);
 /// How long an idle connection that was told to go away may still start a request.
 const FAREWELL: Duration = Duration::from_millis(250);
+/// How long a stopping node waits for an HTTP/2 client to take the end of a reply from the socket.
+const LONGEST_LINGER: Duration = Duration::from_secs(60);
 /// Enough of the HTTP/2 preface to tell it from any HTTP/1 request.
 const PREFACE: &[u8; 4] = b"PRI ";
 
@@ -114,7 +116,7 @@ async fn serve_http1(socket: Socket, server: Arc<Server>) -> Option<Socket> {
         .header_read_timeout(None)
         .max_buf_size(QUANTUM)
         .serve_connection(TokioIo::new(socket), routes);
-    if !drive(&mut connection, http1::Connection::graceful_shutdown, Some(&blocked), &client, &server).await {
+    if !drive(&mut connection, http1::Connection::graceful_shutdown, true, &blocked, &client, &server).await {
         return None;
     }
     let parts = connection.into_parts();
@@ -124,18 +126,24 @@ async fn serve_http1(socket: Socket, server: Arc<Server>) -> Option<Socket> {
 }
 
 async fn serve_http2(mut socket: Socket, server: &Arc<Server>) {
-    let client = Arc::new(Client::default());
+    let (client, blocked) = (Arc::new(Client::default()), socket.blocked.clone());
     let routes = Routes::new(server, &client, &socket);
     let mut connection = http2::Connection::new(&mut socket, routes, server);
-    drive(&mut connection, http2::Connection::wind_down, None, &client, server).await;
+    drive(&mut connection, http2::Connection::wind_down, false, &blocked, &client, server).await;
+    drop(connection);
+    // The client answers data with window updates. One that met a closed socket would reset it, and lose what it still holds.
+    if server.stopping.is_cancelled() && client.activity().has_long_reply {
+        _ = timeout(LONGEST_LINGER, socket.linger(PATIENCE)).await;
+    }
 }
 
-/// Polls a connection until it ends, or must be dropped, or (returning true) can be parked. Only HTTP/1 can, and
-/// passes its socket's `blocked` flag.
+/// Polls a connection until it ends, or must be dropped, or (returning true) can be parked. Only HTTP/1 can.
+/// `blocked` is its socket's flag.
 async fn drive<C: Future + Unpin>(
     connection: &mut C,
     wind_down: fn(Pin<&mut C>),
-    blocked: Option<&AtomicBool>,
+    can_park: bool,
+    blocked: &AtomicBool,
     client: &Arc<Client>,
     server: &Server,
 ) -> bool {
@@ -159,13 +167,14 @@ async fn drive<C: Future + Unpin>(
                 idle_since = now;
             }
             let reusable = idle && activity.served && !activity.mid_body && !closing;
-            if reusable && blocked.is_some_and(|blocked| !blocked.load(Ordering::Relaxed)) {
+            let is_flushed = !blocked.load(Ordering::Relaxed);
+            if reusable && can_park && is_flushed {
                 return Poll::Ready(true);
             }
             let evicted = client.take_eviction();
             server.metrics.evicted.inc_by(evicted.into());
             // An idle HTTP/2 client is told to go away, so that it loses no request that it is just sending.
-            let ask_nicely = idle && blocked.is_none() && !closing;
+            let ask_nicely = idle && !can_park && !closing;
             if evicted && !ask_nicely {
                 return Poll::Ready(false);
             }
@@ -177,7 +186,9 @@ async fn drive<C: Future + Unpin>(
                 cx.waker().wake_by_ref();
             }
             let waiting_since = if idle && !ask_nicely { Some(idle_since) } else { activity.oldest_debt };
-            if waiting_since.is_none_or(|since| now < since + if idle && closing { FAREWELL } else { PATIENCE }) {
+            if waiting_since
+                .is_none_or(|since| now < since + if idle && closing && is_flushed { FAREWELL } else { PATIENCE })
+            {
                 seat.update(activity.debts + usize::from(idle && !closing), !ticked);
                 return Poll::Pending;
             }
@@ -218,7 +229,8 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
             Some(Toll::new(&self.server, authorization, class))
         });
         let unframed = (request.version() == Version::HTTP_10).then(|| self.unframed.clone());
-        let request = request.map(|body| Upload::new(axum::body::Body::new(body), self.client.busy(), up, unread));
+        let request = request
+            .map(|body| Upload::new(axum::body::Body::new(body), self.client.busy(), up, unread, self.server.clone()));
         let response = TowerToHyperService::new(self.server.router.clone()).call(request);
         Box::pin(async move {
             let response = response.await?;

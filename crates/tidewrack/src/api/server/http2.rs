@@ -30,6 +30,7 @@ const ABANDONED_CALLS: usize = 4_096;
 pub struct Connection<'a> {
     stage: Stage<'a>,
     routes: Routes,
+    server: &'a Server,
     windows: Arc<Windows>,
     /// What the client was last told.
     window: u32,
@@ -42,7 +43,7 @@ enum Stage<'a> {
 }
 
 impl<'a> Connection<'a> {
-    pub fn new(socket: &'a mut Socket, routes: Routes, server: &Server) -> Self {
+    pub fn new(socket: &'a mut Socket, routes: Routes, server: &'a Server) -> Self {
         let handshake = Builder::new()
             .max_concurrent_streams(MAX_STREAMS)
             .max_header_list_size(MAX_HEAD)
@@ -61,6 +62,7 @@ impl<'a> Connection<'a> {
         Connection {
             stage: Stage::Greeting(handshake.into()),
             routes,
+            server,
             windows,
             window: server.window,
             is_winding_down: false,
@@ -90,8 +92,13 @@ impl Future for Connection<'_> {
                 connection.graceful_shutdown();
             }
             while let Poll::Ready(call) = connection.poll_accept(cx)? {
-                let Some((request, reply)) = call else { return Poll::Ready(Ok(())) };
-                start(request, reply, &this.routes, &this.windows);
+                let Some((request, mut reply)) = call else { return Poll::Ready(Ok(())) };
+                // h2 takes new calls until the client confirms that it was told to go away.
+                if this.server.has_given_notice() {
+                    reply.send_reset(Reason::REFUSED_STREAM);
+                } else {
+                    start(request, reply, &this.routes, &this.windows);
+                }
             }
             // It fails until the client has confirmed the last change, which wakes this task.
             let window = this.windows.review();

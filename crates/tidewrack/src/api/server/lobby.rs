@@ -37,6 +37,8 @@ pub struct Activity {
     pub busy: usize,
     /// A request's body was left half read, so the next bytes are not the start of a request.
     pub mid_body: bool,
+    /// A reply was so long that its client may need a while for what the socket still holds of it.
+    pub has_long_reply: bool,
     pub debts: usize,
     pub oldest_debt: Option<Instant>,
 }
@@ -69,6 +71,10 @@ impl Client {
 
     pub fn left_mid_body(&self) {
         self.state.lock().activity.mid_body = true;
+    }
+
+    pub fn sent_long_reply(&self) {
+        self.state.lock().activity.has_long_reply = true;
     }
 
     /// Whether the lobby has put it out since the last call.

@@ -18,14 +18,18 @@ mod tls;
 mod toll;
 mod windows;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::Router;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::Instant};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::bouncer::Bouncer;
@@ -43,8 +47,6 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 const PARKED_BYTES: usize = 2048;
 /// Files that parked connections leave for busy ones, the store, peers and the disk.
 const OTHER_FILES: usize = 6144;
-/// How long requests in flight get to finish at shutdown.
-const GRACE: Duration = Duration::from_secs(10);
 
 /// What all connections share.
 pub struct Server {
@@ -57,6 +59,7 @@ pub struct Server {
     window: u32,
     spare: Arc<Spare>,
     stopping: CancellationToken,
+    stopping_since: OnceLock<Instant>,
     metrics: Metrics,
 }
 
@@ -90,10 +93,22 @@ impl Server {
         // The door lets about a thousand requests wait.
         let window = (memory / 1024).clamp(QUANTUM, WIDE as usize) as u32;
         let spare = Spare::new((memory / 4).min(256 << 20));
-        Server { router, bouncer, tls, lobby, parked, window, spare, stopping: CancellationToken::new(), metrics }
+        Server {
+            router,
+            bouncer,
+            tls,
+            lobby,
+            parked,
+            window,
+            spare,
+            stopping: CancellationToken::new(),
+            stopping_since: OnceLock::new(),
+            metrics,
+        }
     }
 
-    /// Serves until `shutdown`, then lets the requests in flight finish.
+    /// Serves until `shutdown`, then lets the requests in flight finish. Their own deadlines, and the patience with their
+    /// clients, end those that make no progress.
     pub async fn run(
         self,
         listeners: Vec<std::net::TcpListener>,
@@ -108,12 +123,18 @@ impl Server {
             tasks.spawn(accept(TcpListener::from_std(listener)?, server.clone(), tasks.clone()));
         }
         shutdown.await;
+        server.stopping_since.get_or_init(Instant::now);
         server.stopping.cancel();
         tasks.close();
-        if tokio::time::timeout(GRACE, tasks.wait()).await.is_err() {
-            tracing::warn!(connections = tasks.len(), "stopping with requests still in flight");
+        while tokio::time::timeout(PATIENCE, tasks.wait()).await.is_err() {
+            tracing::info!(connections = tasks.len(), "waiting for requests in flight before stopping");
         }
         Ok(())
+    }
+
+    /// Whether clients have had time to hear that it is stopping. What is not a request in flight then holds it up no longer.
+    fn has_given_notice(&self) -> bool {
+        self.stopping_since.get().is_some_and(|since| since.elapsed() > PATIENCE)
     }
 }
 

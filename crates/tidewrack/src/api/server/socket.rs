@@ -74,6 +74,14 @@ impl Socket {
         self.stream.flush().await
     }
 
+    /// Ends the sending half, and throws away what arrives until the client closes its own or is silent for `patience`.
+    pub async fn linger(&mut self, patience: Duration) {
+        _ = self.shutdown().await;
+        while let Ok(Ok(())) = tokio::time::timeout(patience, self.read_ahead()).await {
+            self.unread = Bytes::new();
+        }
+    }
+
     fn reset_on_close(&mut self, resets: bool) -> io::Result<()> {
         if std::mem::replace(&mut self.resets, resets) == resets {
             return Ok(());
