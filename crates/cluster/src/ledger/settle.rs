@@ -46,6 +46,14 @@ impl Account {
             let others = self.view.extents.iter().filter(|(id, _)| parts.iter().all(|part| part.extent != **id));
             BTreeSet::from_iter(others.flat_map(|(_, extent)| extent.sequences()))
         });
+        // And these may be given up with their segments.
+        let damaged = LazyCell::new(|| {
+            Vec::from_iter(self.view.segments.values().filter(|sealed| sealed.damaged).map(|sealed| sealed.bounds()))
+        });
+        let is_safe = |start: u64, saved: u64| {
+            let within = |value, (first, last)| (first..=last).contains(&value);
+            !doubtful.contains(&saved) && !damaged.iter().any(|it| within(start, it.starts) && within(saved, it.saved))
+        };
         // Until a loss is mended, a stray may yet replace a copy, and a mark may hide it for nothing.
         let is_mended = settings.strays.is_empty() && settings.undecided.is_empty();
         let (mut all_fates, mut marks) = (Vec::new(), Vec::new());
@@ -63,9 +71,7 @@ impl Account {
                     _ if self.deleted.contains(&key.trace) => Fate::Loses,
                     (Some(copy), _) if copy.version.end > version.end => Fate::Loses,
                     (Some(copy), None) if copy.version == version => Fate::Loses,
-                    (Some(copy), Some(_))
-                        if copy.version == version && is_mended && !doubtful.contains(&copy.saved) =>
-                    {
+                    (Some(copy), Some(_)) if copy.version == version && is_mended && is_safe(key.start, copy.saved) => {
                         Fate::Repeats
                     }
                     (Some(copy), Some(seen)) if copy.version.end == version.end && copy.version != version => {

@@ -170,7 +170,8 @@ impl Segment {
         Ok(blocks)
     }
 
-    /// For each key, the copy with the greatest end time and then sequence number, if the segment holds any.
+    /// For each key, the copy with the greatest end time and then sequence number, of those that are not known to be replaced.
+    /// A replacement may have been given up since, and then nothing stands.
     pub async fn standing(&self, io: &impl Io, keys: &[SpanKey]) -> Result<Vec<Option<Saved>>> {
         let mut standing: Vec<Option<Saved>> = vec![None; keys.len()];
         let in_range = |(key, _): &(SpanKey, usize)| self.may_start_within(&(key.start..=key.start));
@@ -181,13 +182,16 @@ impl Segment {
         budget::sort(&mut wanted).await;
         let reader = SegmentReader::open(io, self).await?;
         let blocks = reader.blocks_at(wanted.iter().map(|(key, _)| key.start));
+        let _claim = Claim::new(io, self.dead.memory())?;
+        let dead = Vec::from_iter(self.dead.iter().map(|(row, _)| row));
         let look = |number, bytes: &Bytes| {
-            let block = reader.row_block(number, bytes)?;
-            for row in (0..block.rows()).map(|row| block.row(row)) {
-                let row = row?;
+            let (block, before) = (reader.row_block(number, bytes)?, reader.footer.index(Table::Rows).key(number));
+            for place in 0..block.rows() {
+                let row = block.row(place)?;
+                let stands = || row.replaced == 0 && dead.binary_search(&(before + place)).is_err();
                 let first = partition_point(wanted.len() as u32, |at| wanted[at as usize].0 < row.key) as usize;
                 for &(_, index) in wanted[first..].iter().take_while(|(key, _)| *key == row.key) {
-                    if standing[index].is_none_or(|best| (best.end, best.saved) < (row.end, row.saved)) {
+                    if stands() && standing[index].is_none_or(|best| (best.end, best.saved) < (row.end, row.saved)) {
                         standing[index] = Some(Saved { end: row.end, saved: row.saved, digest: row.digest });
                     }
                 }

@@ -270,17 +270,18 @@ impl Case {
         assert_eq!(segment.input_bytes, copies.iter().map(|copy| copy.span.body.len() as u64).sum::<u64>());
 
         let mut best: BTreeMap<SpanKey, Saved> = BTreeMap::new();
-        for Copy { span, saved, .. } in copies {
+        for Copy { span, saved, .. } in copies.iter().filter(|copy| copy.replaced.is_none()) {
             if best.get(&span.key).is_none_or(|best| (best.end, best.saved) < (span.end, *saved)) {
                 best.insert(span.key, Saved { end: span.end, saved: *saved, digest: span.digest() });
             }
         }
+        let held = std::collections::BTreeSet::from_iter(copies.iter().map(|copy| copy.span.key));
         let keys: Vec<SpanKey> = self.all.iter().map(|copy| copy.span.key).collect();
         let standing = self.shelf.run(segment.standing(&self.shelf, &keys)).unwrap();
         for (key, standing) in keys.iter().zip(standing) {
             assert_eq!(standing.as_ref(), best.get(key));
             let suspects = self.shelf.run(segment.suspects(&self.shelf, &[Fingerprint::of(key)])).unwrap();
-            assert_eq!(suspects == [0], best.contains_key(key));
+            assert_eq!(suspects == [0], held.contains(key));
         }
     }
 
