@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 
 use super::{
-    Done, Ledger, Part, Refusal, TeamId, VOID, View, account::Account, commit::Context, object_maker, settle::Origin,
+    Change, Done, Extent, Ledger, Part, Refusal, TeamId, VOID, View, account::Account, commit::Context, object_maker,
+    settle::Origin,
 };
 
 /// What the remaining nodes hold of a group's teams.
@@ -64,7 +65,8 @@ impl View {
 }
 
 impl Ledger {
-    /// Lists the strays that nodes hold, and gives up those of an earlier loss that none does any more.
+    /// Lists the strays that nodes hold, and gives up those of an earlier loss that none does any more. Whoever has batches of
+    /// a listed extent becomes a holder of it.
     pub(super) fn list_strays(&mut self, holdings: &Holdings) {
         for (&team, name) in &holdings.foundlings {
             if !self.accounts.contains_key(&team) && !self.names.contains_key(name) {
@@ -73,8 +75,9 @@ impl Ledger {
             }
         }
         for (&team, account) in &mut self.accounts {
+            let held = holdings.extents.range((team, 0)..=(team, u64::MAX));
             let (view, mut strays) = (&account.view, BTreeMap::new());
-            for (&(_, extent), (batches, holders)) in holdings.extents.range((team, 0)..=(team, u64::MAX)) {
+            for (&(_, extent), (batches, holders)) in held.clone() {
                 let mut runs = match view.settings.strays.get(&extent) {
                     Some(earlier) => earlier.runs.clone(),
                     None if holdings.has_lost_its_end => view.unlisted(extent, *batches),
@@ -84,12 +87,24 @@ impl Ledger {
                 runs.retain(|(run, _)| !run.is_empty());
                 strays.extend((!runs.is_empty()).then(|| (extent, Strays { holders: holders.clone(), runs })));
             }
-            Arc::make_mut(account).change_settings(|settings| settings.strays = strays);
+            let account = Arc::make_mut(account);
+            account.change_settings(|settings| settings.strays = strays);
+            held.for_each(|(&(_, extent), (_, holders))| account.add_holders(extent, holders));
         }
     }
 }
 
 impl Account {
+    /// A node may have copied an extent to seal it, or have been started on another address's folder.
+    fn add_holders(&mut self, id: u64, nodes: &[Addr]) {
+        let Some(extent) = self.view.extents.get(&id) else { return };
+        let mut replicas = extent.replicas.clone();
+        replicas.extend(nodes.iter().filter(|node| !extent.replicas.contains(node)).cloned());
+        if replicas != extent.replicas {
+            self.change(Change::Extent(id, Arc::new(Extent { replicas, closed: true, ..Extent::clone(extent) })));
+        }
+    }
+
     /// Commits a part that has the spans of a stray batch. That happens once, and only in its turn.
     pub fn salvage(&mut self, stray: (u64, u32), part: Arc<Part>, context: Context) -> Result<Done, Refusal> {
         let runs = self.view.settings.strays.get(&stray.0).filter(|_| self.view.next_stray() == Some(stray));
