@@ -189,3 +189,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [112](bug-112-tears-and-rot.md) | A tear taken for damage, and rot for a tear |
 | [114](bug-114-final-400-after-a-pause.md) | A count got a final 400 because its node had been frozen |
 | [116](bug-116-ready-with-three-copies.md) | Five ready nodes kept a span in three copies |
+| [123](bug-123-resend-after-a-given-up-segment.md) | A span that went with a damaged segment could not be sent again |
+| [126](bug-126-damaged-deed.md) | One damaged deed stopped sealing, backups and restores |
+| [127](bug-127-changes-before-forming.md) | A restored cluster acknowledged changes that an undo took back |
+| [128](bug-128-dry-run-beside-a-merge.md) | A dry run of `restore` took merged segments for missing |

@@ -40,7 +40,7 @@ const TRIES: u32 = 3;
 pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool) -> Result<String, StartError> {
     let source = Deed::required(from, without_damaged).await?.title;
     let charter = if let Stage::Restoring(old) = source.stage { old.charter } else { source.charter };
-    let deed = claim(to, &charter, random).await?;
+    let mut deed = claim(to, &charter, random).await?;
     let earlier = try_join_all((0..charter.groups).map(|group| Earlier::read(to, &charter, group))).await?;
     // What this lists and the source's later checkpoints don't is of no use to any other run either.
     let listed: BTreeSet<_> = to.list().try_collect().await?;
@@ -59,8 +59,8 @@ pub async fn backup(from: &Store, to: &Store, random: u64, without_damaged: bool
         )));
     }
     let own = deed.title.charter.clone();
-    if let Stage::Earlier(_) = deed.title.stage {
-        deed.advance(to, Title::held(own.clone())).await?.ok_or_else(overtaken)?;
+    while matches!(deed.title.stage, Stage::Earlier(_)) || deed.is_the_only() {
+        deed = deed.advance(to, Title::held(own.clone())).await?.ok_or_else(overtaken)?;
     }
     crate::bucket::epochs::carry_over(from, to).await?;
     for (group, (checkpoint, earlier)) in (0..).zip(checkpoints.iter().flatten().zip(&earlier)) {

@@ -8,6 +8,8 @@ use super::{FORMED, get};
 use crate::{base::peer::NUMBERINGS, ledger::Checkpoint};
 
 const DELETIONS_AT_ONCE: usize = 16;
+/// A checkpoint that is listed may be replaced before it is read, so the listing is tried this often.
+const LISTINGS: usize = 5;
 
 /// What is fixed when a cluster is founded.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -73,17 +75,27 @@ impl Charter {
 
     /// One that is corrupt gives way to an older one. Nothing relies on a checkpoint before the older ones are deleted.
     pub async fn newest_checkpoint(&self, store: &Store, group: u32) -> Result<Option<Checkpoint>, StoreError> {
-        let vanished = || StoreError::Unavailable("checkpoints are still being written; stop every node first".into());
-        let mut read = Ok(None);
-        for number in self.checkpoints(store, group).await?.into_iter().rev() {
-            read = get(store, &self.checkpoint_name(group, number))
-                .await
-                .and_then(|found| found.ok_or_else(vanished).map(Some));
-            if !matches!(read, Err(StoreError::Corrupt(_))) {
-                break;
+        'listing: for _ in 0..LISTINGS {
+            let mut read = Ok(None);
+            for number in self.checkpoints(store, group).await?.into_iter().rev() {
+                read = get(store, &self.checkpoint_name(group, number)).await;
+                match read {
+                    Ok(None) => continue 'listing,
+                    Err(StoreError::Corrupt(_)) => {}
+                    _ => break,
+                }
             }
+            return read;
         }
-        read
+        Err(StoreError::Unavailable("checkpoints are still being written; stop every node first".into()))
+    }
+
+    /// Whether the records beside the deeds show that this cluster has the bucket. A backup is never formed, and a restore
+    /// leaves checkpoints under another id.
+    pub(super) async fn is_alone_in(&self, store: &Store) -> Result<bool, StoreError> {
+        let (names, own) = (store.list_named("").await?, self.name(""));
+        let is_anothers = |name: &String| name.split('/').nth(1) == Some("checkpoints") && !name.starts_with(&own);
+        Ok(names.contains(&self.name(FORMED)) && !names.iter().any(is_anothers))
     }
 
     pub(super) fn restored_name(&self, group: u32) -> String {

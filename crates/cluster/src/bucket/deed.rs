@@ -12,7 +12,8 @@
 //! ```
 //!
 //! A deed that is corrupt is void, since its writer may have died before it saw that. Should a sound one be lost, the
-//! one before it counts again, and no step back along these arrows gives up anything.
+//! one before it counts again, and no step back along these arrows gives up anything. The first has none before it, so its
+//! holder repeats it as the second. If none is whole, a node of the only cluster in the bucket writes both again.
 //!
 //! Earlier releases know only the record `charter`. It holds just the format's byte, so that they refuse the bucket.
 
@@ -143,6 +144,11 @@ impl Deed {
             store.create_named(&name(1), encode(&Title::held(charter))).await?;
         }
         Ok(())
+    }
+
+    /// Whether the bucket would be nobody's without it.
+    pub fn is_the_only(&self) -> bool {
+        self.number == 1
     }
 
     /// Replaces this deed, unless another has already.

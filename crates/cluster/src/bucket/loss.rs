@@ -50,15 +50,23 @@ impl Charter {
     /// back from a restore that has not finished, which a running node must stop.
     pub(super) async fn deed(&self, store: &Store) -> Result<Result<Deed, Loss>, StoreError> {
         loop {
-            let Some(deed) = Deed::read(store).await? else { return Ok(Err(Loss::Missing)) };
+            let deed = match Deed::read(store).await {
+                Err(StoreError::Corrupt(_)) if self.is_alone_in(store).await? => {
+                    tracing::warn!("the bucket has no whole deed, so this node writes its cluster's again");
+                    Deed::found(store, self.clone()).await?;
+                    Deed::read(store).await?
+                }
+                read => read?,
+            };
+            let Some(deed) = deed else { return Ok(Err(Loss::Missing)) };
             let title = if let Stage::Restoring(from) = &deed.title.stage { from } else { &deed.title };
             let own = match title.stage {
                 _ if title.charter != *self => return Ok(Err(self.loss_to(title, store).await)),
                 Stage::Earlier(_) => Title::held(self.clone()),
-                _ if *title == deed.title => return deed.mark(store).await.map(|()| Ok(deed)),
+                _ if *title == deed.title && !deed.is_the_only() => return deed.mark(store).await.map(|()| Ok(deed)),
                 _ => title.clone(),
             };
-            if let Some(taken) = deed.advance(store, own).await? {
+            if let Some(taken) = deed.advance(store, own).await?.filter(|taken| !taken.is_the_only()) {
                 return Ok(Ok(taken));
             }
         }

@@ -23,12 +23,15 @@ use super::{
 use crate::{
     StartError,
     base::random::Random,
-    ledger::{Change, Checkpoint, Ledger, Swap, View},
+    ledger::{Bounds, Change, Checkpoint, Ledger, Swap, View},
 };
 
 /// Nodes of earlier formats don't answer a roll call.
 const FIRST_FORMAT_WITH_ROLL_CALL: u8 = 3;
 const CHECKS_AT_ONCE: usize = 32;
+const GROUPS_AT_ONCE: usize = 2;
+/// How often a look follows a group that is running to its next checkpoint.
+const ROUNDS: usize = 100;
 /// The most damaged segments that a report names.
 const NAMED: usize = 100;
 
@@ -60,7 +63,7 @@ pub async fn restore_asking(
     let (before, random) = (Deed::required(store, asked.without_damaged).await?, Random::new(&seed));
     let old = before.title.origin();
     if !asked.confirmed {
-        return Ok(examine(store, newest_checkpoints(store, &old.charter).await?, asked).await?.1);
+        return Ok(examine(store, &old.charter, asked).await?.report);
     }
     // An earlier restore's id is not taken again, even with the same seed.
     let new = old.charter.successor(random.number().wrapping_add(before.number << 32), secret);
@@ -104,13 +107,10 @@ async fn prepare(
     networks: &[Arc<dyn Network>],
 ) -> Result<(Deed, String), StartError> {
     let old = before.title.origin();
-    let look = async {
-        let read = newest_checkpoints(store, &old.charter).await?;
-        examine(store, read.clone(), asked).await.map(|examined| (read, examined))
-    };
+    let look = examine(store, &old.charter, asked);
     // A cluster that is running must not be disturbed, so it gets its time to answer first.
     let answers = sleep(TIME_TO_ANSWER * u32::from(!before.title.charter.is_of_backup()));
-    let ((read, (checkpoints, report)), ()) = futures::try_join!(look, answers.map(Ok))?;
+    let (Examined { read, checkpoints, report }, ()) = futures::try_join!(look, answers.map(Ok))?;
     // Nodes of earlier releases can't be asked.
     if !matches!(old.stage, Stage::Earlier(_)) {
         refuse_if_cut_off(store, &old.charter, networks).await?;
@@ -190,14 +190,42 @@ async fn newest_checkpoints(store: &Store, charter: &Charter) -> Result<Vec<Opti
     try_join_all((0..charter.groups).map(async |group| sound(charter.newest_checkpoint(store, group).await))).await
 }
 
-/// The checkpoints to go on from, and a report on them.
-async fn examine(
+struct Examined {
+    /// Each group's checkpoint as the bucket has it.
+    read: Vec<Option<Checkpoint>>,
+    /// The same without what is damaged, to go on from.
+    checkpoints: Vec<Option<Checkpoint>>,
+    report: String,
+}
+
+/// A group's checkpoint, and those of its objects that are damaged. A cluster that runs deletes what its merges replace, so an
+/// object counts only if a checkpoint that was read after its failure still lists it.
+async fn examine_group(
     store: &Store,
-    mut checkpoints: Vec<Option<Checkpoint>>,
-    asked: Restore,
-) -> Result<(Vec<Option<Checkpoint>>, String), StartError> {
-    let objects: Vec<_> = views(&checkpoints).flat_map(View::objects).collect();
-    let damaged = damaged(store, objects, asked.quick).await?;
+    charter: &Charter,
+    group: u32,
+    quick: bool,
+) -> Result<(Option<Checkpoint>, BTreeSet<u128>), StoreError> {
+    let (mut checked, mut failed) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..ROUNDS {
+        let checkpoint = sound(charter.newest_checkpoint(store, group).await)?;
+        let objects = views(std::slice::from_ref(&checkpoint)).flat_map(View::objects);
+        let mut unchecked = Vec::from_iter(objects.filter(|object| checked.insert(object.id)));
+        // Small ones are the next to be merged.
+        unchecked.sort_unstable_by_key(|object| object.len);
+        let found = damaged(store, unchecked, quick).await?;
+        if found.is_empty() {
+            return Ok((checkpoint, failed));
+        }
+        failed.extend(found);
+    }
+    Err(StoreError::Unavailable(format!("the objects of ledger group {group} are replaced faster than they are read")))
+}
+
+async fn examine(store: &Store, charter: &Charter, asked: Restore) -> Result<Examined, StartError> {
+    let groups = stream::iter(0..charter.groups).map(|group| examine_group(store, charter, group, asked.quick));
+    let (read, damaged): (Vec<_>, Vec<_>) = groups.buffered(GROUPS_AT_ONCE).try_collect().await?;
+    let (mut checkpoints, damaged) = (read.clone(), damaged.into_iter().flatten().collect());
     let losses = losses(&checkpoints, &damaged);
     checkpoints.iter_mut().flatten().flat_map(|kept| &mut kept.teams).for_each(|(view, _)| leave_out(view, &damaged));
     let report = format!("{}{losses}", summary(&checkpoints));
@@ -207,7 +235,7 @@ async fn examine(
              Put those objects back, or add --without-damaged to give them up for good."
         )));
     }
-    Ok((checkpoints, report))
+    Ok(Examined { read, checkpoints, report })
 }
 
 pub(crate) fn views(checkpoints: &[Option<Checkpoint>]) -> impl Iterator<Item = &View> {
@@ -268,9 +296,14 @@ pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128
 /// Takes objects out of a view. Marks that may involve their copies are repaired as after any other loss.
 fn leave_out(view: &mut View, damaged: &BTreeSet<u128>) {
     let objects: Vec<_> = view.objects().map(|object| object.id).filter(|id| damaged.contains(id)).collect();
-    let saved: Vec<_> = objects.iter().filter_map(|id| view.segments.get(id)).map(|lost| lost.bounds().saved).collect();
-    let marked = view.marks.iter().flat_map(|(&(_, saved), &replaced)| [saved, replaced]);
-    let lost = marked.filter(|sequence| saved.iter().any(|(first, last)| (first..=last).contains(&sequence)));
+    let mut lost = BTreeSet::new();
+    for bounds in objects.iter().filter_map(|id| view.segments.get(id)).map(|sealed| sealed.bounds()) {
+        // It may have the marked copy, the replacement, or a later copy that has replaced that in turn.
+        for mark in view.marks_within(Bounds { saved: (0, bounds.saved.1), ..bounds }) {
+            lost.extend((mark.saved >= bounds.saved.0).then_some(mark.saved));
+            lost.extend((mark.replaced <= bounds.saved.1).then_some(mark.replaced));
+        }
+    }
     Arc::make_mut(&mut view.settings).lost.extend(lost);
     if !objects.is_empty() {
         view.apply(&Change::Swap(Arc::new(Swap { objects, ..Swap::default() })));

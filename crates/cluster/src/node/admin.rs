@@ -61,6 +61,7 @@ fn find_key(view: &View, id: &str) -> Option<([u8; 32], Scope)> {
 impl Node {
     /// Hides a trace from every later request, and keeps its spans from ever being saved again.
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
+        self.0.has_formed()?;
         let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
         let deleted = self.while_kept(work, async { Ok(work.within(delete).await??) }).await;
         deleted.map(drop).inspect_err(|error| self.0.views.keys.heed(caller, error))
@@ -81,9 +82,7 @@ impl Node {
         if matches!(name, "." | "..") {
             return Err(Error::Invalid(format!("a team's name can't be `{name}`")));
         }
-        if !*parts.members.formed.borrow() {
-            return Err(Error::Unavailable("this node has not joined its cluster yet".into()));
-        }
+        parts.has_formed()?;
         let command = Command::CreateTeam { name: name.into(), nonce: parts.cx.random.number() };
         let team = match parts.amend(parts.group_of_name(name), Subject::Names, command).await {
             Ok(Done::Id(team)) => Ok(team as TeamId),
@@ -251,7 +250,15 @@ impl Parts {
         (xxh3_64(name.as_bytes()) % u64::from(self.ledger.group_count)) as u32
     }
 
+    /// Until then the groups may work, and yet be founded again, or lose their bucket to `restore --undo`.
+    pub(super) fn has_formed(&self) -> Outcome<()> {
+        let formed = *self.members.formed.borrow();
+        formed.then_some(()).ok_or_else(|| Fault::unavailable("this node has not joined its cluster yet"))
+    }
+
+    /// Every change to a team begins here.
     async fn find_team(&self, name: &str) -> Outcome<TeamId> {
+        self.has_formed()?;
         match self.ledger.query(self.group_of_name(name), Query::Find { name: name.into() }).await {
             Ok(Answer::Find(team)) => Ok(team),
             other => Err(other.map_or_else(no_such_team, |_| Fault::garbled())),

@@ -1,10 +1,12 @@
 //! A restore takes no bucket from a cluster that is running, and one that has lost its bucket loses nothing more.
 
+mod given_up;
 mod late;
 mod races;
 mod records;
 mod unawares;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tidewrack_cluster::{Restore, backup, restore, undo_restore};
@@ -23,6 +25,20 @@ const CONFIRMED: Restore = Restore { confirmed: true, without_damaged: false, qu
 async fn named(bucket: &Bucket, part: &str) -> Vec<Path> {
     let all: Vec<_> = bucket.objects().list(None).map_ok(|object| object.location).try_collect().await.unwrap();
     all.into_iter().filter(|path| path.as_ref().contains(part)).collect()
+}
+
+/// Removes objects, and returns what puts them back.
+async fn take_away(bucket: &Bucket, paths: Vec<Path>) -> impl Future<Output = ()> {
+    let mut taken = Vec::<(Path, Bytes)>::new();
+    for path in paths {
+        taken.push((path.clone(), bucket.objects().get(&path).await.unwrap().bytes().await.unwrap()));
+        bucket.objects().delete(&path).await.unwrap();
+    }
+    async move {
+        for (path, bytes) in taken {
+            bucket.objects().put(&path, bytes.into()).await.unwrap();
+        }
+    }
 }
 
 impl World {

@@ -1,22 +1,6 @@
 //! A record that is missing is damage, a flush vouches for the bucket, and an undo gives back all.
 
-use bytes::Bytes;
-
 use super::*;
-
-/// Removes objects, and returns what puts them back.
-async fn take_away(bucket: &Bucket, paths: Vec<Path>) -> impl Future<Output = ()> {
-    let mut taken = Vec::<(Path, Bytes)>::new();
-    for path in paths {
-        taken.push((path.clone(), bucket.objects().get(&path).await.unwrap().bytes().await.unwrap()));
-        bucket.objects().delete(&path).await.unwrap();
-    }
-    async move {
-        for (path, bytes) in taken {
-            bucket.objects().put(&path, bytes.into()).await.unwrap();
-        }
-    }
-}
 
 #[test]
 fn a_lost_or_corrupt_checkpoint_is_stored_again_by_a_flush_or_in_time() {
@@ -195,5 +179,131 @@ fn flushes_at_once_do_not_each_wait_for_the_others() {
         let began = world.sim.now();
         futures::future::join_all((0..100).map(|_| world.flush())).await;
         assert!(world.sim.now() - began < seconds(3), "{:?}", world.sim.now() - began);
+    });
+}
+
+async fn spoil(bucket: &Bucket, paths: &[Path]) {
+    assert!(!paths.is_empty());
+    for path in paths {
+        bucket.objects().put(path, "damaged".into()).await.unwrap();
+    }
+}
+
+#[test]
+fn one_damaged_deed_stops_no_backup_and_no_restore() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.stop_all();
+        let kept = Bucket::new(world.sim.rng());
+        world.try_backup(&kept).await.unwrap();
+        for deed in named(&world.bucket, "charters/").await {
+            let (live, kept) = (world.bucket.copy(), kept.copy());
+            for bucket in [&live, &kept] {
+                spoil(bucket, std::slice::from_ref(&deed)).await;
+                assert_eq!(world.spans_in(bucket).await, [span(1)]);
+            }
+            backup(&live.store(None), &kept.store(None), 1, false).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn nodes_write_their_deeds_again_if_all_are_damaged() {
+    for (is_restored, is_restarted) in [(false, false), (false, true), (true, false)] {
+        play(3, calm(), async |world| {
+            world.seal_each([1]).await;
+            let restored =
+                if is_restored { Some(world.restore("new", world.bucket.copy(), false).await) } else { None };
+            let world = restored.as_ref().unwrap_or(world);
+            wait(5_000).await;
+            spoil(&world.bucket, &named(&world.bucket, "charters/").await).await;
+            if is_restarted {
+                world.restart_all().await;
+            }
+            wait(15_000).await;
+            world.seal_each([2]).await;
+            assert_eq!(world.spans_in(&world.bucket).await, [1, 2].map(span));
+        });
+    }
+}
+
+#[test]
+fn damaged_deeds_give_a_node_no_backup_and_no_bucket_of_its_successor() {
+    for is_backup in [false, true] {
+        play(1, calm(), async |world| {
+            world.seal_each([1]).await;
+            world.stop_all();
+            let other = if is_backup { Bucket::new(world.sim.rng()) } else { world.bucket.copy() };
+            if is_backup {
+                world.try_backup(&other).await.unwrap();
+            } else {
+                world.try_restore_of(&other, CONFIRMED).await.unwrap();
+            }
+            spoil(&other, &named(&other, "charters/").await).await;
+            world.boot_on(&world.any(), &other);
+            wait(30_000).await;
+            for deed in named(&other, "charters/").await {
+                assert_eq!(other.objects().get(&deed).await.unwrap().bytes().await.unwrap(), "damaged");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_restored_cluster_acknowledges_no_change_that_an_undo_could_take_back() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        let name = world.team_statuses().await.remove(TEAM).name;
+        let team = name.clone();
+        let id = world.any().ask(async move |node| node.keys(&team).await).await.unwrap().unwrap().remove(0).id;
+        world.stop_all();
+        world.try_restore().await.unwrap();
+        let new = world.newcomers(1, calm(), &world.bucket);
+        let node = new.any();
+        // Its groups work, but it can't record that it has formed.
+        let step = format!("charters/{:020}", named(&world.bucket, "charters/").await.len() + 2);
+        world.bucket.hold(move |verb, path| verb == crate::bucket::Verb::Put && path.contains(&step));
+        new.boot(&node);
+        world.until_held().await;
+        wait(5_000).await;
+        assert!(!new.write(TEAM, &node, &[span(2)]).await, "a span was saved");
+        assert!(!new.delete(TEAM, &node, trace(1)).await, "a trace was deleted");
+        let changes = node.ask(async move |node| {
+            [
+                node.create_key(&name, tidewrack_cluster::Scope::Full).await.is_ok(),
+                node.set_retention(&name, None).await.is_ok(),
+                node.rotate_key(&name, &id).await.is_ok(),
+                node.revoke_key(&name, &id).await.is_ok(),
+                node.delete_team(&name).await.is_ok(),
+            ]
+        });
+        assert_eq!(changes.await, Some([false; 5]));
+        world.bucket.release();
+        new.start_all().await;
+        assert!(new.delete(TEAM, &node, trace(1)).await);
+    });
+}
+
+#[test]
+fn a_look_at_a_bucket_takes_no_segment_for_missing_that_a_merge_has_replaced() {
+    play(1, calm(), async |world| {
+        world.seal_each([1, 2]).await;
+        let before = named(&world.bucket, "data/").await;
+        let report = {
+            let mut look = std::pin::pin!(world.try_restore_of(&world.bucket, Restore::default()));
+            world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Get && path.contains("checkpoints"));
+            tokio::select! {
+                biased;
+                report = &mut look => panic!("{report:?}"),
+                () = world.until_held() => {}
+            }
+            // It is paused between the checkpoint and the objects.
+            world.bucket.release();
+            world.any().ask(async |node| node.compact().await).await.unwrap().unwrap();
+            let are_gone = async || !named(&world.bucket, "data/").await.iter().any(|path| before.contains(path));
+            world.until("the merge's inputs are deleted", async || are_gone().await.then_some(())).await;
+            look.await.unwrap()
+        };
+        assert!(report.contains("in 1 segments"), "{report}");
     });
 }
