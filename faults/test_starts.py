@@ -8,7 +8,9 @@ import zlib
 from contextlib import closing
 from signal import SIGTERM
 
-from rig import bug, expect, missed, takes, wait
+import pytest
+
+from rig import expect, missed, takes, wait
 from rig.api import PATIENCE
 from rig.client import open_trace
 from rig.files import flip_bit, holding, overwrite
@@ -16,19 +18,18 @@ from rig.otlp import batch, blob, span
 from rig.proxies import StoreProxy
 
 
-@bug(61)
 @takes(40)
-def test_a_cluster_is_founded_once_a_mistyped_seed_is_corrected(rig):
+@pytest.mark.parametrize("wiped", [(0, 1, 2), ()], ids=["empty_folders", "same_folders"])
+def test_a_cluster_is_founded_once_a_mistyped_seed_is_corrected(rig, wiped):
     site = rig.site()
     site.start(0, 1, 2, seeds=[0, 1, 3])
     time.sleep(4)
     site.kill(0, 1, 2)
-    site.wipe(0, 1, 2)
+    site.wipe(*wiped)
     site.start(0, 1, 2)
     expect(site.ready(0, 1, 2, seconds=30), f"with the right seeds: {site.readiness()}")
 
 
-@bug(61, strict=True)
 def test_up_forgets_a_store_url_that_it_refused(rig):
     site = rig.site()
     folder = site.dir / "up"
@@ -96,7 +97,6 @@ def test_an_empty_node_recovers_beside_one_with_damaged_snapshots(rig):
     expect(site.ready(*range(5), seconds=130), f"the empty node after at most 130 s: {site.at(0).readiness()}")
 
 
-@bug(97, strict=True)
 @takes(30)
 def test_a_stopping_node_finishes_a_trace_that_is_being_read(rig):
     """The reader takes a steady 2 MB/s."""
@@ -117,7 +117,6 @@ def test_a_stopping_node_finishes_a_trace_that_is_being_read(rig):
     expect(not cut, f"{got // 10**6} of 48 MB were read; the reply ended with {cut!r}")
 
 
-@bug(116)
 @takes(80)
 def test_five_ready_nodes_keep_no_span_in_three_copies(rig):
     """The store refuses segments, so nothing is sealed. One of four nodes is being drained, and a spare is started in
@@ -155,7 +154,6 @@ def test_five_ready_nodes_keep_no_span_in_three_copies(rig):
     expect(not ready or len(holders()) == 5, f"all five are ready, and the span's holders are {holders()}")
 
 
-@bug(120)
 @takes(60)
 def test_options_that_were_accepted_still_start_a_cluster_that_has_grown(rig):
     site, replicas = rig.cluster(), ["--replicas", 3]
@@ -165,5 +163,6 @@ def test_options_that_were_accepted_still_start_a_cluster_that_has_grown(rig):
         missed("the option was refused at once")
     time.sleep(3)
     site.kill(*range(5))
+    site.wipe(4)
     site.start(*range(5), flags=replicas)
     expect(site.ready(*range(5), seconds=20), "the nodes don't start again")

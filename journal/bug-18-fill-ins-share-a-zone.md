@@ -15,3 +15,6 @@ have to be even within each role.
 **A regression.** A model tester put four gateways in two zones beside five full nodes in a third. The gateways got three of five votes, and their redeployment on empty disks stopped the cluster.
 Their zones now count only for the copies that the other nodes are too few to take. Leaving them out altogether would have brought this bug back for three full nodes with gateways.
 Tests: `gateways_hold_only_the_copies_that_the_others_are_too_few_for` and `gateways_take_only_the_seats_that_the_others_are_too_few_for`.
+
+**A second one.** That mend had added "not counting gateways" to the promise about zones, which is a weaker promise and no fix. Where zones are even, gateways now count
+(`ledger/rule.rs`). The uneven layout above still leaves them out. Test: `any_zone_of_an_even_layout_can_be_destroyed_though_some_have_only_gateways`.

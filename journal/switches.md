@@ -1,11 +1,10 @@
 # What is off by default
 
 No optimization hides behind an option or a feature flag: a design that lost is a patch or a program in [experiments/](../experiments). What is off either
-needs something that only the operator has, or has a price that not everyone should pay. Only the first row's price was measured.
+needs something that only the operator has, or has a price that not everyone should pay.
 
 | Switch | Gains | Why it is off | Turn it on |
 |---|---|---|---|
-| `--peer-tls` | Nobody on the network reads or changes what nodes exchange | Calls of 1 MB or more take 41-60% more CPU ([calls-between-nodes.md](calls-between-nodes.md)). A whole cluster's cost was not measured | Unless the nodes' network is private or already encrypted |
 | `--tls-cert` | The same for clients' keys and spans | It needs a certificate that clients trust. A node without it warns, unless it listens on loopback | Unless a proxy ends TLS beside the node |
 | `--store-credentials` with a role | Keys that expire, in place of lasting ones on the machine | A chain of sources, as the AWS SDKs have, asks a metadata service unbidden and may take an identity that nobody meant | Wherever AWS gives the machine or pod a role |
 | `--zone` | A cluster of three zones survives the loss of one | A node can't find out where it runs | Wherever machines can fail together |

@@ -18,6 +18,10 @@ class Network:
     def __init__(self) -> None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
+    def add_address(self, address: str) -> None:
+        """Gives the namespace an address outside the loopback range."""
+        subprocess.run(["ip", "address", "add", f"{address}/32", "dev", "lo"], check=True)
+
     def narrow(self, port: int, megabytes: float) -> None:
         """What this port sends shares one link of so many MB/s, with a queue of 500 packets."""
         for command in (

@@ -228,6 +228,9 @@ impl Store {
 
     /// `/_stats` and `/_faults`, which are never delayed, failed or counted.
     async fn control(&self, head: &Head, body: Incoming) -> Result<Reply> {
+        if let Some(account) = self.account.as_ref().filter(|_| head.parts.uri.path() != "/_stats") {
+            account.check_bearer(head)?;
+        }
         let json = match (head.parts.method.as_str(), head.parts.uri.path()) {
             ("GET", "/_stats") => serde_json::to_vec(&self.stats),
             ("GET", "/_faults") => serde_json::to_vec(&self.faults.lock().0),

@@ -3,6 +3,7 @@
 //! A request's date is not compared with the clock, so that tests may skew the clocks of nodes.
 
 use aws_lc_rs::{
+    constant_time::verify_slices_are_equal,
     digest::{SHA256, digest},
     hmac::{self, HMAC_SHA256},
 };
@@ -49,6 +50,13 @@ impl Account {
         let signature = hex::decode(member("Signature=")?).map_err(|_| UNSIGNED)?;
         hmac::verify(&self.signing_key(scope), signed.as_bytes(), &signature)
             .map_err(|_| Error::forbidden("SignatureDoesNotMatch", "the signature is wrong"))
+    }
+
+    /// Checks a request that is not S3's, and so carries the secret key as it is.
+    pub fn check_bearer(&self, head: &Head) -> Result<()> {
+        let shown = head.header("authorization").and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default();
+        verify_slices_are_equal(shown.as_bytes(), self.secret_key.as_bytes())
+            .map_err(|_| Error::forbidden("AccessDenied", "this needs `Authorization: Bearer` with the secret key"))
     }
 
     fn signing_key(&self, scope: &str) -> hmac::Key {

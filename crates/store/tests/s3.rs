@@ -209,10 +209,21 @@ async fn each_fault_fails_the_request_and_only_some_let_it_take_effect() {
 }
 
 #[tokio::test]
+async fn only_the_stats_of_a_store_with_a_key_are_open_to_all() {
+    let (_dir, server, s3) = start().await;
+    for headers in ["", "authorization: Bearer \r\n", "authorization: Bearer access\r\n"] {
+        assert_eq!(raw(&server, "PUT /_faults", headers, r#"{"outage": true}"#).await.0, 403);
+        assert_eq!(raw(&server, "GET /_faults", headers, "").await.0, 403);
+        assert_eq!(raw(&server, "GET /_stats", headers, "").await.0, 200);
+    }
+    s3.put(&"key".into(), "text".into()).await.unwrap();
+}
+
+#[tokio::test]
 async fn faults_change_while_it_runs_and_failed_requests_are_counted() {
     let (_dir, server, s3) = start().await;
     let control = async |line, body: Value| {
-        let (status, reply) = raw(&server, line, "", &body.to_string()).await;
+        let (status, reply) = raw(&server, line, "authorization: Bearer secret\r\n", &body.to_string()).await;
         (status == 200).then(|| serde_json::from_str::<Value>(&reply).unwrap())
     };
     s3.put(&"key".into(), "text".into()).await.unwrap();

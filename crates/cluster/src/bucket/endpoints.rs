@@ -128,21 +128,13 @@ pub async fn settle(store: &Store, charter: &Charter) -> Outcome<()> {
 }
 
 /// Settles a new cluster's list once every founder has shown the same. So one founder's slip is never adopted.
-pub async fn agree_as_founder(
-    store: &Store,
-    charter: &Charter,
-    random: u64,
-    (seat, seats): (usize, usize),
-) -> Outcome<()> {
+pub async fn agree_as_founder(store: &Store, charter: &Charter, random: u64, seat: (usize, usize)) -> Outcome<()> {
     if store.each_endpoint().len() > 1
         && fit(store).await? == Fit::Unclaimed
         && let Some((_, ids)) = claim_others(store, charter, random).await?
+        && !charter.all_founders_show(store, "lists", &ids, seat).await?
     {
-        let list = charter.name(&format!("lists/{:016x}/", xxh3_64(&encode(&ids))));
-        store.create_named(&format!("{list}{seat}"), Bytes::new()).await?;
-        if store.list_named(&list).await?.len() < seats {
-            return Err(Fault::unavailable("waiting for every seed to start with the same list of store URLs"));
-        }
+        return Err(Fault::unavailable("waiting for every seed to start with the same list of store URLs"));
     }
     settle(store, charter).await
 }

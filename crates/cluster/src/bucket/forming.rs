@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use serde::Serialize;
 use tidewrack_engine::Store;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Charter, FORMED,
@@ -17,6 +19,19 @@ use crate::{
 impl Charter {
     async fn own_deed(&self, store: &Store) -> Outcome<Deed> {
         self.deed(store).await?.map_err(|loss| Fault::unavailable(loss.to_string()))
+    }
+
+    /// Notes that the founder in this seat has a setting, and says whether those in all seats have shown the same.
+    pub async fn all_founders_show(
+        &self,
+        store: &Store,
+        kind: &str,
+        setting: &impl Serialize,
+        (seat, seats): (usize, usize),
+    ) -> Outcome<bool> {
+        let shown = self.name(&format!("{kind}/{:016x}/", xxh3_64(&encode(setting))));
+        store.create_named(&format!("{shown}{seat}"), Bytes::new()).await?;
+        Ok(seats == 1 || store.list_named(&shown).await?.len() >= seats)
     }
 
     /// What each group starts from. A restore leaves that for every group, so one without is not taken for empty.

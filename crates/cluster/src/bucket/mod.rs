@@ -10,6 +10,8 @@
 //! | `epochs/{number}` | a random number; it claims that epoch for one `accept-loss` or `restore` |
 //! | `cursors/{number}` | ids of traces that a cursor has listed, in a form of their own; see `read/shelves.rs` |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
+//! | `{cluster}/seeds/{hash}/{seat}` | nothing; it says which seeds a founder has |
+//! | `{cluster}/replicas/{number}` | nothing; it says that a node has started with that `--replicas`, though the cluster has none |
 //! | `{cluster}/lists/{hash}/{seat}` | nothing; it says which list of several endpoints a founder has |
 //! | `{cluster}/voters-of/{group}/{number}` | a group's voters, or those it is about to get; the highest number counts |
 //! | `{cluster}/voters` | the root group's voters, as earlier releases noted them |

@@ -15,7 +15,10 @@ use super::{
     loss::Loss,
     voters::Voters,
 };
-use crate::{Config, base::random::Random};
+use crate::{
+    Config,
+    base::{fault::Outcome, random::Random},
+};
 
 /// How long a node that knows its cluster waits for the store before it starts without.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
@@ -82,10 +85,8 @@ impl Charter {
         if let Some(asked) = config.replicas.filter(|&asked| Some(asked) != self.replicas) {
             let founded = match self.replicas {
                 Some(replicas) => Some(format!("with {replicas}")),
-                // An even number is on its way to either neighbour.
-                None => (self.copies_kept(config, store).await)
-                    .filter(|kept| kept.abs_diff(asked) > usize::from(kept.is_multiple_of(2)))
-                    .map(|kept| format!("without it and now keeps {kept}")),
+                None => (timeout(STORE_PATIENCE, self.contradicts(asked, config, store)).await)
+                    .map_or(None, |kept| Some(format!("without it and now keeps {}", kept.ok()??))),
             };
             if let Some(founded) = founded {
                 return refuse(format!(
@@ -102,12 +103,22 @@ impl Charter {
         Ok(())
     }
 
-    /// The root group has as many voters as the cluster keeps copies. `None` if the store does not say in time.
-    async fn copies_kept(&self, config: &Config, store: &Store) -> Option<usize> {
+    /// The copies that a cluster without a fixed number keeps, unless a node has started with as many as are `asked`. So options
+    /// that have started a node go on doing so when the cluster grows or shrinks.
+    async fn contradicts(&self, asked: usize, config: &Config, store: &Store) -> Outcome<Option<usize>> {
         let bucket = Arc::new(Bucket::new(self.clone(), store.clone()));
         let root = Voters { bucket, store: store.clone(), of_root: true };
-        let noted = timeout(STORE_PATIENCE, root.last_noted(0)).await.ok()?.ok()?;
-        Some(noted.map_or(config.seeds.len().max(1), |seating| seating.voters.len()))
+        // The root group has as many voters as there are copies. An even number is on its way to either neighbour.
+        let kept = root.last_noted(0).await?.map_or(config.seeds.len().max(1), |seating| seating.voters.len());
+        let accepted = self.name(&format!("replicas/{asked}"));
+        if kept.abs_diff(asked) <= usize::from(kept.is_multiple_of(2)) {
+            store.create_named(&accepted, Bytes::new()).await?;
+        } else if store.get_named(&accepted).await?.is_some() {
+            tracing::warn!(asked, kept, "the cluster was founded without --replicas, and goes by its size");
+        } else {
+            return Ok(Some(kept));
+        }
+        Ok(None)
     }
 
     /// Refuses a wrong list of endpoints, if they answer in time. Jobs check again before they write.

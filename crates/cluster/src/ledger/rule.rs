@@ -57,11 +57,15 @@ impl Rule {
         let places = |counts: &dyn Fn(&Member) -> bool| -> usize {
             zones.values().map(|(_, zone)| zone.iter().filter(|member| counts(member)).count().min(minority)).sum()
         };
-        // A gateway may have no lasting disk, so its zone counts only for the copies that the others are too few to take.
+        let sizes = || zones.values().map(|(_, zone)| zone.len()).filter(|&size| size > 0);
+        let is_even = sizes().max() <= sizes().min().map(|least| least + 1);
+        // A gateway may have no lasting disk. So its zone counts only where even zones promise that any may fail, or for the
+        // copies that the others are too few to take.
         let works = |member: &Member| !member.profile.roles.is_gateway();
         let workers = zones.values().flat_map(|(_, zone)| zone).filter(|member| works(member)).count();
-        let counts = |member: &Member| works(member) || workers < rule.copies;
-        if places(&counts) >= rule.copies && places(&works) >= workers.min(rule.copies) {
+        let spreads_alone = places(&works) >= workers.min(rule.copies);
+        let counts = |member: &Member| works(member) || workers < rule.copies || !spreads_alone;
+        if places(&counts) >= rule.copies && (spreads_alone || is_even) {
             let up = places(&|member| counts(member) && member.up);
             rule.spread = if up > minority { Spread::Required } else { Spread::TooManyDown };
         }
@@ -83,6 +87,14 @@ impl Rule {
         let zones = || nodes.iter().filter_map(|node| Some(self.members.get(node)?.0));
         let most = self.copies.max(nodes.len().saturating_sub(1)) / 2;
         self.spread == Spread::Required && zones().any(|zone| zones().filter(|other| *other == zone).count() > most)
+    }
+
+    /// Whether these nodes alone can take all copies, as far apart as the rule wants them.
+    pub fn fits_on<'a>(&self, nodes: impl Iterator<Item = &'a Addr>) -> bool {
+        let most = if self.spread == Spread::TooFewZones { self.copies } else { self.copies / 2 };
+        let mut zones = BTreeMap::<u32, usize>::new();
+        nodes.filter_map(|node| self.members.get(node)).for_each(|(zone, _)| *zones.entry(*zone).or_default() += 1);
+        zones.values().map(|&nodes| nodes.min(most)).sum::<usize>() >= self.copies
     }
 
     pub fn admits(&self, holders: &[Addr]) -> bool {

@@ -73,7 +73,7 @@ impl Members {
         loop {
             let roster = self.ledger.root.query(0, ()).await?;
             let (node, profile) = find(&roster, name).map(|(node, member)| (node.clone(), member.profile.clone()))?;
-            let running = self.ask_seats(&node).await.map(|(boot, _)| boot);
+            let running = self.ask_seats(&node).await.map(|reply| reply.boot);
             let Some(boot) = running.filter(|&boot| boot != profile.boot) else {
                 return Ok((roster, node, profile.boot));
             };

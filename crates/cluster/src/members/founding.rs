@@ -4,19 +4,25 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::join_all};
-use tidewrack_mesh::{Addr, Lane, NetError, Network};
-use tokio::time::timeout;
+use tidewrack_engine::{Store, StoreError};
+use tidewrack_mesh::{Addr, Disk, Lane, NetError, Network};
+use tokio::time::{Instant, timeout};
 
 use super::Members;
 use crate::{
     Config, StartError,
-    base::fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        random::Random,
+    },
     bucket::{self, Charter, FORMED},
     ledger::{Ledger, Query, root::Roster},
 };
 
 /// The one service whose number is the same in every cluster. It answers with the cluster's id.
 const HELLO: u16 = 0;
+/// Wrong keys and a wrong bucket are refused sooner than this. An outage is tried for longer.
+const REFUSED_WITHIN: Duration = Duration::from_secs(15);
 const HELLO_PATIENCE: Duration = Duration::from_millis(300);
 
 pub fn serve_hello(members: &Members) {
@@ -24,12 +30,46 @@ pub fn serve_hello(members: &Members) {
     members.cx.network.serve(HELLO, Arc::new(move |_| std::future::ready(id.clone()).boxed()));
 }
 
-/// Refuses seeds that run with another secret or protocol or, given the charter, as another cluster. Silent ones pass.
-pub async fn check_seeds(
+/// What to tell the operator, if a call failed because the peer runs with another secret, encryption or protocol.
+pub fn other_setting(failure: &impl ToString) -> Option<String> {
+    match failure.to_string() {
+        cause if cause.contains("cluster secret") => Some(cause),
+        cause if cause.contains("between nodes") => Some(format!("{cause}; give all the same --peer-tls and --seeds")),
+        // Starting would convert this node's data, and stop the others from changing the bucket.
+        cause if cause.contains("speaks protocol") => {
+            Some(format!("{cause}; stop every node before starting one of this release"))
+        }
+        _ => None,
+    }
+}
+
+/// Finds or founds the node's cluster. While a seed runs, a node that needs the bucket for that waits out its outage.
+pub async fn find_cluster(
+    config: &Config,
+    network: &Arc<dyn Network>,
+    store: &Store,
+    disk: &Arc<dyn Disk>,
+    random: &Random,
+) -> Result<Charter, StartError> {
+    loop {
+        let (has_peers, began) = (check_seeds(config, network, None).await?, Instant::now());
+        match futures::try_join!(Charter::establish(config, store, disk, random), Charter::check_endpoints(store)) {
+            Ok((charter, ())) => return check_seeds(config, network, Some(&charter)).await.map(|_| charter),
+            Err(StartError::Store(StoreError::Unavailable(cause))) if has_peers && began.elapsed() > REFUSED_WITHIN => {
+                tracing::warn!(cause, "waiting for the bucket, which a node with an empty data folder needs");
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Refuses seeds that run with [another setting](other_setting) or, given the charter, as another cluster. Silent ones pass.
+/// Returns whether any runs.
+async fn check_seeds(
     config: &Config,
     network: &Arc<dyn Network>,
     charter: Option<&Charter>,
-) -> Result<(), StartError> {
+) -> Result<bool, StartError> {
     if ![1, 3, 5].contains(&config.seeds.len()) {
         return Err(StartError::Mismatch("a cluster has one, three or five seeds".into()));
     }
@@ -40,14 +80,11 @@ pub async fn check_seeds(
             Ok(Ok(id)) if charter.is_some_and(|charter| *id != charter.id.to_le_bytes()) => {
                 Err(format!("{seed} belongs to another cluster than this node's bucket"))
             }
-            Ok(Err(NetError::Refused(cause))) if cause.contains("secret") => Err(cause),
-            // Starting would convert this node's data, and stop the others from changing the bucket.
-            Ok(Err(NetError::Refused(cause))) if cause.contains("speaks protocol") => {
-                Err(format!("{cause}; stop every node before starting one of this release"))
-            }
-            _ => Ok(()),
+            Ok(Err(NetError::Refused(cause))) => other_setting(&cause).map_or(Ok(false), Err),
+            answer => Ok(matches!(answer, Ok(Ok(_)))),
         };
-    join_all(others.map(hello)).await.into_iter().collect::<Result<(), _>>().map_err(StartError::Mismatch)
+    let answers: Result<Vec<_>, _> = join_all(others.map(hello)).await.into_iter().collect();
+    Ok(answers.map_err(StartError::Mismatch)?.contains(&true))
 }
 
 impl Members {
@@ -78,10 +115,15 @@ impl Members {
         let (store, groups) = (self.cx.engine.store(), self.ledger.group_count);
         let mut founders = self.cx.config.seeds.clone();
         founders.sort();
+        let seat = (founders.partition_point(|founder| *founder < self.cx.me), founders.len());
+        // So a list with a slip in it is never settled.
+        if !self.charter.all_founders_show(store, "seeds", &founders, seat).await? {
+            let seeds = Vec::from_iter(founders.iter().map(Addr::as_str)).join(", ");
+            return Err(Fault::unavailable(format!("waiting for the founders {seeds} to start with these seeds")));
+        }
         if !bucket::agree(store, &self.charter.name("founders"), &founders).await? {
             return Err(Fault::unavailable("the cluster is being founded with other seeds; give every node the same"));
         }
-        let seat = (founders.partition_point(|founder| *founder < self.cx.me), founders.len());
         let (states, epoch, ()) = futures::try_join!(
             self.charter.first_states(store),
             bucket::epochs::last(store).err_into(),

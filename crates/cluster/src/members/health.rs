@@ -49,8 +49,8 @@ const ECHO_BYTES: usize = 16 << 10;
 const NAPS: (u32, Duration) = (5, Duration::from_millis(10));
 /// A disk is suspected once a write has taken this long. A witness's may take a third of it.
 const HUNG: Duration = Duration::from_millis(1_500);
-/// The reads that must all pass for a witness. One would pass by chance while the bucket fails most for everyone.
-const WITNESS_READS: usize = 8;
+/// The requests that must all pass for a witness. One would pass by chance while the bucket fails most for everyone.
+const WITNESS_TRIES: usize = 8;
 /// A test that has not passed is started again at this interval.
 const ROUND: Duration = Duration::from_millis(250);
 /// How many peers are asked, and how long they have to answer.
@@ -76,7 +76,7 @@ pub enum Test {
     Links,
     /// That this endpoint of the store answers.
     Bucket(usize),
-    /// That this endpoint lets it write. It is tried only once a real write has been forbidden.
+    /// That this endpoint lets it write. It is tried only once a real write has been forbidden, or has kept failing.
     Permission(usize),
     /// That writes to its disk neither fail nor are stuck.
     Disk,
@@ -178,7 +178,7 @@ impl Call for Witness {
             Test::Room => members.cx.space.has_room_for_journal(ROOM.1),
             _ => true,
         };
-        let tries = 0..if matches!(test, Test::Bucket(_)) { WITNESS_READS } else { 1 };
+        let tries = 0..if matches!(test, Test::Bucket(_) | Test::Permission(_)) { WITNESS_TRIES } else { 1 };
         let tries = tries.map(|_| members.try_once(test, members.witnesses(), read.clone(), test.patience().1));
         Ok((has_margin && try_join_all(tries).await.is_ok(), Vec::new()))
     }
@@ -204,7 +204,7 @@ async fn watch(members: Arc<Members>, test: Test) {
         if members.witnesses().is_empty() {
             continue;
         }
-        if matches!(test, Test::Permission(at) if members.endpoint(at).is_ok_and(|it| !it.has_forbidden_a_write())) {
+        if matches!(test, Test::Permission(at) if members.endpoint(at).is_ok_and(|it| !it.has_refused_a_write())) {
             continue;
         }
         let failure = Mutex::new(None);

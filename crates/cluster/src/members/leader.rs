@@ -9,7 +9,7 @@ use std::{
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
-use super::{Members, Placement, heartbeat::HEARTBEAT, seats::same, voters};
+use super::{Members, Placement, heartbeat::HEARTBEAT, voters};
 use crate::ledger::root::{RootCommand, Roster};
 
 const ROUND: Duration = Duration::from_millis(250);
@@ -117,12 +117,9 @@ impl Members {
             heard.values().filter(|heard| heard.at.elapsed() < SILENCE).flat_map(|heard| heard.heartbeat.led.clone()),
         );
         drop(heard);
-        let settled = |group: usize| {
-            led.iter().any(|(led, voters)| *led as usize == group && same(voters, &roster.voters[group]))
-        };
         let dead = |node: &Addr| self.silence(node, term) > self.cx.config.replace_after.max(SILENCE);
         let placement = Placement::new(roster.clone(), self.charter.replicas);
-        let voters = voters::next(&placement, settled, dead, term.changed.1.elapsed() > CALM);
+        let voters = voters::next(&placement, &led, dead, term.changed.1.elapsed() > CALM);
         (voters != *roster.voters).then_some(RootCommand::Voters { seen_at: roster.version, voters })
     }
 }

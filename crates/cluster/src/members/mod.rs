@@ -23,7 +23,7 @@ use std::{
     time::Duration,
 };
 
-pub use founding::check_seeds;
+pub use founding::find_cluster;
 pub use load::Load;
 use parking_lot::{Mutex, MutexGuard};
 pub use placement::{Placement, mix};
@@ -66,6 +66,8 @@ pub struct Members {
     arrival: Mutex<Option<protection::Arrival>>,
     /// What the cluster promised without this node, or when it had last arrived.
     rule_found: Mutex<Option<Arc<Rule>>>,
+    /// Once it has been ready, the groups in which it has been seen to vote since it was given their seats.
+    seats_taken: Mutex<Option<BTreeSet<u32>>>,
     /// The groups whose voters this node is changing.
     moving: Mutex<BTreeSet<u32>>,
     /// The root group's voters according to the bucket, if the node had to look.
@@ -97,6 +99,7 @@ impl Members {
             starting: Mutex::new(Some("starting".into())),
             arrival: Mutex::new(Some(protection::Arrival::at(0))),
             rule_found: Mutex::default(),
+            seats_taken: Mutex::default(),
             moving: Mutex::default(),
             discovered: Mutex::default(),
             answered: Mutex::new(Instant::now()),
@@ -140,6 +143,7 @@ impl Members {
         self.cx.tasks.keep_running(lag::watch(self.clone(), on_rest));
         self.cx.tasks.keep_running(leader::keep_roster(self.clone()));
         self.cx.tasks.keep_running(protection::see_arrivals_through(self.clone()));
+        self.cx.tasks.keep_running(readiness::watch_seats(self.clone()));
         self.cx.tasks.keep_running(draining::finish_drains(self.clone()));
     }
 
@@ -203,6 +207,7 @@ impl Members {
         }
         if protection::is_return(&self.cx.me, &placement, &next) {
             *self.arrival.lock() = Some(protection::Arrival::at(next.roster.version));
+            *self.seats_taken.lock() = None;
         }
         *placement = next;
         drop(placement);

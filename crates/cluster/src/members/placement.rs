@@ -22,8 +22,8 @@ pub struct Placement {
     /// The rule's number of copies.
     pub replicas: usize,
     serving: Vec<(Addr, u64, Roles)>,
-    /// The serving nodes that are not gateways.
-    workers: usize,
+    /// Whether the serving nodes that are not gateways can take all copies.
+    spares_gateways: bool,
 }
 
 /// Scores a pair of hashes.
@@ -40,13 +40,14 @@ impl Placement {
         let serving: Vec<_> =
             serving.map(|(addr, member)| (addr.clone(), Self::hash(addr), member.profile.roles)).collect();
         let rule = Arc::new(Rule::of(&roster, replicas));
-        let workers = serving.iter().filter(|(_, _, roles)| !roles.is_gateway()).count();
-        Self { roster, replicas: rule.copies, rule, serving, workers }
+        let workers = serving.iter().filter(|(_, _, roles)| !roles.is_gateway());
+        let spares_gateways = rule.fits_on(workers.map(|(node, ..)| node));
+        Self { roster, replicas: rule.copies, rule, serving, spares_gateways }
     }
 
     /// Whether the node is a gateway, and the others are enough for all copies. It then takes none for its zone's sake.
     pub fn is_spare(&self, node: &Addr) -> bool {
-        self.workers >= self.replicas && self.roster.members.get(node).is_some_and(|it| it.profile.roles.is_gateway())
+        self.spares_gateways && self.roster.members.get(node).is_some_and(|it| it.profile.roles.is_gateway())
     }
 
     /// How many more nodes may rest: a tenth in all, since the others must take over their work.

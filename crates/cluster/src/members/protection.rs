@@ -3,9 +3,9 @@
 //!
 //! A node that arrives may raise what is promised, so it is not ready until then.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use tidewrack_mesh::Addr;
 use tokio::time::sleep;
 
@@ -18,23 +18,37 @@ use crate::{
 const RETRY: Duration = Duration::from_millis(200);
 const GROUPS_AT_ONCE: usize = 4;
 
+/// How many nodes are asked whether they wait for an extent.
+const MOST_ASKED: usize = 8;
+
+/// The number of copies, and whether they must be spread over zones.
+pub type Level = (usize, bool);
+
+fn level(placement: &Placement) -> Level {
+    (placement.replicas, placement.rule.spread == Spread::Required)
+}
+
 /// What a node that has arrived still waits for.
 pub struct Arrival {
     /// It must have seen this roster version, or a later one, in force.
     roster: u64,
+    /// What the extents of other nodes must have.
+    level: Option<Level>,
     cause: String,
 }
 
 impl Arrival {
     pub fn at(roster: u64) -> Self {
-        Self { roster, cause: "waiting for the ledger's groups to count this node in".into() }
+        Self { roster, level: None, cause: "waiting for the ledger's groups to count this node in".into() }
     }
 }
 
-/// Whether the node may have been away between two rosters, and been missed. It then arrives anew.
+/// Whether the node may have been away or sick between two rosters, and been missed. It then arrives anew.
 pub fn is_return(node: &Addr, before: &Placement, now: &Placement) -> bool {
     let was_away = match (before.roster.members.get(node), now.roster.members.get(node)) {
-        (Some(was), Some(is)) if was.up && is.up => was.changed != is.changed && was.profile == is.profile,
+        (Some(was), Some(is)) if was.up && is.up => {
+            (was.profile.sick && !is.profile.sick) || (was.changed != is.changed && was.profile == is.profile)
+        }
         _ => true,
     };
     was_away && (is_weakened(before) || is_weakened(now))
@@ -55,6 +69,7 @@ pub async fn see_arrivals_through(members: Arc<Members>) {
             continue;
         }
         let (placement, mut groups) = (members.placement(), Vec::from_iter(0..members.ledger.group_count));
+        members.arrival.lock().iter_mut().for_each(|arrival| arrival.level = Some(level(&placement)));
         // In an order of its own, so that nodes which arrive together don't all hand each group the same rule.
         groups.sort_by_key(|&group| mix(members.boot, group.into()));
         stream::iter(groups)
@@ -73,17 +88,28 @@ impl Members {
         self.arrival.lock().as_ref().map_or(Ok(()), |arrival| Err(Fault::elsewhere(&arrival.cause)))
     }
 
+    /// Whether the roster still lists this node as sick, and so may keep a seat from it that it is needed for.
+    pub(super) fn is_passed_over(&self, placement: &Placement) -> bool {
+        placement.roster.members.get(&self.cx.me).is_some_and(|member| member.profile.sick) && is_weakened(placement)
+    }
+
+    pub(super) fn awaited(&self) -> Option<Level> {
+        self.arrival.lock().as_ref()?.level
+    }
+
     async fn wait_because(&self, cause: impl ToString) {
         self.arrival.lock().iter_mut().for_each(|arrival| arrival.cause = cause.to_string());
         sleep(RETRY).await;
     }
 
     async fn wait_for_seals(&self, placement: &Placement, group: u32) {
-        // Sealing needs the store, so an extent's own holders don't wait for more of them. Some node is not among them.
-        let is_short = |holders: &[Addr]| holders.len() < placement.replicas && !holders.contains(&self.cx.me);
-        let is_awaited = |holders: &Vec<Addr>| is_short(holders) || placement.rule.is_crowded(holders);
+        let is_weak = |holders: &Vec<Addr>| holders.len() < placement.replicas || placement.rule.is_crowded(holders);
+        let must_wait = async || {
+            let weak = Vec::from_iter(self.enforce(placement, group).await?.into_iter().filter(is_weak));
+            Outcome::Ok(!weak.is_empty() && !self.can_leave_to_others(placement, &weak).await)
+        };
         loop {
-            match self.enforce(placement, group).await.map(|outlawed| outlawed.iter().any(is_awaited)) {
+            match must_wait().await {
                 Ok(false) => return,
                 Ok(true) => self.wait_because("waiting for extents with too few replicas or zones to be sealed").await,
                 Err(fault) => self.wait_because(fault).await,
@@ -91,9 +117,23 @@ impl Members {
         }
     }
 
+    /// Whether this node holds all these extents, and for each a node that doesn't is kept from being ready. Usually that is the
+    /// newcomer who raised the rule. But a holder raises it itself if its start ends its drain.
+    async fn can_leave_to_others(&self, placement: &Placement, weak: &[Vec<Addr>]) -> bool {
+        if !weak.iter().all(|holders| holders.contains(&self.cx.me)) {
+            return false;
+        }
+        let roster = self.placement().roster.clone();
+        let mut latest = Vec::from_iter(roster.members.iter().filter(|(_, member)| member.takes_work()));
+        latest.sort_by_key(|(_, member)| Reverse(member.changed));
+        let waits = async |node| (self.ask_seats(node).await?.awaited == Some(level(placement))).then_some(node);
+        let waiting = join_all(latest.into_iter().take(MOST_ASKED).map(|(node, _)| waits(node))).await;
+        weak.iter().all(|holders| waiting.iter().flatten().any(|node| !holders.contains(node)))
+    }
+
     /// Once a group's voters are enough, moves for balance keep them so.
     ///
-    /// A node that is up may never catch up, as with a full disk. So only those wait that raised the rule or can mend the group.
+    /// A node that is up may never catch up, as behind a bad link. So only those wait that raised the rule or can mend the group.
     async fn wait_for_voters(&self) {
         let mut groups = Vec::from_iter(0..=self.ledger.group_count);
         loop {

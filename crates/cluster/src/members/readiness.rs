@@ -1,14 +1,17 @@
 //! Whether a node counts as a working member, and if not, why.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::{Members, health::Echo};
+use super::{Members, Placement, founding::other_setting, health::Echo};
 
 /// How long a voter has to answer. Probes of `/readyz` often give up after a second.
 const PATIENCE: Duration = Duration::from_millis(400);
+const WATCH: Duration = Duration::from_millis(500);
+const LOST: &str = "if a majority has lost its data for good, see `tidewrack accept-loss`, and if every data folder is \
+                    lost, `tidewrack restore`";
 
 impl Members {
     pub fn note_started(&self) {
@@ -20,12 +23,18 @@ impl Members {
     }
 
     fn ledger_waits_for(&self) -> Option<String> {
-        self.ledger.root.waiting_for().or_else(|| self.ledger.groups.waiting_for())
+        let taken = self.seats_taken.lock().clone();
+        let counts = |group| taken.as_ref().is_none_or(|taken| taken.contains(&group));
+        let root = self.ledger.root.waiting_for(|_| counts(self.ledger.group_count));
+        root.or_else(|| self.ledger.groups.waiting_for(counts))
     }
 
     /// What an operator can do while a ledger group lacks its majority. The roster can't say who is down then, so this asks.
     pub async fn advice(&self) -> Option<String> {
-        self.ledger_waits_for()?;
+        let is_joining = *self.formed.borrow() && !self.is_listed();
+        if self.ledger_waits_for().is_none() && !is_joining {
+            return None;
+        }
         let placement = self.placement();
         let mut voters = BTreeSet::from_iter(placement.roster.voters.iter().flatten());
         if voters.is_empty() {
@@ -33,9 +42,13 @@ impl Members {
         }
         voters.remove(&self.cx.me);
         let answers = join_all(voters.iter().map(|voter| timeout(PATIENCE, self.cx.call(voter, &Echo)))).await;
+        if let Some(cause) = answers.iter().flatten().filter_map(|answer| answer.as_ref().err()).find_map(other_setting)
+        {
+            return Some(cause);
+        }
         let silent = voters.into_iter().zip(answers).filter(|(_, answer)| !matches!(answer, Ok(Ok(()))));
         Some(match Vec::from_iter(silent.map(|(voter, _)| voter.as_str())).join(", ") {
-            none if none.is_empty() => "if a majority has lost its data for good, see `tidewrack accept-loss`".into(),
+            none if none.is_empty() => LOST.into(),
             silent => format!("start or reconnect {silent}. If that can't be done, docs/failures.md says how to go on"),
         })
     }
@@ -51,23 +64,45 @@ impl Members {
             return Err(step);
         }
         let placement = self.placement();
+        if self.is_passed_over(&placement) {
+            return Err("waiting for the roster to list this node as healthy".into());
+        }
         self.check_growth().map_err(|fault| fault.to_string())?;
+        self.check_seats(&placement)
+    }
+
+    /// A node that arrives waits for all its seats. One that is ready stays so while it is given more, which takes the bucket.
+    fn check_seats(&self, placement: &Placement) -> Result<(), String> {
+        let (taken_before, mut taken) = (self.seats_taken.lock().clone(), BTreeSet::new());
+        let serving = placement.roster.members.get(&self.cx.me).is_some_and(|member| member.takes_work());
         for (group, voters) in (0..).zip(placement.roster.voters.iter()) {
+            if !voters.contains(&self.cx.me) {
+                if taken_before.is_none() && serving && voters.len() < placement.replicas {
+                    return Err(format!("waiting for group {group} to get its voters"));
+                }
+                continue;
+            }
             let (caught_up, actual) = if group == self.ledger.group_count {
                 (self.ledger.root.caught_up(0), self.ledger.root.voters(0))
             } else {
                 (self.ledger.groups.caught_up(group), self.ledger.groups.voters(group))
             };
             // A newcomer has the group's state before it has a vote.
-            let votes = caught_up && actual.is_some_and(|actual| actual.contains(&self.cx.me));
-            let serving = placement.roster.members.get(&self.cx.me).is_some_and(|member| member.takes_work());
-            if serving && voters.len() < placement.replicas && !voters.contains(&self.cx.me) {
-                return Err(format!("waiting for group {group} to get its voters"));
-            }
-            if voters.contains(&self.cx.me) && !votes {
+            if caught_up && actual.is_some_and(|actual| actual.contains(&self.cx.me)) {
+                taken.insert(group);
+            } else if taken_before.as_ref().is_none_or(|taken| taken.contains(&group)) {
                 return Err(format!("catching up with group {group}"));
             }
         }
+        *self.seats_taken.lock() = Some(taken);
         Ok(())
+    }
+}
+
+/// Keeps what the node has been ready with from depending on when it is asked.
+pub async fn watch_seats(members: Arc<Members>) {
+    loop {
+        sleep(WATCH).await;
+        members.readiness().ok();
     }
 }

@@ -15,7 +15,7 @@ use tidewrack_mesh::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{Members, Placement, heartbeat::HEARTBEAT};
+use super::{Members, Placement, heartbeat::HEARTBEAT, protection::Level};
 use crate::base::{
     fault::Outcome,
     peer::{Call, Service},
@@ -24,10 +24,19 @@ use crate::base::{
 /// How long a voter has to say who the others are.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Asks a node which run of it this is, and for the voters that it knows its groups to have, unless they are changing. The
-/// root group is numbered last.
+/// Asks a node where it stands in the cluster.
 #[derive(Serialize, Deserialize)]
 pub struct Seats;
+
+#[derive(Serialize, Deserialize)]
+pub struct Standpoint {
+    /// Which run of the node this is.
+    pub boot: u64,
+    /// The voters that it knows its groups to have, unless they are changing. The root group is numbered last.
+    groups: BTreeMap<u32, Seated>,
+    /// The protection that it waits for before it is ready.
+    pub awaited: Option<Level>,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Seated {
@@ -39,7 +48,7 @@ pub struct Seated {
 impl Call for Seats {
     const SERVICE: Service = Service::Seats;
     type Server = Members;
-    type Reply = (u64, BTreeMap<u32, Seated>);
+    type Reply = Standpoint;
 
     async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let (ledger, moving) = (&members.ledger, members.moving.lock().clone());
@@ -52,12 +61,13 @@ impl Call for Seats {
             let voters = voters.filter(|voters| voters.contains(&members.cx.me))?;
             Some((group, Seated { voters, at_rest: leads && !moving.contains(&group) }))
         };
-        Ok(((members.boot, (0..=ledger.group_count).filter_map(seated).collect()), Vec::new()))
+        let groups = (0..=ledger.group_count).filter_map(seated).collect();
+        Ok((Standpoint { boot: members.boot, groups, awaited: members.awaited() }, Vec::new()))
     }
 }
 
 impl Members {
-    pub(super) async fn ask_seats(&self, node: &Addr) -> Option<<Seats as Call>::Reply> {
+    pub(super) async fn ask_seats(&self, node: &Addr) -> Option<Standpoint> {
         timeout(PATIENCE, self.cx.call(node, &Seats)).await.ok()?.ok()
     }
 
@@ -66,7 +76,7 @@ impl Members {
         let mut listed = BTreeSet::from_iter(placement.roster.voters.iter().flatten());
         listed.retain(|voter| !self.cx.network.suspect(voter));
         let replies = join_all(listed.into_iter().map(|voter| self.ask_seats(voter))).await;
-        let replies = Vec::from_iter(replies.into_iter().flatten().map(|(_, groups)| groups));
+        let replies = Vec::from_iter(replies.into_iter().flatten().map(|reply| reply.groups));
         let agreed = |group| {
             let said = replies.iter().filter_map(|reply| reply.get(&group));
             let agreeing = |one: &Seated| said.clone().filter(|other| other.voters == one.voters).count();
@@ -120,7 +130,8 @@ impl Members {
         // This node's roster may be old, and must not undo a move.
         if self.refresh_roster().await.is_ok()
             && !has(&wanted())
-            && let Err(cause) = groups.reconfigure(group, &wanted()).await
+            && let voters = wanted()
+            && let Err(cause) = groups.reconfigure(group, &voters, || voters == wanted()).await
         {
             tracing::warn!(group = listed_at, %cause, "could not change a group's voters yet");
         }

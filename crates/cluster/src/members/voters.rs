@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewrack_mesh::Addr;
 
-use super::{Placement, mix};
+use super::{Placement, mix, seats::same};
 use crate::ledger::{root::Standing, rule::Spread};
 
 /// Whether the voters are too few, or too many in one zone, and the working nodes allow better.
@@ -18,7 +18,7 @@ pub fn can_be_mended(placement: &Placement, voters: &[Addr]) -> bool {
 /// Whether the voters are too few, or too many in one zone, and would be better with this node.
 pub fn can_mend(placement: &Placement, node: &Addr, voters: &[Addr]) -> bool {
     let rule = &placement.rule;
-    placement.roster.members.get(node).is_some_and(|member| member.takes_work())
+    placement.roster.members.get(node).is_some_and(|member| member.takes_work() && !member.profile.sick)
         && !voters.contains(node)
         && (voters.len() < rule.copies || (rule.is_crowded(voters) && !spreads_badly(placement, node, voters)))
 }
@@ -33,6 +33,8 @@ fn spreads_badly(placement: &Placement, node: &Addr, voters: &[Addr]) -> bool {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
     leaving: bool,
+    /// It is sick and has no vote yet, so it may never catch up.
+    stuck: bool,
     dead: bool,
     crowds: bool,
     lacks_role: bool,
@@ -43,11 +45,11 @@ struct Cost {
 /// The voters that the groups should have next. Each group gains or loses at most one, so that callers who know the
 /// new list can still find the old leader.
 ///
-/// `settled` says which groups have reached their present list; the others change only to shed a voter that is `dead`
-/// or leaving. Voters move for balance alone only if the roster is `calm`.
+/// `seated` has the voters that groups' leaders report. One that has not reached its list changes only to shed a voter
+/// that is `dead`, leaving or stuck. Voters move for balance alone only if the roster is `calm`.
 pub fn next(
     placement: &Placement,
-    settled: impl Fn(usize) -> bool,
+    seated: &[(u32, Vec<Addr>)],
     dead: impl Fn(&Addr) -> bool,
     calm: bool,
 ) -> Vec<Vec<Addr>> {
@@ -57,13 +59,17 @@ pub fn next(
     all.iter().flatten().for_each(|voter| *load.entry(voter.clone()).or_default() += 1);
     for (group, voters) in all.iter_mut().enumerate() {
         let leaving = |node: &Addr| members.get(node).is_none_or(|member| member.standing != Standing::Serving);
+        let reports = || seated.iter().filter(|(of, _)| *of as usize == group).map(|(_, voters)| voters);
+        let listed = voters.clone();
+        let has_vote = |node: &Addr| listed.contains(node) && reports().all(|voters| voters.contains(node));
         // A node's own seat in this group is not counted as load.
         let cost = |node: &Addr, voters: &[Addr]| {
             let lacks_role = members.get(node).is_none_or(|member| !member.profile.roles.ledger);
             let load = load.get(node).copied().unwrap_or(0) - usize::from(voters.contains(node));
             let neighbours = placement.neighbours(node, voters);
             let crowds = spreads_badly(placement, node, voters);
-            Cost { leaving: leaving(node), dead: dead(node), crowds, lacks_role, neighbours, load }
+            let stuck = members.get(node).is_some_and(|member| member.profile.sick) && !has_vote(node);
+            Cost { leaving: leaving(node), stuck, dead: dead(node), crowds, lacks_role, neighbours, load }
         };
         // Only the best of each zone can win a seat, whoever has the others.
         let mut best_of_zones = BTreeMap::new();
@@ -77,9 +83,9 @@ pub fn next(
         };
         let mut worst_first: Vec<_> = voters.iter().map(|voter| (cost(voter, voters), voter.clone())).collect();
         worst_first.sort_by(|a, b| b.cmp(a));
-        let settled = settled(group);
+        let settled = reports().any(|report| same(report, voters));
         let may_move = settled && (calm || can_be_mended(placement, voters));
-        let movable = worst_first.into_iter().filter(|(cost, _)| cost.leaving || cost.dead || may_move);
+        let movable = worst_first.into_iter().filter(|(cost, _)| cost.leaving || cost.stuck || cost.dead || may_move);
         let mut swaps = movable.clone().filter_map(|(own, voter)| {
             let rest: Vec<_> = voters.iter().filter(|other| **other != voter).cloned().collect();
             best_beside(&rest).filter(|(cost, _, _)| *cost < own).map(|(_, _, best)| (voter, best))
@@ -111,9 +117,13 @@ mod tests {
     use super::*;
     use crate::members::placement::tests::{gateways_among, placement, with_gateways};
 
+    fn all_seated(placement: &Placement) -> Vec<(u32, Vec<Addr>)> {
+        (0..).zip(placement.roster.voters.iter().cloned()).collect()
+    }
+
     fn converge(placement: &mut Placement, dead: impl Fn(&Addr) -> bool) {
         for _ in 0..50 {
-            let voters = Arc::new(next(placement, |_| true, &dead, true));
+            let voters = Arc::new(next(placement, &all_seated(placement), &dead, true));
             if std::mem::replace(&mut placement.roster.voters, voters) == placement.roster.voters {
                 return;
             }
@@ -139,7 +149,7 @@ mod tests {
         let mut placement = placement(15, 3, 2);
         placement.roster.voters = Arc::new(vec![placement.roster.members.keys().step_by(3).cloned().collect(); 3]);
         for _ in 0..3 {
-            placement.roster.voters = Arc::new(next(&placement, |_| true, |_| false, false));
+            placement.roster.voters = Arc::new(next(&placement, &all_seated(&placement), |_| false, false));
         }
         for voters in placement.roster.voters.iter() {
             assert!(voters.iter().all(|voter| placement.neighbours(voter, voters) < 2), "{voters:?}");

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Parts, join::left_of};
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 const POLL: Duration = Duration::from_millis(100);
 /// A flush gives up when no extent has been sealed for this long.
 const STUCK: Duration = Duration::from_secs(60);
+const BETWEEN_WRITES: Duration = Duration::from_millis(400);
+const WRITE_PATIENCE: Duration = Duration::from_millis(4_700);
 const REVOCATION_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Node {
@@ -25,8 +27,8 @@ impl Node {
     pub async fn flush(&self) -> Result<()> {
         let parts = &self.0;
         parts.bucket.is_kept()?;
-        parts.bucket.while_reachable(parts.seal_all()).await?;
-        parts.bucket.while_reachable(parts.vouch_for_bucket()).await?;
+        parts.while_writable(parts.seal_all()).await?;
+        parts.while_writable(parts.vouch_for_bucket()).await?;
         Ok(parts.bucket.is_kept()?)
     }
 
@@ -34,7 +36,7 @@ impl Node {
     pub async fn compact(&self) -> Result<()> {
         let parts = &self.0;
         parts.bucket.is_kept()?;
-        parts.bucket.while_reachable(parts.seal_all()).await?;
+        parts.while_writable(parts.seal_all()).await?;
         let start = (0..parts.ledger.group_count).map(|group| parts.ledger.groups.propose(group, Command::Compact));
         try_join_all(start).await.map_err(Fault::from)?;
         Ok(())
@@ -42,6 +44,30 @@ impl Node {
 }
 
 impl Parts {
+    /// Does work that waits for writes to the bucket, but fails within 5 s once that takes none.
+    async fn while_writable<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let refused = async {
+            let mut accepted = Instant::now();
+            loop {
+                sleep(BETWEEN_WRITES).await;
+                let writes = self.cx.engine.store().each_endpoint().map(async |endpoint| endpoint.may_write().await);
+                match timeout_at(accepted + WRITE_PATIENCE, try_join_all(writes)).await {
+                    Ok(Ok(_)) => accepted = Instant::now(),
+                    // Other nodes do the work of one that is alone in this.
+                    _ if self.members.health.has_bucket().is_err() => accepted = Instant::now(),
+                    Ok(Err(_)) if accepted.elapsed() + BETWEEN_WRITES < WRITE_PATIENCE => {}
+                    Ok(Err(error)) => return Fault::unavailable(format!("the bucket takes no writes: {error}")),
+                    Err(_) => return Fault::unavailable("the bucket does not answer writes"),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.bucket.while_reachable(work) => outcome,
+            fault = refused => Err(fault),
+        }
+    }
+
     /// Seals the extents that exist now.
     async fn seal_all(&self) -> Outcome<()> {
         let (mut waiting, mut progress) = (self.ledger.extents(None).await?, Instant::now());

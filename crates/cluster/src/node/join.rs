@@ -19,8 +19,7 @@ const RETRY: Duration = Duration::from_millis(200);
 /// How long a seal is awaited before the node copies what its disk lacks, and then how long one try at that may take.
 const COPY_AFTER: Duration = Duration::from_secs(5);
 const GROUPS_AT_ONCE: usize = 4;
-const UNLISTED: &str = "joining the roster, which needs a majority of the ledger's nodes; if they are lost for good, see \
-                        `tidewrack accept-loss`, and if every data folder is, `tidewrack restore`";
+const UNLISTED: &str = "joining the roster, which needs a majority of the ledger's nodes";
 
 pub(super) async fn join(parts: Arc<Parts>) {
     parts.persist(|| parts.members.form()).await;

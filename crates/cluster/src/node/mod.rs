@@ -21,7 +21,7 @@ use crate::{
     Config, Host, StartError,
     base::{Context, random::Random},
     bucket::{
-        Bucket, Charter,
+        Bucket,
         roll_call::lease::{Lease, Sees},
     },
     duplicates::Checkers,
@@ -66,10 +66,7 @@ impl Node {
         let (random, memory) = (Random::new(&seed), engine.clone());
         network.set_meter(Box::new(move |bytes| Box::new(memory.charge(Share::Calls, bytes))));
         folder::check(&*disk, network.local()).await?;
-        members::check_seeds(&config, &network, None).await?;
-        let establish = Charter::establish(&config, engine.store(), &disk, &random);
-        let (charter, ()) = futures::try_join!(establish, Charter::check_endpoints(engine.store()))?;
-        members::check_seeds(&config, &network, Some(&charter)).await?;
+        let charter = members::find_cluster(&config, &network, engine.store(), &disk, &random).await?;
         charter.keep(&disk).await?;
         let cx = Context::new(config, charter.id, network, engine, wall_clock, random);
         let bucket = Arc::new(Bucket::new(charter.clone(), cx.engine.store().clone()));

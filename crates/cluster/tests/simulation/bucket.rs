@@ -46,6 +46,8 @@ pub enum Access {
     Expired,
     /// Only its writes are.
     ReadOnly,
+    /// Its writes fail as if by chance, but always.
+    WritesFail,
     /// Only short reads and writes are answered, as when large packets are dropped.
     SmallOnly,
 }
@@ -218,7 +220,7 @@ impl Bucket {
     /// An upload as it arrives, and whether its checksum is checked.
     fn carry(&self, payload: PutPayload) -> (PutPayload, bool) {
         let Weather { rng, corruption, .. } = &mut *self.weather.lock();
-        if *corruption == 0.0 || !rng.chance(*corruption) {
+        if *corruption == 0.0 || payload.content_length() == 0 || !rng.chance(*corruption) {
             return (payload, *corruption == 0.0);
         }
         let mut bytes = bytes::Bytes::from(payload).to_vec();
@@ -347,6 +349,10 @@ impl Client {
             sleep(Duration::from_millis(10)).await;
             let code = if access == Access::Expired { "ExpiredToken" } else { "AccessDenied" };
             return Err(Error::PermissionDenied { path: path.to_string(), source: code.into() });
+        }
+        if access == Access::WritesFail && verb == Verb::Put {
+            sleep(Duration::from_millis(10)).await;
+            return Err(injected());
         }
         if self.bucket.weather.lock().panic_on.is_some_and(|part| path.as_ref().contains(part)) {
             std::panic::resume_unwind(Box::new(format!("a bug on the way to {path}")));

@@ -143,10 +143,11 @@ fn worst_failure(world: &World, drained: &[Rc<Machine>], rng: &mut Rng) -> Machi
     let mut zones = BTreeMap::<String, Machines>::new();
     machines.iter().for_each(|machine| zones.entry(machine.zone.borrow().clone()).or_default().push(machine.clone()));
     let places: usize = zones.values().map(|zone| zone.len().min(replicas / 2)).sum();
-    // Gateways take only the copies that the others are too few for.
+    // Unless the zones are even, gateways take only the copies that the others are too few for.
+    let is_even = zones.values().all(|zone| zones.values().all(|other| zone.len() <= other.len() + 1));
     let workers = zones.values().map(|zone| zone.iter().filter(|machine| !machine.roles.get().is_gateway()).count());
     let fit = workers.clone().map(|count| count.min(replicas / 2)).sum::<usize>() >= replicas.min(workers.sum());
-    if places >= replicas && fit && rng.chance(0.7) {
+    if places >= replicas && (fit || is_even) && rng.chance(0.7) {
         return rng.pick(&Vec::from_iter(zones.into_values())).clone();
     }
     some_of(machines, replicas / 2, rng)

@@ -4,10 +4,10 @@
 //! says 404 too, and S3 may put an error inside a 200. Here those become failures, and so are tried again.
 
 use http::{Method, StatusCode};
-use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
+use object_store::client::{HttpError, HttpRequest, HttpResponse};
 use serde::{Deserialize, de::IgnoredAny};
 
-use super::ranged::error_code;
+use super::{ranged::error_code, redaction::failure};
 
 /// What a request is about.
 #[derive(Clone, Copy, PartialEq)]
@@ -55,8 +55,7 @@ impl Subject {
         if (is_page && is_listing(&body)) || is_absent {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
-        let what = error_code(&body).unwrap_or("a reply that is not S3's");
-        Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(format!("HTTP status {status} with {what}"))))
+        Err(failure(status, &body))
     }
 }
 

@@ -32,8 +32,8 @@ impl Unanswered {
 pub(super) struct Contact {
     pub answered: Option<Instant>,
     pub unanswered: Option<Unanswered>,
-    /// Whether it has forbidden a write since it last passed a test of that.
-    pub has_forbidden: bool,
+    /// Whether it has forbidden a write, or failed one again and again, since it last passed a test of that.
+    pub has_refused: bool,
 }
 
 impl Contact {

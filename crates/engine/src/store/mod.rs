@@ -16,6 +16,7 @@ mod dial;
 mod intake;
 mod named;
 mod ranged;
+mod redaction;
 mod reply;
 mod retry;
 mod s3;
@@ -189,13 +190,15 @@ impl Endpoint {
     ) -> Result<Put, StoreError> {
         use object_store::Error::{AlreadyExists, PermissionDenied, Precondition};
         let put = || async {
-            tries.fetch_add(1, Relaxed);
+            if tries.fetch_add(1, Relaxed) >= retry::CHANCE_FAILURES {
+                self.contact.lock().has_refused = true;
+            }
             match self.objects.put_opts(path, payload.clone(), mode.clone().into()).await {
                 Ok(result) if result.extensions.get::<ChecksumMatched>().is_some() => Ok(Put::Checked),
                 Ok(_) => Ok(Put::Unchecked),
                 Err(AlreadyExists { .. } | Precondition { .. }) if mode != PutMode::Overwrite => Ok(Put::Refused),
                 Err(error) => {
-                    self.contact.lock().has_forbidden |= matches!(error, PermissionDenied { .. });
+                    self.contact.lock().has_refused |= matches!(error, PermissionDenied { .. });
                     Err(error)
                 }
             }
@@ -334,9 +337,9 @@ impl Store {
         Ok(())
     }
 
-    /// Whether the first endpoint has forbidden a write since it last passed [`Self::may_write`].
-    pub fn has_forbidden_a_write(&self) -> bool {
-        self.endpoints[0].contact.lock().has_forbidden
+    /// Whether the first endpoint has forbidden a write, or failed one again and again, since it last passed [`Self::may_write`].
+    pub fn has_refused_a_write(&self) -> bool {
+        self.endpoints[0].contact.lock().has_refused
     }
 
     /// Sees that the first endpoint allows writes, with one whose condition can't hold. The error is fit for anyone to read.
@@ -345,8 +348,11 @@ impl Store {
         let (endpoint, path) = self.locate_named("probe");
         let never = PutMode::Update(UpdateVersion { e_tag: Some("\"0\"".into()), version: None });
         match endpoint.objects.put_opts(&path, PutPayload::new(), never.into()).await {
-            Ok(_) | Err(Precondition { .. } | NotFound { .. }) => endpoint.contact.lock().has_forbidden = false,
-            Err(error) => return Err(StoreError::in_brief(&error)),
+            Ok(_) | Err(Precondition { .. } | NotFound { .. }) => endpoint.contact.lock().has_refused = false,
+            Err(error) => {
+                endpoint.contact.lock().has_refused = true;
+                return Err(StoreError::in_brief(&error));
+            }
         }
         Ok(())
     }

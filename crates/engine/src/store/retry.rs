@@ -23,7 +23,7 @@ const MOST_SLOWNESS: u32 = 4;
 const MOST_UNANSWERED: u32 = 5;
 const COMPLETING: Duration = Duration::from_secs(900);
 /// Failures in a row that say nothing about the next request, unless the store asks to be spared.
-const CHANCE_FAILURES: u32 = 2;
+pub(super) const CHANCE_FAILURES: u32 = 2;
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(16);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 

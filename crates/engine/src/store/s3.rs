@@ -22,8 +22,8 @@ use object_store::{
 use reqwest::Url;
 
 use super::{
-    ChecksumMatched, Credentials, Endpoint, Store, StoreError, absence::Subject, ranged, retry::Backoff,
-    unfinished::Lister,
+    ChecksumMatched, Credentials, Endpoint, Store, StoreError, absence::Subject, ranged, redaction::redact,
+    retry::Backoff, unfinished::Lister,
 };
 
 /// A store that has compared a body with this header repeats it in its reply.
@@ -108,18 +108,18 @@ impl HttpService for Observed {
         if let Some(token) = &self.authorization {
             request.headers_mut().insert(AUTHORIZATION, token.clone());
         }
-        let (sent, is_get) = (request.headers().get(CHECKSUM).cloned(), request.method() == Method::GET);
+        let (sent, method) = (request.headers().get(CHECKSUM).cloned(), request.method().clone());
         let subject = Subject::of(&request);
         let reply = self.client.call(request).await?;
         self.backoff.observe(reply.status().as_u16());
-        let mut reply = subject.vet(reply).await?;
+        let mut reply = subject.vet(redact(&method, reply).await?).await?;
         if sent.is_some() && reply.headers().get(CHECKSUM) == sent.as_ref() {
             reply.extensions_mut().insert(ChecksumMatched);
         } else {
             // The store's own sum of what it got proves nothing, and must not reach `part_was_checked`.
             reply.headers_mut().remove(CHECKSUM);
         }
-        if is_get && reply.status().is_success() && !reply.headers().contains_key(CONTENT_LENGTH) {
+        if method == Method::GET && reply.status().is_success() && !reply.headers().contains_key(CONTENT_LENGTH) {
             // It is a named object or a page of a listing, which would be read whole anyway.
             let body = std::mem::replace(reply.body_mut(), Bytes::new().into()).bytes().await?;
             reply.headers_mut().insert(CONTENT_LENGTH, body.len().into());

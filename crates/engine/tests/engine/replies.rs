@@ -66,6 +66,18 @@ async fn only_no_such_key_says_that_a_record_is_absent() {
     assert_eq!((store.get_named("name").await, store.ping("name", None).await), (Ok(None), Ok(())));
 }
 
+/// With this code, a failure is soon given up.
+#[tokio::test]
+async fn of_a_failure_only_the_code_is_passed_on() {
+    let error = "<Error><Key>named/name</Key><Code>NoSuchBucket</Code><Message>for the token zqx</Message></Error>";
+    let failures = [(400, error.into()), (403, error.into()), (200, format!("<DeleteResult>{error}</DeleteResult>"))];
+    let checks = failures.map(async |(status, body): (u16, String)| {
+        let said = answering(&[(status, body.as_bytes())]).await.0.delete_named("name").await.unwrap_err().to_string();
+        assert!(said.contains("NoSuchBucket") && !said.contains("zqx"), "{said}");
+    });
+    futures::future::join_all(checks).await;
+}
+
 #[tokio::test]
 async fn no_404_ends_a_deletion() {
     let done = b"<DeleteResult><Deleted><Key>named/name</Key></Deleted></DeleteResult>";

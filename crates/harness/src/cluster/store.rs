@@ -20,11 +20,10 @@ struct Observed {
     failures: usize,
 }
 
-/// Has the store take only so many reads a second, or with 0 all.
-pub async fn limit_reads(store: &Client, rate: u64) -> anyhow::Result<()> {
-    let change = Call::post("/_faults", "", &serde_json::json!({ "read_limit": rate }));
-    let call = Call { method: hyper::Method::PUT, headers: Vec::new(), ..change };
-    store.call_at(0, &call).await.map(drop).context("changing the store's limit")
+/// Changes what the store injects. `key` is its secret key, if it has one.
+pub async fn set_faults(store: &Client, key: &str, faults: serde_json::Value) -> anyhow::Result<()> {
+    let call = Call { method: hyper::Method::PUT, ..Call::post("/_faults", key, &faults) };
+    store.call_at(0, &call).await.map(drop).context("changing the store's faults")
 }
 
 /// Times reads of the store at this client's first URL, and fails unless it behaves as the setup says.

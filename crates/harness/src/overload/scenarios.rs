@@ -4,9 +4,8 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures::future::{join_all, try_join_all};
-use hyper::Method;
 use prost::Message;
 use rayon::prelude::*;
 use serde_json::json;
@@ -223,9 +222,7 @@ async fn crowd(stage: &Stage<'_>, asks: Vec<Ask>) -> anyhow::Result<()> {
 
 /// Changes the faults of the cluster's own test store.
 pub(super) async fn set_faults(stage: &Stage<'_>, faults: serde_json::Value) -> anyhow::Result<()> {
-    let call = Call { method: Method::PUT, headers: Vec::new(), ..Call::post("/_faults", "", &faults) };
-    let store = stage.bench.cluster.store_client()?.context("this scenario needs the cluster's own test store")?;
-    Ok(store.call_at(0, &call).await.map(drop)?)
+    stage.bench.cluster.set_faults(faults).await
 }
 
 async fn instant(stage: &Stage<'_>) -> anyhow::Result<()> {

@@ -78,7 +78,8 @@ impl Credentials {
         let greeting: [u8; GREETING] = receive(&mut stream).await?;
         match greeting.strip_prefix(MAGIC) {
             Some([VERSION, tls, ..]) if *tls == u8::from(self.tls.is_some()) => {}
-            Some([VERSION, ..]) => return Err(mismatch("TLS between nodes is on for only one of the two")),
+            Some([VERSION, 0, ..]) => return Err(mismatch("it has TLS between nodes off, and this node has it on")),
+            Some([VERSION, ..]) => return Err(mismatch("it has TLS between nodes on, and this node has it off")),
             Some([version, ..]) => return Err(mismatch(format!("it speaks protocol {version}, not {VERSION}"))),
             _ => return Err(mismatch("that is not the peer port of a Tidewrack node")),
         }

@@ -225,9 +225,15 @@ impl<M: Machine> Groups<M> {
 
     /// On the leader, makes these the voters, while the group serves. After a failure it can be called again.
     ///
-    /// Newcomers copy the state first, then the witness is told of them, and those removed delete theirs.
-    pub async fn reconfigure(&self, group: u32, voters: &[Addr]) -> Result<(), Unavailable> {
-        let change = async { self.running(group)?.reconfigure(voters.iter().cloned().collect()).await };
+    /// Newcomers copy the state first, then the witness is told of them, and those removed delete theirs. The wait for
+    /// newcomers ends once the change is no longer wanted.
+    pub async fn reconfigure(
+        &self,
+        group: u32,
+        voters: &[Addr],
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<(), Unavailable> {
+        let change = async { self.running(group)?.reconfigure(voters.iter().cloned().collect(), is_wanted).await };
         change.await.map_err(unavailable(group))
     }
 
@@ -243,10 +249,10 @@ impl<M: Machine> Groups<M> {
         self.running(group).is_ok_and(|running| running.is_caught_up())
     }
 
-    /// Why groups on this node can't take part, for operators.
-    pub fn waiting_for(&self) -> Option<String> {
+    /// Why those of this node's groups that count can't take part, for operators.
+    pub fn waiting_for(&self, counts: impl Fn(u32) -> bool) -> Option<String> {
         let mut waiting: Vec<(String, Vec<String>)> = Vec::new();
-        for member in self.node().members() {
+        for member in self.node().members().into_iter().filter(|member| counts(member.link.group)) {
             let cause = match member.running() {
                 Ok(running) if running.has_leader() => continue,
                 Ok(running) => format!("this node hears from no leader among {}", types::names(&running.voters())),

@@ -43,7 +43,7 @@ impl<M: Machine> Groups<M> {
 }
 
 impl<M: Machine> Running<M> {
-    pub async fn reconfigure(&self, voters: BTreeSet<Addr>) -> Result<(), Refusal> {
+    pub async fn reconfigure(&self, voters: BTreeSet<Addr>, is_wanted: impl Fn() -> bool) -> Result<(), Refusal> {
         let _urgent = self.quorum.urge();
         let _turn = self.reconfiguring.lock().await;
         if voters.is_empty() {
@@ -62,7 +62,7 @@ impl<M: Machine> Running<M> {
                 self.change(ChangeMembers::AddNodes(voters.iter().map(|node| (node.clone(), ())).collect())).await?;
             }
             let old = current.voter_ids().collect();
-            self.await_catch_up(&voters, &old).await?;
+            self.await_catch_up(&voters, &old, is_wanted).await?;
             // The old voters may all be rolled back to before this, and must then learn whom to ask.
             if !voters.is_subset(&old) {
                 self.note(voters.iter().cloned().collect()).await?;
@@ -86,7 +86,12 @@ impl<M: Machine> Running<M> {
     }
 
     /// Waits for every newcomer, and for a majority of the new voters: without one the change would stop the group.
-    async fn await_catch_up(&self, voters: &BTreeSet<Addr>, old: &BTreeSet<Addr>) -> Result<(), Refusal> {
+    async fn await_catch_up(
+        &self,
+        voters: &BTreeSet<Addr>,
+        old: &BTreeSet<Addr>,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<(), Refusal> {
         let (began, index) = (Instant::now(), self.metrics(|metrics| metrics.last_log_index));
         loop {
             let behind: Vec<&Addr> = voters.iter().filter(|node| !self.metrics(|m| keeps_up(m, node, index))).collect();
@@ -94,7 +99,10 @@ impl<M: Machine> Running<M> {
                 return Ok(());
             }
             let hopeless = behind.iter().all(|node| self.link.net.suspect(node));
-            if !self.is_leading() || began.elapsed() > if hopeless { SUSPECT_LIMIT } else { CATCH_UP_LIMIT } {
+            if !self.is_leading()
+                || !is_wanted()
+                || began.elapsed() > if hopeless { SUSPECT_LIMIT } else { CATCH_UP_LIMIT }
+            {
                 return refuse(format!("{} did not catch up", names(behind)));
             }
             sleep(POLL).await;

@@ -151,6 +151,13 @@ impl Args {
         with_port(&self.host, self.peer_port).as_str().into()
     }
 
+    fn seeds(&self) -> Vec<Addr> {
+        if self.seeds.is_empty() {
+            return vec![self.address()];
+        }
+        self.seeds.iter().map(|seed| with_port(seed.trim(), self.peer_port).as_str().into()).collect()
+    }
+
     async fn listen_ip(&self) -> Result<IpAddr> {
         if let Some(ip) = self.bind {
             return Ok(ip);
@@ -194,8 +201,8 @@ impl Args {
         engine.after_each_slice(super::allocator::between_slices);
         tidewrack_mesh::before_blocking_work(super::allocator::tidy_thread);
         let listen = SocketAddr::new(ip, self.peer_port);
-        let peers =
-            NetConfig { listen, advertise: self.address(), secret: secret.to_owned(), tls: self.tuning.peer_tls };
+        let tls = self.tuning.peer_tls.unwrap_or_else(|| !self.seeds().iter().all(is_loopback));
+        let peers = NetConfig { listen, advertise: self.address(), secret: secret.to_owned(), tls };
         let network = TcpNetwork::bind(peers).await.with_context(|| format!("can't listen on {listen}"))?;
         let wall_clock = || process::now().as_nanos() as u64;
         Ok(Host { disk, network, engine, seed: process::random()?, wall_clock: Arc::new(wall_clock) })
@@ -204,12 +211,7 @@ impl Args {
     fn config(&self, secret: String) -> Config {
         let scheme = if self.tls_cert.is_some() { "https" } else { "http" };
         let url = self.url.clone().unwrap_or_else(|| format!("{scheme}://{}", with_port(&self.host, self.port)));
-        let mut seeds =
-            Vec::from_iter(self.seeds.iter().map(|seed| with_port(seed.trim(), self.peer_port).as_str().into()));
-        if seeds.is_empty() {
-            seeds.push(self.address());
-        }
-        let usual = Config::new(url, seeds, secret, self.cores());
+        let usual = Config::new(url, self.seeds(), secret, self.cores());
         let has = |role| self.roles.contains(&role);
         Config {
             zone: self.zone.clone().unwrap_or_default(),
@@ -240,8 +242,23 @@ fn with_port(host: &str, port: u16) -> String {
     }
 }
 
+/// It goes by the text alone, since all nodes must decide alike, and a name may lead elsewhere on each.
+fn is_loopback(node: &Addr) -> bool {
+    let node = node.as_str();
+    node.starts_with("localhost:") || node.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+}
+
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn only_addresses_that_cannot_leave_the_machine_are_loopback() {
+        let is_loopback = |node: &str| super::is_loopback(&node.into());
+        assert!(["127.0.0.1:9", "127.3.0.1:9", "[::1]:9", "localhost:9"].into_iter().all(is_loopback));
+        assert!(
+            !["10.0.0.1:9", "alpha:9", "localhost.example.com:9", "127.0.0.1.example:9"].into_iter().any(is_loopback)
+        );
+    }
+
     #[test]
     fn seeds_get_the_peer_port_unless_they_have_one() {
         let full = ["alpha", "alpha:1", "10.0.0.1", "::1", "[::1]:1"].map(|host| super::with_port(host, 9));

@@ -66,12 +66,12 @@ pub struct Tuning {
     /// Raft groups that teams are spread over, fixed at founding [default: 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub ledger_groups: Option<u32>,
-    // It keeps spans, queries and the ledger from anyone who can read or change packets between the nodes. It is off
-    // because it adds about half to the CPU of a large call, and ingest moves in such calls. Turn it on unless the
-    // nodes' network is private or already encrypted. See `journal/calls-between-nodes.md`.
-    /// Encrypt traffic between nodes, with keys derived from the cluster secret; on all nodes or on none
-    #[arg(long)]
-    pub peer_tls: bool,
+    // It keeps spans, queries and the ledger from anyone who can read or change packets between the nodes. It adds
+    // about half to the CPU of a large call, and ingest moves in such calls. Turn it off only where the nodes' network
+    // is encrypted already. See `journal/calls-between-nodes.md`.
+    /// Encrypt traffic between nodes, with keys derived from the cluster secret; on all nodes or on none [default: true, unless every seed is on loopback]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub peer_tls: Option<bool>,
 }
 
 impl Tuning {
@@ -89,9 +89,9 @@ impl Tuning {
             ("--replace-after", self.replace_after.map(time)),
             ("--replicas", self.replicas.map(|n| n.to_string())),
             ("--ledger-groups", self.ledger_groups.map(|n| n.to_string())),
+            ("--peer-tls", self.peer_tls.map(|on| on.to_string())),
         ];
-        let given = options.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?]));
-        given.flatten().chain(self.peer_tls.then(|| "--peer-tls".to_owned())).collect()
+        options.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten().collect()
     }
 }
 
@@ -172,8 +172,9 @@ mod tests {
     #[test]
     fn every_option_is_passed_on() {
         let line = "--memory-limit 1073741824 --cores 2 --memory-cache 0 --disk-cache 5 --segment-max-spans 7 \
-                    --seal-after 1500ms --replace-after 9000ms --replicas 3 --ledger-groups 2 --peer-tls";
+                    --seal-after 1500ms --replace-after 9000ms --replicas 3 --ledger-groups 2 --peer-tls false";
         assert_eq!(passed_on(line).unwrap(), line);
+        assert_eq!(passed_on("--peer-tls --cores 2").unwrap(), "--cores 2 --peer-tls true");
         assert_eq!(
             passed_on("--memory-limit 1.5GiB --seal-after 2m").unwrap(),
             "--memory-limit 1610612736 --seal-after 120000ms"

@@ -13,7 +13,10 @@ use tidewrack_cluster::Node;
 use tidewrack_engine::Class;
 
 use super::*;
-use crate::{bucket::Verb, world::SECRET};
+use crate::{
+    bucket::{Access, Verb},
+    world::SECRET,
+};
 
 /// What a simulated disk keeps for the ledger.
 const RESERVE: u64 = 512 << 20;
@@ -205,6 +208,67 @@ fn a_disk_that_hangs_or_fails_is_noticed_without_spans_unless_all_do() {
                 disk.fail_syncs(0);
             }
             world.start_all().await;
+        });
+    }
+}
+
+/// Fails if one of these is unready at any time until the work is done.
+async fn stay_ready(machines: &[Rc<Machine>], work: impl Future<Output = ()>) {
+    let watch = async {
+        loop {
+            machines.iter().for_each(|machine| assert_eq!(machine.ready(), Ok(()), "{}", machine.addr));
+            wait(10).await;
+        }
+    };
+    tokio::select! { biased; () = work => {}, () = watch => {} }
+}
+
+#[test]
+fn nodes_stay_ready_while_they_cannot_take_over_the_votes_of_a_dead_one() {
+    play(3, Config { replace_after: seconds(5), ..calm() }, async |world| {
+        world.add_machine();
+        world.start_all().await;
+        wait(30_000).await;
+        let machines = world.machines();
+        let without_one = async {
+            world.sim.crash(&machines[0].addr);
+            // Its groups elect other leaders.
+            wait(3_000).await;
+            stay_ready(&machines[1..], wait(27_000)).await;
+        };
+        world.without_the_bucket(seconds(31), without_one).await;
+    });
+}
+
+#[test]
+fn four_nodes_stay_ready_while_a_fifth_joins() {
+    play(3, calm(), async |world| {
+        world.add_machine();
+        world.start_all().await;
+        let four = world.machines();
+        world.add_machine();
+        stay_ready(&four, world.start_all()).await;
+    });
+}
+
+#[test]
+fn a_node_with_an_empty_disk_waits_for_the_bucket() {
+    play(3, calm(), async |world| {
+        let new = world.add_machine();
+        world.without_the_bucket(seconds(100), async { world.boot(&new) }).await;
+        world.until("the new node is ready", async || new.ready().ok()).await;
+    });
+}
+
+#[test]
+fn a_flush_is_refused_in_time_by_a_bucket_that_takes_no_writes() {
+    for access in [Access::ReadOnly, Access::WritesFail] {
+        play(3, calm(), async |world| {
+            world.save(TEAM, &[span(1)]).await;
+            world.machines().iter().for_each(|machine| world.bucket.set_access(&machine.addr, access));
+            let via = world.any();
+            let flushed = tokio::time::timeout(seconds(5), via.ask(async |node| node.flush().await)).await;
+            assert!(matches!(&flushed, Ok(Some(Err(error))) if error.to_string().contains("no writes")), "{flushed:?}");
         });
     }
 }

@@ -109,6 +109,81 @@ fn a_node_that_cannot_catch_up_keeps_no_other_from_being_ready() {
     });
 }
 
+/// A zone is away for so long that it loses its votes. One of its two nodes returns with a full disk.
+#[test]
+fn a_node_with_a_full_disk_holds_up_neither_its_zone_nor_a_drain() {
+    for (full, sound) in [(5, 6), (6, 5)] {
+        let place = |at: usize, machine: &Machine| drop(machine.zone.replace("aabbacc"[at..=at].into()));
+        play_placed(7, Config { replace_after: seconds(5), ..calm() }, place, async |world| {
+            let machines = world.machines();
+            let (full, sound) = (&machines[full], &machines[sound]);
+            [full, sound].iter().for_each(|machine| world.sim.crash(&machine.addr));
+            wait(20_000).await;
+            world.sim.disk(&full.addr).set_free_bytes(0);
+            world.boot(full);
+            wait(4_000).await;
+            world.boot(sound);
+            world.until_within(seconds(40), "the sound node is ready", async || sound.ready().ok()).await;
+            drain_via(&machines[1], machines[0].addr.as_str()).await.unwrap();
+            world.switch_off(&machines[0]);
+            assert!(full.ready().is_err());
+            world.sim.disk(&full.addr).set_free_bytes(u64::MAX / 2);
+            world.start_all().await;
+            destroy_with_all_that_it_alone_has(world, &machines[2..4], &machines[2], span(1)).await;
+            examine(world, false).await;
+        });
+    }
+}
+
+#[test]
+fn any_zone_of_an_even_layout_can_be_destroyed_though_some_have_only_gateways() {
+    for workers in [3, 6] {
+        let place = |at: usize, machine: &Machine| {
+            machine.zone.replace((at / 3).to_string());
+            machine.roles.set(if at < workers { machine.roles.get() } else { Roles::default() });
+        };
+        play_placed(9, calm(), place, async |world| {
+            let machines = world.machines();
+            destroy_with_all_that_it_alone_has(world, &machines[..3], &machines[0], span(1)).await;
+            examine(world, false).await;
+        });
+    }
+}
+
+/// The node that makes five holds an extent of three copies itself, which can't be sealed.
+#[test]
+fn a_restart_that_ends_a_drain_and_makes_five_waits_for_short_extents() {
+    play(3, calm(), async |world| {
+        world.add_machine();
+        world.start_all().await;
+        world.bucket.hold(|_, path| path.starts_with("data"));
+        world.save(TEAM, &[span(1)]).await;
+        wait(2_000).await;
+        let mut holders = world.machines();
+        holders.retain(|machine| world.sim.disk(&machine.addr).files().iter().any(has_batches));
+        let (leaving, addr) = (holders[0].clone(), holders[0].addr.clone());
+        let drain = holders[1].ask(async move |node| timeout(seconds(1), node.drain(addr.as_str())).await);
+        assert!(drain.await.unwrap().is_err() && holders.len() == 3);
+        let spare = world.add_machine();
+        world.boot(&spare);
+        world.until("the spare is ready", async || spare.ready().ok()).await;
+        for _ in 0..2 {
+            world.sim.crash(&leaving.addr);
+            world.boot(&leaving);
+            wait(20_000).await;
+            assert!(leaving.ready().is_err_and(|cause| cause.contains("too few replicas")), "{:?}", leaving.ready());
+        }
+        world.let_everything_pass();
+        world.start_all().await;
+        holders[1..].iter().for_each(|machine| world.switch_off(machine));
+        examine(world, false).await;
+    });
+}
+
+fn has_batches((path, content): (&String, &Vec<u8>)) -> bool {
+    path.starts_with("journal/") && content.len() > 100
+}
+
 #[test]
 fn a_node_that_is_drained_just_after_a_restart_stays_out() {
     for was_drained in [false, true] {

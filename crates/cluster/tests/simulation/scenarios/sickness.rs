@@ -128,6 +128,24 @@ fn a_node_whose_keys_may_only_read_stands_aside() {
     assert!(found_out.contains(&true));
 }
 
+/// A flush through it works too, since the others can write.
+#[test]
+fn a_node_whose_uploads_keep_failing_stands_aside() {
+    let found_out = play_every_cast(calm(), async |world, [victim, ..]| {
+        world.save(TEAM, &[span(1)]).await;
+        world.bucket.set_access(&victim.addr, Access::WritesFail);
+        let flushed = tokio::time::timeout(seconds(20), victim.ask(async |node| node.flush().await)).await;
+        assert!(matches!(flushed, Ok(Some(Ok(())))), "{flushed:?}");
+        wait(3_000).await;
+        let said = victim.ready().err();
+        assert!(said.as_ref().is_none_or(|said| said.contains("may not write to the bucket")), "{said:?}");
+        world.bucket.set_access(&victim.addr, Access::Full);
+        world.recovers(&victim).await;
+        said.is_some()
+    });
+    assert!(found_out.contains(&true));
+}
+
 #[test]
 fn a_node_that_gets_only_short_answers_from_the_bucket_stands_aside() {
     play_with_cold_segments(3, async |world, victim| {

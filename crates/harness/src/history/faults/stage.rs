@@ -6,7 +6,6 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use hyper::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -14,8 +13,8 @@ use tokio::time::{Instant, sleep};
 
 use super::drag::Drag;
 use super::links::{Links, PROXY_HOST};
-use crate::client::{Call, Client};
-use crate::cluster::{Cluster, Setup, process};
+use crate::client::Client;
+use crate::cluster::{Cluster, Setup, process, set_faults};
 
 const READY_PATIENCE: Duration = Duration::from_secs(120);
 /// Short-lived extents and small segments keep sealing and compaction busy. `--up-arg` overrides these.
@@ -48,15 +47,14 @@ impl Store {
     /// Has it flip a bit in this share of uploads.
     pub async fn corrupt_uploads(&mut self, rate: f64, unchecked: bool) -> anyhow::Result<()> {
         let faults = json!({ "corrupt_rate": rate, "ignore_checksums": unchecked });
-        let call = Call { method: Method::PUT, headers: Vec::new(), ..Call::post("/_faults", "", &faults) };
-        self.client.call_at(0, &call).await.context("changing the store's faults")?;
+        set_faults(&self.client, "", faults).await?;
         self.corrupting = rate > 0.0;
         Ok(())
     }
 
     /// Has it take only so many reads a second, or with 0 all.
     pub async fn limit_reads(&self, rate: u64) -> anyhow::Result<()> {
-        crate::cluster::limit_reads(&self.client, rate).await
+        set_faults(&self.client, "", json!({ "read_limit": rate })).await
     }
 
     /// Crashes it.

@@ -154,7 +154,7 @@ impl Cluster {
     }
 
     pub fn reconfigure(&self, node: usize, voters: Vec<Addr>) -> impl Future<Output = Result<(), Unavailable>> + use<> {
-        self.on(node, |groups| async move { groups.reconfigure(GROUP, &voters).await })
+        self.on(node, |groups| async move { groups.reconfigure(GROUP, &voters, || true).await })
     }
 
     pub fn force(&self, node: usize) -> impl Future<Output = Result<Vec<Addr>, Unavailable>> + use<> {
@@ -179,7 +179,7 @@ impl Cluster {
     }
 
     pub fn waiting_for(&self, node: usize) -> String {
-        self.look(node, Groups::waiting_for).unwrap_or_default()
+        self.look(node, |groups| groups.waiting_for(|_| true)).unwrap_or_default()
     }
 
     /// Looks at a node by its own clock.

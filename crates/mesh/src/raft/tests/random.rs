@@ -165,7 +165,7 @@ impl Havoc {
         let moves = self.moves && self.rng.chance(0.8);
         drop(self.cluster.on(leader, move |groups| async move {
             if moves {
-                return groups.reconfigure(GROUP, &voters).await;
+                return groups.reconfigure(GROUP, &voters, || true).await;
             }
             groups.hand_over(GROUP, &addr(successor)).await;
             Ok(())

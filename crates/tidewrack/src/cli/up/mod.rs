@@ -74,6 +74,7 @@ pub async fn run_with(args: Args, serving: impl AsyncFnOnce(&Path, &Cluster) -> 
             exit = children.next_exit() => return Err(anyhow!(exit)),
             ready = until_serving(&cluster) => ready?,
         }
+        plan.remember(plan.founding.store_url.clone())?;
         files::write_private(&Cluster::path(&plan.dir), &serde_json::to_vec_pretty(&cluster)?)?;
         serving(&plan.args.dir, &cluster).await?;
         loop {
@@ -96,6 +97,8 @@ struct Plan {
     dir: PathBuf,
     base_port: u16,
     founding: Founding,
+    /// The bucket that the cluster last served from. Another is remembered only once the nodes have taken it.
+    proven_url: Option<String>,
     /// Keeps a second `up` out of the folder.
     _lock: File,
 }
@@ -107,7 +110,9 @@ impl Plan {
         tidewrack_mesh::LocalDisk::keep_private(&dir).with_context(unusable)?;
         let lock = File::create(dir.join("up.lock")).with_context(unusable)?;
         ensure!(lock.try_lock().is_ok(), "another `tidewrack up` is running in {}", dir.display());
-        let founding = founding(&args, files::read(&dir.join("founding.json"))?)?;
+        let saved: Option<Founding> = files::read(&dir.join("founding.json"))?;
+        let proven_url = saved.as_ref().and_then(|saved| saved.store_url.clone());
+        let founding = founding(&args, saved)?;
         let base_port = args.base_port.unwrap_or(founding.base_port);
         let highest = u32::from(base_port.max(founding.base_port)) + 4 * u32::from(founding.nodes);
         ensure!(highest <= u16::MAX.into(), "--base-port leaves no room for {} nodes", founding.nodes);
@@ -117,7 +122,19 @@ impl Plan {
         if founding.store_url.is_some() && args.faults != Faults::default() {
             note("Latency and failures are not injected into a store that --store-url names.");
         }
-        Ok(Plan { args, dir, base_port, founding, _lock: lock })
+        Ok(Plan { args, dir, base_port, founding, proven_url, _lock: lock })
+    }
+
+    fn remember(&self, store_url: Option<String>) -> Result<()> {
+        let (secret, admin_token) = (self.founding.secret.clone(), self.founding.admin_token.clone());
+        let founding = Founding { secret, admin_token, store_url, ..self.founding };
+        files::write_private(&self.dir.join("founding.json"), &serde_json::to_vec_pretty(&founding)?)
+    }
+
+    /// The access key and the secret key of the cluster's own store.
+    fn store_keys(&self) -> [String; 2] {
+        let secret = blake3::derive_key("tidewrack 4 key of the local store", self.founding.secret.as_bytes());
+        ["tidewrack".to_owned(), hex::encode(secret)]
     }
 
     /// A node's ports: for HTTP, for gRPC and for its peers.
@@ -138,7 +155,7 @@ impl Plan {
             process::listen((Ipv4Addr::LOCALHOST, port).into()).context("a port is taken; try another --base-port")?;
         }
         let env = self.environment()?;
-        files::write_private(&self.dir.join("founding.json"), &serde_json::to_vec_pretty(&self.founding)?)?;
+        self.remember(self.proven_url.clone())?;
         // Its appearance is how scripts know that this start has finished.
         let _ = fs::remove_file(Cluster::path(&self.dir));
 
@@ -147,7 +164,9 @@ impl Plan {
             Some(url) => (files::Store { url: url.clone(), pid: None }, url.clone()),
             None => {
                 let argv = self.store_argv(&program, store_address)?;
-                let pid = children.spawn("The store", &argv, &BTreeMap::new(), self.dir.join("store.log"))?;
+                let names = ["TIDEWRACK_STORE_ACCESS_KEY", "TIDEWRACK_STORE_SECRET_KEY"].map(str::to_owned);
+                let keys = names.into_iter().zip(self.store_keys()).collect();
+                let pid = children.spawn("The store", &argv, &keys, self.dir.join("store.log"))?;
                 let url = format!("http://{store_address}");
                 (files::Store { url: url.clone(), pid: Some(pid) }, format!("{url}/tidewrack"))
             }
@@ -170,9 +189,8 @@ impl Plan {
         ]);
         let (keys, optional) = settings::STORE_VARIABLES.split_at(2);
         let external = self.founding.store_url.is_some();
-        for &name in keys {
-            // The test store takes any key, and the user's real ones have no business there.
-            env.insert(name.to_owned(), if external { settings::required(name)? } else { "tidewrack".to_owned() });
+        for (&name, own) in keys.iter().zip(self.store_keys()) {
+            env.insert(name.to_owned(), if external { settings::required(name)? } else { own });
         }
         for &name in optional {
             let value = if external { settings::variable(name)? } else { None };
