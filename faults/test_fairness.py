@@ -8,10 +8,14 @@ import threading
 import time
 from collections import deque
 
+import pytest
+
 from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes
 from rig.client import PROTOBUF, raw_post
-from rig.load import Quiet, flood
+from rig.load import expect_within_2x
 from rig.otlp import prose, random_ids, request, span
+
+MARK = 0x1122334455667788
 
 
 @bug(80)
@@ -46,50 +50,66 @@ def test_a_burst_that_fills_the_link_to_the_store_is_answered(network, rig):
     expect(not failed, f"{failed} of 600 searches failed after 30 s of retries; the burst took {now() - began:.0f} s")
 
 
-def slowdown_beside_searches(rig, site, search, at_once):
-    """By what factor a team that floods with this search raises the median of others."""
+def loud_team(site):
     key = site.team("loud")
     site.put(key, [span(i, i, {"text": prose(200)}) for i in range(1, 501)])
-    quiet, sent = Quiet(rig, site), raw_post("/v1/search", key, search)
-    time.sleep(4)
-    before = quiet.median_ms(3)
-    statuses = flood(rig, site, lambda _: sent, at_once, 12)
-    time.sleep(6)
-    during = quiet.median_ms(5.5)
-    print("the flood got", statuses())
-    time.sleep(1)
-    return during / max(before, quiet.median_ms(3))
+    return key
 
 
-@bug(82)
-@takes(45, cores=8, load_cores=2)
+def with_new_ids(site, spans):
+    """Makes requests of these spans, each under another trace id than MARK."""
+    sent = raw_post("/v1/traces", site.team("loud"), request(spans))
+    return lambda n: sent.replace(MARK.to_bytes(8, "big"), n.to_bytes(8, "big"))
+
+
+@takes(55, cores=8, load_cores=2)
 def test_searches_that_never_reach_a_door_do_not_slow_other_teams(rig):
     """They have 30,000 `fields`, and get a 400. Each node has cores of its own."""
-    factor = slowdown_beside_searches(rig, rig.cluster(apart=True), {"q": "a", "fields": ["a"] * 30000}, 48)
-    expect(factor <= 2, f"others' median was {factor:.1f}x of unloaded")
+    site = rig.cluster(apart=True)
+    sent = raw_post("/v1/search", loud_team(site), {"q": "a", "fields": ["a"] * 30000})
+    expect_within_2x(rig, site, lambda _: sent, 48)
 
 
-@bug(88)
-@takes(45, cores=4, load_cores=2)
+@takes(55, cores=4, load_cores=2)
+@pytest.mark.parametrize("mistake", ["revoked_key", "bad_query"])
+def test_a_flood_of_mistakes_does_not_slow_other_teams(rig, mistake):
+    """Three nodes share two cores."""
+    site = rig.cluster()
+    sent = raw_post("/v1/search", loud_team(site), {"q": "(" if mistake == "bad_query" else "a"})
+    if mistake == "revoked_key":
+        site.admin("DELETE", "/teams/loud")
+    expect_within_2x(rig, site, lambda _: sent, 600)
+
+
+@takes(55, cores=4, load_cores=2)
+def test_a_flood_of_mcp_listings_does_not_slow_other_teams(rig):
+    """Three nodes share two cores."""
+    site = rig.cluster()
+    sent = raw_post("/mcp", loud_team(site), {"jsonrpc": "2.0", "id": 1, "method": "tools/list"})
+    sent = sent.replace(b"\r\n", b"\r\nAccept: application/json, text/event-stream\r\n", 1)
+    expect_within_2x(rig, site, lambda _: sent, 192)
+
+
+@takes(55, cores=4, load_cores=2)
 def test_a_flood_of_valid_searches_does_not_slow_other_teams(rig):
     """Three nodes share two cores."""
-    factor = slowdown_beside_searches(rig, rig.cluster(), {"q": "a"}, 600)
-    expect(factor <= 2, f"others' median was {factor:.1f}x of unloaded")
+    site = rig.cluster()
+    sent = raw_post("/v1/search", loud_team(site), {"q": "a"})
+    expect_within_2x(rig, site, lambda _: sent, 600)
 
 
-@bug(83)
-@takes(40, cores=6, load_cores=3)
+@takes(50, cores=6, load_cores=3)
 def test_a_flood_of_small_writes_does_not_slow_other_teams(rig):
     """One span a request, 600 at a time. Three nodes share three cores."""
-    site, mark = rig.cluster(), 0x1122334455667788
-    quiet = Quiet(rig, site)
-    time.sleep(3)
-    sent = raw_post("/v1/traces", site.team("loud"), request([span(mark, 1, {"text": prose(200)})]))
-    before = quiet.median_ms(3)
-    statuses = flood(rig, site, lambda n: sent.replace(mark.to_bytes(8, "big"), n.to_bytes(8, "big")), 600, 11)
-    time.sleep(4)
-    during = quiet.median_ms(6)
-    expect(during <= 2 * before, f"others' median went from {before:.1f} to {during:.1f} ms; replies: {statuses()}")
+    site = rig.cluster()
+    expect_within_2x(rig, site, with_new_ids(site, [span(MARK, 1, {"text": prose(200)})]), 600, onset=4)
+
+
+@takes(50, cores=5, load_cores=2)
+def test_a_flood_of_repeated_text_does_not_slow_other_teams(rig):
+    """0.9 MB a request, 96 at a time. Three nodes share three cores."""
+    site, text = rig.cluster(), prose(7000)
+    expect_within_2x(rig, site, with_new_ids(site, [span(MARK, i, {"text": text}) for i in range(1, 21)]), 96, onset=4)
 
 
 @bug(84)

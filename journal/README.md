@@ -173,7 +173,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [62](bug-62-dashed-region.md) | Hosts like `s3-eu-west-1.amazonaws.com` were signed for another region |
 | [63](bug-63-journal-readable-by-all.md) | Every local user could read the journal |
 | [64](bug-64-revoked-keys.md) | A revoked key still opened `/mcp` and gateways' doors |
+| [82](bug-82-work-before-the-door.md) | Searches that never reached a door slowed other teams up to 75x |
+| [83](bug-83-small-writes.md) | A flood of small writes slowed other teams 2.9-5.9x |
 | [87](bug-87-deletion-breaks-downloads.md) | Deleting any trace broke the download of others |
+| [88](bug-88-floods-of-valid-searches.md) | A flood of valid searches slowed other teams past 2x |
+| [88](bug-88-starved-nodes.md) | Starved nodes took each other for dead |
 | [90](bug-90-dropped-tail-and-any-404.md) | A deflate body's tail was dropped, and `export` took any 404 for a deletion |
 | [91](bug-91-store-url-cut-short.md) | A `?` or `#` in a store URL was cut off |
 | [98](bug-98-two-machines-of-one-name.md) | Two machines of one name split the ledger |

@@ -1,6 +1,7 @@
 """Load for the tests of overload: quiet teams that measure, floods, and the harness's fleet."""
 
 import asyncio
+import contextlib
 import multiprocessing
 import os
 import re
@@ -11,10 +12,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from .lane import Lane
 from .otlp import WORDS, prose, span
 from .site import Rig, Site
 from .timing import background, now, side_by_side, sleep_until, wait
-from .verdict import missed
+from .verdict import expect, missed
 
 FORK = multiprocessing.get_context("fork")
 
@@ -65,13 +67,15 @@ class Quiet:
         return statistics.median(self._searches) * 1000
 
 
-def flood(rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, seconds: int) -> Callable[[], Counter[int]]:
+def flood(
+    rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, seconds: int, first: int = 0
+) -> Callable[[], Counter[int]]:
     """So many connections each send `make(n)`, and the next once it is answered. The result waits for the statuses."""
     end, results = now() + seconds, FORK.SimpleQueue()
     seen: Counter[int] = Counter()
 
     async def connection(i: int) -> None:
-        n = (i + 1) * 1_000_000
+        n = (i + 1) * 1_000_000 + first
         while now() < end:
             try:
                 reader, writer = await asyncio.open_connection("127.0.0.1", site.ports[i % len(site.ports)])
@@ -96,6 +100,58 @@ def flood(rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, seco
     for half in range(2):
         _fork(rig, run, half)
     return lambda: sum((results.get() for _ in range(2)), Counter())
+
+
+class Strangers:
+    """The part of a lane's cores that other programs, or the machine's host, have taken since this was made."""
+
+    def __init__(self, lane: Lane) -> None:
+        self._cores = {f"cpu{core}" for core in lane.node_cores + lane.load_cores}
+        self._began, self._before = now(), self._ticks()
+
+    def _ticks(self) -> dict[str, int]:
+        """What each core has worked, and as negatives what each process of this test has."""
+        rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+        ticks = {row[0]: sum(int(row[column]) for column in (1, 2, 3, 8)) for row in rows if row[0] in self._cores}
+        for path in Path("/proc").glob("[0-9]*/stat"):
+            with contextlib.suppress(OSError):
+                fields = path.read_text().rpartition(")")[2].split()
+                if int(fields[3]) == os.getsid(0):
+                    ticks[str(path)] = -int(fields[11]) - int(fields[12])
+        return ticks
+
+    def share(self) -> float:
+        taken = sum(ticks - self._before.get(name, 0) for name, ticks in self._ticks().items())
+        return taken / os.sysconf("SC_CLK_TCK") / (now() - self._began) / len(self._cores)
+
+
+def expect_within_2x(rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, onset: float = 6) -> None:
+    """Promise 6: from `onset` seconds into this flood, quiet teams' median is within 2x of unloaded.
+
+    Each round is compared with unloaded seconds right before and after it, and two rounds of three decide. A round
+    that breaks the promise while other programs take over a tenth of the cores says nothing, and is run again.
+    """
+    factors: list[float] = []
+    quiet, spoilt = Quiet(rig, site), 0
+    time.sleep(4)
+    before = quiet.median_ms(3)
+    while max(sum(factor <= 2 for factor in factors), sum(factor > 2 for factor in factors)) < 2:
+        statuses = flood(rig, site, make, at_once, int(onset) + 6, first=(len(factors) + spoilt) * 200_000)
+        time.sleep(onset)
+        strangers = Strangers(rig.lane)
+        during, taken = quiet.median_ms(5.5), strangers.share()
+        seen = statuses()
+        time.sleep(1)
+        after = quiet.median_ms(3)
+        print(f"{before:.1f}, {during:.1f}, {after:.1f} ms; other programs took {taken:.0%}; the flood got {seen}")
+        assert seen.total() > seen[0], "the flood got no reply"
+        factor, before = during / max(before, after), after
+        if factor <= 2 or taken <= 0.1:
+            factors.append(factor)
+        elif (spoilt := spoilt + 1) == 2:
+            missed("other programs kept taking the test's cores")
+    figures = ", ".join(f"{factor:.1f}x" for factor in factors)
+    expect(sorted(factors)[1] <= 2, f"others' median against unloaded: {figures}")
 
 
 class Row(NamedTuple):

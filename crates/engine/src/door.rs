@@ -213,18 +213,21 @@ impl Door {
             None if self.has_room_to_wait(account) => timeout(WAIT_LIMIT, self.places.acquire(account, 1)).await.ok(),
             None => None,
         };
-        let Some(permit) = permit else {
-            let (refusal, linger) = self.refuse(account, USUAL_REFUSAL);
-            if !linger.is_zero()
-                && let Ok(_room) = self.lingering.try_acquire()
-            {
-                sleep(linger).await;
-            }
-            return Err(refusal);
-        };
+        let Some(permit) = permit else { return Err(self.turn_away(account).await) };
         account.admitted();
         let (door, account, inside) = (self.clone(), account.clone(), self.places.usage().used);
         Ok(Place { door, account, inside, since: Instant::now(), _permit: permit })
+    }
+
+    /// A refusal, which is held back if its team gets very many.
+    pub async fn turn_away(&self, account: &Account) -> Overloaded {
+        let (refusal, linger) = self.refuse(account, USUAL_REFUSAL);
+        if !linger.is_zero()
+            && let Ok(_room) = self.lingering.try_acquire()
+        {
+            sleep(linger).await;
+        }
+        refusal
     }
 
     pub fn is_refusing(&self) -> bool {
@@ -278,7 +281,7 @@ impl Door {
 
 /// An admitted request's place. Giving it up tells the door how the request fared.
 pub(crate) struct Place {
-    door: Arc<Door>,
+    pub door: Arc<Door>,
     account: Arc<Account>,
     inside: usize,
     since: Instant,

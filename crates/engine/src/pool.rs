@@ -31,13 +31,14 @@ use std::{
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
-use tokio::{runtime::Handle, time::Instant};
+use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 
 use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
     fair::{Class, FairQueue, Ticket},
     loop_share::LoopShare,
+    overhead::{self, MOST_HELD, Mistakes},
     restraint::Restraint,
 };
 
@@ -165,14 +166,18 @@ pub(crate) struct Pool {
     shared: Arc<Shared>,
     cores: usize,
     spawned: AtomicU64,
+    pub mistakes: Mutex<Mistakes>,
+    /// Room for the replies to mistakes that are being held back.
+    pub held: Semaphore,
 }
 
 impl Pool {
     pub fn new(cores: usize, runtime: &Handle) -> io::Result<Self> {
         let queue = FairQueue::new(HEAD_START.as_nanos());
         let (by_age, waited, spent) = Default::default();
-        let restraint = Restraint::new(cores, Instant::now());
-        let loop_share = LoopShare::new(runtime.metrics().num_workers(), Instant::now());
+        let loop_threads = runtime.metrics().num_workers();
+        let restraint = Restraint::new(cores, loop_threads, Instant::now());
+        let loop_share = LoopShare::new(loop_threads, Instant::now());
         let (oldest_went, closed) = (false, false);
         let state = State {
             queue,
@@ -196,6 +201,8 @@ impl Pool {
             }),
             cores,
             spawned: AtomicU64::new(0),
+            mistakes: Mutex::new(Mistakes::new(loop_threads)),
+            held: Semaphore::new(MOST_HELD),
         };
         for (kind, name, threads) in [(Kind::Bulk, "pool", cores), (Kind::Express, "express", cores.div_ceil(2))] {
             for _ in 0..threads {
@@ -264,6 +271,31 @@ impl Pool {
         self.shared.record(state, account, (cpu, cpu));
     }
 
+    /// Charges a team for [overhead].
+    pub fn charge_overhead(&self, class: Class, team: u32, cost: Duration) {
+        let now = Instant::now();
+        if self.restraint().handled(class, team, cost, now) {
+            // A tab may be dropped with the runtime.
+            Handle::try_current().iter().for_each(|runtime| drop(runtime.spawn(self.shared.clone().probe(now))));
+        }
+    }
+
+    /// Charges for the start of an admitted request, which waits in line if it is a flood's. False if that is too long.
+    pub async fn start(&self, account: &Arc<Account>) -> bool {
+        let (class, team, cost) = (account.class, account.team, overhead::of_admitted(account.class));
+        let Some(wait) = self.restraint().turn(class, team, cost, Instant::now()) else { return false };
+        self.charge_overhead(class, team, cost);
+        // No timer is shorter.
+        if wait >= Duration::from_millis(1) {
+            let _waiting = account.enter(Phase::Waiting);
+            return tokio::select! {
+                () = tokio::time::sleep(wait) => true,
+                () = account.overdue() => false,
+            };
+        }
+        true
+    }
+
     pub fn after_each_slice(&self, chore: fn()) {
         _ = self.shared.after_slice.set(chore);
     }
@@ -285,7 +317,9 @@ impl Pool {
     }
 
     pub fn restraint(&self) -> MappedMutexGuard<'_, Restraint> {
-        MutexGuard::map(self.shared.state.lock(), |state| &mut state.restraint)
+        let mut state = self.shared.state.lock();
+        state.restraint.refused += self.shared.refused.swap(0, Relaxed);
+        MutexGuard::map(state, |state| &mut state.restraint)
     }
 
     /// The pool's use now, and the CPU time that each class has had.
@@ -419,6 +453,11 @@ fn run_slice(mut task: Runnable) -> Option<Runnable> {
             return Some(task);
         }
     }
+}
+
+/// This thread's CPU time, without the steps that it has run in place.
+pub(crate) fn own_cpu() -> Duration {
+    thread_cpu().saturating_sub(IN_PLACE.get())
 }
 
 fn thread_cpu() -> Duration {

@@ -2,7 +2,9 @@
 //!
 //! The pool is fair, but a search also crosses the runtime about ten times, and that serves in order of arrival. A flood
 //! gives it work in step with what the pool gets done, and leaves the kernel no idle core to wake it on. So while other
-//! teams search and the runtime is late, the flood rests between its slices. The door sees that as queueing.
+//! teams search and the runtime is late, the flood rests between its slices. Small requests cost the pool little beside
+//! their [overhead](crate::overhead) on the runtime, so a flood's requests also start in line, as its share of that pays for
+//! them. The door sees both as queueing.
 
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ const WINDOW: Duration = Duration::from_millis(250);
 const LASTING: Duration = Duration::from_secs(4);
 /// Time counts for so much more if it is no such burst: if requests are refused, or the sources don't search.
 const NO_BURST: u32 = 8;
+/// Nor has a burst thousands of searches, so each counts for at least this long.
+const EACH_SEARCH: Duration = Duration::from_millis(3);
 /// A team that has searched this lately is likely to do so again.
 const LATELY: Duration = Duration::from_secs(10);
 const PROBE_EVERY: Duration = Duration::from_millis(2);
@@ -26,12 +30,17 @@ const STEP_UP: f64 = 0.015;
 const MOST_STEPS: f64 = 8.0;
 const STEP_DOWN: f64 = 0.003;
 /// The rest for each unit of CPU. The runtime may be late for reasons that no rest can cure, so it goes beyond the
-/// usual only for probes that were stalled, which is so many times late, or for ingest that swamps the door.
+/// usual only for probes that were stalled, which is so many times late, or for a flood that swamps the door or its line.
 const USUAL_REST: f64 = 2.0;
 const MOST_REST: f64 = 9.0;
 const STALLED: f64 = 2.5;
-/// So many refusals in a window swamp a door. A steady team that the usual rest holds back a little gets far fewer.
+/// So many refusals in a window swamp a door, and so many requests a line. A steady team that the usual rest holds back a
+/// little has far fewer.
 const SWAMPING: u32 = 16;
+/// A flood's overhead gets one part of the runtime in so many times its rest: a quarter at the usual rest.
+const OVERHEAD_PRICE: f64 = 2.0;
+/// A request that would have to wait longer than this in its line is refused.
+const LONGEST_LINE: Duration = Duration::from_millis(1_400);
 /// Shorter rests are saved up.
 const SHORTEST_REST: Duration = Duration::from_micros(500);
 
@@ -48,16 +57,45 @@ impl Source {
     }
 }
 
+/// What a source has had in one window.
+#[derive(Clone, Copy, Default)]
+struct Used {
+    /// For how long its slices have kept a thread.
+    kept: Duration,
+    overhead: Duration,
+    /// How many of its requests were let in.
+    requests: u32,
+}
+
+impl Used {
+    fn sum(all: impl Iterator<Item = Used>) -> Used {
+        all.fold(Used::default(), |sum, one| Used {
+            kept: sum.kept + one.kept,
+            overhead: sum.overhead + one.overhead,
+            requests: sum.requests + one.requests,
+        })
+    }
+
+    fn total(self) -> Duration {
+        self.kept + self.overhead
+    }
+}
+
 /// Decides who rests and for how long. It has no clock or thread of its own.
 pub(crate) struct Restraint {
     cores: u32,
+    /// The runtime's.
+    threads: u32,
     window_start: Instant,
-    /// How long each source has kept a thread in this window.
-    kept: Map<Source, Duration>,
+    used: Map<Source, Used>,
     /// How many requests the doors have refused in this window.
     pub refused: u32,
     /// Whether those of the last swamped them.
     swamped: bool,
+    /// When each flood's next request may start.
+    lines: Map<Source, Instant>,
+    /// When a line was last swamped.
+    long_line: Option<Instant>,
     /// When each team last searched.
     searched: Map<u32, Instant>,
     /// By how much time the windows that ingest dominated lead the others, and the same for searches. So a burst of
@@ -77,13 +115,16 @@ pub(crate) struct Restraint {
 }
 
 impl Restraint {
-    pub fn new(cores: usize, now: Instant) -> Self {
+    pub fn new(cores: usize, threads: usize, now: Instant) -> Self {
         Self {
             cores: cores as u32,
+            threads: threads as u32,
             window_start: now,
-            kept: Map::default(),
+            used: Map::default(),
             refused: 0,
             swamped: false,
+            lines: Map::default(),
+            long_line: None,
             searched: Map::default(),
             leads: Default::default(),
             floods: Vec::new(),
@@ -101,6 +142,11 @@ impl Restraint {
         self.searched.insert(team, now);
     }
 
+    /// Whether any team but this one has searched lately.
+    pub fn has_others(&self, team: Option<u32>, now: Instant) -> bool {
+        self.searched.iter().any(|(other, at)| Some(*other) != team && now - *at < LATELY)
+    }
+
     pub fn round_trip_took(&mut self, took: Duration) {
         self.round_trip = Some(self.round_trip.map_or(took, |quickest| quickest.min(took)));
     }
@@ -111,13 +157,11 @@ impl Restraint {
         // A steady team's seal fills the pool for seconds, and on a busy machine its writes wait for a core. Neither
         // makes it a flood.
         match class {
-            Class::Search => *self.kept.entry(source).or_default() += wall,
-            Class::Ingest => *self.kept.entry(source).or_default() += cpu,
+            Class::Search => self.used.entry(source).or_default().kept += wall,
+            Class::Ingest => self.used.entry(source).or_default().kept += cpu,
             Class::Upkeep => {}
         }
-        if now - self.window_start >= WINDOW {
-            self.end_window(now);
-        }
+        self.end_window(now);
         if !self.is_flood(class, team) {
             return false;
         }
@@ -126,6 +170,42 @@ impl Restraint {
             self.rested += self.owed;
             self.resume = self.resume.max(now) + std::mem::take(&mut self.owed);
         }
+        self.is_probe_due(now)
+    }
+
+    /// Notes [overhead](crate::overhead). Returns whether to [probe](Self::probed) the runtime.
+    pub fn handled(&mut self, class: Class, team: u32, cost: Duration, now: Instant) -> bool {
+        if class == Class::Upkeep {
+            return false;
+        }
+        let source = Source::of(class, team);
+        self.used.entry(source).or_default().overhead += cost;
+        self.end_window(now);
+        if !self.is_flood(class, team) {
+            return false;
+        }
+        let spacing = self.spacing(cost);
+        let line = self.lines.entry(source).or_insert(now);
+        *line = (now.max(*line) + spacing).min(now + LONGEST_LINE + WINDOW);
+        self.is_probe_due(now)
+    }
+
+    /// How long a request of about this overhead must wait before it starts, or `None` if that is too long.
+    pub fn turn(&mut self, class: Class, team: u32, cost: Duration, now: Instant) -> Option<Duration> {
+        let source = Source::of(class, team);
+        self.used.entry(source).or_default().requests += 1;
+        let wait = self.lines.get(&source).map_or(Duration::ZERO, |line| *line - now);
+        if wait > self.spacing(cost) * SWAMPING {
+            self.long_line = Some(now);
+        }
+        Some(wait).filter(|wait| *wait <= LONGEST_LINE)
+    }
+
+    fn spacing(&self, cost: Duration) -> Duration {
+        cost.mul_f64(OVERHEAD_PRICE * self.ratio) / self.threads
+    }
+
+    fn is_probe_due(&mut self, now: Instant) -> bool {
         let due = now >= self.next_probe;
         if due {
             self.next_probe = now + PROBE_EVERY;
@@ -136,8 +216,7 @@ impl Restraint {
     /// Learns how long a task took to get two turns on the runtime.
     pub fn probed(&mut self, lag: Duration) {
         let late = LATE.max(self.round_trip.unwrap_or_default());
-        let is_swamping_ingest = self.swamped && self.floods.iter().any(|flood| !flood.searches);
-        let is_enough = self.ratio >= USUAL_REST && !is_swamping_ingest;
+        let is_enough = self.ratio >= USUAL_REST && !self.swamped && self.long_line.is_none();
         let late = if is_enough { late.mul_f64(STALLED) } else { late };
         let step =
             if lag > late { STEP_UP * lag.div_duration_f64(PROBE_EVERY).clamp(1.0, MOST_STEPS) } else { -STEP_DOWN };
@@ -154,23 +233,31 @@ impl Restraint {
     }
 
     /// Sources that each had a quarter of a window dominate it if together they had two thirds of it, and a third of
-    /// what the pool could have given. For ingest a tenth will do, since repeated text costs the pool little.
+    /// what the pool could have given. For ingest a tenth will do, since repeated text costs the pool little. So will overhead
+    /// that took a quarter of the runtime. This does nothing until the window is over.
     fn end_window(&mut self, now: Instant) {
+        if now - self.window_start < WINDOW {
+            return;
+        }
+        self.long_line.take_if(|at| now - *at > WINDOW);
         let length = now - std::mem::replace(&mut self.window_start, now);
         let refused = std::mem::take(&mut self.refused);
         self.swamped = refused >= SWAMPING;
         self.searched.retain(|_, at| now - *at < LATELY);
-        let all: Duration = self.kept.values().sum();
-        let (loud, kept): (Vec<Source>, Vec<Duration>) = self.kept.drain().filter(|(_, kept)| *kept * 4 > all).unzip();
-        let theirs: Duration = kept.into_iter().sum();
+        let all = Used::sum(self.used.values().copied()).total();
+        let (loud, used): (Vec<Source>, Vec<Used>) =
+            self.used.drain().filter(|(_, used)| used.total() * 4 > all).unzip();
+        let theirs = Used::sum(used.into_iter());
         let is_ingest = loud.iter().all(|source| !source.searches);
         let enough = length * self.cores / if is_ingest { 10 } else { 3 };
-        let dominated = theirs * 3 > all * 2 && theirs.mul_f64(1.0 + self.ratio) > enough;
+        let is_enough = theirs.kept.mul_f64(1.0 + self.ratio) > enough
+            || theirs.overhead.mul_f64(1.0 + self.ratio) > length * self.threads / 4;
+        let dominated = theirs.total() * 3 > all * 2 && is_enough;
         for (searches, lead) in [false, true].into_iter().zip(&mut self.leads) {
             if dominated && loud.iter().any(|source| source.searches == searches) {
                 // Ingest comes in waves, so a flood is remembered through a lull.
                 let weight = if refused > 0 || !searches { NO_BURST } else { 1 };
-                *lead = (*lead + length * weight).min(LASTING * 3 / 2);
+                *lead = (*lead + (length * weight).max(EACH_SEARCH * theirs.requests)).min(LASTING * 3 / 2);
                 self.floods.retain(|flood| flood.searches != searches);
                 self.floods.extend(loud.iter().filter(|source| source.searches == searches));
             } else {
@@ -183,13 +270,17 @@ impl Restraint {
             self.floods.clear();
             (self.ratio, self.resume) = (0.0, now);
         }
+        self.lines.retain(|source, _| self.floods.contains(source));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
+    const OVERHEAD: Duration = Duration::from_micros(400);
     const SLICE: Duration = Duration::from_millis(1);
     const SECOND: Duration = Duration::from_secs(1);
     const SEARCHES: (Class, u32) = (Class::Search, 1);
@@ -207,7 +298,7 @@ mod tests {
     impl Bench {
         fn new() -> Bench {
             let now = Instant::now();
-            Bench { restraint: Restraint::new(1, now), now, lag: LATE * 2, others: true, refusals: true }
+            Bench { restraint: Restraint::new(1, 1, now), now, lag: LATE * 2, others: true, refusals: true }
         }
 
         /// Has the sources take turns for a while, and returns the share of it in which they ran.
@@ -228,12 +319,30 @@ mod tests {
             }
             (SLICE * slices).div_duration_f64(time)
         }
+
+        /// Has clients send requests that cost only overhead, one after another. Returns the share of the time that those took.
+        fn ask(&mut self, (class, team): (Class, u32), clients: usize, time: Duration) -> f64 {
+            let (start, mut starts, mut served) = (self.now, VecDeque::from(vec![self.now; clients]), 0);
+            while self.now < start + time {
+                self.now = self.now.max(starts.pop_front().unwrap()) + OVERHEAD;
+                if self.others {
+                    self.restraint.searched(9, self.now);
+                }
+                starts.push_back(self.now + self.restraint.turn(class, team, OVERHEAD, self.now).unwrap());
+                if self.restraint.handled(class, team, OVERHEAD, self.now) {
+                    self.restraint.probed(self.lag);
+                }
+                served += 1;
+            }
+            self.now = self.now.max(starts.pop_back().unwrap());
+            (OVERHEAD * served).div_duration_f64(self.now - start)
+        }
     }
 
     #[test]
-    fn while_the_runtime_is_late_searches_keep_a_third_and_swamping_ingest_a_tenth() {
+    fn while_the_runtime_is_late_a_flood_that_swamps_the_door_keeps_a_tenth() {
         for (sources, kept) in [
-            (&[SEARCHES, (Class::Search, 2)][..], 0.32..0.35),
+            (&[SEARCHES, (Class::Search, 2)][..], 0.09..0.11),
             (&[INGEST, (Class::Upkeep, 1)], 0.09..0.11),
             (&[SEARCHES, INGEST, (Class::Search, 2)], 0.09..0.11),
         ] {
@@ -248,10 +357,36 @@ mod tests {
     }
 
     #[test]
-    fn ingest_that_is_not_refused_keeps_a_third() {
-        let mut bench = Bench { refusals: false, ..Bench::new() };
-        bench.run(&[INGEST], 5 * SECOND);
-        assert!((0.32..0.35).contains(&bench.run(&[INGEST], SECOND)));
+    fn a_flood_that_is_not_refused_keeps_a_third() {
+        for source in [INGEST, SEARCHES] {
+            let mut bench = Bench { refusals: false, ..Bench::new() };
+            bench.run(&[source], 7 * SECOND);
+            assert!((0.32..0.35).contains(&bench.run(&[source], SECOND)));
+        }
+    }
+
+    #[test]
+    fn overhead_alone_makes_a_flood_which_keeps_less_of_the_runtime_if_its_line_is_long() {
+        for (source, clients, kept) in [(INGEST, 4, 0.24..0.26), (INGEST, 100, 0.05..0.06), (SEARCHES, 100, 0.05..0.06)]
+        {
+            let mut bench = Bench::new();
+            bench.ask(source, clients, 20 * SECOND);
+            let share = bench.ask(source, clients, 20 * SECOND);
+            assert!(kept.contains(&share), "{source:?} of {clients} clients: {share}");
+            assert_eq!(bench.restraint.turn(Class::Search, 9, OVERHEAD, bench.now), Some(Duration::ZERO));
+        }
+        for mut bench in [Bench { others: false, ..Bench::new() }, Bench { lag: LATE / 2, ..Bench::new() }] {
+            assert!(bench.ask(INGEST, 100, 20 * SECOND) > 0.99);
+        }
+    }
+
+    #[test]
+    fn thousands_of_searches_are_no_burst() {
+        let mut bench = Bench::new();
+        bench.ask(SEARCHES, 100, 600 * OVERHEAD);
+        assert!(!bench.restraint.is_flood(Class::Search, 1));
+        bench.ask(SEARCHES, 100, 2_000 * OVERHEAD);
+        assert!(bench.restraint.is_flood(Class::Search, 1));
     }
 
     #[test]

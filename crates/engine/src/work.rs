@@ -16,32 +16,48 @@ use crate::{
     account::{Account, Phase},
     deadline::{TO_FINISH, WAIT_LIMIT},
     door::Place,
+    overhead::{CALL, SOCKET_BYTE},
     shortage::Counted,
 };
 
 /// What a poll is taken to cost in a simulation, which has no CPU time.
 const SIMULATED_POLL: Duration = Duration::from_micros(100);
-/// About what the event loop spends on a byte of a body: half of this on loopback, and twice through a tunnel.
-const SOCKET_BYTE: Duration = Duration::from_nanos(1);
 
 /// One request's account. What it asks for is granted fairly among teams, and among a team's requests.
 #[derive(Clone)]
 pub struct Work {
     engine: Engine,
     account: Arc<Account>,
-    _place: Option<Arc<Place>>,
+    place: Option<Arc<Place>>,
     is_urgent: bool,
     is_repeated: bool,
 }
 
 impl Work {
     pub(crate) fn new(engine: Engine, account: Arc<Account>, place: Option<Place>) -> Self {
-        Self { engine, account, _place: place.map(Arc::new), is_urgent: false, is_repeated: false }
+        Self { engine, account, place: place.map(Arc::new), is_urgent: false, is_repeated: false }
+    }
+
+    /// Starts a client's request that has passed its door, and charges for its [overhead](crate::overhead). A flood's
+    /// requests wait in line here, and are refused if that is too long.
+    pub async fn start(self) -> Result<Self, Overloaded> {
+        let (Some(pool), Some(door)) =
+            (self.engine.0.pool.clone(), self.place.as_ref().map(|place| place.door.clone()))
+        else {
+            return Ok(self);
+        };
+        if pool.start(&self.account).await {
+            return Ok(self);
+        }
+        pool.refused();
+        let account = self.account.clone();
+        drop(self);
+        Err(door.turn_away(&account).await)
     }
 
     /// The same account, for work that may outlast the request and must not keep its place at the door.
     pub fn without_place(&self) -> Self {
-        Self { _place: None, ..self.clone() }
+        Self { place: None, ..self.clone() }
     }
 
     /// The same account, for reads that a short answer waits for. They are sent twice while the node can afford that.
@@ -118,6 +134,11 @@ impl Work {
         if let Some(pool) = &self.engine.0.pool {
             pool.pay(&self.account, SOCKET_BYTE * bytes as u32).await;
         }
+    }
+
+    /// Charges for what one end of a call between nodes costs the event loop.
+    pub fn pay_for_call(&self) {
+        self.engine.0.pool.iter().for_each(|pool| pool.charge_overhead(self.class(), self.team(), CALL));
     }
 
     /// Reserves memory from the class's share, or the whole share if more is asked. It fails if it is still waiting

@@ -8,7 +8,7 @@ use crate::Caller;
 impl Context {
     /// Passes the door for a write.
     pub async fn admit_write(&self, caller: &Caller) -> Result<Work, Overloaded> {
-        Ok(self.engine.admit(caller.team, Class::Ingest).await?.inherit(caller.past))
+        self.engine.admit(caller.team, Class::Ingest).await?.inherit(caller.past).start().await
     }
 
     /// Passes the door for reads; if `scan`, the one for reads that can't stop early.
@@ -16,6 +16,6 @@ impl Context {
         let (engine, team) = (&self.engine, caller.team);
         engine.note_search(team);
         let work = if scan { engine.admit_scan(team).await } else { engine.admit(team, Class::Search).await };
-        Ok(work?.inherit(caller.past))
+        work?.inherit(caller.past).start().await
     }
 }

@@ -64,6 +64,7 @@ impl Context {
         call: impl FnOnce(Delegation) -> F,
     ) -> T {
         let (id, arrived, mut known) = (self.random.number(), work.arrived(), work.deadline());
+        work.pay_for_call();
         let compare = async {
             loop {
                 sleep_until(known - NEAR).await;
@@ -89,6 +90,7 @@ impl Context {
         work: &Work,
         part: impl Future<Output = Outcome<T>>,
     ) -> Outcome<T> {
+        work.pay_for_call();
         self.delegated.0.lock().insert(id, work.clone());
         let _listed = scopeguard::guard((), |()| drop(self.delegated.0.lock().remove(&id)));
         work.within(part).await?

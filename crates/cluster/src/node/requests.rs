@@ -15,6 +15,11 @@ impl Node {
         self.0.views.authenticate(api_key, needs).await
     }
 
+    /// The same without waiting, or `None` if the key has to be looked up in the ledger.
+    pub fn recognize(&self, api_key: &str, needs: Scope) -> Option<Result<Caller, Error>> {
+        self.0.views.recognize(api_key, needs)
+    }
+
     /// Passes the door for a write.
     pub async fn admit_write(&self, caller: &Caller) -> Result<Work, Overloaded> {
         self.0.cx.admit_write(caller).await

@@ -44,6 +44,24 @@ impl Caller {
         Self { team, key: OPERATOR, past: Past::default(), rescuing: false }
     }
 
+    /// The team whose key this claims to be, if it has the form of one.
+    pub fn team_named_by(api_key: &str) -> Option<TeamId> {
+        api_key.strip_prefix("tw_")?.split_once('_')?.0.parse().ok()
+    }
+
+    fn claimed_by(api_key: &str) -> Result<Self, Error> {
+        let team = Self::team_named_by(api_key).ok_or(Fault::Ledger(Refusal::NoKey))?;
+        Ok(Self { team, key: hash(api_key), past: Past::default(), rescuing: false })
+    }
+
+    fn allowed(self, scope: Scope, needs: Scope) -> Result<Self, Error> {
+        match scope {
+            Scope::Read if needs != scope => Err(Error::Unauthorized("this API key is read-only".into())),
+            Scope::Write if needs != scope => Err(Error::Unauthorized("this API key is write-only".into())),
+            _ => Ok(self),
+        }
+    }
+
     /// The same caller, for the rest of a request that has begun with some other work.
     pub fn after(self, work: &Work) -> Self {
         Self { past: work.past(), ..self }
@@ -51,30 +69,23 @@ impl Caller {
 }
 
 impl Views {
+    /// Like [`Self::authenticate`], but `None` if the ledger would have to be asked.
+    pub fn recognize(&self, api_key: &str, needs: Scope) -> Option<Result<Caller, Error>> {
+        let known = |caller: Caller| self.keys.0.lock().get(&caller.key).map(|scope| caller.allowed(*scope, needs));
+        Caller::claimed_by(api_key).map_or_else(|refusal| Some(Err(refusal)), known)
+    }
+
     /// Finds whose key this is, and checks that its scope covers the request.
     pub async fn authenticate(&self, api_key: &str, needs: Scope) -> Result<Caller, Error> {
-        let team =
-            api_key.strip_prefix("tw_").and_then(|rest| rest.split_once('_')).and_then(|(team, _)| team.parse().ok());
-        let team = team.ok_or(Fault::Ledger(Refusal::NoKey))?;
-        let mut caller = Caller { team, key: hash(api_key), past: Past::default(), rescuing: false };
-        let known = self.keys.0.lock().get(&caller.key).copied();
-        let scope = match known {
-            Some(scope) => scope,
-            None => {
-                let (query, began) = (Query::Key { team, key: caller.key }, Instant::now());
-                let Answer::Key(scope) = self.ledger.query(self.ledger.group_of(caller.team), query).await? else {
-                    return Err(Fault::garbled().into());
-                };
-                self.keys.0.lock().insert(caller.key, scope);
-                caller.past = Past::aged(began.elapsed());
-                scope
-            }
-        };
-        match scope {
-            Scope::Read if needs != scope => Err(Error::Unauthorized("this API key is read-only".into())),
-            Scope::Write if needs != scope => Err(Error::Unauthorized("this API key is write-only".into())),
-            _ => Ok(caller),
+        if let Some(known) = self.recognize(api_key, needs) {
+            return known;
         }
+        let (caller @ Caller { team, key, .. }, began) = (Caller::claimed_by(api_key)?, Instant::now());
+        let Answer::Key(scope) = self.ledger.query(self.ledger.group_of(team), Query::Key { team, key }).await? else {
+            return Err(Fault::garbled().into());
+        };
+        self.keys.0.lock().insert(key, scope);
+        Caller { past: Past::aged(began.elapsed()), ..caller }.allowed(scope, needs)
     }
 
     /// The newest view of the caller's team, if the caller's key is still valid in it.

@@ -153,8 +153,8 @@ pub trait Network: Send + Sync {
 
     /// Calls a service. A call to this node itself runs the handler directly.
     ///
-    /// It fails within about half a second of the peer falling silent, and otherwise waits as long as the handler
-    /// takes. Dropping it cancels the handler, at any await. Calls may overtake each other.
+    /// It fails within about half a second of the peer falling silent, or up to five times that while this node is short
+    /// of CPU, and otherwise waits as long as the handler takes. Dropping it cancels the handler, at any await. Calls may overtake each other.
     fn call(&self, to: &Addr, service: u16, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>>;
 
     /// The same, for a caller that must find memory for a long reply before it arrives.

@@ -2,7 +2,8 @@
 //!
 //! A peer is alive as long as any byte arrives from it on any lane, so neither a slow handler nor a full link looks
 //! like a failure. Silence is counted in the watchdog's own ticks rather than by the clock: if this process stalls, so
-//! does the count, and the sockets are read again before the next tick.
+//! does the count, and the sockets are read again before the next tick. If its ticks are late again and again, it is short
+//! of CPU, as its peers then mostly are too, and it allows them a longer silence.
 //!
 //! Well before a peer counts as failed it is *quiet*, which tells callers to ask another as well. For that the
 //! connection of their calls is pinged itself, since it may be stuck while others work, as when large packets are dropped.
@@ -38,6 +39,11 @@ const QUIET_TICKS: u32 = 2;
 const SLOWNESS_KEPT: Duration = Duration::from_secs(10);
 /// With the tick in which it was last heard or first called, 425 to 500 ms.
 const SILENT_TICKS: u32 = 9;
+/// A node whose ticks are usually later than the first allows a tick more of silence for each so much more, up to a limit
+/// that leaves time to ask another peer within a request's deadline.
+const PUNCTUAL: Duration = Duration::from_millis(6);
+const LATENESS_PER_TICK: Duration = Duration::from_micros(500);
+const LONGEST_SILENCE_TICKS: u32 = 50;
 /// For one connection that is dead while the peer answers on others, as when a firewall has forgotten it.
 const DEAD_LINK_TICKS: u32 = 200;
 /// A suspect that nobody calls is probed at the full rate for a minute, then once a second, and in the end forgotten.
@@ -68,6 +74,8 @@ struct State {
     /// A call went out and nothing has come back since, even if its caller has stopped waiting.
     owed: bool,
     silence: u32,
+    /// The ticks of silence that it is allowed beyond the usual.
+    allowance: u32,
     /// The longest silence that it has lately broken, and when.
     longest_pause: Option<(u32, Instant)>,
     ticks: u32,
@@ -208,16 +216,19 @@ impl Peer {
     /// Watches over the peer's calls, and returns when there have long been none.
     pub async fn watch(self: &Arc<Self>) {
         loop {
-            sleep_until(self.turns.next_tick(TICK)).await;
-            if !self.tick() && timeout(IDLE, self.called.notified()).await.is_err() {
+            let due = self.turns.next_tick(TICK);
+            sleep_until(due).await;
+            if !self.tick(self.turns.ticked(due, TICK)) && timeout(IDLE, self.called.notified()).await.is_err() {
                 return;
             }
         }
     }
 
     /// Returns whether there is still something to watch.
-    fn tick(self: &Arc<Self>) -> bool {
+    fn tick(self: &Arc<Self>, usual_lateness: Duration) -> bool {
         let state = &mut *self.state.lock();
+        let more = usual_lateness.saturating_sub(PUNCTUAL).div_duration_f64(LATENESS_PER_TICK) as u32;
+        state.allowance = more.min(LONGEST_SILENCE_TICKS - SILENT_TICKS);
         let (pause, was_quiet, was_suspect) = (state.pause(), state.is_quiet(), state.suspect);
         let is_watched = self.count_silence(state);
         if !was_suspect && state.pause() == 0 && (state.usual_pause()..SILENT_TICKS - 1).contains(&pause) {
@@ -244,7 +255,7 @@ impl Peer {
         }
         let dialling = state.links.iter().flatten().any(|link| !link.is_closed());
         state.silence = if dialling || !state.suspect { state.silence + 1 } else { 0 };
-        if state.silence >= SILENT_TICKS {
+        if state.silence >= SILENT_TICKS + state.allowance {
             let error = NetError::unreachable(&self.addr, "it has gone silent");
             self.blame(state, &error);
             state.close_links(&error);

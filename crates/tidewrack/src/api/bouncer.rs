@@ -5,11 +5,10 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use axum::http::HeaderValue;
-use futures::FutureExt;
-use tidewrack_cluster::{Node, Scope};
+use tidewrack_cluster::Node;
 use tidewrack_engine::{Class, Work};
 
-use super::{error::Error, extract, health::Timings, search, types::Search};
+use super::{error::Error, extract::known_team, health::Timings, search, types::Search};
 
 /// Headers that change how a request is framed or answered.
 const UNUSUAL: [&str; 3] = ["transfer-encoding", "expect", "upgrade"];
@@ -40,18 +39,13 @@ impl Bouncer {
 
     /// A new account for the team whose key this is, if the node knows the key already.
     pub fn account(&self, authorization: &HeaderValue, class: Class) -> Option<Work> {
-        let scope = if class == Class::Ingest { Scope::Write } else { Scope::Read };
-        Some(self.node.engine().work(self.team(authorization.to_str().ok()?, scope)?, class))
-    }
-
-    fn team(&self, authorization: &str, scope: Scope) -> Option<u32> {
-        Some(self.node.authenticate(extract::token(authorization)?, scope).now_or_never()?.ok()?.team)
+        Some(self.node.engine().work(known_team(&self.node, authorization.to_str().ok()?, class)?, class))
     }
 
     /// A valid search's team, and whether it is a scan.
     fn identify(&self, bytes: &[u8]) -> Option<(u32, bool)> {
         let (authorization, body) = self.node.engine().is_refusing_searches().then(|| plain_search(bytes))??;
-        let team = self.team(authorization, Scope::Read)?;
+        let team = known_team(&self.node, authorization, Class::Search)?;
         let search: Search = serde_json::from_slice(body).ok().filter(|_| body.starts_with(b"{"))?;
         Some((team, search::request(&search).ok()?.is_scan()))
     }

@@ -79,7 +79,11 @@ pub async fn time(State(timings): State<Timings>, request: Request, next: Next) 
     let route = request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
     let start = Instant::now();
     let response = next.run(request).await;
-    let status = response.extensions().get::<Outcome>().map_or(response.status(), |outcome| outcome.0);
-    timings.observe(route, status, start);
+    timings.observe(route, status(&response), start);
     response
+}
+
+/// The HTTP status that stands for a reply's outcome.
+pub fn status(response: &Response) -> StatusCode {
+    response.extensions().get::<Outcome>().map_or(response.status(), |outcome| outcome.0)
 }

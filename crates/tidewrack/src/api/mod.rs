@@ -19,6 +19,7 @@ mod reply;
 mod search;
 mod server;
 mod starting;
+mod tab;
 mod traces;
 mod trees;
 pub mod types;
@@ -29,7 +30,6 @@ use std::{io, net::TcpListener, sync::Arc};
 use axum::{Router, http::StatusCode, middleware};
 use prometheus_client::registry::Registry;
 use tidewrack_cluster::Node;
-use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 
 use error::Error;
@@ -58,7 +58,7 @@ struct Api {
     node: Node,
     admin_token: blake3::Hash,
     registry: Arc<Registry>,
-    key_lookups: Arc<Semaphore>,
+    key_lookups: Arc<extract::KeyLookups>,
 }
 
 /// Serves until `shutdown` ends, then stops accepting and lets the requests in flight finish.
@@ -71,12 +71,14 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
     let shares = node.engine().shares();
     let bouncer = bouncer::Bouncer { node: node.clone(), timings: timings.clone() };
     let api = Api {
-        node,
+        node: node.clone(),
         admin_token: blake3::hash(admin_token.as_bytes()),
         registry: Arc::new(registry),
-        key_lookups: Arc::new(Semaphore::new(1024)),
+        key_lookups: Arc::default(),
     };
-    let router = router(api).layer(middleware::from_fn_with_state(timings, health::time));
+    let router = router(api)
+        .layer(middleware::from_fn_with_state(timings, health::time))
+        .layer(middleware::from_fn_with_state(node, tab::charge));
     // About half of what the shares leave: enough for 30,000 parked connections on the smallest node.
     server::Server::new(router, Some(bouncer), tls, shares.steps / 20 * 9, metrics).run(listeners, shutdown).await
 }

@@ -41,6 +41,11 @@ pub fn routes() -> OpenApiRouter<Api> {
     })
 }
 
+/// Whether requests to this path are writes.
+pub fn is_path(path: &str) -> bool {
+    [TRACES_PATH, LOGS_PATH].contains(&path) || grpc::PATHS.iter().any(|(own, _)| *own == path)
+}
+
 /// The same routes, which give every request this error in the form of its transport.
 pub fn refusing(error: &Error) -> Router {
     let (for_http, for_grpc) = (error.clone(), error.clone());

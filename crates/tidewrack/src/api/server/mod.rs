@@ -35,6 +35,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use super::bouncer::Bouncer;
 use lobby::Lobby;
 pub use tls::Tls;
+pub use toll::STRETCH;
 use windows::{Spare, WIDE};
 
 /// The unit of progress and of buffer space: about the most that one debt keeps in memory.

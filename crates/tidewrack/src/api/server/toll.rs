@@ -15,7 +15,7 @@ use tidewrack_engine::{Class, Work};
 use super::{QUANTUM, Server};
 
 /// A body pays after each so many bytes.
-const STRETCH: usize = 4 * QUANTUM;
+pub const STRETCH: usize = 4 * QUANTUM;
 
 /// One body's account.
 pub struct Toll {
