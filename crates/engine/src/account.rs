@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -130,6 +130,7 @@ impl Tally {
 pub(crate) struct Account {
     pub class: Class,
     pub team: u32,
+    pub is_seal: AtomicBool,
     number: AtomicU64,
     /// Service had from all budgets, in nanoseconds of CPU or their like.
     attained: AtomicU64,
@@ -151,6 +152,7 @@ impl Account {
         Arc::new(Self {
             class,
             team,
+            is_seal: false.into(),
             number: number.into(),
             attained: 0.into(),
             tally,
@@ -164,7 +166,9 @@ impl Account {
     pub fn flow(&self) -> Flow {
         let attained = Duration::from_nanos(self.attained.load(Relaxed));
         let level = LEVELS.iter().take_while(|end| attained >= **end).count() as u8;
-        Flow { class: self.class, team: self.team, work: self.number.load(Relaxed), level, price: self.price() }
+        let (class, team, work) = (self.class, self.team, self.number.load(Relaxed));
+        let flow = Flow { class, team, work, level, price: self.price(), is_seal: false };
+        if self.is_seal.load(Relaxed) { flow.sealing() } else { flow }
     }
 
     /// Upkeep gets cheaper the longer it has been kept waiting, for the CPU, memory and the store alike.

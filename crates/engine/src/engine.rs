@@ -232,6 +232,13 @@ impl Engine {
         Work::new(self.clone(), self.account(team, class), None)
     }
 
+    /// The same for a seal, which goes before the rest of upkeep.
+    pub fn sealing(&self, team: u32) -> Work {
+        let account = self.account(team, Class::Upkeep);
+        account.is_seal.store(true, Relaxed);
+        Work::new(self.clone(), account, None)
+    }
+
     /// Brings ranges of an object into the caches, in the background and as upkeep: the `needed` one, and the `spare` one
     /// too if there is room for it.
     pub fn prefetch(&self, team: u32, object: (u128, u64), needed: Range<u64>, spare: Range<u64>) -> Prefetching {

@@ -21,6 +21,9 @@ pub enum Fault {
     Moved(String),
     #[error("{0}")]
     Corrupt(String),
+    /// The writer has no memory for a part that was not to wait.
+    #[error("the writer's unsealed spans fill their memory")]
+    NoRoom,
 }
 
 pub type Outcome<T> = Result<T, Fault>;

@@ -28,7 +28,7 @@ use tidewrack_engine::{Charge, Engine, Overloaded, Share, Work};
 use tidewrack_index::Tail;
 use tokio::{
     sync::{Notify, RwLock, Semaphore},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::ledger::TeamId;
@@ -189,17 +189,31 @@ impl Tails {
         teams
     }
 
-    /// Waits until the team may add to its tails. Past the budget only those with less than their share may.
+    /// Whether the team may add to its tails. Past the budget only those with less than their share may.
+    fn has_room_for(&self, team: TeamId) -> bool {
+        if self.memory() <= self.budget {
+            return true;
+        }
+        let teams = self.trim();
+        let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
+        total <= self.budget || (own <= self.budget / 4 / teams.len() && total < self.ceiling())
+    }
+
+    /// Waits until the team may add to its tails.
     pub async fn room_for(&self, team: TeamId) {
-        let budget = self.budget;
-        while self.memory() > budget {
+        loop {
             let freed = self.freed.notified();
-            let teams = self.trim();
-            let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
-            if total <= budget || (own <= budget / 4 / teams.len() && total < self.ceiling()) {
-                break;
+            if self.has_room_for(team) {
+                return;
             }
             timeout(SPARE_POLL, freed).await.ok();
+        }
+    }
+
+    /// Ends once it may not.
+    pub async fn no_room_for(&self, team: TeamId) {
+        while self.has_room_for(team) {
+            sleep(SPARE_POLL).await;
         }
     }
 
@@ -225,8 +239,6 @@ impl Tails {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -110,7 +110,10 @@ impl Worker {
             worker: self.clone(),
             team,
             inputs: inputs.clone(),
-            work: self.cx.engine.work(team, Class::Upkeep),
+            work: match inputs {
+                Inputs::Extent(_) => self.cx.engine.sealing(team),
+                _ => self.cx.engine.work(team, Class::Upkeep),
+            },
             leftovers: Arc::default(),
         };
         let slot = match inputs {

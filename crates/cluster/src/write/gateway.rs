@@ -1,6 +1,7 @@
 //! Saves one request, on the node that received it.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU8, Ordering},
@@ -44,6 +45,8 @@ const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
 
 /// While the usual part waits this long at its writer, the cluster is full, and a second writer is no help.
 const CROWDED: Duration = Duration::from_millis(100);
+/// A writer that had no room for a team is passed over for this long.
+const FULL_PAUSE: Duration = Duration::from_millis(250);
 /// Steps that take longer are logged.
 const SLOW: Duration = Duration::from_millis(40);
 
@@ -58,6 +61,8 @@ pub struct Gate {
     advised: AtomicBool,
     closed_until: Mutex<Option<Instant>>,
     in_flight: Semaphore,
+    /// When writers last had no room for it.
+    full: Mutex<BTreeMap<Addr, Instant>>,
     /// How long its latest requests took, once they had been read.
     saving: Pressure,
     /// See [`DOUBTS`].
@@ -65,6 +70,12 @@ pub struct Gate {
 }
 
 impl Gate {
+    fn was_full(&self, writer: &Addr) -> bool {
+        let mut full = self.full.lock();
+        full.retain(|_, at| at.elapsed() < FULL_PAUSE);
+        full.contains_key(writer)
+    }
+
     /// Notes how many of a request's spans belong with one writer.
     fn note_spread(&self, together: usize, spans: usize) {
         let doubts = self.doubts.load(Ordering::Relaxed);
@@ -154,7 +165,7 @@ impl Writing {
         }
         // A backlog is refused at once, which says nothing of the writers.
         if saved != Ok(Err(Refusal::Backlog.into())) {
-            gate.saving.note(began.elapsed());
+            gate.saving.note(&self.cx.me, began.elapsed());
         }
         let Saved { retain_from, spans, expired, repeats: dropped } = saved??;
         self.cx.metrics.saved_spans.inc_by((spans - expired) as u64);
@@ -167,6 +178,7 @@ impl Writing {
             advised: AtomicBool::new(false),
             closed_until: Mutex::default(),
             in_flight: Semaphore::new(IN_FLIGHT),
+            full: Mutex::default(),
             saving: Pressure::default(),
             doubts: AtomicU8::new(0),
         };
@@ -353,31 +365,45 @@ impl Attempt {
         Ok(None)
     }
 
-    /// Offers a part to its own writer, or else the next.
+    /// Offers a part to its own writer, or else the next. It waits for a seal only if none of them has room.
     async fn write(&self, plan: &PartPlan, content: &Content, writers: &[Addr]) -> Outcome<Written> {
         let turn = self.gate.in_flight.acquire_many(plan.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
         let turn = self.work.leaving_time(turn).await?;
-        let write = || Write {
+        let write = |may_wait| Write {
             team: self.caller.team,
             lane: plan.slot.lane,
             bytes: plan.bytes,
             advice: self.gate.advice.lock().clone(),
             staged: self.staged.then_some(self.request),
             again: self.again,
+            may_wait,
         };
         let (members, is_giant) = (&self.writing.members, plan.bytes > GIANT_PART);
         let place = |wanted: &Addr| writers.iter().position(|node| node == wanted);
         let here = place(&self.writing.cx.me).filter(|&at| is_giant && members.fit(&members.placement(), &writers[at]));
         let first = here.or(place(&plan.slot.node)).unwrap_or(0);
-        let mut outcome = Err(Fault::unavailable("no node takes writes"));
-        for (tries, node) in writers.iter().cycle().skip(first).take(writers.len().min(4)).enumerate() {
-            outcome = self.write_at(node, write(), content).await;
+        let (placement, nodes) = (members.placement(), writers.iter().cycle().skip(first).take(writers.len().min(4)));
+        let is_well = |node| *node == writers[first] || (members.fit(&placement, node) && members.healthy(&placement, node));
+        let is_promising = |node| !is_giant && is_well(node) && !self.gate.was_full(node);
+        let mut left = Vec::from_iter(nodes.map(|node| (node, is_promising(node))));
+        let (mut outcome, mut tries) = (Err(Fault::unavailable("no node takes writes")), 0);
+        while !left.is_empty() {
+            let promising = left.iter().position(|(_, is_promising)| *is_promising);
+            let (at, may_wait) = (promising.unwrap_or(0), promising.is_none() || left.len() == 1);
+            outcome = self.write_at(left[at].0, write(may_wait), content).await;
+            if matches!(outcome, Err(Fault::NoRoom)) {
+                self.gate.full.lock().insert(left[at].0.clone(), Instant::now());
+                left[at].1 = false;
+                continue;
+            }
+            left.remove(at);
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
             // next writer has none of the traces' earlier text.
             let spill = is_refused(&outcome) && tries == 0 && self.writing.at_all_writers.usual() < CROWDED;
             if (!spill || is_giant) && !matches!(outcome, Err(Fault::Elsewhere(_))) {
                 break;
             }
+            tries += 1;
         }
         drop(turn);
         outcome
@@ -394,7 +420,7 @@ impl Attempt {
             Err(_) => return outcome,
         };
         let pressure = &self.writing.at_all_writers;
-        pressure.note(waited);
+        pressure.note(node, waited);
         let cost = outcome.as_ref().map_or_else(|_| Stats::default(), |written| written.stages.stats);
         self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..cost });
         let written = outcome?;

@@ -46,6 +46,8 @@ pub struct Write {
     /// The staged request that the part belongs to.
     pub staged: Option<u64>,
     pub again: bool,
+    /// Whether it waits for room among the tails. Otherwise it is refused with [`Fault::NoRoom`].
+    pub may_wait: bool,
 }
 
 /// Where a part's time at its writer went, in order.
@@ -172,6 +174,7 @@ impl Writing {
             // An extent that fails takes no more parts, so the second try is on a new one.
             let outcome = match self.append(&write, spans, work).await {
                 Err(Fault::Moved(_)) => self.append(&write, spans, work).await,
+                Err(Fault::NoRoom) => return Err(Fault::NoRoom),
                 outcome => outcome,
             };
             self.members.lag.note(write.bytes, began.elapsed());
@@ -190,8 +193,15 @@ impl Writing {
     async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Appended> {
         let began = Instant::now();
         let lane = self.lanes.lock().entry((write.team, write.lane)).or_default().clone();
-        let mut lane = work.turn(lane.lock_owned()).await?;
-        work.turn(self.tails.room_for(write.team)).await?;
+        let with_room = async {
+            let lane = work.turn(lane.lock_owned()).await?;
+            work.turn(self.tails.room_for(write.team)).await.map(|()| lane)
+        };
+        let mut lane = tokio::select! {
+            biased;
+            lane = with_room => lane?,
+            () = self.tails.no_room_for(write.team), if !write.may_wait => return Err(Fault::NoRoom),
+        };
         let waited = began.elapsed();
         lane.iter().filter(|own| self.is_broken(own)).for_each(|own| self.retire(own));
         let claim = loop {

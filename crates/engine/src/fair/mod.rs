@@ -6,6 +6,8 @@
 //! Within a team the request that has had least goes first, so its counts don't delay its top-20s. Service is compared
 //! in coarse levels, oldest first within a level: long requests then finish one after another instead of all together
 //! at the end, and one that gives up has wasted little. Every few turns go to the oldest request, whatever it has had.
+//!
+//! Writes wait for seals, and nothing waits for a merge. So a team's seals queue as a team of their own, which pays little.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +32,8 @@ impl Class {
 
 /// One turn in this many goes to a team's oldest request.
 const OLDEST_EVERY: u32 = 4;
+/// A team's seals get this many times the service of any team's other upkeep.
+const SEAL_WEIGHT: u128 = 16;
 
 /// Whose an item is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,6 +46,14 @@ pub(crate) struct Flow {
     pub level: u8,
     /// What a unit of its service counts for against its class. Busy classes share in inverse proportion to this.
     pub price: u8,
+    pub is_seal: bool,
+}
+
+impl Flow {
+    /// The same work as a seal. Should a team have the number that it then queues under, the two only share their turns.
+    pub fn sealing(self) -> Self {
+        Self { team: !self.team, is_seal: true, ..self }
+    }
 }
 
 /// Names a queued item. Earlier ones sort first.
@@ -246,6 +258,7 @@ impl<T> FairQueue<T> {
     pub fn charge(&mut self, flow: Flow, cost: u128) {
         self.charge_class(flow.class, cost * u128::from(flow.price));
         let lane = &mut self.lanes[flow.class as usize];
+        let cost = if flow.is_seal { cost.div_ceil(SEAL_WEIGHT) } else { cost };
         let team = lane.team(flow.team, self.credit);
         let before = team.served;
         team.served += cost;

@@ -6,7 +6,7 @@ use super::*;
 use crate::account::{Account, Phase};
 
 fn flow(class: Class, team: u32, work: u64, level: u8) -> Flow {
-    Flow { class, team, work, level, price: if class == Class::Upkeep { 2 } else { 1 } }
+    Flow { class, team, work, level, price: if class == Class::Upkeep { 2 } else { 1 }, is_seal: false }
 }
 
 fn serve(queue: &mut FairQueue<(Flow, u128)>) -> (Flow, u128) {
@@ -58,6 +58,14 @@ async fn upkeep_gives_way_until_it_is_in_debt_and_never_takes_more_than_a_fifth(
     assert_eq!(shares_beside_a_job(0, 2).await, [44, 44, 11]);
     assert_eq!(shares_beside_a_job(0, 4).await, [40, 40, 20]);
     assert_eq!(shares_beside_a_job(30, 3_600).await, [40, 40, 20], "a backlog");
+}
+
+#[test]
+fn a_seal_goes_before_older_merges_of_any_team_and_starves_none() {
+    let [own, other, seal] = [(1, 1), (2, 2), (1, 3)].map(|(team, work)| flow(Class::Upkeep, team, work, 5));
+    assert_eq!(shares(&[(own, 640), (seal.sealing(), 32)]), [6, 94]);
+    let ingest = flow(Class::Ingest, 1, 4, 0);
+    assert_eq!(shares(&[(own, 32), (other, 32), (seal.sealing(), 32), (ingest, 32)]), [2, 2, 30, 67]);
 }
 
 #[test]
