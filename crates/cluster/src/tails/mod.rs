@@ -6,6 +6,7 @@
 mod copy;
 mod growth;
 mod pinned;
+mod replays;
 mod replica;
 
 use std::{
@@ -23,11 +24,12 @@ pub use growth::{NAMES_PER_BYTE, Turn};
 use parking_lot::Mutex;
 pub use pinned::{InUse, Lender, Pinned};
 use prometheus_client::metrics::gauge::Gauge;
+use replays::Replays;
 pub use replica::Replica;
 use tidewrack_engine::{Charge, Engine, Overloaded, Share, Work};
 use tidewrack_index::Tail;
 use tokio::{
-    sync::{Notify, RwLock, Semaphore},
+    sync::{Notify, RwLock},
     time::{Instant, sleep, timeout},
 };
 
@@ -50,7 +52,7 @@ pub fn team_of(stream: u128) -> TeamId {
 pub struct SharedTail {
     pub tail: Arc<RwLock<Tail>>,
     memory: Charge,
-    /// Whether its replay is waiting to index a giant text.
+    /// Whether its replay is waiting for a turn, or to index a giant text.
     waiting: AtomicBool,
     /// How often a replay that failed has emptied it. This changes only under its write lock.
     emptied: AtomicU32,
@@ -71,15 +73,13 @@ pub struct Tails {
     freed: Notify,
     /// A tail is no longer in use. That is far too frequent to wake writes for.
     released: Arc<Notify>,
-    replays: Semaphore,
+    replays: Replays,
     growth: Growth,
 }
 
 impl Tails {
     pub fn new(engine: &Engine, gauge: Gauge) -> Self {
         let budget = engine.shares().tails;
-        // A tail that is being built can't be dropped, so only as many are as the budget has room for.
-        let replays = Semaphore::new((budget >> 26).clamp(2, 16));
         Self {
             engine: engine.clone(),
             gauge,
@@ -87,7 +87,7 @@ impl Tails {
             entries: Mutex::default(),
             freed: Notify::new(),
             released: Arc::default(),
-            replays,
+            replays: Replays::new(budget),
             growth: Growth::new(engine),
         }
     }

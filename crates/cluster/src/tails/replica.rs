@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::Tail;
 use tidewrack_mesh::Journal;
@@ -21,8 +22,6 @@ use crate::{
 
 /// How much of the journal a replay reads at a time.
 const REPLAY_BYTES: usize = 2 << 20;
-/// How long a replay waits for other tails to be let go. It goes ahead then, since only sealing frees memory for good.
-const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
 /// How long the replay of a giant text waits for another to go. By then that has been sealed, or has become spare.
 const GIANT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -63,16 +62,29 @@ impl Replica {
         if tail.indexed_batches() >= batches {
             return Ok(());
         }
-        let _turn = self.tails.replays.acquire().await;
-        timeout(REPLAY_PATIENCE, self.tails.below_ceiling(|| false)).await.ok();
         self.cx.metrics.tail_replays.inc();
+        // Records are compressed, so their text may turn out to call for another turn.
+        let stored = self.journal.record_lengths(stream, tail.batches());
+        let mut size = self.tails.size_of_replay(stored.iter().sum(), stored.iter().copied().max().unwrap_or(0));
+        let (mut turn, mut read, mut text) = (None, Vec::new(), 0);
         while tail.indexed_batches() < batches {
-            let is_behind = tail.batches() < batches;
-            let records =
-                if is_behind { self.journal.read(stream, tail.batches(), REPLAY_BYTES).await? } else { Vec::new() };
-            if is_behind && records.is_empty() {
-                return Err(Fault::elsewhere("the extent has left the journal"));
+            if turn.is_none() {
+                held.waiting.store(true, Ordering::Relaxed);
+                turn = Some(self.tails.turn_to_rebuild(work.team(), size).await);
+                held.waiting.store(false, Ordering::Relaxed);
             }
+            if tail.batches() < batches && read.is_empty() {
+                read = self.journal.read(stream, tail.batches(), REPLAY_BYTES).await?;
+                if read.is_empty() {
+                    return Err(Fault::elsewhere("the extent has left the journal"));
+                }
+            }
+            let (records, more) = self.next_round(&mut read);
+            if self.tails.size_of_replay(text + more, more) > size {
+                (size, turn, read) = (self.tails.size_of_replay(text + more, more), None, Vec::new());
+                continue;
+            }
+            text += more;
             let names = records.iter().map(|record| Tail::entry_bytes(record)).sum::<usize>() / NAMES_PER_BYTE;
             let unpacking = self.turn_to_replay(&held, names).await;
             let (known, shared) = (tail.text_bytes(), held.clone());
@@ -98,6 +110,19 @@ impl Replica {
             self.tails.weigh(&held, &tail);
         }
         Ok(())
+    }
+
+    /// Takes the first records, and says how much text they have. Only a single record is ever giant.
+    fn next_round(&self, read: &mut Vec<Bytes>) -> (Vec<Bytes>, usize) {
+        let (mut count, mut text) = (0, 0);
+        for record in read.iter() {
+            let more = Tail::text_bytes_of(record) + Tail::entry_bytes(record) / NAMES_PER_BYTE;
+            if count > 0 && self.tails.growth.is_giant(text + more) {
+                break;
+            }
+            (count, text) = (count + 1, text + more);
+        }
+        (read.drain(..count).collect(), text)
     }
 
     async fn turn_to_replay(&self, held: &SharedTail, text: usize) -> Turn {

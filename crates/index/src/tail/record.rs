@@ -107,6 +107,20 @@ impl Tail {
         record.byte().and_then(|_| record.u32()).and_then(|_| record.u32()).unwrap_or(0) as usize
     }
 
+    /// The same for the text that it adds.
+    pub fn text_bytes_of(record: &[u8]) -> usize {
+        let lengths = |record: &mut Cursor| -> Result<usize> {
+            record.byte().and_then(|_| record.u32()).and_then(|_| skip_packed(record))?;
+            let mut text = skip_packed(record)?;
+            for _ in 0..record.count()? {
+                text += record.u32().and_then(|_| record.u32())? as usize;
+                record.bytes()?;
+            }
+            Ok(text)
+        };
+        lengths(&mut Cursor(record)).unwrap_or(0)
+    }
+
     /// Reads the next batch, and checks every number that could make the tail panic later.
     pub(super) async fn read_record(&self, record: &[u8]) -> Result<Batch> {
         let (mut record, number, pace) = (Cursor(record), self.batches(), &mut Pace::default());
@@ -272,6 +286,12 @@ async fn pack(raw: &[u8], out: &mut Vec<u8>, pace: &mut Pace) {
         put_bytes(out, &frame);
         pace.spent(2 * part.len()).await;
     }
+}
+
+/// Returns the length that it would have unpacked.
+fn skip_packed(record: &mut Cursor) -> Result<usize> {
+    let len = record.u32()? as usize;
+    (0..len.div_ceil(FRAME)).try_for_each(|_| record.bytes().map(drop)).map(|()| len)
 }
 
 async fn unpack(record: &mut Cursor<'_>, pace: &mut Pace) -> Result<Vec<u8>> {

@@ -182,6 +182,11 @@ impl Journal {
         self.shared.state.lock().len(stream)
     }
 
+    /// The lengths of a stream's saved records from `from` on.
+    pub fn record_lengths(&self, stream: u128, from: u32) -> Vec<usize> {
+        self.shared.state.lock().records(stream, from).map(|record| record.iter().map(Place::part_len).sum()).collect()
+    }
+
     /// The streams with records saved or queued, in order.
     pub fn streams(&self) -> Vec<u128> {
         self.shared.state.lock().streams()
