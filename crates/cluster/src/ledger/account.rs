@@ -260,6 +260,11 @@ impl Account {
         self.changes.drain(..self.changes.len().saturating_sub(keep));
     }
 
+    /// Where the floor would be if no staged request held it back.
+    pub fn due_floor(&self, now: u64) -> u64 {
+        self.floors.iter().filter(|(at, _)| at + FLOOR_LAG_MS <= now).fold(self.floor, |due, &(_, floor)| due.max(floor))
+    }
+
     fn raise_floor(&mut self, now: u64) {
         let sealed = self.view.sealed_through();
         if sealed > self.floors.back().map_or(self.floor, |&(_, floor)| floor) {

@@ -71,7 +71,7 @@ impl Account {
     pub fn stage(
         &mut self,
         request: u64,
-        spans: u64,
+        (spans, floor): (u64, u64),
         parts: Vec<Arc<Part>>,
         context: Context,
     ) -> Result<Done, Refusal> {
@@ -85,11 +85,11 @@ impl Account {
             }
             self.change(Change::Staging(request, true));
         }
-        let new = Staged { floor: self.floor, spans, touched: 0, parts: BTreeMap::new() };
+        let new = Staged { floor, spans, touched: 0, parts: BTreeMap::new() };
         let staged = self.staged.entry(request).or_insert(new);
         staged.touched = context.clock;
         staged.parts.extend(parts.into_iter().map(|part| ((part.extent, part.batch), part)));
-        Ok(Done::Write(self.advice()))
+        Ok(Done::Write(Advice { floor: staged.floor.max(self.floor), ..self.advice() }))
     }
 
     /// Drops the staged requests that no longer fit. Groups learn of each other's only with a tick, so several may

@@ -237,7 +237,10 @@ impl Ledger {
                 account.spread.offered(rate, writer_rate);
                 Ok(Done::Plain)
             }
-            TeamCommand::Stage { request, spans, parts } => account.stage(request, spans, parts, context),
+            TeamCommand::Stage { request, spans, parts, lets_floor_rise } => {
+                let floor = if lets_floor_rise { account.due_floor(context.clock) } else { account.floor };
+                account.stage(request, (spans, floor), parts, context)
+            }
             TeamCommand::Unstage { request } => {
                 account.unstage(request);
                 account.turns.leave(request);

@@ -94,12 +94,16 @@ pub enum TeamCommand {
         rate: u64,
         writer_rate: u64,
     },
-    /// Holds parts of a large request for its commit. The first also keeps the floor from rising until then.
+    /// Holds parts of a large request for its commit. The first also limits the floor until then.
     Stage {
         request: u64,
         /// The spans of the whole request, which count against the team's allowance from the start.
         spans: u64,
         parts: Vec<Arc<Part>>,
+        /// Whether the floor may still rise as far as it is due to by now, which the first one's advice names. In released formats
+        /// it stays where it is, and so for as long as staged requests overlap.
+        #[serde(with = "tidewrack_index::stored::since_4")]
+        lets_floor_rise: bool,
     },
     /// Gives up a request's parts, and its place among those that were overtaken.
     Unstage {

@@ -287,15 +287,39 @@ fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
     team.save(slow, 1, version(6, 1)).unwrap();
     assert_eq!(team.marks(), [(1, 3)]);
 
-    team.run(TeamCommand::Stage { request: 99, spans: 1, parts: Vec::new() }).unwrap();
+    team.run(TeamCommand::Stage { request: 99, spans: 1, parts: Vec::new(), lets_floor_rise: true }).unwrap();
     team.seal(slow);
     team.wait(10, 0, 1_000);
     let last = team.open();
     let parts = vec![Arc::new(team.part(last, vec![(key(2), version(7, 1))]))];
-    team.run(TeamCommand::Stage { request: 99, spans: 1, parts }).unwrap();
+    team.run(TeamCommand::Stage { request: 99, spans: 1, parts, lets_floor_rise: true }).unwrap();
     assert_eq!(team.view().sequence, 3, "staging shows nothing");
     team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1, seen: Some(0) }).unwrap();
     assert_eq!(team.marks(), [(1, 3), (2, 4)]);
+}
+
+#[test]
+fn staged_requests_that_overlap_let_the_floor_rise() {
+    let mut team = Team::new();
+    let stage = |team: &mut Team, request, parts| {
+        let done = team.run(TeamCommand::Stage { request, spans: 1, parts, lets_floor_rise: true });
+        let Ok(Done::Write(advice)) = done else { panic!("refused") };
+        advice.floor
+    };
+    let mut floor = stage(&mut team, 100, Vec::new());
+    for request in 100..130 {
+        let extent = team.open();
+        team.batches = 0;
+        let part = Part { checked_through: floor, ..team.part(extent, vec![(key(request), version(5, 1))]) };
+        stage(&mut team, request, vec![Arc::new(part)]);
+        floor = stage(&mut team, request + 1, Vec::new());
+        team.wait(1, 0, 1_000);
+        let seen = Some(team.view().sequence);
+        team.run(TeamCommand::Commit { request, key: KEY, parts: Vec::new(), staged: 1, seen }).unwrap();
+        team.seal(extent);
+    }
+    let held = team.ledger.views().next().unwrap().1;
+    assert!(held < 10, "the ledger holds {held} of 30 identities");
 }
 
 #[test]
@@ -446,7 +470,7 @@ fn deletions_wait_while_too_many_are_pending() {
 fn large_requests_are_staged_one_at_a_time() {
     let mut team = Team::new();
     team.wait(1, 0, 1_000);
-    let stage = |request| TeamCommand::Stage { request, spans: 1_200, parts: Vec::new() };
+    let stage = |request| TeamCommand::Stage { request, spans: 1_200, parts: Vec::new(), lets_floor_rise: true };
     assert!(team.run(stage(1)).is_ok());
     assert_eq!(team.run(stage(2)), Err(Refusal::Backlog));
     team.run(TeamCommand::Unstage { request: 1 }).unwrap();
@@ -456,7 +480,7 @@ fn large_requests_are_staged_one_at_a_time() {
 #[test]
 fn a_request_far_over_the_allowance_waits_until_the_node_has_room() {
     let mut team = Team::new();
-    let stage = TeamCommand::Stage { request: 1, spans: 5_000, parts: Vec::new() };
+    let stage = TeamCommand::Stage { request: 1, spans: 5_000, parts: Vec::new(), lets_floor_rise: true };
     team.wait(1, 0, 1_000);
     assert_eq!(team.run(stage.clone()), Err(Refusal::Backlog));
     team.wait(1, 0, 2_000);

@@ -104,6 +104,8 @@ struct Attempt {
     request: u64,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
+    /// As far as the floor may rise while it is staged.
+    floor: u64,
     /// Whether it may have a place in the line of overtaken requests.
     is_in_line: bool,
     /// Whether an earlier try was refused, so that writers should look at the ledger before they write.
@@ -211,6 +213,7 @@ impl Writing {
                 gate: gate.clone(),
                 request,
                 staged: false,
+                floor: 0,
                 is_in_line: false,
                 again,
                 company: RwLock::default(),
@@ -284,10 +287,9 @@ impl Attempt {
         // One record of a million identities would stall the group's other teams, and a slow request could never
         // pass a floor that keeps rising. Staging answers both.
         let bytes: usize = plans.iter().map(|plan| plan.bytes).sum();
-        let request = self.request;
         if spans.len() > part_spans || bytes > 2 * PART_BYTES {
             self.staged = true;
-            self.propose(TeamCommand::Stage { request, spans: spans.len() as u64, parts: Vec::new() }).await?;
+            self.floor = self.stage(spans.len(), Vec::new()).await?;
         }
         let (count, at_once) = (plans.len(), if self.staged { PARTS_AT_ONCE } else { plans.len() });
         let written = stream::iter(plans).map(|plan| self.save_part(plan, count > 1, spans, writers));
@@ -327,12 +329,20 @@ impl Attempt {
         Ok(retain_from)
     }
 
-    async fn propose(&self, command: TeamCommand) -> Outcome<()> {
+    /// Returns the floor that its parts must be checked through.
+    async fn stage(&self, spans: usize, parts: Vec<Arc<Part>>) -> Outcome<u64> {
+        let command = TeamCommand::Stage { request: self.request, spans: spans as u64, parts, lets_floor_rise: true };
         let Done::Write(advice) = self.writing.ledger.propose(self.caller.team, command).await? else {
             return Err(Fault::garbled());
         };
+        let floor = advice.floor;
         *self.gate.advice.lock() = advice;
-        Ok(())
+        Ok(floor)
+    }
+
+    fn advice(&self) -> Advice {
+        let advice = self.gate.advice.lock().clone();
+        Advice { floor: advice.floor.max(self.floor), ..advice }
     }
 
     /// Has a part written, and returns it unless it was staged.
@@ -361,7 +371,7 @@ impl Attempt {
                 outcome = self.write(&plan, spans, writers).await;
             }
         }
-        self.propose(TeamCommand::Stage { request: self.request, spans: 0, parts: vec![outcome?.part] }).await?;
+        self.stage(0, vec![outcome?.part]).await?;
         Ok(None)
     }
 
@@ -373,7 +383,7 @@ impl Attempt {
             team: self.caller.team,
             lane: plan.slot.lane,
             bytes: plan.bytes,
-            advice: self.gate.advice.lock().clone(),
+            advice: self.advice(),
             staged: self.staged.then_some(self.request),
             again: self.again,
             may_wait,
