@@ -53,6 +53,7 @@ pub enum Service {
     StillAsked,
     Journaled,
     Sees,
+    Room,
 }
 
 impl Service {

@@ -10,6 +10,7 @@ mod limits;
 mod packed;
 mod pressure;
 mod replica;
+mod room;
 mod salvage;
 mod setbacks;
 mod split;
@@ -54,6 +55,7 @@ pub struct Writing {
     batchers: Mutex<BTreeMap<Addr, Arc<batcher::Batcher>>>,
     uploads: uploads::Kept,
     inflow: inflow::Inflow,
+    rooms: room::Rooms,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     at_all_writers: pressure::Pressure,
 }
@@ -84,12 +86,14 @@ impl Writing {
             batchers: Default::default(),
             uploads: Default::default(),
             inflow: Default::default(),
+            rooms: Default::default(),
             at_all_writers: Default::default(),
         }
     }
 
     pub fn start(self: &Arc<Self>) {
         self.cx.serve::<writer::Forward>(self);
+        self.cx.serve::<room::Room>(self);
         self.cx.serve::<replica::Append>(self);
         self.cx.serve::<Holds>(&self.replica);
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));

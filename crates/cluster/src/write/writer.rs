@@ -121,12 +121,12 @@ impl Writing {
     ) -> Outcome<Written> {
         work.moving(write.bytes);
         // A part's waits at its writer have a limit of their own, so that one that is refused can try another.
-        let past = Past { waited: Duration::ZERO, ..work.past() };
-        let call = async |delegation| {
+        let (past, bytes) = (|| Past { waited: Duration::ZERO, ..work.past() }, write.bytes);
+        let call = async |delegation: Delegation| {
             let message = match content.clone() {
                 Content::Spans(spans) if *node == self.cx.me => {
                     let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
-                    let work = self.cx.engine.work(write.team, Class::Ingest).inherit(past);
+                    let work = self.cx.engine.work(write.team, Class::Ingest).inherit(delegation.past);
                     return self.cx.serve_delegated(delegation, &work, self.write(write, &spans, &work)).await;
                 }
                 Content::Spans(spans) => {
@@ -145,7 +145,11 @@ impl Writing {
             };
             Ok(self.cx.send::<Forward>(node, message).await?.0)
         };
-        let written = self.cx.delegate(node, (work, past), call).await?;
+        let written = async { self.cx.delegate(node, (work, past()), call).await };
+        let written = match bytes > GIANT_PART && *node != self.cx.me {
+            true => self.with_room_at(node, (work, past()), bytes, Box::pin(written)).await?,
+            false => written.await?,
+        };
         match content {
             Content::Spans(spans) if written.part.spans.len() != spans.len() => Err(Fault::garbled()),
             _ => Ok(written),
