@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 
-use super::unicode::{Class, NFC, class};
+use super::normal::normal;
+use super::unicode::{Class, class};
 use crate::query;
 
 /// A piece ends at the first place from here on that is not inside a token.
@@ -18,7 +19,7 @@ pub struct Abridged(String);
 impl Abridged {
     /// Takes the text of one piece as a person reads it.
     pub fn new(decoded: String) -> Abridged {
-        Abridged(if NFC.is_normalized(&decoded) { decoded } else { NFC.normalize(&decoded).into_owned() })
+        Abridged(if let Cow::Owned(normal) = normal(&decoded) { normal } else { decoded })
     }
 
     /// Pieces of [`Mode::PLAIN`](super::Mode::PLAIN) in which every query has the matches that it has in the text.

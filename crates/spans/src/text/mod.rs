@@ -17,6 +17,7 @@ mod cut;
 mod decode;
 mod escape;
 mod mode;
+mod normal;
 mod number;
 mod seam;
 mod snippet;

@@ -1,10 +1,11 @@
 //! The text around a phrase.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 
+use super::normal::normal;
 use super::split::Splitter;
-use super::unicode::NFC;
 use crate::query::Phrase;
 
 const MAX_CHARS: usize = 400;
@@ -17,9 +18,9 @@ pub fn snippet(decoded: &str, phrase: &Phrase) -> Option<String> {
     let found = first_match(decoded, phrase)?;
     let matched = &decoded[found.clone()];
     let length = matched.chars().count();
-    if length > MAX_CHARS && !NFC.is_normalized(matched) {
+    if length > MAX_CHARS && let Cow::Owned(normal) = normal(matched) {
         // Places are exact only in normalised text, and the match itself may be short.
-        return snippet(&NFC.normalize(matched), phrase);
+        return snippet(&normal, phrase);
     }
     Some(around(decoded, found))
 }

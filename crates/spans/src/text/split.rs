@@ -3,17 +3,18 @@
 //! Bit masks find the runs of ASCII letters, digits and non-ASCII bytes. A run that is all ASCII is a token as it
 //! stands in a lower-cased copy of the text. Only the other runs are normalised and classified by character.
 
+use std::borrow::Cow;
 use std::ops::{ControlFlow, Range};
 
 use super::block::{Block, Carry, WIDTH};
+use super::normal::normal;
 use super::token::{HEAD, Token};
-use super::unicode::{Class, NFC, class, fold, is_inert};
+use super::unicode::{Class, class, fold, is_inert};
 
 /// Buffers for splitting.
 #[derive(Debug, Default)]
 pub(super) struct Splitter {
     lower: Vec<u8>,
-    normal: String,
 }
 
 impl Splitter {
@@ -50,7 +51,7 @@ impl Splitter {
                     each(Token::starting(&lower[start..], end - start), start..end)?;
                 } else {
                     // The separator before the run goes along: `<`, `=` and `>` compose with a mark.
-                    mixed_run(text, start.saturating_sub(1)..end, &mut self.normal, &mut each)?;
+                    mixed_run(text, start.saturating_sub(1)..end, &mut each)?;
                     ascii_until = next_non_ascii(bytes, end);
                 }
             }
@@ -69,15 +70,12 @@ fn next_non_ascii(bytes: &[u8], from: usize) -> usize {
 type Each<'a> = dyn FnMut(Token, Range<usize>) -> ControlFlow<()> + 'a;
 
 #[inline(never)]
-fn mixed_run(text: &str, run: Range<usize>, normal: &mut String, each: &mut Each<'_>) -> ControlFlow<()> {
+fn mixed_run(text: &str, run: Range<usize>, each: &mut Each<'_>) -> ControlFlow<()> {
     let whole = &text[run.clone()];
-    if whole.chars().all(is_inert) || NFC.is_normalized(whole) {
-        return by_character(whole, |token, at| each(token, run.start + at.start..run.start + at.end));
+    match if whole.chars().all(is_inert) { whole.into() } else { normal(whole) } {
+        Cow::Borrowed(_) => by_character(whole, |token, at| each(token, run.start + at.start..run.start + at.end)),
+        Cow::Owned(normal) => by_character(&normal, |token, _| each(token, run.clone())),
     }
-    normal.clear();
-    // Writing to a `String` cannot fail.
-    let _ = NFC.normalize_to(whole, normal);
-    by_character(normal, |token, _| each(token, run.clone()))
 }
 
 fn by_character(normal: &str, mut each: impl FnMut(Token, Range<usize>) -> ControlFlow<()>) -> ControlFlow<()> {
