@@ -72,16 +72,15 @@ impl Span {
         }
     }
 
-    /// Keeps a new span from being taken for such a record by its shape alone: its trace id moves behind its other fields.
-    /// Returns whether it was copied for that.
-    pub(super) fn tell_apart(&mut self) -> bool {
-        let is_alike = has_shape(self, &SHAPE) && self.is_former_event() && !is_proven(self);
-        if is_alike {
-            let (trace, rest) = self.body.split_at(Fields(&self.body).next().map_or(0, |field| field.raw.len()));
-            self.body = [rest, trace].concat().into();
-        }
-        is_alike
+    /// Whether a new span would be taken for such a record by its shape alone.
+    pub(super) fn is_lookalike(&self) -> bool {
+        has_shape(self, &SHAPE) && self.is_former_event() && !is_proven(self)
     }
+}
+
+/// Gives the body of such a span another shape: its trace id moves behind its other fields.
+pub(super) fn tell_apart(body: &mut [u8]) {
+    body.rotate_left(Fields(body).next().map_or(0, |field| field.raw.len()));
 }
 
 /// Whether its id is that of a record with no observed time but its start.

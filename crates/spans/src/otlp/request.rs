@@ -1,8 +1,8 @@
 //! A request of traces or logs to spans, and spans back to an ExportTraceServiceRequest.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
@@ -10,6 +10,7 @@ use super::{
     allowance::{Allowance, FREE_RESOURCE_BYTES},
     check::{Report, check},
     copies::{Copies, Mirrors},
+    former::tell_apart,
     input::Input,
     log,
     repair::repair,
@@ -110,6 +111,9 @@ pub struct Parser {
     source: Source,
     allowance: Option<Allowance>,
     input: Input,
+    /// All of a request whose spans are slices of it, and the places of those that are to be told from former log records.
+    whole: Bytes,
+    lookalikes: Vec<Range<usize>>,
     /// The bytes that are left of the current ScopeSpans, after those of its ResourceSpans, and after those of the request.
     spans: usize,
     scopes: usize,
@@ -145,6 +149,8 @@ impl Parser {
             spans: 0,
             scopes: 0,
             groups: input.len(),
+            whole: if let Input::Sliced(whole) = &input { whole.clone() } else { Bytes::new() },
+            lookalikes: Vec::new(),
             input,
             resource: Ok(Normal::default()),
             resource_hash: None,
@@ -170,7 +176,32 @@ impl Parser {
         let mut input = std::mem::take(&mut self.input);
         let is_read = self.read(&mut input);
         self.input = input;
-        Ok(is_read?.then(|| std::mem::take(&mut self.request)))
+        match is_read? {
+            true if self.lookalikes.is_empty() => Ok(Some(std::mem::take(&mut self.request))),
+            true => self.start_again().map(|()| None),
+            false => Ok(None),
+        }
+    }
+
+    /// Changes the lookalikes in the request itself, since copies could double it. That takes letting go of all its slices.
+    fn start_again(&mut self) -> Result<(), Invalid> {
+        let (whole, lookalikes) = (std::mem::take(&mut self.whole), std::mem::take(&mut self.lookalikes));
+        *self = Parser::start(self.signal, self.source, None, Input::default());
+        let mut whole = BytesMut::from(whole);
+        lookalikes.into_iter().for_each(|place| tell_apart(&mut whole[place]));
+        *self = Parser::new(self.signal, whole.freeze())?;
+        Ok(())
+    }
+
+    fn note_lookalike(&mut self, span: &mut Span) {
+        if self.whole.as_ptr_range().contains(&span.body.as_ptr()) {
+            let start = span.body.as_ptr().addr() - self.whole.as_ptr().addr();
+            return self.lookalikes.push(start..start + span.body.len());
+        }
+        self.allocated += if span.body.is_unique() { 0 } else { span.body.len() };
+        let mut body = BytesMut::from(std::mem::take(&mut span.body));
+        tell_apart(&mut body);
+        span.body = body.freeze();
     }
 
     fn finish(mut self) -> Result<Request, Invalid> {
@@ -270,8 +301,8 @@ impl Parser {
         match body.and_then(|body| Span::checked(self.origin.clone()?, body).map_err(Flaw::Ids)) {
             Ok(mut span) => {
                 self.allow(|allowance| allowance.admit(&span))?;
-                if self.source == Source::Client && span.tell_apart() {
-                    self.allocated += span.body.len();
+                if self.source == Source::Client && span.is_lookalike() {
+                    self.note_lookalike(&mut span);
                 }
                 self.allocated += size_of::<Span>();
                 self.request.spans.push(span);
