@@ -13,12 +13,13 @@ use super::fields::FieldMap;
 use super::remap::Remap;
 use super::row_map::RowMap;
 use super::sets::Room;
+use crate::budget::Claim;
 use crate::codec::corrupt;
 use crate::keep::Keeper;
 use crate::recipe::{Run, SKELETON, write_recipe};
 use crate::row::Row;
 use crate::search::Bits;
-use crate::segment::{HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentWriter, Table};
+use crate::segment::{FarServices, HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentWriter, Table};
 use crate::{Io, Output, Result};
 
 const NONE: u32 = u32::MAX;
@@ -163,9 +164,10 @@ impl<I: Io> Rows<'_, I> {
         }
     }
 
-    fn take(&mut self) -> Result<Row<'_>> {
+    /// The next row, as its block and its number there.
+    fn take(&mut self) -> Result<(&RowBlock<Bytes>, u32)> {
         self.next += 1;
-        self.block.as_ref().ok_or_else(|| corrupt("a row is missing"))?.row(self.next - 1)
+        Ok((self.block.as_ref().ok_or_else(|| corrupt("a row is missing"))?, self.next - 1))
     }
 }
 
@@ -185,10 +187,20 @@ async fn merge_rows<I: Io>(
     }
     let (mut row_of_recipe, mut written) = (vec![0; rows as usize], 0);
     while let Some(Reverse((_, at))) = heap.pop() {
-        if let Some(row) = keeper.kept(sources[at].take()?) {
+        let reader = sources[at].feed.reader;
+        let (block, number) = sources[at].take()?;
+        if let Some(row) = keeper.kept(block.row(number)?) {
             // The census saw this very row, and checked both numbers.
             let (recipe, origin) = (inputs[at].recipes[row.recipe as usize], inputs[at].origins[row.origin as usize]);
-            row_writer.push(writer, &Row { recipe, origin, ..row });
+            let row = Row { recipe, origin, ..row };
+            match block.far_service(number).filter(|_| !row_writer.knows_service_of(origin)) {
+                Some(place) => {
+                    let (mut far, mut claim) = (FarServices::default(), Claim::empty(reader.io));
+                    let service = Box::pin(far.get(reader, place, std::iter::empty(), &mut claim)).await?;
+                    row_writer.push(writer, &Row { service, ..row });
+                }
+                None => row_writer.push(writer, &row),
+            }
             row_of_recipe[recipe as usize] = written;
             written += 1;
         }

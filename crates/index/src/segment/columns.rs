@@ -45,8 +45,8 @@ pub(super) struct ColumnWriter {
 }
 
 impl ColumnWriter {
-    pub fn push(&mut self, row: &Row) {
-        let label = self.label(row).unwrap_or(UNLISTED);
+    pub fn push(&mut self, row: &Row, has_long_service: bool) {
+        let label = if has_long_service { UNLISTED } else { self.label(row).unwrap_or(UNLISTED) };
         self.labels.push(label);
         self.starts.push(row.key.start);
     }

@@ -297,18 +297,27 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
                 held = index.keys(blocks[blocks.len() - 1], self.rows());
             }
         }
-        let (mut rows, mut claim) = (rows.iter().peekable(), Claim::empty(self.io));
+        let (mut rows, mut claim, mut is_far) = (rows, Claim::empty(self.io), false);
         let open = |number, bytes: &Bytes| {
+            if is_far {
+                return Ok(());
+            }
             // Its names are copied.
             claim.cover(bytes.len())?;
             let (block, held) = (self.row_block(number, bytes)?, index.keys(number, self.rows()));
-            while let Some(&row) = rows.next_if(|row| held.contains(row)) {
+            while let Some((&row, later)) = rows.split_first().filter(|(row, _)| held.contains(row)) {
+                is_far = block.far_service(row - held.start).is_some();
+                if is_far {
+                    break;
+                }
                 each(row, &block.row(row - held.start)?);
+                rows = later;
             }
             Ok(())
         };
         self.visit(Table::Rows, &blocks, open).await?;
-        rows.next().map_or(Ok(()), |_| Err(corrupt("a row is missing")))
+        drop(claim);
+        if rows.is_empty() { Ok(()) } else { Box::pin(self.visit_far_rows(rows, each)).await }
     }
 
     async fn visit_recipes(

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! The grid of a rows block has the columns named below. Traces, names and services are stored once a block, and the
-//! grid points into them.
+//! grid points into them. Since format 4 a [long service](super::services) may be in an earlier block.
 
 use std::ops::Range;
 
@@ -17,6 +17,7 @@ use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
 use super::columns::ColumnWriter;
 use super::grid::{Grid, write_grid};
+use super::services::{Place, ServiceWriter};
 use super::{SegmentReader, SegmentWriter, Table, Tables, replaced};
 use crate::budget;
 use crate::codec::{Cursor, corrupt, put_bytes};
@@ -43,12 +44,6 @@ const COLUMNS: usize = 11;
 const IDS: usize = 32;
 const BLOCK_ROWS: Threshold = Threshold::new(128, 4);
 const BLOCK_LABEL_BYTES: usize = 16 << 10;
-/// Each block has a copy of its rows' services. With longer ones than this it goes on until its rows take as much as those,
-const LONG_SERVICE: usize = 256;
-/// or until either come to this.
-const GROWN_BLOCK: usize = 4 << 20;
-/// About what a row takes in its block.
-const ROW_BYTES: usize = 64;
 const ORIGIN_BLOCK_ROWS: Threshold = Threshold::new(2 << 10, 6);
 const TRACE_BLOCK_ROWS: Threshold = Threshold::new(1024, 2);
 
@@ -64,9 +59,9 @@ pub(crate) struct RowWriter {
     traces: Vec<u8>,
     trace_numbers: HashMap<TraceId, u64>,
     labels: Names,
-    /// Of the long services among them, and of the rest.
-    service_bytes: usize,
+    /// Without the copies of long services.
     label_bytes: usize,
+    services: ServiceWriter,
     origins: Vec<u32>,
     recipes: Vec<u32>,
     /// A trace's hash in the high half and a block in the low.
@@ -79,11 +74,19 @@ impl RowWriter {
     /// The memory that it needs for each row.
     pub const ROW_MEMORY: usize = 2 * (4 + 4 + 8 + 8 + 2);
 
+    /// Whether the next row may come with an empty service if it has this origin.
+    pub fn knows_service_of(&self, origin: u32) -> bool {
+        self.services.knows(origin)
+    }
+
+    fn label(&mut self, label: &str) -> u64 {
+        let known = self.labels.list.bytes();
+        let number = self.labels.id(label);
+        self.label_bytes += self.labels.list.bytes() - known;
+        number.into()
+    }
+
     pub fn push(&mut self, writer: &mut SegmentWriter<impl Output>, row: &Row) {
-        let has_long_service = row.service.len() > LONG_SERVICE;
-        if has_long_service && self.service_bytes >= GROWN_BLOCK && self.labels.find(row.service).is_none() {
-            self.end_block(&mut writer.tables);
-        }
         let block = writer.tables.blocks(Table::Rows);
         let next_trace = self.trace_numbers.len() as u64;
         let trace = *self.trace_numbers.entry(row.key.trace).or_insert(next_trace);
@@ -93,13 +96,10 @@ impl RowWriter {
             writer.keys.add_trace(row.key.trace);
         }
         let mut columns = [0; COLUMNS];
-        for (column, label) in [(NAME, row.name), (SERVICE, row.service)] {
-            let known = self.labels.list.len();
-            columns[column] = self.labels.id(label).into();
-            let bytes =
-                if column == SERVICE && has_long_service { &mut self.service_bytes } else { &mut self.label_bytes };
-            *bytes += if self.labels.list.len() > known { label.len() } else { 0 };
-        }
+        columns[NAME] = self.label(row.name);
+        let long_service = self.services.add(row, block, &mut self.labels);
+        self.label_bytes += long_service.map_or(0, |(_, added)| added);
+        columns[SERVICE] = long_service.map_or_else(|| self.label(row.service), |(column, _)| column);
         columns[START] = row.key.start;
         columns[DURATION] = row.end.wrapping_sub(row.key.start);
         columns[TRACE] = trace;
@@ -113,7 +113,7 @@ impl RowWriter {
         self.ids.extend_from_slice(&row.key.span.0);
         self.ids.extend_from_slice(&row.parent.unwrap_or_default().0);
         self.ids.extend_from_slice(&row.digest.to_le_bytes());
-        self.columns.push(row);
+        self.columns.push(row, long_service.is_some());
         if row.replaced != 0 {
             self.replaced.0.resize(self.origins.len() / 64 + 1, 0);
             self.replaced.insert(self.origins.len() as u32);
@@ -129,8 +129,7 @@ impl RowWriter {
         (segment.first_saved, segment.last_saved) =
             (segment.first_saved.min(row.saved), segment.last_saved.max(row.saved));
         segment.last_replaced = segment.last_replaced.max(row.replaced);
-        let is_full = self.grid.len() >= BLOCK_ROWS.get() || self.label_bytes >= BLOCK_LABEL_BYTES;
-        if is_full && self.grid.len() * ROW_BYTES + self.label_bytes >= self.service_bytes.min(GROWN_BLOCK) {
+        if self.grid.len() >= BLOCK_ROWS.get() || self.label_bytes >= BLOCK_LABEL_BYTES {
             self.end_block(&mut writer.tables);
         }
     }
@@ -160,7 +159,8 @@ impl RowWriter {
         self.grid.clear();
         self.traces.clear();
         self.trace_numbers.clear();
-        (self.labels, self.service_bytes, self.label_bytes) = (Names::default(), 0, 0);
+        self.services.end_block(self.labels.list.bytes());
+        (self.labels, self.label_bytes) = (Names::default(), 0);
     }
 
     /// Writes the derived tables. Returns the first and last row of each of the origins.
@@ -269,6 +269,16 @@ impl<B: AsRef<[u8]>> RowBlock<B> {
         self.grid.rows()
     }
 
+    pub(super) fn labels_of(bytes: B) -> Result<NameList> {
+        Ok(Self::read(bytes)?.labels)
+    }
+
+    /// Where a row's service is, if not here. [`Self::row`] then gives an empty one.
+    #[inline]
+    pub fn far_service(&self, row: u32) -> Option<Place> {
+        Place::of_column(self.grid.get(self.bytes.as_ref(), row, SERVICE))
+    }
+
     #[inline]
     pub fn row(&self, row: u32) -> Result<Row<'_>> {
         let all = self.bytes.as_ref();
@@ -286,7 +296,7 @@ impl<B: AsRef<[u8]>> RowBlock<B> {
             parent: parent_of(ids.array()?),
             status: status_of(get(STATUS))?,
             name: self.labels.get(get(NAME) as u32),
-            service: self.labels.get(get(SERVICE) as u32),
+            service: u32::try_from(get(SERVICE)).map_or("", |label| self.labels.get(label)),
             size: get(SIZE),
             digest: u128::from_le_bytes(ids.array()?),
             saved,
