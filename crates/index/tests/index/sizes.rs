@@ -2,12 +2,12 @@
 
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use tidewrack_index::directory::Lookup;
-use tidewrack_index::{Keep, Search, Segment, Source, Tail, merge, seal};
+use tidewrack_index::{Filter, Keep, Search, Segment, Source, Tail, merge, seal};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
 use crate::corpus::{attribute, draft, json_array, prose, sealed, spans, tail_of, text, with_resource};
-use crate::oracle::{Copy, check, everything, phrase};
+use crate::oracle::{Copy, breakdown, check, everything, phrase};
 use crate::shelf::Shelf;
 
 fn merged(shelf: &Shelf, inputs: &[Segment], keep: &Keep) -> Segment {
@@ -38,6 +38,33 @@ fn a_span_of_sixty_megabytes_comes_back_and_its_snippet_reads_little() {
     let (snippets, cost) = shelf.measure(source.snippets(&shelf, &search.query, &[hit.place]));
     assert!(snippets.unwrap()[0][0].text.contains("second needle"));
     assert!(cost.bytes < 300_000 && cost.memory < 1_000_000, "{cost:?}");
+}
+
+#[test]
+fn long_services_that_take_turns_are_stored_once() {
+    for (services, len) in [(12, 400_000), (150, 1_000)] {
+        let (shelf, name) = (Shelf::default(), |service: u64| format!("{service:-<len$}"));
+        let batch = |saved: u64| {
+            let turns = |service| (0..600 / services).map(move |turn| 2 * (turn * services + service) + saved);
+            let drafts = |service| turns(service).map(|start| draft(start / 300, start, Vec::new())).collect();
+            Vec::from_iter((0..services).flat_map(|at| with_resource(vec![text("service.name", name(at))], drafts(at))))
+        };
+        let batches = [1, 2].map(|saved| (batch(saved), saved));
+        let copies = batches.iter().flat_map(|(spans, saved)| spans.iter().map(|span| Copy::new(span, *saved)));
+        // The first rows go, which are those that hold the services.
+        let keep = Keep { deleted: vec![batches[0].0[0].key.trace], ..Keep::default() };
+        let copies = Vec::from_iter(copies.filter_map(|copy| copy.kept(&keep)));
+        let inputs = batches.map(|(spans, saved)| sealed(&shelf, spans, saved));
+        let segment = merged(&shelf, &inputs, &keep);
+        for stored in inputs.iter().chain([&segment]).map(|segment| segment.object.len) {
+            assert!(stored < services * len as u64 + 400_000, "{stored} bytes");
+        }
+        for service in [None, Some(name(services - 1))] {
+            let (filter, facets) = (Filter { service, ..Filter::default() }, Some(breakdown(100)));
+            let search = Search { count: true, filter, facets, ..Search::new(Query::parse("").unwrap(), 5) };
+            assert!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()) > 0);
+        }
+    }
 }
 
 #[test]
