@@ -262,7 +262,10 @@ impl Account {
 
     /// Where the floor would be if no staged request held it back.
     pub fn due_floor(&self, now: u64) -> u64 {
-        self.floors.iter().filter(|(at, _)| at + FLOOR_LAG_MS <= now).fold(self.floor, |due, &(_, floor)| due.max(floor))
+        self.floors
+            .iter()
+            .filter(|(at, _)| at + FLOOR_LAG_MS <= now)
+            .fold(self.floor, |due, &(_, floor)| due.max(floor))
     }
 
     fn raise_floor(&mut self, now: u64) {

@@ -393,7 +393,9 @@ impl Attempt {
         let here = place(&self.writing.cx.me).filter(|&at| is_giant && members.fit(&members.placement(), &writers[at]));
         let first = here.or(place(&plan.slot.node)).unwrap_or(0);
         let (placement, nodes) = (members.placement(), writers.iter().cycle().skip(first).take(writers.len().min(4)));
-        let is_well = |node| *node == writers[first] || (members.fit(&placement, node) && members.healthy(&placement, node));
+        let is_well = |node: &Addr| {
+            *node == writers[first] || (members.fit(&placement, node) && members.healthy(&placement, node))
+        };
         let is_promising = |node| !is_giant && is_well(node) && !self.gate.was_full(node);
         let mut left = Vec::from_iter(nodes.map(|node| (node, is_promising(node))));
         let (mut outcome, mut tries) = (Err(Fault::unavailable("no node takes writes")), 0);

@@ -18,7 +18,9 @@ pub fn snippet(decoded: &str, phrase: &Phrase) -> Option<String> {
     let found = first_match(decoded, phrase)?;
     let matched = &decoded[found.clone()];
     let length = matched.chars().count();
-    if length > MAX_CHARS && let Cow::Owned(normal) = normal(matched) {
+    if length > MAX_CHARS
+        && let Cow::Owned(normal) = normal(matched)
+    {
         // Places are exact only in normalised text, and the match itself may be short.
         return snippet(&normal, phrase);
     }

@@ -186,6 +186,27 @@ fn spans_take_the_place_of_their_records() {
 }
 
 #[test]
+fn spans_that_look_like_former_records_are_told_apart_without_copies() {
+    let span = |id: u8| trace::Span {
+        trace_id: vec![1; 16],
+        span_id: vec![id; 8],
+        name: "step".into(),
+        attributes: vec![attribute(if id.is_multiple_of(9) { "other" } else { "body" }, text(&"x".repeat(20_000)))],
+        ..trace::Span::default()
+    };
+    let spans = Vec::from_iter((1..=200).map(span));
+    let scope_spans = vec![trace::ScopeSpans { spans: spans.clone(), ..Default::default() }];
+    let resource_spans = vec![trace::ResourceSpans { scope_spans, ..Default::default() }];
+    let protobuf = trace::TracesData { resource_spans }.encode_to_vec();
+    let (buffer, mut parser) = (protobuf.as_ptr_range(), otlp::Parser::new(Signal::Traces, protobuf.into()).unwrap());
+    let request = std::iter::repeat_with(|| parser.step().unwrap()).flatten().next().unwrap();
+    assert!(request.spans.iter().all(|span| !span.is_former_event()));
+    assert!(request.spans.iter().all(|span| buffer.contains(&span.body.as_ptr())), "some were copied");
+    assert!(parser.memory() < 100_000, "{} bytes", parser.memory());
+    assert!(request.spans.into_iter().map(|span| trace::Span::decode(span.body).unwrap()).eq(spans));
+}
+
+#[test]
 fn equal_records_in_one_request_are_as_many_spans() {
     let keys = |resources: usize, scopes: usize, records: usize| {
         let scope_logs = vec![ScopeLogs { log_records: vec![record(); records], ..Default::default() }; scopes];
