@@ -6,13 +6,12 @@ from contextlib import closing
 
 import pytest
 
-from rig import bug, expect, missed, now, side_by_side, takes
+from rig import expect, missed, now, side_by_side, takes
 from rig.client import open_trace
-from rig.otlp import attribute, field, prose, random_ids, request, span
+from rig.otlp import NOW, attribute, field, prose, random_ids, request, span
 from rig.proxies import Link
 
 
-@bug(36)
 @takes(60, cores=4)
 def test_giant_spans_through_gateways_keep_nodes_within_their_memory(rig):
     """Sixteen teams each send a span of 63 MB, with as much in its resource and its scope. Half send to gateways."""
@@ -39,7 +38,7 @@ def test_giant_spans_through_gateways_keep_nodes_within_their_memory(rig):
 
 @pytest.mark.parametrize(
     ("services", "length", "spans"),
-    [(1, 20_000, 10_000), pytest.param(12, 1_000_000, 240, marks=bug(37))],
+    [(1, 20_000, 10_000), (12, 1_000_000, 240)],
     ids=["one", "twelve_in_turn"],
 )
 def test_long_service_names_are_not_stored_for_each_span(rig, services, length, spans):
@@ -54,6 +53,50 @@ def test_long_service_names_are_not_stored_for_each_span(rig, services, length, 
         team["stored_bytes"] <= (16 << 20) + 4 * len(body) and not team["unsealed_bytes"],
         f"a request of {len(body)} bytes is stored as {team['stored_bytes']}; {team['unsealed_bytes']} are not sealed",
     )
+
+
+@takes(30)
+def test_giant_spans_of_no_duration_are_saved(rig):
+    """With an attribute `body`, they have the shape of the log records that format 2 saved."""
+    site, text = rig.single(), prose(3_600_000)[:20_000_000]
+    key = site.team("acme")
+    spans = [span(1, n, {"body": text}, start=NOW, end=NOW) for n in range(1, 10)]
+    reply = site.ask("POST", "/v1/traces", key, request(spans))
+    expect(reply.ok and site.count(key) == 9, f"the request got {reply}")
+
+
+@takes(40)
+@pytest.mark.parametrize("marks", ["\u0301\u0316", "\u0344"], ids=["unordered", "composite"])
+def test_a_giant_run_of_combining_marks_keeps_a_node_within_its_memory(rig, marks):
+    site = rig.single()
+    key = site.team("acme")
+    site.put(key, [span(1, 1, {"text": f"before e{marks * (33_000_000 // len(marks))} after"})])
+    found = [site.count(key, "after")]
+    site.flush()
+    found += [len(site.ask("POST", "/v1/search", key, {"q": "after"}).json.get("hits", []))]
+    expect(site.peak_mib(0) <= 1024 and found == [1, 1], f"the peak was {site.peak_mib(0)} MiB; found {found}")
+
+
+@takes(60)
+def test_a_span_with_a_giant_name_and_a_giant_service_can_be_used(rig):
+    site, text = rig.cluster(), prose(12_000_000)
+    key, name, service = site.team("acme"), text[: 63 << 20], text[-(62 << 20) :]
+    site.put(key, request([span(1, 1, {"text": "needle"}, name=name)], service))
+    site.put(key, [span(2, 2, {"text": "needle"})])
+
+    def use():
+        found = site.ask("POST", "/v1/search", key, {"q": "needle"}, seconds=30)
+        read = site.trace(key, 1, seconds=30)
+        whole = found.ok and [(hit["name"], hit["service"]) for hit in found.json["hits"][1:]] == [(name, service)]
+        return [site.count(key, "needle", 30), whole or found, read.ok or read]
+
+    got = use()
+    site.flush()
+    got += use()
+    site.delete(key, 1)
+    got += [site.erased("acme", 60), site.count(key, "needle")]
+    peak = max(site.peak_mib(node) for node in range(3))
+    expect(got == [2, True, True] * 2 + [True, 1] and peak <= 1024, f"{got}; the peak was {peak} MiB")
 
 
 @takes(50)

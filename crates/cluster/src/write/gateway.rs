@@ -396,7 +396,9 @@ impl Attempt {
         let is_well = |node: &Addr| {
             *node == writers[first] || (members.fit(&placement, node) && members.healthy(&placement, node))
         };
-        let is_promising = |node| !is_giant && is_well(node) && !self.gate.was_full(node);
+        // When most writers are full, moving about would only open more extents.
+        let may_move = !is_giant && self.writing.at_all_writers.usual() < CROWDED;
+        let is_promising = |node| may_move && is_well(node) && !self.gate.was_full(node);
         let mut left = Vec::from_iter(nodes.map(|node| (node, is_promising(node))));
         let (mut outcome, mut tries) = (Err(Fault::unavailable("no node takes writes")), 0);
         while !left.is_empty() {
