@@ -66,11 +66,13 @@ def test_giant_spans_of_no_duration_are_saved(rig):
 
 
 @takes(40)
-@pytest.mark.parametrize("marks", ["\u0301\u0316", "\u0344"], ids=["unordered", "composite"])
-def test_a_giant_run_of_combining_marks_keeps_a_node_within_its_memory(rig, marks):
-    site = rig.single()
+def test_a_giant_run_of_combining_marks_keeps_a_node_within_its_memory(rig):
+    """Each mark decomposes into two. The span's resource and scope are giant too, so the node has little to spare."""
+    site, ids = rig.single(), [random_ids(63_000_000) for _ in range(2)]
+    value = '{"text": "before\\n e' + "\u0344" * 33_000_000 + ' after"}'
+    spans = [field(1, attribute("blob", ids[0], 3)), span(1, 1, {"text": value})]
     key = site.team("acme")
-    site.put(key, [span(1, 1, {"text": f"before e{marks * (33_000_000 // len(marks))} after"})])
+    site.put(key, request(spans, resource=attribute("blob", ids[1], 1)))
     found = [site.count(key, "after")]
     site.flush()
     found += [len(site.ask("POST", "/v1/search", key, {"q": "after"}).json.get("hits", []))]

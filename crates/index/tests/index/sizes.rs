@@ -43,7 +43,7 @@ fn a_span_of_sixty_megabytes_comes_back_and_its_snippet_reads_little() {
 #[test]
 fn long_services_that_take_turns_are_stored_once() {
     for (services, len) in [(12, 400_000), (150, 1_000)] {
-        let (shelf, name) = (Shelf::default(), |service: u64| format!("{service:-<len$}"));
+        let (shelf, name) = (Shelf::default(), |service: u64| format!("{service}{}", "-".repeat(len)));
         let batch = |saved: u64| {
             let turns = |service| (0..600 / services).map(move |turn| 2 * (turn * services + service) + saved);
             let drafts = |service| turns(service).map(|start| draft(start / 300, start, Vec::new())).collect();
