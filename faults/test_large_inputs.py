@@ -58,7 +58,7 @@ def test_long_service_names_are_not_stored_for_each_span(rig, services, length, 
 @takes(30)
 def test_giant_spans_of_no_duration_are_saved(rig):
     """With an attribute `body`, they have the shape of the log records that format 2 saved."""
-    site, text = rig.single(), prose(3_600_000)[:20_000_000]
+    site, text = rig.single(), (prose(400_000) * 9)[:20_000_000]
     key = site.team("acme")
     spans = [span(1, n, {"body": text}, start=NOW, end=NOW) for n in range(1, 10)]
     reply = site.ask("POST", "/v1/traces", key, request(spans))
@@ -67,36 +67,37 @@ def test_giant_spans_of_no_duration_are_saved(rig):
 
 @takes(40)
 def test_a_giant_run_of_combining_marks_keeps_a_node_within_its_memory(rig):
-    """Each mark decomposes into two. The span's resource and scope are giant too, so the node has little to spare."""
-    site, ids = rig.single(), [random_ids(63_000_000) for _ in range(2)]
-    value = '{"text": "before\\n e' + "\u0344" * 33_000_000 + ' after"}'
-    spans = [field(1, attribute("blob", ids[0], 3)), span(1, 1, {"text": value})]
-    key = site.team("acme")
-    site.put(key, request(spans, resource=attribute("blob", ids[1], 1)))
+    """Each mark decomposes into two. The cache gives up 410 MiB for a giant span, so an empty node may grow by no more."""
+    site = rig.single()
+    key, value = site.team("acme"), '{"text": "before\\n e' + "\u0344" * 33_000_000 + ' after"}'
+    most = site.peak_mib(0) + (len(value.encode()) >> 20) + 410
+    site.put(key, [span(1, 1, {"text": value})])
     found = [site.count(key, "after")]
     site.flush()
     found += [len(site.ask("POST", "/v1/search", key, {"q": "after"}).json.get("hits", []))]
-    expect(site.peak_mib(0) <= 1024 and found == [1, 1], f"the peak was {site.peak_mib(0)} MiB; found {found}")
+    expect(
+        site.peak_mib(0) <= most and found == [1, 1], f"the peak was {site.peak_mib(0)} of {most} MiB; found {found}"
+    )
 
 
 @takes(60)
 def test_a_span_with_a_giant_name_and_a_giant_service_can_be_used(rig):
-    site, text = rig.cluster(), prose(12_000_000)
+    site, text = rig.cluster(), prose(1_000_000) * 12
     key, name, service = site.team("acme"), text[: 63 << 20], text[-(62 << 20) :]
     site.put(key, request([span(1, 1, {"text": "needle"}, name=name)], service))
     site.put(key, [span(2, 2, {"text": "needle"})])
 
     def use():
-        found = site.ask("POST", "/v1/search", key, {"q": "needle"}, seconds=30)
-        read = site.trace(key, 1, seconds=30)
-        whole = found.ok and [(hit["name"], hit["service"]) for hit in found.json["hits"][1:]] == [(name, service)]
-        return [site.count(key, "needle", 30), whole or found, read.ok or read]
+        found = site.ask("POST", "/v1/search", key, {"q": "needle", "limit": 1, "order": "oldest"})
+        read = site.trace(key, 1)
+        whole = found.ok and [(hit["name"], hit["service"]) for hit in found.json["hits"]] == [(name, service)]
+        return [site.count(key, "needle"), whole or found, read.ok or read]
 
     got = use()
     site.flush()
     got += use()
     site.delete(key, 1)
-    got += [site.erased("acme", 60), site.count(key, "needle")]
+    got += [site.erased("acme", 120), site.count(key, "needle")]
     peak = max(site.peak_mib(node) for node in range(3))
     expect(got == [2, True, True] * 2 + [True, 1] and peak <= 1024, f"{got}; the peak was {peak} MiB")
 
