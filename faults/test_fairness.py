@@ -157,7 +157,6 @@ def test_a_slow_download_gets_no_reads_of_other_teams_refused(rig):
     expect(not refused, f"beside the download, another team was refused at every try: {refused}")
 
 
-@bug(85)
 @takes(60, cores=4)
 def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
     """Six teams send spans of 20 MB of random ids beside nine quiet ones, and a node is killed."""

@@ -9,7 +9,6 @@ from rig.load import Fleet, flood
 from rig.otlp import prose, request, span
 
 
-@bug(81)
 @takes(90, cores=3)
 def test_a_seal_does_not_wait_for_its_own_teams_merge(rig):
     """A node of two cores has one thread for upkeep. One extent is sealed alone, and one beside a merge."""
@@ -62,10 +61,9 @@ def test_the_backlog_of_a_freeze_ends_soon_after_it(rig):
     expect(row.p99_ms <= 10_000, f"25-35 s after the nodes came back: {row}")
 
 
-@bug(113)
 @takes(90, cores=4)
 def test_overlapping_large_requests_get_no_small_ones_refused(rig):
-    """Four senders of 9 MB, which are staged, keep the ledger's floor from rising beside 20,000 tiny spans a second."""
+    """Four senders of 9 MB, which are staged, must not keep the ledger's floor from rising beside 20,000 tiny spans a second."""
     site, mark = rig.cluster(fail=0), 0x7171717171717171
     key, text = site.team("acme"), prose(30000)[:100_000]
     small = request([span(mark, i) for i in range(1, 2001)])

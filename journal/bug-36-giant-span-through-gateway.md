@@ -1,16 +1,26 @@
-# Bug 36: Giant spans through a gateway take a node past its memory limit
+# Bug 36: Giant spans through a gateway took a node past its memory limit
 
-The docs admitted it, and a model tester (overload) reproduced it. It is open, and no fix has been tried.
+The docs admitted it, and a model tester (overload) reproduced it.
 
 ## How it showed
 
-With requests of 189 MB at gateways and at writers at once, a writer of 1 GiB reached 1,094 MiB, in two runs of four. One later run peaked at 966, which proves nothing.
+With requests of 189 MB at gateways and at writers at once, a writer of 1 GiB reached 1,094 MiB, in two runs of four.
 
 ## Cause
 
-A writer takes in a forwarded part before it has reserved anything, beside the giant request that it holds as a gateway itself.
+A writer took in a forwarded part before it had reserved anything, beside the giant request that it held as a gateway itself.
 
-## A way to fix it
+## Fix
 
-Reserving after the part has arrived is too late. The gateway should offer a part of over 32 MiB by its size. The writer would then reserve that from
-its memory for ingest, and fetch the part from the gateway. A gateway that dies meanwhile would leave nothing reserved.
+Before a gateway sends a part of over 32 MiB, it has the writer reserve as much of its memory for ingest as a request of that size takes (`cluster/src/write/room.rs`).
+The wait is an ordinary turn, in the team's order. A second call keeps the reservation and never answers, so a gateway that dies leaves nothing reserved.
+
+The first sketch had the writer fetch the part. A reply's payload would have been one more copy at the gateway.
+
+## Cost
+
+One more round trip for such a part, and a 503 where the writer has no room within 2 s.
+
+## Test
+
+`giant_spans_through_gateways_keep_nodes_within_their_memory` in `faults/test_large_inputs.py`.
