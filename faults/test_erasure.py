@@ -6,7 +6,10 @@ import time
 from collections import defaultdict
 from contextlib import closing
 
+import pytest
+
 from rig import background, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig.api import PATIENCE
 from rig.clock import FastClock
 from rig.files import holding, matches, overwrite
 from rig.otlp import DAY, NOW, SECOND, blob, random_words, span
@@ -316,6 +319,37 @@ def test_spans_that_expired_during_a_stop_are_hidden_after_it(rig):
         lag <= 10 and not kept and not taken,
         f"expired spans were visible for {lag:.0f} s; lifting kept {kept}; one past retention was taken: {taken}",
     )
+
+
+@takes(40)
+@pytest.mark.parametrize("traces", [20, 200])
+def test_later_pages_judge_traces_as_the_first_did(rig, traces):
+    """Half the traces begin with a span that expires after the first page, and is dropped. No hit expires."""
+    site = rig.quick_cluster()
+    key, expires, ids = site.team("acme"), time.time_ns() + 20 * SECOND, range(traces, 0, -1)
+    site.retain("acme", 3600)
+    for number, (name, later) in enumerate([("poison", 0), ("read", 600), ("send", 3000)], 1):
+        among = ids[traces // 2 :] if name == "poison" else ids
+        site.put(key, [span(t, number, name=name, start=expires + (later - 3600) * SECOND + t) for t in among])
+        site.flush()
+    clean, poisoned = list(ids[: traces // 2]), list(ids[traces // 2 :])
+    searches = [
+        ({"q": "send TRACE(poison)"}, poisoned),
+        ({"q": "send NOT TRACE(poison)"}, clean),
+        ({"q": "send TRACE(poison THEN read) NOT TRACE(read THEN poison)"}, poisoned),
+        ({"q": "(send TRACE(poison)) OR read", "group_by": "trace"}, poisoned + clean),
+    ]
+    firsts = [site.search(key, limit=4, **body).json for body, _ in searches]
+    if site.count(key, "poison") < len(poisoned):
+        missed("the spans expired before the first page")
+    assert wait(lambda: site.count(key, "poison") == 0, PATIENCE)
+    for (body, wanted), page in zip(searches, firsts, strict=True):
+        hits = page["hits"]
+        while page["next_cursor"]:
+            page = site.search(key, limit=7, cursor=page["next_cursor"], **body).json
+            hits += page["hits"]
+        listed = [int(hit["trace_id"], 16) for hit in hits]
+        expect(listed == wanted, f"{body} listed {listed}")
 
 
 @takes(100)

@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 
 from rig import expect, missed, now, side_by_side, takes
+from rig.api import PATIENCE
 from rig.client import open_trace
 from rig.otlp import NOW, attribute, field, prose, random_ids, request, span
 from rig.proxies import Link
@@ -166,6 +167,23 @@ def test_the_grpc_exporter_delivers_a_large_span_from_afar(rig):
     if not is_saved("http", Http(link.url("/v1/traces"), headers=headers)):
         missed("this machine is too slow for the HTTP exporter too")
     expect(is_saved("grpc", Grpc(link.url(), insecure=True, headers=headers)), "the gRPC exporter must deliver it too")
+
+
+@takes(40)
+def test_exports_that_share_a_slow_connection_all_arrive(rig):
+    """The client sends a window of one export before the next, so on 10 Mbit/s each pauses for seconds."""
+    import grpc
+
+    site = rig.quick_cluster()
+    key, text = site.team("a"), (prose(100_000) * 40)[:3_000_000]
+    link = Link(site.spare_port, site.port(0), watch=lambda data: time.sleep(len(data) / 1.25e6))
+    rig.enter_context(closing(link))
+    channel = rig.enter_context(grpc.insecure_channel(f"127.0.0.1:{link.port}"))
+    export = channel.unary_unary("/opentelemetry.proto.collector.trace.v1.TraceService/Export")
+    options = {"metadata": [("authorization", f"Bearer {key}")], "timeout": PATIENCE}
+    calls = [export.future(request([span(trace, 1, {"text": text})]), **options) for trace in range(1, 9)]
+    refusals = [call.details() for call in calls if call.exception()]
+    expect(not refusals and site.count(key) == 8, f"{len(refusals)} of 8 were refused: {set(refusals)}")
 
 
 @takes(30, cores=3)

@@ -20,3 +20,6 @@ crowd of new nodes failed, with 3,943 calls to one node in a second. Now each vo
 **Cost.** A starting node makes one more query of each group, and one call to each voter.
 
 **Test.** `a_writer_that_has_not_heard_of_growth_makes_five_copies` in the simulation.
+
+That test stayed near its limit, and failed whenever other changes moved its random numbers. Newcomers were listed eight at a time however many groups each had to ask. They are now listed
+more slowly where there are over 16 groups (`members/leader.rs`). Pausing between a newcomer's groups had not helped.

@@ -12,7 +12,10 @@ pub mod random;
 pub mod space;
 mod tasks;
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
 
 use tidewrack_engine::Engine;
 use tidewrack_mesh::{Addr, Network};
@@ -36,8 +39,8 @@ pub struct Context {
     pub tasks: Tasks,
     pub stopping: AtomicBool,
     delegated: Delegated,
-    /// When the node started, by both of its clocks.
-    started: (u64, Instant),
+    /// When the node started, by the wall clock or by the bucket's if that was later, and by the monotonic one.
+    started: (AtomicU64, Instant),
 }
 
 impl Context {
@@ -56,7 +59,7 @@ impl Context {
             me,
             network,
             engine,
-            started: (wall_clock(), Instant::now()),
+            started: (wall_clock().into(), Instant::now()),
             wall_clock,
             random,
             metrics,
@@ -69,8 +72,17 @@ impl Context {
         cx
     }
 
-    /// The wall clock, without any jump ahead that it has made since the node started.
+    /// The wall clock, without any jump ahead that it has made since the node started, except to make up for a late start.
     pub fn steady_clock(&self) -> u64 {
-        (self.wall_clock)().min(self.started.0.saturating_add(self.started.1.elapsed().as_nanos() as u64))
+        (self.wall_clock)().min(self.clock_without_jumps())
+    }
+
+    pub fn clock_without_jumps(&self) -> u64 {
+        self.started.0.load(Relaxed).saturating_add(self.started.1.elapsed().as_nanos() as u64)
+    }
+
+    /// Lets the wall clock jump ahead to a clock that has reached this time.
+    pub fn note_reached(&self, time: u64) {
+        self.started.0.fetch_max(time.saturating_sub(self.started.1.elapsed().as_nanos() as u64), Relaxed);
     }
 }

@@ -1,5 +1,6 @@
 //! All that the ledger knows of one team: its view, and the state that only commits need.
 
+mod bulk;
 mod turns;
 
 use std::{
@@ -10,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
-use self::turns::Turns;
+use self::{bulk::Bulk, turns::Turns};
 use super::{
     Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View,
     epoch::{self, Epoch},
@@ -71,9 +72,9 @@ pub struct Account {
     /// Exact resends above the floor that lost to their copies. A late commit must not undo those either.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub repeats: Recent,
-    /// The last request that had too many of them to list.
+    /// The latest parts that had too many of them to list.
     #[serde(with = "tidewrack_index::stored::since_4")]
-    pub repeated_in_bulk: u64,
+    pub repeated_in_bulk: Bulk,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub turns: Turns,
     /// The changes that led to the view. They only shorten answers, so snapshots leave them out.
@@ -250,6 +251,7 @@ impl Account {
             self.unstage(request);
         }
         self.turns.tick(now);
+        self.repeated_in_bulk.tick();
         self.raise_floor(now);
         self.raise_horizon(now);
         self.follow_clocks(tick);

@@ -372,11 +372,13 @@ impl Machine for Ledger {
             }
             Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),
             Query::Sealed(extents) => {
-                Answer::Sealed(extents.iter().copied().filter(|&(team, id)| self.is_sealed(team, id)).collect())
+                let extents = extents.iter().copied().filter(|&(team, id)| self.is_sealed(team, id)).collect();
+                Answer::Sealed { extents, durable: self.durable }
             }
             Query::Garbage(objects) => {
                 Answer::Garbage(objects.iter().copied().filter(|&id| self.is_garbage(id)).collect())
             }
+            Query::Strays => Answer::Strays(self.strays()),
             Query::Rule => self.answer_rule(),
             Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::Durable => Answer::Durable(self.durable),

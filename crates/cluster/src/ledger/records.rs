@@ -346,6 +346,7 @@ pub enum Query {
     Garbage(Vec<u128>),
     Rule,
     Revision(Subject),
+    Strays,
 }
 
 /// The answer to the query of the same name.
@@ -360,7 +361,11 @@ pub enum Answer {
     Teams(Vec<(TeamStatus, bool)>),
     Extents(Vec<ExtentSummary>),
     Durable(u64),
-    Sealed(Vec<(TeamId, u64)>),
+    /// With the number of a checkpoint that would say the same.
+    Sealed {
+        extents: Vec<(TeamId, u64)>,
+        durable: u64,
+    },
     Garbage(Vec<u128>),
     /// With the holders of each unsealed extent that the rule does not admit.
     Rule {
@@ -368,6 +373,7 @@ pub enum Answer {
         outlawed: Vec<Vec<Addr>>,
     },
     Revision(Revision),
+    Strays(Vec<super::strays::StraySummary>),
 }
 
 /// An extent, in brief.

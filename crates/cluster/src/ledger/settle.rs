@@ -76,7 +76,8 @@ impl Account {
                     }
                     (Some(copy), Some(seen)) if copy.version.end == version.end && copy.version != version => {
                         let mut sent = repeats[index as usize].into_iter().chain([copy]);
-                        match (self.repeated_in_bulk > seen || sent.any(|copy| copy.saved > seen), origin) {
+                        let is_repeated = self.repeated_in_bulk.may_have_since(seen, &key);
+                        match (is_repeated || sent.any(|copy| copy.saved > seen), origin) {
                             (true, Origin::Client) => return None,
                             (true, Origin::Stray) => Fate::Loses,
                             (false, _) => Fate::Stands,
@@ -102,7 +103,7 @@ impl Account {
         match repeats.iter().filter(|&&repeats| repeats).count() {
             0 => {}
             1..=NAMED_REPEATS => self.repeats.add(saved, part.clone(), repeats),
-            _ => self.repeated_in_bulk = saved,
+            _ => self.repeated_in_bulk.add(saved, part.clone()),
         }
     }
 }

@@ -33,6 +33,15 @@ pub struct Strays {
     pub runs: Vec<(Range<u32>, u64)>,
 }
 
+/// What is left of one extent's strays.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StraySummary {
+    pub holders: Vec<Addr>,
+    pub batches: u32,
+    /// Its team has a damaged segment, which may keep them from being saved for good.
+    pub is_blocked: bool,
+}
+
 impl View {
     /// Those of an extent's first `batches` that may have been committed after this view.
     pub fn unlisted(&self, extent: u64, batches: u32) -> Vec<(Range<u32>, u64)> {
@@ -65,6 +74,15 @@ impl View {
 }
 
 impl Ledger {
+    pub(super) fn strays(&self) -> Vec<StraySummary> {
+        let all = self.views().flat_map(|(view, _)| view.settings.strays.values().map(move |strays| (view, strays)));
+        Vec::from_iter(all.map(|(view, Strays { holders, runs })| StraySummary {
+            holders: holders.clone(),
+            batches: runs.iter().map(|(run, _)| run.end - run.start).sum(),
+            is_blocked: view.segments.values().any(|sealed| sealed.damaged),
+        }))
+    }
+
     /// Lists the strays that nodes hold, and gives up those of an earlier loss that none does any more. Whoever has batches of
     /// a listed extent becomes a holder of it.
     pub(super) fn list_strays(&mut self, holdings: &Holdings) {

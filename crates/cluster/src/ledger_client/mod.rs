@@ -22,6 +22,7 @@ use crate::{
         Answer, Command, Done, ExtentSummary, Ledger, Query, Refusal, TeamCommand, TeamId, View,
         revision::{Revision, Subject},
         root::Roster,
+        strays::StraySummary,
     },
 };
 
@@ -119,6 +120,14 @@ impl LedgerClient {
             return Err(Fault::garbled());
         };
         Ok(extents)
+    }
+
+    pub async fn strays(&self) -> Outcome<Vec<StraySummary>> {
+        let of_group = async |group| match self.query(group, Query::Strays).await? {
+            Answer::Strays(strays) => Ok(strays),
+            _ => Err(Fault::garbled()),
+        };
+        Ok(try_join_all((0..self.group_count).map(of_group)).await?.concat())
     }
 
     /// The views of a group's teams, or none if this node doesn't lead it.

@@ -17,7 +17,7 @@ use crate::{
     },
     ledger::{
         retention::{Now, SKEW},
-        root::Standing,
+        root::{Member, Standing},
     },
 };
 
@@ -60,7 +60,10 @@ impl Members {
 
     async fn read_clocks(&self, clock: ReadClock) -> Option<Now> {
         let placement = self.placement();
-        let members = placement.roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
+        // A single node needs its gateways for nothing else.
+        let counts =
+            |member: &Member| member.standing != Standing::Left && (member.up || !member.profile.roles.is_gateway());
+        let members = placement.roster.members.iter().filter(|(_, member)| counts(member));
         let mut witnesses = self.healthy_first(&placement, members.map(|(node, _)| node.clone()).collect());
         witnesses.truncate(WITNESSES);
         let read = async |node: &Addr| timeout(PATIENCE, self.cx.call(node, &clock)).await.ok()?.ok();

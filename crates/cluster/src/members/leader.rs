@@ -17,8 +17,9 @@ const ROUND: Duration = Duration::from_millis(250);
 const SILENCE: Duration = Duration::from_millis(3_500);
 /// Voters move for balance once no member has changed for this long.
 const CALM: Duration = Duration::from_secs(5);
-/// The nodes that have just started which one round lists. Each then asks every group, and hundreds would swamp them.
-const NEWCOMERS: usize = 8;
+/// One round lists so many nodes that have just started, and fewer if their checks would come to more than the second. Each
+/// asks every group, and hundreds would swamp the voters.
+const NEWCOMERS: (u32, u32) = (8, 128);
 
 /// What the root leader remembers from round to round.
 struct Term {
@@ -82,7 +83,7 @@ impl Members {
             let (listed, mut profile) = (roster.members.get(node), heard.heartbeat.profile.clone());
             if listed.is_none_or(|member| member.profile.boot != profile.boot) {
                 newcomers += 1;
-                if newcomers > NEWCOMERS {
+                if newcomers > (NEWCOMERS.1 / self.ledger.group_count).clamp(1, NEWCOMERS.0) {
                     continue;
                 }
             }

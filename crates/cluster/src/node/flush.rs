@@ -68,8 +68,35 @@ impl Parts {
         }
     }
 
-    /// Seals the extents that exist now.
+    /// Seals all that has been saved until now. That includes the batches that a loss left with their holders, once they are
+    /// saved again, as far as no damage stops that.
     async fn seal_all(&self) -> Outcome<()> {
+        let count = async || {
+            let strays = self.ledger.strays().await?;
+            Outcome::Ok(strays.iter().filter(|it| !it.is_blocked).map(|it| it.batches).sum::<u32>())
+        };
+        let (mut fewest, mut progress) = (count().await?, Instant::now());
+        self.seal_extents().await?;
+        if fewest == 0 {
+            return Ok(());
+        }
+        loop {
+            match count().await? {
+                0 => return self.seal_extents().await,
+                left if left < fewest => (fewest, progress) = (left, Instant::now()),
+                left if progress.elapsed() > WRITE_PATIENCE => {
+                    return Err(Fault::unavailable(format!(
+                        "{left} batches from before a loss are not saved again yet"
+                    )));
+                }
+                _ => {}
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Seals the extents that exist now.
+    async fn seal_extents(&self) -> Outcome<()> {
         let (mut waiting, mut progress) = (self.ledger.extents(None).await?, Instant::now());
         for round in 0.. {
             if waiting.is_empty() {
@@ -152,9 +179,9 @@ impl Parts {
         for _ in 0..20 {
             let placement = self.members.placement();
             for voter in self.members.healthy_first(&placement, placement.roster.voters[group as usize].clone()) {
-                match self.cx.call(&voter, &Checkpointed { group, durable }).await {
+                match self.cx.call(&voter, &Checkpointed { group, durable: Some(durable) }).await {
                     Err(passing @ Fault::Elsewhere(_)) => fault = passing,
-                    outcome => return outcome,
+                    outcome => return outcome.map(|(_, needed)| needed),
                 }
             }
             sleep(2 * POLL).await;

@@ -38,7 +38,7 @@ impl Reading {
         let signer = Signer::new(&self.cx.config.secret, self.cx.cluster, caller.team, request);
         let cursor = request.cursor.as_deref().map(|text| signer.open(text)).transpose()?;
         let (sequence, after) = cursor.as_ref().map(|cursor| (cursor.snapshot, cursor.after)).unzip();
-        let listed = cursor.map(|cursor| cursor.listed).unwrap_or_default();
+        let (listed, witnessed) = cursor.map(|cursor| (cursor.listed, cursor.witnessed)).unwrap_or_default();
         let search = Search {
             after,
             count: request.count,
@@ -51,7 +51,11 @@ impl Reading {
             let limit = request.limit + repeats.spare;
             // An ordinary page is covered by its place at the door.
             let _memory = if limit > 100 { Some(work.reserve(limit * HIT_MEMORY).await?) } else { None };
-            let reply = snapshot.reply(&Search { limit, ..search.clone() }, request, &repeats).await?;
+            let (query, for_traces) = witnessed.restore(&snapshot, &search.query).boxed().await?;
+            let reply = snapshot
+                .reply(&Search { limit, query: query.into_owned(), ..search.clone() }, request, &repeats)
+                .await?;
+            drop(for_traces);
             let Some((last, _)) = reply.hits.last().filter(|_| reply.hits.len() == request.limit) else {
                 return Ok(reply);
             };
@@ -60,7 +64,9 @@ impl Reading {
                 let page = reply.hits.iter().map(|(hit, _)| hit).collect();
                 listed = listed.after(&snapshot, &search, page).boxed().await?;
             }
-            let next_cursor = Some(signer.sign(&Cursor { snapshot: snapshot.sequence, after: last.key, listed }));
+            let witnessed = witnessed.renewed(&snapshot, &search.query).boxed().await?;
+            let next_cursor =
+                Some(signer.sign(&Cursor { snapshot: snapshot.sequence, after: last.key, listed, witnessed }));
             Ok(SearchReply { next_cursor, stats: snapshot.stats(), ..reply })
         };
         Snapshot::read(self, caller, work, sequence, reply).await

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_index::{FORMAT, stored::in_format};
 use tidewrack_spans::SpanKey;
 
-use super::listed::Listed;
+use super::{listed::Listed, witnessed::Witnessed};
 use crate::{Error, Result, SearchRequest, ledger::TeamId};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct Cursor {
     pub after: SpanKey,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub listed: Listed,
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub witnessed: Witnessed,
 }
 
 /// Signs and checks the cursors of one search.
@@ -40,7 +42,10 @@ impl Signer {
     pub fn sign(&self, cursor: &Cursor) -> String {
         let mut bytes = postcard::to_stdvec(cursor).expect("a cursor is plain numbers");
         bytes.extend(self.signature(&bytes));
-        let shorter = cursor.listed.shortened().map(|listed| self.sign(&Cursor { listed, ..*cursor }) + ".");
+        let shorter = cursor
+            .listed
+            .shortened()
+            .map(|listed| self.sign(&Cursor { listed, witnessed: cursor.witnessed.clone(), ..*cursor }) + ".");
         format!("{}{FORMAT}-{}", shorter.unwrap_or_default(), hex::encode(bytes))
     }
 
@@ -89,8 +94,12 @@ mod tests {
 
     #[test]
     fn a_cursor_opens_only_unchanged_and_for_its_own_search() {
-        let cursor =
-            Cursor { snapshot: 7, after: SpanKey { start: 9, ..SpanKey::default() }, listed: Listed::default() };
+        let cursor = Cursor {
+            snapshot: 7,
+            after: SpanKey { start: 9, ..SpanKey::default() },
+            listed: Listed::default(),
+            witnessed: Witnessed::default(),
+        };
         let own = signer(1, "timeout");
         let text = own.sign(&cursor);
         assert_eq!(own.open(&text), Ok(cursor));

@@ -33,6 +33,7 @@ mod totals;
 mod trace;
 mod warm;
 mod waves;
+mod witnessed;
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! The ids of traces that a cursor has no room for. They are kept in the bucket while it lasts.
 //!
-//! A shelf is the named object `cursors/{number}`, with a random number. It holds ids of 16 bytes in order, and never changes.
+//! A shelf is the named object `cursors/{number}`, with a random number. It holds ids of 16 bytes, and never changes.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -42,7 +42,7 @@ impl Ids {
 }
 
 impl Shelf {
-    /// The traces are in order.
+    /// [`Ids::has`] needs the traces in order.
     pub async fn write(cx: &Context, traces: &[TraceId], first: u64) -> Outcome<Self> {
         let shelf = Self { number: cx.random.number(), traces: traces.len(), first };
         cx.engine.store().put_named(&shelf.name(), traces.iter().flat_map(|trace| trace.0).collect()).await?;

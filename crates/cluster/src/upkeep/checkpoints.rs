@@ -28,11 +28,12 @@ pub struct Stored {
     seen: Instant,
 }
 
-/// Asks a group's leader to answer once it has seen a whole checkpoint with at least this number in the bucket.
+/// Asks a group's leader to answer once it has seen a whole checkpoint with at least this number in the bucket. Without
+/// a number, it only asks any node for the last that it stored.
 #[derive(Serialize, Deserialize)]
 pub struct Checkpointed {
     pub group: u32,
-    pub durable: u64,
+    pub durable: Option<u64>,
 }
 
 /// A segment that a checkpoint lists.
@@ -46,12 +47,15 @@ pub struct Needed {
 impl Call for Checkpointed {
     const SERVICE: Service = Service::Checkpoint;
     type Server = Upkeep;
-    type Reply = Vec<Needed>;
+    type Reply = (Option<u64>, Vec<Needed>);
 
-    async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<(Vec<Needed>, Vec<u8>)> {
+    async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let arrived = Instant::now();
         let mut stored = upkeep.checkpoints.get(self.group as usize).ok_or_else(Fault::garbled)?.lock().await;
-        let ledger = upkeep.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
+        let Some(durable) = self.durable else {
+            return Ok(((stored.map(|stored| stored.durable), Vec::new()), Vec::new()));
+        };
+        let ledger = upkeep.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= durable);
         let ledger = ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?;
         // Flushes that waited together share one look at the bucket.
         if !stored.is_some_and(|stored| stored.durable == ledger.durable && stored.seen > arrived) {
@@ -59,7 +63,7 @@ impl Call for Checkpointed {
         }
         let segments = ledger.views().flat_map(|(view, _)| view.segments.values());
         let needed = segments.map(|sealed| Needed { object: sealed.segment.object, was_damaged: sealed.damaged });
-        Ok((needed.collect(), Vec::new()))
+        Ok(((Some(ledger.durable), needed.collect()), Vec::new()))
     }
 }
 

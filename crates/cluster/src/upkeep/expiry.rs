@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::{TryFutureExt, future::try_join_all};
 use tokio::time::sleep;
 
 use super::Upkeep;
@@ -27,7 +27,25 @@ pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
     }
 }
 
+/// A machine may boot with a clock that is behind, and put it right later. That is no jump to doubt if the bucket's clock was
+/// ahead before it.
+pub async fn anchor_clock(upkeep: Arc<Upkeep>) {
+    let cx = &upkeep.cx;
+    let has_jumped = || (cx.wall_clock)() > cx.clock_without_jumps().saturating_add(LAG);
+    while !has_jumped() {
+        match upkeep.bucket.check().and_then(|()| upkeep.bucket_clock()).await {
+            Ok(time) if !has_jumped() => return cx.note_reached(time),
+            _ => sleep(ROUND).await,
+        }
+    }
+}
+
 impl Upkeep {
+    async fn bucket_clock(&self) -> Outcome<u64> {
+        self.bucket.is_kept()?;
+        Ok(self.cx.engine.store().read_clock(&self.bucket.charter.name("clock")).await?)
+    }
+
     /// Expires what these teams' cutoffs should have passed by now.
     pub async fn catch_up(&self, mut views: Vec<View>) -> Outcome<()> {
         let lags = |view: &View, time| cutoff(view.settings.retention, time) > view.settings.retain_from + LAG;
@@ -39,8 +57,7 @@ impl Upkeep {
         else {
             return Ok(());
         };
-        self.bucket.is_kept()?;
-        let time = steady.min(self.cx.engine.store().read_clock(&self.bucket.charter.name("clock")).await?);
+        let time = steady.min(self.bucket_clock().await?);
         let propose = async |view: &View| {
             let (group, subject) = (self.ledger.group_of(view.team), Subject::Retention(view.team));
             let Answer::Revision(seen) = self.ledger.query(group, Query::Revision(subject)).await? else {

@@ -9,6 +9,7 @@ mod collector;
 mod damage;
 mod deleter;
 mod expiry;
+mod journals;
 mod leader;
 mod planner;
 mod purge;
@@ -74,6 +75,8 @@ impl Upkeep {
         self.cx.serve::<Running>(&self.worker);
         self.cx.serve::<Checkpointed>(self);
         self.cx.tasks.keep_running(damage::confirm(self.clone()));
+        self.cx.tasks.keep_running(expiry::anchor_clock(self.clone()));
+        self.cx.tasks.keep_running(journals::drop_sealed(self.clone()));
         self.cx.tasks.keep_running(leader::lead(self.clone()));
         self.cx.tasks.keep_running(sweeper::sweep(self.clone()));
     }

@@ -98,7 +98,6 @@ impl Writing {
         self.cx.serve::<Holds>(&self.replica);
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
         self.cx.tasks.keep_running(balance::balance(self.clone()));
-        self.cx.tasks.keep_running(replica::drop_sealed(self.clone()));
         self.cx.tasks.keep_running(salvage::salvage(self.clone()));
     }
 }

@@ -1,7 +1,7 @@
-//! Copies log records to an extent's holders, and drops them there once the extent is sealed.
+//! Copies log records to an extent's holders.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::JournalError;
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, timeout_at},
 };
 
 use super::{
@@ -26,14 +26,12 @@ use crate::{
         fault::{Fault, Outcome},
         peer::{Call, Service},
     },
-    ledger::{Answer, Query},
     members::{Placement, Run},
-    tails::{Replica, stream, team_of},
+    tails::{Replica, team_of},
 };
 
 /// A holder counts as slow if it takes twice as long as is needed, and this much more.
 const SLOW_MARGIN: Duration = Duration::from_millis(2);
-const DROP_EVERY: Duration = Duration::from_secs(3);
 
 /// Asks a holder to put records on disk.
 #[derive(Serialize, Deserialize)]
@@ -159,41 +157,25 @@ impl Writing {
         Replicating { own, receipts, hedge }
     }
 
-    fn drop_extent(self: &Arc<Self>, stream: u128) {
+    /// Those that have records or a tail here.
+    pub fn streams(&self) -> impl Iterator<Item = u128> + use<> {
+        self.replica.journal.streams().into_iter().chain(self.tails.streams())
+    }
+
+    pub fn drop_tail(self: &Arc<Self>, stream: u128) {
         self.retire_if_own(team_of(stream), stream as u64);
-        self.replica.journal.remove(stream);
         self.tails.remove(stream);
     }
-}
 
-pub async fn drop_sealed(writing: Arc<Writing>) {
-    let mut sealed = Vec::new();
-    loop {
-        sleep(DROP_EVERY).await;
-        // A round later than it could be, for the searches that planned before the swap.
-        sealed.drain(..).for_each(|stream| writing.drop_extent(stream));
-        let mut groups = BTreeMap::<u32, BTreeSet<_>>::new();
-        for stream in writing.replica.journal.streams().into_iter().chain(writing.tails.streams()) {
-            groups
-                .entry(writing.ledger.group_of(team_of(stream)))
-                .or_default()
-                .insert((team_of(stream), stream as u64));
-        }
-        let sealed_in = async |(group, held): (u32, BTreeSet<_>)| match writing
-            .ledger
-            .query(group, Query::Sealed(Vec::from_iter(held)))
-            .await
-        {
-            Ok(Answer::Sealed(extents)) => extents.into_iter().map(|(team, extent)| stream(team, extent)).collect(),
-            _ => Vec::new(),
-        };
-        sealed.extend(join_all(groups.into_iter().map(sealed_in)).await.into_iter().flatten());
-        // A writer that had no write to learn of the new segments from would load their fingerprints during the next.
-        let teams: BTreeSet<_> = sealed.iter().map(|&stream| team_of(stream)).collect();
-        teams.into_iter().for_each(|team| writing.checkers.refresh(team));
-        writing.batchers.lock().retain(|_, batcher| Arc::strong_count(batcher) > 1);
-        writing.tails.trim();
-        writing.views.forget_idle();
-        writing.cx.metrics.journal_bytes.set(writing.replica.journal.bytes() as i64);
+    pub fn drop_records(&self, stream: u128) {
+        self.replica.journal.remove(stream);
+    }
+
+    /// Lets go of what is no longer in use.
+    pub fn tidy(&self) {
+        self.batchers.lock().retain(|_, batcher| Arc::strong_count(batcher) > 1);
+        self.tails.trim();
+        self.views.forget_idle();
+        self.cx.metrics.journal_bytes.set(self.replica.journal.bytes() as i64);
     }
 }

@@ -88,11 +88,12 @@ impl Account {
     }
 
     /// The spans of a part that have been sent with an equal end since the sequence number `seen`.
-    fn overtaken<'a>(&self, part: &'a Part, seen: u64) -> impl Iterator<Item = (SpanKey, u64)> + use<'a> {
+    fn overtaken<'a>(&'a self, part: &'a Part, seen: u64) -> impl Iterator<Item = (SpanKey, u64)> + use<'a> {
         let sent = self.recent.standing(part).into_iter().zip(self.repeats.standing(part));
         part.spans.iter().zip(sent).filter_map(move |(&(key, version), (saved, repeated))| {
             let mut copies = saved.into_iter().chain(repeated);
-            copies.any(|copy| copy.saved > seen && copy.version.end == version.end).then_some((key, version.end))
+            let is_sent = copies.any(|copy| copy.saved > seen && copy.version.end == version.end);
+            (is_sent || self.repeated_in_bulk.has_since(seen, &key)).then_some((key, version.end))
         })
     }
 }

@@ -172,6 +172,30 @@ fn a_resend_outlives_the_loss_of_the_copy_that_it_repeats() {
     });
 }
 
+#[test]
+fn large_resends_do_not_hold_up_the_update_of_another_span() {
+    play(3, calm(), async |world| {
+        let (machines, origin) = (world.machines(), std::sync::Arc::default());
+        let send = async |via: usize, spans: Vec<Version>| {
+            let request = spans.iter().map(|span| span.span(&origin)).collect();
+            let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request).await;
+            assert_eq!(world.request((TEAM, &machines[via % 3]), Class::Ingest, ingest).await, Some(Ok(0)));
+        };
+        let resend = async |via| {
+            loop {
+                send(via, Vec::from_iter((2..530).map(span))).await;
+            }
+        };
+        let updates = async {
+            for via in 0..6 {
+                let update = send(via, vec![Version { name: world.clients.fresh_name(), ..span(1) }]);
+                tokio::time::timeout(Duration::from_millis(500), update).await.unwrap();
+            }
+        };
+        tokio::select! { biased; () = updates => {}, _ = futures::future::join_all((0..24).map(resend)) => {} }
+    });
+}
+
 /// The gateways that are not the leader hear of each winner later than it does.
 #[test]
 fn many_clients_update_one_span_in_turns() {

@@ -189,6 +189,36 @@ fn nodes_that_all_start_with_clocks_far_ahead_expire_only_what_the_bucket_vouche
 }
 
 #[test]
+fn clocks_that_start_behind_and_are_put_right_do_not_switch_a_retention_off() {
+    for nodes in [1, 3] {
+        play(nodes, calm(), async |world| {
+            world.retain_days(&world.any(), Some(30)).await;
+            world.machines().iter().for_each(|machine| set_clock(machine, -20));
+            world.stop_for(seconds(10)).await;
+            wait(5_000).await;
+            world.machines().iter().for_each(|machine| set_clock(machine, 0));
+            wait(5_000).await;
+            assert_eq!(world.offer(&[aged(1, 31), aged(2, 29)]).await, 1);
+            assert_eq!(world.retained().await, [aged(2, 29)]);
+        });
+    }
+}
+
+#[test]
+fn a_single_node_tells_the_time_without_its_gateway() {
+    play(1, Config { replicas: Some(1), ..calm() }, async |world| {
+        let gateway = world.add_machine();
+        gateway.roles.set(tidewrack_cluster::Roles::default());
+        world.start_all().await;
+        world.switch_off(&gateway);
+        wait(5_000).await;
+        world.offer(&[aged(1, 31), aged(2, 29)]).await;
+        world.retain_days(&world.any(), Some(30)).await;
+        assert_eq!(world.retained().await, [aged(2, 29)]);
+    });
+}
+
+#[test]
 fn a_jump_of_every_clock_is_not_taken_for_a_stop_by_the_next_leader() {
     play_every_cast(calm(), async |world, [restarted, ..]| {
         let soon = world.save_two_that_expire().await;

@@ -104,7 +104,8 @@ impl Body for Upload {
                 let before = this.received;
                 this.received += frame.data_ref().map_or(0, Bytes::len);
                 this.toll.iter_mut().for_each(|toll| toll.add(this.received - before));
-                if this.received / QUANTUM > before / QUANTUM {
+                // An empty part stands for a quantum of another stream.
+                if this.received / QUANTUM > before / QUANTUM || this.received == before {
                     this.debts.clear();
                 }
             }

@@ -20,13 +20,17 @@ use bytes::Bytes;
 use h2::{FlowControl, RecvStream, StreamId};
 use http_body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::sync::CancellationToken;
+
+use super::QUANTUM;
 
 /// A wide window. A body gets it once its handler has taken as much, and so holds a permit,
 pub const WIDE: u32 = 1 << 20;
 /// and has been at that for so long. A client that is near is done by then.
 const SLOW: Duration = Duration::from_millis(250);
+/// How often a body that waits for its turn on a busy connection shows that its client is still sending.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 
 /// Memory for what has arrived beyond narrow windows.
 pub struct Spare {
@@ -52,6 +56,8 @@ struct State {
     bodies: HashMap<StreamId, Open>,
     /// A client may go on using a wide window until it confirms a narrow one, so this stays set.
     was_wide: bool,
+    /// The bytes that the handlers have taken, of all bodies.
+    taken: usize,
 }
 
 struct Open {
@@ -72,7 +78,7 @@ impl Windows {
     pub fn body(self: &Arc<Self>, mut stream: RecvStream, len: Option<u64>, refused: CancellationToken) -> Received {
         let open = Open { flow: stream.flow_control().clone(), is_long: false, excess: 0, refused };
         self.state.lock().bodies.insert(stream.stream_id(), open);
-        Received { stream, len, taken: 0, since: None, windows: self.clone() }
+        Received { stream, len, taken: 0, since: None, pause: None, windows: self.clone() }
     }
 
     /// Accounts for what has arrived, and returns the window that streams should have.
@@ -97,13 +103,33 @@ impl Windows {
 }
 
 /// A request's body, without its trailers.
+///
+/// A client may send a whole window of each other stream before it goes on with this one. The body has an empty part whenever
+/// those have moved a quantum, so that only a pause of the connection counts as one.
 pub struct Received {
     stream: RecvStream,
     len: Option<u64>,
     taken: u64,
     /// When its handler took the first part.
     since: Option<Instant>,
+    /// While it waits: what the connection's handlers had taken, and when to compare it.
+    pause: Option<(usize, Pin<Box<Sleep>>)>,
     windows: Arc<Windows>,
+}
+
+impl Received {
+    fn poll_others(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let taken = || self.windows.state.lock().taken;
+        let (before, timer) = self.pause.get_or_insert_with(|| (taken(), Box::pin(sleep(SIGN_OF_LIFE))));
+        loop {
+            ready!(timer.as_mut().poll(cx));
+            if taken() >= *before + QUANTUM {
+                self.pause = None;
+                return Poll::Ready(());
+            }
+            timer.set(sleep(SIGN_OF_LIFE));
+        }
+    }
 }
 
 impl Body for Received {
@@ -112,7 +138,16 @@ impl Body for Received {
 
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
         let this = self.get_mut();
-        let Some(data) = ready!(this.stream.poll_data(cx)?) else { return Poll::Ready(None) };
+        let data = loop {
+            match this.stream.poll_data(cx)? {
+                Poll::Ready(Some(data)) if data.is_empty() => {}
+                Poll::Ready(Some(data)) => break data,
+                Poll::Ready(None) => return Poll::Ready(None),
+                Poll::Pending => return this.poll_others(cx).map(|()| Some(Ok(Frame::data(Bytes::new())))),
+            }
+        };
+        this.pause = None;
+        this.windows.state.lock().taken += data.len();
         this.taken += data.len() as u64;
         if this.since.get_or_insert_with(Instant::now).elapsed() >= SLOW && this.taken >= WIDE.into() {
             let state = &mut *this.windows.state.lock();

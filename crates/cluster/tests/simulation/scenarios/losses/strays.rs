@@ -51,6 +51,40 @@ fn holders_keep_the_spans_of_the_last_seconds_when_every_voter_is_lost() {
 }
 
 #[test]
+fn holders_keep_an_extent_until_a_checkpoint_has_its_seal() {
+    for is_listed in [false, true] {
+        play_with_ledger_nodes(async |world, machines| {
+            world.seal_each([1]).await;
+            if is_listed {
+                world.save(TEAM, &[span(2)]).await;
+            }
+            world.checkpoint_no_more().await;
+            world.save(TEAM, &[span(2), span(3)]).await;
+            machines[3].ask(async |node| node.compact().await).await.unwrap().unwrap();
+            wait(20_000).await;
+            world.lose_the_voters(&machines).await;
+            assert_eq!(world.spans().await, [1, 2, 3].map(span));
+        });
+    }
+}
+
+#[test]
+fn a_flush_after_a_loss_waits_for_the_strays() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.seal_each([1]).await;
+        world.hold_checkpoints();
+        for id in 2..100 {
+            world.save(TEAM, &[span(id)]).await;
+        }
+        world.lose_the_voters(&machines).await;
+        world.bucket.release();
+        world.flush().await;
+        let restored = world.restore("r", world.bucket.copy(), false).await;
+        assert_eq!(restored.spans().await, Vec::from_iter((1..100).map(span)));
+    });
+}
+
+#[test]
 fn a_survivor_whose_log_is_behind_keeps_the_spans_that_it_holds() {
     play(3, calm(), async |world| {
         let [first, second, survivor] = [0, 1, 2].map(|at| world.machines()[at].clone());
@@ -112,8 +146,10 @@ fn strays_yield_to_what_clients_send_after_the_loss_and_outlast_a_second() {
         world.accept_loss_via(&holders[0], true).await.unwrap();
         world.bucket.release();
         world.save_via(&holders[0], &[span(1), renamed(span(2), 71)]).await;
-        world.flush_via(&holders[0]).await;
+        let flushed = holders[0].ask(async |node| node.flush().await).await.unwrap();
+        assert!(flushed.is_err_and(|error| error.to_string().contains("not saved again")), "a restore would lack it");
         wait(20_000).await;
+        assert_eq!(world.team_statuses().await[0].unsealed_bytes, 0);
         assert_eq!(world.spans_via(&holders[0]).await, None, "a search would lack the stray");
         world.switch_off(leader);
         world.let_everything_pass();
