@@ -12,7 +12,7 @@ import pytest
 
 from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes
 from rig.client import PROTOBUF, raw_post
-from rig.load import expect_within_2x
+from rig.load import Quiet, expect_within_2x, flood
 from rig.otlp import prose, random_ids, request, span
 
 MARK = 0x1122334455667788
@@ -96,6 +96,18 @@ def test_a_flood_of_valid_searches_does_not_slow_other_teams(rig):
     site = rig.cluster()
     sent = raw_post("/v1/search", loud_team(site), {"q": "a"})
     expect_within_2x(rig, site, lambda _: sent, 600)
+
+
+@bug(88)
+@takes(25, cores=4, load_cores=2)
+def test_the_start_of_a_flood_does_not_slow_other_teams(rig):
+    """Three nodes share two cores."""
+    site = rig.cluster()
+    sent, quiet = raw_post("/v1/search", loud_team(site), {"q": "a"}), Quiet(rig, site)
+    before = quiet.median_ms(3)
+    flood(rig, site, lambda _: sent, 600, 2)
+    during = quiet.median_ms(1)
+    expect(during <= 2 * before, f"in its first second, others' median went from {before:.1f} to {during:.1f} ms")
 
 
 @takes(50, cores=6, load_cores=3)

@@ -14,7 +14,7 @@ Had it, a rest would have held back only its work on the pool, of which it has a
 ## Fix
 
 A request's *overhead* is now charged to its team (`engine/src/overhead.rs`): its handler's measured time, and fixed amounts for its socket, for each end of a call between nodes, and for a commit.
-The [restraint](restraint.md) takes a quarter of the event loop in overhead for a flood, as it does a third of the pool.
+The [restraint](restraint.md) takes a quarter of the event loop in overhead for a flood, as it does a third of the pool, or a part of each.
 
 A flood's admitted requests then start in a line, spaced so that their overhead gets a quarter of the loop at the usual rest, and an eighteenth at the longest. The same probes set both. The line is inside
 the door, which sees it as queueing, and narrows, refuses and hints as for any other. A line of over 16 requests allows the longest rest, as many refusals do: clients that wait for their replies are never refused.

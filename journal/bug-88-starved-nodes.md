@@ -23,6 +23,10 @@ A thread that only answers pings was not tried. It would vouch for a node whose 
 
 A node that is short of CPU, or was in the last ten seconds or so, takes up to 2.5 s to find a frozen peer dead. One that was killed still refuses connections at once.
 
+## What is left
+
+These nodes still save almost nothing: of about 1,500 writes in 30 s, none was acknowledged in any of seven runs, against 0 to 166 in five runs before.
+
 ## Test
 
 `starved_nodes_do_not_take_each_other_for_dead` in `faults/test_ingest_overload.py`, and the unit test of `turns.rs`.

@@ -17,8 +17,8 @@ const WINDOW: Duration = Duration::from_millis(250);
 const LASTING: Duration = Duration::from_secs(4);
 /// Time counts for so much more if it is no such burst: if requests are refused, or the sources don't search.
 const NO_BURST: u32 = 8;
-/// Nor has a burst thousands of searches, so each counts for at least this long.
-const EACH_SEARCH: Duration = Duration::from_millis(3);
+/// More searches in a row than this are no burst, however soon they came. An incident has 600, over all teams and nodes.
+const LARGEST_BURST: u32 = 640;
 /// A team that has searched this lately is likely to do so again.
 const LATELY: Duration = Duration::from_secs(10);
 const PROBE_EVERY: Duration = Duration::from_millis(2);
@@ -63,8 +63,8 @@ struct Used {
     /// For how long its slices have kept a thread.
     kept: Duration,
     overhead: Duration,
-    /// How many of its requests were let in.
-    requests: u32,
+    /// How many searches were let in.
+    searches: u32,
 }
 
 impl Used {
@@ -72,7 +72,7 @@ impl Used {
         all.fold(Used::default(), |sum, one| Used {
             kept: sum.kept + one.kept,
             overhead: sum.overhead + one.overhead,
-            requests: sum.requests + one.requests,
+            searches: sum.searches + one.searches,
         })
     }
 
@@ -101,6 +101,8 @@ pub(crate) struct Restraint {
     /// By how much time the windows that ingest dominated lead the others, and the same for searches. So a burst of
     /// searches does not answer for the ingest before it, nor excuse it.
     leads: [Duration; 2],
+    /// How many searches the windows have had that searches have dominated without a break.
+    searches_in_a_row: u32,
     /// Empty unless the pool is flooded, and there is another team to spare.
     floods: Vec<Source>,
     next_probe: Instant,
@@ -127,6 +129,7 @@ impl Restraint {
             long_line: None,
             searched: Map::default(),
             leads: Default::default(),
+            searches_in_a_row: 0,
             floods: Vec::new(),
             next_probe: now,
             round_trip: None,
@@ -193,7 +196,7 @@ impl Restraint {
     /// How long a request of about this overhead must wait before it starts, or `None` if that is too long.
     pub fn turn(&mut self, class: Class, team: u32, cost: Duration, now: Instant) -> Option<Duration> {
         let source = Source::of(class, team);
-        self.used.entry(source).or_default().requests += 1;
+        self.used.entry(source).or_default().searches += u32::from(source.searches);
         let wait = self.lines.get(&source).map_or(Duration::ZERO, |line| *line - now);
         if wait > self.spacing(cost) * SWAMPING {
             self.long_line = Some(now);
@@ -234,7 +237,7 @@ impl Restraint {
 
     /// Sources that each had a quarter of a window dominate it if together they had two thirds of it, and a third of
     /// what the pool could have given. For ingest a tenth will do, since repeated text costs the pool little. So will overhead
-    /// that took a quarter of the runtime. This does nothing until the window is over.
+    /// that took a quarter of the runtime, or a part of each. This does nothing until the window is over.
     fn end_window(&mut self, now: Instant) {
         if now - self.window_start < WINDOW {
             return;
@@ -250,14 +253,18 @@ impl Restraint {
         let theirs = Used::sum(used.into_iter());
         let is_ingest = loud.iter().all(|source| !source.searches);
         let enough = length * self.cores / if is_ingest { 10 } else { 3 };
-        let is_enough = theirs.kept.mul_f64(1.0 + self.ratio) > enough
-            || theirs.overhead.mul_f64(1.0 + self.ratio) > length * self.threads / 4;
-        let dominated = theirs.total() * 3 > all * 2 && is_enough;
+        let load = theirs.kept.div_duration_f64(enough) + theirs.overhead.div_duration_f64(length * self.threads / 4);
+        let dominated = theirs.total() * 3 > all * 2 && load * (1.0 + self.ratio) > 1.0;
+        self.searches_in_a_row =
+            if dominated && !is_ingest { self.searches_in_a_row.saturating_add(theirs.searches) } else { 0 };
         for (searches, lead) in [false, true].into_iter().zip(&mut self.leads) {
             if dominated && loud.iter().any(|source| source.searches == searches) {
                 // Ingest comes in waves, so a flood is remembered through a lull.
                 let weight = if refused > 0 || !searches { NO_BURST } else { 1 };
-                *lead = (*lead + (length * weight).max(EACH_SEARCH * theirs.requests)).min(LASTING * 3 / 2);
+                *lead = (*lead + length * weight).min(LASTING * 3 / 2);
+                if searches && self.searches_in_a_row > LARGEST_BURST {
+                    *lead = LASTING.max(*lead);
+                }
                 self.floods.retain(|flood| flood.searches != searches);
                 self.floods.extend(loud.iter().filter(|source| source.searches == searches));
             } else {
@@ -381,11 +388,11 @@ mod tests {
     }
 
     #[test]
-    fn thousands_of_searches_are_no_burst() {
+    fn a_thousand_searches_are_no_burst() {
         let mut bench = Bench::new();
         bench.ask(SEARCHES, 100, 600 * OVERHEAD);
         assert!(!bench.restraint.is_flood(Class::Search, 1));
-        bench.ask(SEARCHES, 100, 2_000 * OVERHEAD);
+        bench.ask(SEARCHES, 100, 700 * OVERHEAD);
         assert!(bench.restraint.is_flood(Class::Search, 1));
     }
 

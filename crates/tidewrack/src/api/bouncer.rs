@@ -42,6 +42,12 @@ impl Bouncer {
         Some(self.node.engine().work(known_team(&self.node, authorization.to_str().ok()?, class)?, class))
     }
 
+    /// The team whose key this is, whatever it allows, if the node knows the key already.
+    pub fn team(&self, authorization: &HeaderValue) -> Option<u32> {
+        let authorization = authorization.to_str().ok()?;
+        [Class::Search, Class::Ingest].into_iter().find_map(|class| known_team(&self.node, authorization, class))
+    }
+
     /// A valid search's team, and whether it is a scan.
     fn identify(&self, bytes: &[u8]) -> Option<(u32, bool)> {
         let (authorization, body) = self.node.engine().is_refusing_searches().then(|| plain_search(bytes))??;

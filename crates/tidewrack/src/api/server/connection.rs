@@ -224,10 +224,10 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
             _ if request.headers().contains_key(header::EXPECT) => Unread::DrainIfStarted,
             _ => Unread::Drain,
         };
-        let [up, down] = [Class::Ingest, Class::Search].map(|class| {
-            let authorization = request.headers().get(header::AUTHORIZATION)?;
-            Some(Toll::new(&self.server, authorization, class))
-        });
+        let authorization = request.headers().get(header::AUTHORIZATION);
+        self.client.set_team(self.server.bouncer.as_ref().and_then(|bouncer| bouncer.team(authorization?)));
+        let [up, down] =
+            [Class::Ingest, Class::Search].map(|class| Some(Toll::new(&self.server, authorization?, class)));
         let unframed = (request.version() == Version::HTTP_10).then(|| self.unframed.clone());
         let request = request
             .map(|body| Upload::new(axum::body::Body::new(body), self.client.busy(), up, unread, self.server.clone()));

@@ -26,7 +26,11 @@ struct State {
     activity: Activity,
     /// When each open debt began, oldest first.
     debts: VecDeque<Instant>,
+    team: Team,
 }
+
+/// Whose the latest request of a connection was. All without a known key count as one team.
+type Team = Option<u32>;
 
 /// What a connection is doing.
 #[derive(Clone, Copy, Default)]
@@ -67,6 +71,10 @@ impl Client {
         let now = Instant::now();
         state.debts.push_back(now);
         Debt(self.clone(), now)
+    }
+
+    pub fn set_team(&self, team: Team) {
+        self.state.lock().team = team;
     }
 
     pub fn left_mid_body(&self) {
@@ -112,9 +120,38 @@ pub struct Lobby {
 
 #[derive(Default)]
 struct Queue {
-    waiting: BTreeMap<u64, (Arc<Client>, usize)>,
+    waiting: BTreeMap<u64, (Arc<Client>, Team, usize)>,
     quanta: usize,
+    /// The quanta of each team that has any.
+    teams: BTreeMap<Team, usize>,
     next_ticket: u64,
+}
+
+impl Queue {
+    fn add(&mut self, client: &Arc<Client>, quanta: usize) -> u64 {
+        let team = client.state.lock().team;
+        self.next_ticket += 1;
+        self.quanta += quanta;
+        *self.teams.entry(team).or_default() += quanta;
+        self.waiting.insert(self.next_ticket, (client.clone(), team, quanta));
+        self.next_ticket
+    }
+
+    fn remove(&mut self, ticket: u64) -> Option<Arc<Client>> {
+        let (client, team, quanta) = self.waiting.remove(&ticket)?;
+        self.quanta -= quanta;
+        if let Some(left @ 1..) = self.teams.remove(&team).map(|all| all - quanta) {
+            self.teams.insert(team, left);
+        }
+        Some(client)
+    }
+
+    /// Removes the longest silent of those whose teams have at least an equal share.
+    fn evict(&mut self) -> Option<Arc<Client>> {
+        let has_share = |team| self.teams[team] * self.teams.len() >= self.quanta;
+        let (&ticket, _) = self.waiting.iter().find(|(_, (_, team, _))| has_share(team))?;
+        self.remove(ticket)
+    }
 }
 
 /// One connection's standing in the lobby. It leaves when this drops.
@@ -144,20 +181,13 @@ impl Seat<'_> {
         }
         self.quanta = quanta;
         let mut queue = self.lobby.queue.lock();
-        if let Some((_, old)) = self.ticket.take().and_then(|ticket| queue.waiting.remove(&ticket)) {
-            queue.quanta -= old;
+        if let Some(ticket) = self.ticket {
+            queue.remove(ticket);
         }
-        if quanta > 0 {
-            let ticket = queue.next_ticket;
-            queue.next_ticket += 1;
-            queue.quanta += quanta;
-            queue.waiting.insert(ticket, (self.client.clone(), quanta));
-            self.ticket = Some(ticket);
-        }
+        self.ticket = (quanta > 0).then(|| queue.add(&self.client, quanta));
         while queue.quanta > self.lobby.capacity
-            && let Some((_, (client, quanta))) = queue.waiting.pop_first()
+            && let Some(client) = queue.evict()
         {
-            queue.quanta -= quanta;
             client.evicted.store(true, Ordering::Relaxed);
             client.changed.notify_one();
         }
@@ -187,6 +217,18 @@ mod tests {
         assert_eq!(clients.each_ref().map(|client| client.take_eviction()), [false, true, false, false]);
         drop(seats);
         assert_eq!(lobby.used.get(), 0);
+    }
+
+    #[test]
+    fn a_team_that_fills_the_lobby_loses_its_own_connections() {
+        let lobby = Lobby::new(3, Gauge::default());
+        let clients: [Arc<Client>; 4] = Default::default();
+        clients[1..].iter().for_each(|client| client.set_team(Some(1)));
+        let mut seats = clients.clone().map(|client| lobby.seat(client));
+        seats.iter_mut().for_each(|seat| seat.update(1, true));
+        assert_eq!(clients.each_ref().map(|client| client.take_eviction()), [false, true, false, false]);
+        drop(seats);
+        assert!(lobby.queue.lock().teams.is_empty());
     }
 
     #[test]
