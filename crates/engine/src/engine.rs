@@ -27,6 +27,9 @@ use crate::{
     shares::read_slots,
 };
 
+/// Fewer quick searches than this at once are not what keeps the store busy.
+const FEW_SEARCHES: usize = 4;
+
 /// What a node may use.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Limits {
@@ -195,7 +198,8 @@ impl Engine {
     async fn pass(&self, door: &Arc<Door>, team: u32, class: Class) -> Result<Work, Overloaded> {
         let account = self.account(team, class);
         if class == Class::Search {
-            self.0.store.throttle.admit(team).inspect_err(|_| self.refused())?;
+            let is_slight = Arc::ptr_eq(door, &self.0.searches) && door.places.usage().used < FEW_SEARCHES;
+            self.0.store.throttle.admit(team, is_slight).inspect_err(|_| self.refused())?;
         }
         let place = door.admit(&account).await.inspect_err(|_| self.refused())?;
         Ok(Work::new(self.clone(), account, Some(place)))

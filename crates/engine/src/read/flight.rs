@@ -82,6 +82,10 @@ pub(crate) struct Flights {
     suspects: Mutex<BTreeMap<u128, Range<u64>>>,
 }
 
+fn slots_for(run: &Run) -> usize {
+    1 + run.stored_len() / BYTES_PER_SLOT
+}
+
 impl Flights {
     pub fn new(store: Store, slots: Size, cores: usize) -> Arc<Self> {
         let (counters, airborne, last_failure, suspects) = Default::default();
@@ -119,8 +123,8 @@ impl Flights {
         let mut flight = match self.join(&run) {
             Some(flight) => flight,
             None => {
-                let turn = self.store.throttle.turn(account).await;
-                let slots = self.slots.acquire(account, 1 + run.stored_len() / BYTES_PER_SLOT).await;
+                let turn = self.store.throttle.turn(account, slots_for(&run), is_urgent).await;
+                let slots = self.slots.acquire(account, slots_for(&run)).await;
                 self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, (turn, slots), is_urgent))
             }
         };
@@ -154,7 +158,7 @@ impl Flights {
             (self.clone(), is_urgent.then(|| self.slots_for_copy(&account, &run, &slots)).flatten());
         tokio::spawn(async move {
             let first_turn = Mutex::new(Some(turn));
-            let attempt = |patience| flights.attempt(&account, &run, first_turn.lock().take(), patience);
+            let attempt = |patience| flights.attempt(&account, &run, first_turn.lock().take(), patience, is_urgent);
             let mut copies = FuturesUnordered::new();
             tokio::select! {
                 biased;
@@ -164,7 +168,7 @@ impl Flights {
                     // The copies that lost land too, since a new connection costs a slow store more than an answer.
                     let _slots = for_copy.into_iter().chain([slots]).next();
                     // While the store limits reads, they may still be waiting for a turn that others need.
-                    let patience = if flights.store.is_pushing_back() { GRACE } else { Duration::MAX };
+                    let patience = if flights.store.throttle.is_on() { GRACE } else { Duration::MAX };
                     timeout(patience, copies.count()).await.ok();
                 }
                 () = flights.abandoned(key, &sender) => {}
@@ -176,7 +180,7 @@ impl Flights {
     /// A round of reads ends with its slowest, and the faster of two copies is seldom slow (`journal/hedging.md`). A copy
     /// takes only slots that are free.
     fn slots_for_copy(&self, account: &Arc<Account>, run: &Run, first: &Permit) -> Option<Permit> {
-        if run.stored_len() > LONGEST_COPIED || self.store.is_pushing_back() || self.hedging.lock().is_queuing() {
+        if run.stored_len() > LONGEST_COPIED || self.store.throttle.is_on() || self.hedging.lock().is_queuing() {
             return None;
         }
         let slots = self.slots.try_acquire(account, first.bytes()).filter(|_| self.allowance.lock().copy())?;
@@ -249,7 +253,7 @@ impl Flights {
 
     /// Whether a request that is late may be sent again now. If so, that is paid for.
     pub fn may_hedge(&self) -> bool {
-        !self.store.is_pushing_back() && self.allowance.lock().hedge()
+        !self.store.throttle.is_on() && self.allowance.lock().hedge()
     }
 
     async fn attempt(
@@ -258,16 +262,18 @@ impl Flights {
         run: &Run,
         turn: Option<Turn>,
         patience: Duration,
+        is_urgent: bool,
     ) -> Result<Bytes, StoreError> {
-        let _turn = match turn {
+        let turn = match turn {
             Some(turn) => turn,
-            None => self.store.throttle.turn(account).await,
+            None => self.store.throttle.turn(account, slots_for(run), is_urgent).await,
         };
         self.counters.requests.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_requests += 1);
-        let start = Instant::now();
+        let (start, company) = (Instant::now(), self.slots.usage().used);
         let reply = timeout(patience, self.store.get(run.id, run.stored())).await;
         let stored = reply.map_err(|_| self.trouble(start))??;
+        turn.landed(start, company);
         self.hedging.lock().observe(stored.len(), start.elapsed());
         self.counters.bytes.fetch_add(stored.len() as u64, Relaxed);
         account.record(|stats| stats.store_bytes += stored.len() as u64);

@@ -26,20 +26,22 @@ const WHEN_IDLE: f64 = 0.3;
 const TELLING: Duration = Duration::from_secs(1);
 /// Longer hints would leave the store idle at the end of a burst.
 const HINTS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(600));
-/// A team floods when it leads by the first of these, in a vote that it gains on only with two in three of the searches.
+/// A team floods when it leads by the first of these in a [`Vote`] of the searches.
 const FLOOD: (u32, u32) = (16, 64);
 
 pub(super) struct Intake {
     price: f64,
-    began: Instant,
+    /// When the backlog that it found had gone, which says nothing about the price.
+    began: Option<Instant>,
     /// In rounds, since it was last noted.
     backlog: (f64, Instant),
     admitted: Instant,
+    has_admitted: bool,
     refused: Option<Instant>,
     /// What the next search pays of the price. It is random, or all nodes would let theirs in at once.
     share: f64,
-    /// The team that searches most, and its lead.
-    busiest: (u32, u32),
+    /// The team that searches most.
+    busiest: Vote<u32>,
     seed: u64,
 }
 
@@ -47,12 +49,13 @@ impl Intake {
     pub fn new(now: Instant) -> Self {
         Self {
             price: FIRST_PRICE,
-            began: now,
+            began: None,
             backlog: (0.0, now),
             admitted: now,
+            has_admitted: false,
             refused: None,
             share: 1.0,
-            busiest: (0, 0),
+            busiest: Vote::new(FLOOD),
             seed: 0,
         }
     }
@@ -60,8 +63,9 @@ impl Intake {
     /// Notes how many rounds of searches' reads are waiting.
     pub fn note(&mut self, rounds: f64, now: Instant) {
         let (before, since) = std::mem::replace(&mut self.backlog, (rounds, now));
-        if self.refused.is_some_and(|at| now - at < TELLING) {
-            let haste = (FIRST_HASTE / (1.0 + (now - self.began).as_secs_f64())).max(1.0);
+        self.began = self.began.filter(|_| self.has_admitted || rounds <= MOST).or((rounds <= MOST).then_some(now));
+        if let Some(began) = self.began.filter(|_| self.is_refusing(now)) {
+            let haste = (FIRST_HASTE / (1.0 + (now - began).as_secs_f64())).max(1.0);
             let change = (before.min(MOST) - AIM) * AGILITY * haste * (now - since).min(TELLING).as_secs_f64();
             self.price = (self.price * change.exp()).clamp(PRICES.0, PRICES.1);
         }
@@ -78,6 +82,7 @@ impl Intake {
         match (now - self.admitted).checked_sub(spacing).filter(|_| backlog <= MOST) {
             Some(late) => {
                 (self.admitted, self.share) = (now - late.min(spacing), 2.0 * random);
+                self.has_admitted = true;
                 Ok(())
             }
             None => {
@@ -87,14 +92,40 @@ impl Intake {
         }
     }
 
+    pub fn is_refusing(&self, now: Instant) -> bool {
+        self.refused.is_some_and(|at| now - at < TELLING)
+    }
+
     /// Teams take turns at the window, so the others' reads need not wait behind those of one that floods it.
     fn is_beside_a_flood(&mut self, team: u32) -> bool {
-        let (busiest, lead) = self.busiest;
-        self.busiest = match lead.checked_sub(2) {
-            _ if team == busiest => (team, (lead + 1).min(FLOOD.1)),
-            Some(less) => (busiest, less),
-            None => (team, 1),
+        let is_beside = self.busiest.leader().is_some_and(|busiest| busiest != team);
+        self.busiest.vote(team, 1);
+        is_beside
+    }
+}
+
+/// Finds who has had over two in three of the latest votes.
+pub(super) struct Vote<T> {
+    ahead: T,
+    lead: u32,
+    /// The lead that decides, and the most that there can be.
+    bounds: (u32, u32),
+}
+
+impl<T: Copy + Default + PartialEq> Vote<T> {
+    pub fn new(bounds: (u32, u32)) -> Self {
+        Self { ahead: T::default(), lead: 0, bounds }
+    }
+
+    pub fn vote(&mut self, chosen: T, votes: u32) {
+        (self.ahead, self.lead) = match self.lead.checked_sub(2 * votes) {
+            _ if chosen == self.ahead => (chosen, (self.lead + votes).min(self.bounds.1)),
+            Some(less) => (self.ahead, less),
+            None => (chosen, votes),
         };
-        team != busiest && lead >= FLOOD.0
+    }
+
+    pub fn leader(&self) -> Option<T> {
+        (self.lead >= self.bounds.0).then_some(self.ahead)
     }
 }

@@ -1,4 +1,4 @@
-//! A store that limits reads gets what it will take, and a burst is answered about as soon as its reads allow.
+//! A store that limits reads, or whose link is full, gets what it will take, and a burst is answered about as soon as its reads allow.
 
 use std::{
     sync::{
@@ -40,6 +40,10 @@ enum Keeping {
     Quickly(f64),
     /// It takes a second's reads, and refuses all others at once until the next.
     BySecond,
+    /// It refuses nothing, and its answers wait their turn on a link. Those that nobody awaits any more pass it too.
+    Queuing,
+    /// It has no limit, but after a second each read takes up to so many milliseconds longer, and at least so many.
+    Delaying(u64, u64),
 }
 
 #[derive(Debug)]
@@ -57,14 +61,22 @@ impl Judge for Limit {
     fn fate(&mut self) -> Fate {
         let now = self.began.elapsed().as_secs_f64();
         let (last, number) = (std::mem::replace(&mut self.last, now), self.counts[0].fetch_add(1, Relaxed));
+        let latency = Duration::from_millis(30 + draw(number) % 70);
         self.left = match self.keeping {
+            Keeping::Queuing => {
+                self.left = (self.left + (now - last) * self.rate).min(0.0) - 1.0;
+                return Fate::Take(latency + Duration::from_secs_f64(-self.left / self.rate));
+            }
+            Keeping::Delaying(most, least) => {
+                let delay = if now < 1.0 { 0 } else { least + draw((number, 1)) % (most - least + 1) };
+                return Fate::Take(latency + Duration::from_millis(delay));
+            }
             Keeping::Slowly(saved) | Keeping::Quickly(saved) => {
                 (self.left + (now - last) * self.rate).min(saved * self.rate)
             }
             Keeping::BySecond if now.floor() > last.floor() => self.rate,
             Keeping::BySecond => self.left.min(self.rate),
         };
-        let latency = Duration::from_millis(30 + draw(number) % 70);
         if self.left < 1.0 {
             self.counts[1].fetch_add(1, Relaxed);
             let is_slow = matches!(self.keeping, Keeping::Slowly(_));
@@ -171,7 +183,8 @@ async fn burst(nodes: u64, width: u64, part: u32, keeping: Keeping) {
     let (took, refused) = (start.elapsed().div_duration_f64(needed), cluster.refused());
     println!("{nodes} nodes, 1/{part}, {keeping:?}: {took:.2} times as long, {refused:.2} refused");
     // A store that counts by the second is idle for part of each, unless it is sent far too much.
-    assert!(took < if matches!(keeping, Keeping::BySecond) { 1.5 } else { 1.3 } && refused < 0.2);
+    // A queue is noticed only once it is long.
+    assert!(took < if matches!(keeping, Keeping::BySecond | Keeping::Queuing) { 1.5 } else { 1.3 } && refused < 0.2);
 }
 
 /// How many nodes there are, and how many reads a round makes. Large clusters take a minute, so `.ci/run` asks for them.
@@ -190,6 +203,43 @@ async fn a_burst_takes_little_longer_than_its_reads_need_and_few_are_refused() {
         }
     }
     burst(5, 1, 2, Keeping::Slowly(0.1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_fills_the_link_takes_little_longer_than_its_reads_need() {
+    let (nodes, width) = size();
+    for part in [2, 4, 9] {
+        burst(nodes, width, part, Keeping::Queuing).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_long_request_that_fills_the_link_is_finished_and_gets_no_search_refused() {
+    for (class, team) in [(Class::Search, 1), (Class::Search, 2), (Class::Upkeep, 1)] {
+        let cluster = Cluster::new(1, 4, 300.0, Keeping::Queuing).await;
+        let (long, page) = (cluster.nodes[0].work(team, class), PAGE as u64);
+        let read = async |at: u64| long.read(1, PAGES * page, &[at * page..at * page + 1], Reuse::Never).await;
+        let reads = futures::stream::iter((0..PAGES).rev()).map(read).buffer_unordered(512);
+        let quick = join_all((0..20).map(async |number| {
+            sleep(Duration::from_millis(3_000 + 400 * number)).await;
+            cluster.search(10 * number + 1, 1, 0).await
+        }));
+        let (whole, quick) = tokio::join!(long.within(reads.all(async |read| read.is_ok())), quick);
+        assert_eq!((whole, quick), (Ok(true), vec![Ok(()); 20]), "beside {class:?} of team {team}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_only_slow_gets_no_search_refused() {
+    for (most, least) in [(300, 300), (800, 800), (500, 200), (700, 0)] {
+        let cluster = Cluster::new(3, 4, 1e9, Keeping::Delaying(most, least)).await;
+        let search = async |number: u64| {
+            sleep(Duration::from_millis(10 * number)).await;
+            cluster.search(10 * number + 1, number as u32 % 20, 0).await
+        };
+        let refused = join_all((0..1_000).map(search)).await.iter().filter(|outcome| outcome.is_err()).count();
+        assert_eq!(refused, 0, "at {least} to {most} ms more");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,176 @@
+//! How many reads to have in flight while they queue on the way to the store or inside it, with no clock of its own.
+//!
+//! A full link refuses nothing. Its reads only come late, and more of them make all later, until they are given up and
+//! what the link carries is wasted. So when answers are late, the node cuts what it has in flight, and lets that grow again
+//! while they are in time. That is counted in slots, of which a long read takes more.
+//!
+//! A store that has simply become slow is late too, and there fewer reads would cure nothing. But a queue is only as much
+//! longer as more is in flight, while a slow store is late with no more than before. See `journal/bug-80-full-link.md`.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Answers are judged so many at a time, and no more often than this. A trickle is judged by fewer.
+const BATCH: (usize, Duration) = (16, Duration::from_millis(50));
+const TRICKLE: (usize, Duration) = (4, Duration::from_millis(500));
+/// They are late if a quarter took so many times the usual, and at least so much longer. Once there is a queue, less will do.
+const LATE: (f64, Duration) = (2.0, Duration::from_millis(200));
+const STILL_LATE: (f64, Duration) = (1.7, Duration::from_millis(80));
+const FIRST_USUAL: Duration = Duration::from_millis(100);
+/// The usual time follows a shorter one over so long, and the usual pace any over half of it. The first answers of any burst are its quickest.
+const MEMORY: Duration = Duration::from_secs(2);
+/// The share of the time allowed that a cut aims for. The queue must drain, or it would come to seem usual.
+const CUT: f64 = 0.55;
+/// What the slots grow by in a round trip that is in time, for each round of reads that waits, up to so many. So nodes
+/// that share a link settle where all their reads wait alike.
+const GROWTH: f64 = 0.1;
+const MOST_ROUNDS: f64 = 4.0;
+/// The store is slow, and the way to it not full, if the pace is less than this share of the usual.
+const FALLEN: f64 = 0.65;
+/// A node with less than this in flight is not the cause.
+const ONSET: f64 = 16.0;
+const LEAST: f64 = 3.0;
+/// Cuts that have brought no answers in time for this long never will.
+const IN_VAIN: Duration = Duration::from_secs(6);
+/// Without answers for this long the node is idle or the store is down, which requests should be told.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A limit that has neither changed nor held anything back for this long is lifted.
+const UNUSED: Duration = Duration::from_secs(5);
+
+/// A read that has landed.
+pub(super) struct Answer {
+    pub sent: Instant,
+    /// The slots that were in use then, and how many of them were its own.
+    pub company: usize,
+    pub slots: usize,
+}
+
+pub(super) struct Congestion {
+    /// `None` while nothing queues.
+    slots: Option<f64>,
+    /// What three reads in four take without a queue.
+    usual: Duration,
+    /// The slots that have lately been in flight for each second that a read took.
+    usual_pace: f64,
+    /// What they have taken lately.
+    latency: Duration,
+    /// The slots in use and the pace when the limit began.
+    onset: (f64, f64),
+    /// The slots that a read takes.
+    each: f64,
+    /// The answers since the last were judged, and how long each took.
+    batch: Vec<(Answer, Duration)>,
+    judged: Instant,
+    /// When they were last in time, or the limit began.
+    timely: Instant,
+    /// When any one was. A queue starts short, so its first answers are.
+    quick: Option<Instant>,
+    /// How many cuts in a row seem to have been in vain.
+    doubts: u32,
+    last_answer: Instant,
+    cut: Instant,
+    resized: Instant,
+    /// When a read or a search was last held back.
+    pub needed: Instant,
+}
+
+impl Congestion {
+    pub fn new(now: Instant) -> Self {
+        let (usual, each, (slots, usual_pace, onset, batch)) = (FIRST_USUAL, 1.0, Default::default());
+        Self {
+            each,
+            slots,
+            usual,
+            usual_pace,
+            latency: usual,
+            onset,
+            batch,
+            judged: now,
+            timely: now,
+            quick: None,
+            doubts: 0,
+            last_answer: now,
+            cut: now,
+            resized: now,
+            needed: now,
+        }
+    }
+
+    /// How many reads may be in flight, and the time between two of them, if that is limited.
+    pub fn limit(&mut self, now: Instant) -> Option<(f64, Duration)> {
+        self.slots =
+            self.slots.filter(|_| now - self.last_answer < SILENCE && now - self.resized.max(self.needed) < UNUSED);
+        self.slots.map(|slots| (slots / self.each).max(LEAST)).map(|reads| (reads, self.latency.div_f64(reads)))
+    }
+
+    /// Notes an answer, after which so many reads are in flight, and so many wait.
+    pub fn answered(&mut self, answer: Answer, (in_flight, waiting): (usize, usize), now: Instant) {
+        if now - std::mem::replace(&mut self.last_answer, now) >= SILENCE {
+            (self.slots, self.usual_pace, self.judged) = (None, 0.0, now);
+            self.batch.clear();
+        }
+        // Those that were sent before a cut can't show what it did.
+        let took = now - answer.sent;
+        if took <= self.usual + LATE.1 {
+            self.quick = Some(now);
+        }
+        if answer.sent > self.cut {
+            self.batch.push((answer, took));
+        }
+        if [BATCH, TRICKLE].iter().any(|least| self.batch.len() >= least.0 && now - self.judged >= least.1) {
+            self.judge(in_flight as f64 * self.each, waiting as f64, now);
+            self.batch.clear();
+            self.judged = now;
+        }
+    }
+
+    fn judge(&mut self, held: f64, waiting: f64, now: Instant) {
+        let count = self.batch.len();
+        let latency = self.batch.select_nth_unstable_by_key(count * 3 / 4, |(_, took)| *took).1.1;
+        let mean = |of: fn(&Answer) -> usize| {
+            self.batch.iter().map(|(answer, _)| of(answer)).sum::<usize>() as f64 / count as f64
+        };
+        let (company, each) = (mean(|answer| answer.company), mean(|answer| answer.slots));
+        let (pace, kept) =
+            (company / latency.as_secs_f64().max(1e-3), (-(now - self.judged).div_duration_f64(MEMORY)).exp());
+        let allowed_by = |(times, more)| self.usual.mul_f64(times).max(self.usual + more);
+        let (allowed, aim) =
+            (allowed_by(if self.slots.is_some() { STILL_LATE } else { LATE }), allowed_by(STILL_LATE).mul_f64(CUT));
+        self.usual_pace += (pace - self.usual_pace) * (1.0 - kept * kept);
+        self.each = (self.each + each) / 2.0;
+        self.latency = (self.latency + latency.min(allowed)) / 2;
+        if latency <= allowed {
+            self.timely = now;
+            self.usual -= self.usual.saturating_sub(latency).mul_f64(1.0 - kept);
+            if now - self.resized >= latency && self.slots.is_some_and(|slots| company >= 0.75 * slots) {
+                let rounds = waiting * self.each / company;
+                let growth = 1.0 + GROWTH * rounds.min(MOST_ROUNDS);
+                (self.slots, self.resized) = (self.slots.map(|slots| slots * growth), now);
+            }
+            return;
+        }
+        // No read passes a queue quickly, unless that is just draining.
+        let is_scattered = self.batch.iter().any(|(_, took)| *took < allowed.min(latency / 3));
+        self.doubts =
+            if self.slots.is_some() && is_scattered && pace < FALLEN * self.onset.1 { self.doubts + 1 } else { 0 };
+        let is_only_slow = match self.slots {
+            None => {
+                pace < (if is_scattered { 1.0 } else { FALLEN }) * self.usual_pace
+                    || self.quick.is_none_or(|at| now - at > SILENCE)
+            }
+            Some(_) => self.doubts >= 2 || now - self.timely > IN_VAIN,
+        };
+        let fitting = (pace * aim.as_secs_f64()).max(LEAST);
+        if is_only_slow {
+            // The first of the slow answers are the least slow.
+            (self.usual, self.usual_pace) = (latency.mul_f64(1.5), pace);
+            (self.slots, self.resized) = (self.slots.map(|_| self.onset.0), now);
+        } else if self.slots.is_some() || held > fitting.max(ONSET) {
+            if self.slots.is_none() {
+                (self.onset, self.timely) = ((held, pace), now);
+            }
+            (self.slots, self.cut, self.resized) = (Some(fitting), now, now);
+        }
+    }
+}
