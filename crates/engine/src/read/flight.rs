@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
+    sync::{oneshot, watch},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -49,6 +49,7 @@ const GRACE: Duration = Duration::from_millis(200);
 /// Verified pages as stored, and the number of the first.
 pub(super) type Landed = (u64, Bytes);
 type Outcome = Option<Result<Landed, StoreError>>;
+type Call = oneshot::Sender<watch::Receiver<Outcome>>;
 
 /// An object that a read found missing or damaged. It may only have been replaced, or the store may have been wrong.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -76,6 +77,9 @@ pub(crate) struct Flights {
     pub counters: Counters,
     /// By object, first page and end.
     airborne: Mutex<BTreeMap<(u128, u64, u64), watch::Sender<Outcome>>>,
+    /// The reads that wait for a turn or for slots: the same, and a ticket.
+    standing_by: Mutex<BTreeMap<(u128, u64, u64, u64), Call>>,
+    tickets: AtomicU64,
     hedging: Mutex<Hedging>,
     pub allowance: Mutex<Allowance>,
     last_failure: Mutex<Option<(Instant, String)>>,
@@ -88,10 +92,21 @@ fn slots_for(run: &Run) -> usize {
 
 impl Flights {
     pub fn new(store: Store, slots: Size, cores: usize) -> Arc<Self> {
-        let (counters, airborne, last_failure, suspects) = Default::default();
+        let (counters, airborne, standing_by, tickets, last_failure, suspects) = Default::default();
         let (slots, hedging) = (Budget::new(slots), Mutex::new(Hedging::new()));
         let allowance = Mutex::new(Allowance::new(cores));
-        Arc::new(Self { store, slots, counters, airborne, hedging, allowance, last_failure, suspects })
+        Arc::new(Self {
+            store,
+            slots,
+            counters,
+            airborne,
+            standing_by,
+            tickets,
+            hedging,
+            allowance,
+            last_failure,
+            suspects,
+        })
     }
 
     pub fn take_suspects(&self) -> Vec<Suspect> {
@@ -122,15 +137,27 @@ impl Flights {
     ) -> Result<Landed, StoreError> {
         let mut flight = match self.join(&run) {
             Some(flight) => flight,
-            None => {
-                let turn = self.store.throttle.turn(account, slots_for(&run), is_urgent).await;
-                let slots = self.slots.acquire(account, slots_for(&run)).await;
-                self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, (turn, slots), is_urgent))
-            }
+            None => tokio::select! {
+                biased;
+                leave = async {
+                    let turn = self.store.throttle.turn(account, slots_for(&run), is_urgent).await;
+                    (turn, self.slots.acquire(account, slots_for(&run)).await)
+                } => self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, leave, is_urgent)),
+                flight = self.stand_by(&run) => flight,
+            },
         };
         let _served = account.enter(Phase::Served);
         let outcome = flight.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
         outcome.unwrap_or_else(|| Err(StoreError::stopping()))
+    }
+
+    /// Joins the first flight that is launched with these pages. It may well have landed before this read's turn comes.
+    async fn stand_by(&self, run: &Run) -> watch::Receiver<Outcome> {
+        let (call, called) = oneshot::channel();
+        let key = (run.id, run.pages.start, run.pages.end, self.tickets.fetch_add(1, Relaxed));
+        self.standing_by.lock().insert(key, call);
+        scopeguard::defer!(drop(self.standing_by.lock().remove(&key)));
+        called.await.expect("a call is dropped only once it is made, or with this future")
     }
 
     fn join(&self, run: &Run) -> Option<watch::Receiver<Outcome>> {
@@ -153,6 +180,11 @@ impl Flights {
         match self.airborne.lock().entry(key) {
             Entry::Occupied(rival) => return rival.get().subscribe(),
             Entry::Vacant(place) => _ = place.insert(sender.clone()),
+        }
+        let (first, last) = ((run.id, run.pages.start, 0, 0), (run.id, run.pages.end, 0, 0));
+        for (_, call) in self.standing_by.lock().extract_if(first..last, |key, _| key.2 <= run.pages.end) {
+            self.counters.shared.fetch_add(1, Relaxed);
+            call.send(sender.subscribe()).ok();
         }
         let (flights, for_copy) =
             (self.clone(), is_urgent.then(|| self.slots_for_copy(&account, &run, &slots)).flatten());
@@ -249,6 +281,11 @@ impl Flights {
             sent = Instant::now();
             next = sent + delay;
         }
+    }
+
+    /// Whether reads are being answered, and take turns because they would queue on the way.
+    pub fn is_congested(&self) -> bool {
+        self.store.throttle.is_congested()
     }
 
     /// Whether a request that is late may be sent again now. If so, that is paid for.

@@ -232,9 +232,7 @@ impl Read {
         let runs: Vec<_> = from_store.chain(on_disk.into_iter().map(|(run, slot)| (run, Some(slot)))).collect();
         let mut arrivals = stream::iter(runs).map(|(run, slot)| self.obtain(run, slot)).buffer_unordered(WIDEST_READ);
         let mut used_store = false;
-        while let Some(arrival) =
-            timeout(patience, arrivals.next()).await.map_err(|_| self.reader.flights.trouble(start))?
-        {
+        while let Some(arrival) = self.unless_stalled(start, patience, arrivals.next()).await? {
             let Arrival { pages, first, stored, from_store } = arrival?;
             let source = if from_store { &self.reader.sources.store } else { &self.reader.sources.disk };
             self.deliver(gather, pages, (first, &stored), source);
@@ -245,6 +243,25 @@ impl Read {
             self.account.record(|stats| stats.read_rounds = stats.read_rounds.max(round));
         }
         Ok(())
+    }
+
+    /// While the store answers and reads take turns, a wait says nothing about it, and only the request's deadline ends that.
+    async fn unless_stalled<F: Future>(
+        &self,
+        start: Instant,
+        mut patience: Duration,
+        next: F,
+    ) -> Result<F::Output, StoreError> {
+        let mut next = std::pin::pin!(next);
+        loop {
+            if let Ok(arrival) = timeout(patience, &mut next).await {
+                return Ok(arrival);
+            }
+            patience = self.account.deadline().at().saturating_duration_since(Instant::now());
+            if patience.is_zero() || !self.reader.flights.is_congested() {
+                return Err(self.reader.flights.trouble(start));
+            }
+        }
     }
 
     /// Holds back a long request's reads while its team has more to compute than the pool can get through. What they

@@ -269,6 +269,19 @@ async fn a_quiet_team_is_served_beside_a_flood_that_has_the_store_throttling() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_the_same_pages_share_one_request() {
+    let cluster = Cluster::new(1, 4, 200.0, Keeping::Slowly(0.1)).await;
+    let (work, page) = (cluster.nodes[0].work(1, Class::Upkeep), PAGE as u64);
+    let read = async |at: u64| work.read(1, PAGES * page, &[at * page..at * page + 1], Reuse::Never).await.unwrap();
+    let taken = || cluster.counts[0].load(Relaxed) - cluster.counts[1].load(Relaxed);
+    join_all((0..200).map(read)).await;
+    assert!(cluster.nodes[0].store().is_pushing_back());
+    let before = taken();
+    join_all((0..600).map(|number| read(number % 200))).await;
+    assert!(taken() - before < 210, "{}", taken() - before);
+}
+
+#[tokio::test(start_paused = true)]
 async fn chance_failures_hold_nothing_back() {
     let cluster = Cluster::new(1, 56, 1e9, Keeping::Slowly(1.0)).await;
     for search in 0..100 {

@@ -104,6 +104,10 @@ impl Throttle {
         self.state.lock().limit(Instant::now()).is_some()
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.state.lock().congestion.limit(Instant::now()).is_some()
+    }
+
     /// Waits until a read that takes so many slots may be sent.
     pub async fn turn(self: &Arc<Self>, account: &Arc<Account>, slots: usize, is_urgent: bool) -> Turn {
         let is_on = {
