@@ -14,7 +14,9 @@ pub enum Share {
     Parts,
     /// The most that a part can add to a tail, until the tail has been weighed.
     Indexing,
-    /// Searches' results, and their replies to clients.
+    /// Chunks of traces and long replies, which are held for as long as their clients take to read them.
+    Downloads,
+    /// Searches' results, and their replies while those are made.
     Search,
     /// Copies of marks on their way to searchers.
     Marks,
@@ -35,9 +37,9 @@ pub enum Share {
 }
 
 impl Share {
-    pub(crate) const ALL: [Share; 12] = {
+    pub(crate) const ALL: [Share; 13] = {
         use Share::*;
-        [Ingest, Parts, Indexing, Search, Marks, Replies, Steps, Upkeep, Tails, Ledger, Calls, Unreserved]
+        [Ingest, Parts, Indexing, Downloads, Search, Marks, Replies, Steps, Upkeep, Tails, Ledger, Calls, Unreserved]
     };
 
     /// Its name in metrics.
@@ -46,6 +48,7 @@ impl Share {
             Share::Ingest => "ingest_bytes",
             Share::Parts => "part_bytes",
             Share::Indexing => "indexing_bytes",
+            Share::Downloads => "download_bytes",
             Share::Search => "search_bytes",
             Share::Marks => "mark_bytes",
             Share::Replies => "reply_bytes",
@@ -78,10 +81,12 @@ pub struct Shares {
     /// The most that one step, seal or merge can have, by borrowing what its share lacks.
     pub largest: usize,
     /// For single steps of searches and of ingest, such as the search of one segment.
-    /// Headroom for quiet teams comes on top, here and in the next two.
+    /// Headroom for quiet teams comes on top, here and in the next three.
     pub steps: usize,
     /// For searches' results and replies.
     pub search: usize,
+    /// For what clients are reading. One team that is slow with the largest span leaves room for another's.
+    pub downloads: usize,
     /// For ingest requests. The largest request fits with 30% to spare.
     pub ingest: usize,
     /// What sealing and compaction can always have. Only they free tails, so nothing else may take their memory.
@@ -108,6 +113,7 @@ impl Shares {
             largest: limit / 5 * 2,
             steps: part(136, 9),
             search: part(59, 8),
+            downloads: part(260, 8),
             ingest: part(333, 8),
             upkeep: part(144, 20),
             sealing: part(58, 8),
@@ -124,6 +130,7 @@ impl Shares {
             Share::Parts => (self.ingest / 5, self.ingest / 21),
             Share::Indexing => (self.tails, self.tails / 2),
             Share::Search | Share::Replies => (self.search, self.search / 5),
+            Share::Downloads => (self.downloads, self.search / 5),
             Share::Marks => (self.search / 5, 0),
             Share::Steps => (self.steps, self.steps / 8),
             Share::Upkeep => (self.sealing + self.merging, 0),
@@ -132,7 +139,11 @@ impl Shares {
             Share::Calls | Share::Unreserved => (0, 0),
         };
         // A slow client holds memory for seconds, so others can't count on a busy team's coming free.
-        let heavy = if matches!(share, Share::Ingest | Share::Search) { main / 4 * 3 } else { usize::MAX };
+        let heavy = match share {
+            Share::Ingest | Share::Search => main / 4 * 3,
+            Share::Downloads => (main / 4).max(self.search / 4 * 3),
+            _ => usize::MAX,
+        };
         Size { main, headroom, light: headroom / 2, heavy }
     }
 
@@ -143,6 +154,7 @@ impl Shares {
         match share {
             Share::Ingest => main / 16,
             Share::Search | Share::Replies | Share::Steps => main / 4,
+            Share::Downloads => self.search / 4,
             Share::Upkeep => self.upkeep,
             _ => main,
         }

@@ -1,11 +1,13 @@
 //! Reads a whole trace of any size from one snapshot, in chunks, a few ahead of the client.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tidewrack_engine::{Permit, Share, Work};
 use tidewrack_index::{Filter, Hit, Order, Search};
 use tidewrack_spans::{SpanId, SpanKey, TraceId, otlp::Span, query::Query};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -27,6 +29,11 @@ const PAGE: usize = 8_192;
 const CHUNK_BYTES: u64 = 4 << 20;
 /// Chunks under way at once, if there is memory to spare. Each takes one or two store reads' time.
 const AHEAD: usize = 8;
+/// No more is fetched than the client reads in this time, though a chunk may always be so large.
+const LEAD: Duration = Duration::from_secs(1);
+const SMALL_CHUNK_BYTES: u64 = 256 << 10;
+/// A chunk that its client has not come to in this time gives its memory back, and is fetched again.
+const KEPT: Duration = Duration::from_secs(3);
 /// What a span takes beside its bytes.
 const SPAN_MEMORY: u64 = 512;
 
@@ -40,7 +47,10 @@ pub struct TraceReader {
     /// Hits that are located but not yet asked for, and the key after which to locate more, unless there are no more.
     located: VecDeque<(u32, Hit)>,
     more: Option<Option<SpanKey>>,
-    fetching: VecDeque<AbortOnDropHandle<Outcome<TraceChunk>>>,
+    fetching: VecDeque<AbortOnDropHandle<Outcome<Fetched>>>,
+    /// How many bytes to have under way, and the size of the last chunk with the time that it was delivered.
+    lead: u64,
+    handed: Option<(u64, Instant)>,
     delivered: Option<SpanKey>,
     /// Spans have been deleted or have expired since the first were delivered, and perhaps this trace's.
     is_doubted: bool,
@@ -61,13 +71,13 @@ impl Reading {
         span: Option<SpanId>,
     ) -> Result<TraceReader> {
         let filter = Filter { trace: Some(trace), span, ..Filter::default() };
-        let snapshot = work.within(Snapshot::take(self, caller, work, None)).await??;
+        let snapshot = work.within(Snapshot::take(self, caller, &work.without_place(), None)).await??;
         Ok(TraceReader::new(snapshot, Query::And(Vec::new()), filter, Box::new(|_| ())))
     }
 
     /// See [`Node::read_unsealed`](crate::Node::read_unsealed).
     pub async fn read_unsealed(self: &Arc<Self>, caller: &Caller, work: &Work) -> Result<TraceReader> {
-        let snapshot = work.within(Snapshot::take(self, caller, work, None)).await??.unsealed();
+        let snapshot = work.within(Snapshot::take(self, caller, &work.without_place(), None)).await??.unsealed();
         Ok(TraceReader::new(snapshot, Query::And(Vec::new()), Filter::default(), Box::new(|_| ())))
     }
 }
@@ -80,6 +90,8 @@ impl TraceReader {
             located: VecDeque::new(),
             more: Some(None),
             fetching: VecDeque::new(),
+            lead: CHUNK_BYTES * AHEAD as u64,
+            handed: None,
             delivered: None,
             is_doubted: false,
             origins: None,
@@ -102,6 +114,10 @@ impl TraceReader {
     /// The next spans, or `None` at the end of the trace.
     pub async fn next(&mut self) -> Result<Option<TraceChunk>> {
         let work = self.resume();
+        if let Some((bytes, at)) = self.handed.take() {
+            let read = (bytes as f64 * LEAD.div_duration_f64(at.elapsed().max(Duration::from_micros(1)))) as u64;
+            self.lead = read.max(SMALL_CHUNK_BYTES);
+        }
         let chunk = async {
             for replans in 0.. {
                 match self.fetch_next().await {
@@ -114,6 +130,7 @@ impl TraceReader {
         let chunk = work.within(chunk).await??;
         chunk.iter().for_each(|chunk| self.follow(&chunk.spans));
         self.deliver(chunk.as_ref().and_then(|chunk| Some(chunk.spans.last()?.key)));
+        self.handed = chunk.as_ref().map(|chunk| (chunk.permit.bytes() as u64 / 2, Instant::now()));
         Ok(chunk)
     }
 
@@ -218,13 +235,18 @@ impl TraceReader {
                     (self.origins, self.most) = (None, self.most.div_ceil(8));
                     self.go_back();
                 }
-                chunk => return chunk,
+                Ok(Some(fetched)) => match fetched.take() {
+                    None => self.go_back(),
+                    chunk => return Ok(chunk),
+                },
+                ended => return ended.map(|_| None),
             }
         }
     }
 
-    async fn fetch_ahead(&mut self) -> Outcome<Option<TraceChunk>> {
+    async fn fetch_ahead(&mut self) -> Outcome<Option<Fetched>> {
         let ahead = if self.origins.is_some_and(|bytes| bytes as u64 <= CHUNK_BYTES) { AHEAD } else { 1 };
+        let (ahead, largest) = (ahead.min((self.lead / CHUNK_BYTES).max(1) as usize), self.lead.min(CHUNK_BYTES));
         while self.fetching.len() < ahead {
             while self.located.is_empty() && self.more.is_some() {
                 self.locate().await?;
@@ -236,12 +258,12 @@ impl TraceReader {
             while let Some((_, hit)) = self
                 .located
                 .get(count)
-                .filter(|(_, hit)| count == 0 || count < self.most && bytes + hit.size <= CHUNK_BYTES)
+                .filter(|(_, hit)| count == 0 || count < self.most && bytes + hit.size <= largest)
             {
                 (count, bytes) = (count + 1, bytes + hit.size + SPAN_MEMORY);
             }
             // Only the chunk that is needed next waits for memory, so a reader never waits while it holds some.
-            let reserve = self.snapshot.work.reserve_from(Share::Search, 2 * bytes as usize);
+            let reserve = self.snapshot.work.reserve_from(Share::Downloads, 2 * bytes as usize);
             let permit = if self.fetching.is_empty() {
                 Some(reserve.await?)
             } else {
@@ -258,9 +280,28 @@ impl TraceReader {
     }
 }
 
-async fn fetch(snapshot: Arc<Snapshot>, hits: Vec<(u32, Hit)>, permit: Permit) -> Outcome<TraceChunk> {
+/// A chunk that waits for its client, for as long as it is [`KEPT`].
+struct Fetched {
+    chunk: Arc<Mutex<Option<TraceChunk>>>,
+    _expiry: AbortOnDropHandle<()>,
+}
+
+impl Fetched {
+    fn new(chunk: TraceChunk) -> Self {
+        let chunk = Arc::new(Mutex::new(Some(chunk)));
+        let kept = chunk.clone();
+        let expiry = tokio::spawn(sleep(KEPT).map(move |()| drop(kept.lock().take())));
+        Self { chunk, _expiry: AbortOnDropHandle::new(expiry) }
+    }
+
+    fn take(self) -> Option<TraceChunk> {
+        self.chunk.lock().take()
+    }
+}
+
+async fn fetch(snapshot: Arc<Snapshot>, hits: Vec<(u32, Hit)>, permit: Permit) -> Outcome<Fetched> {
     let mut spans = snapshot.scatter_hits(Operation::Spans, &Vec::from_iter(&hits)).await?.spans;
     spans.sort_unstable_by_key(|span| span.key);
     let complete = spans.iter().map(|span| span.key).eq(hits.iter().map(|(_, hit)| hit.key));
-    if complete { Ok(TraceChunk { spans, permit }) } else { Err(Fault::garbled()) }
+    if complete { Ok(Fetched::new(TraceChunk { spans, permit })) } else { Err(Fault::garbled()) }
 }

@@ -1,6 +1,6 @@
 //! Replies that may be large: encoded on the CPU pool, and counted against memory until the client has them.
 
-use std::io;
+use std::{io, time::Duration};
 
 use axum::{
     body::Body,
@@ -9,9 +9,14 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use serde::Serialize;
-use tidewrack_engine::Work;
-use tokio::{sync::mpsc, task::JoinError};
+use tidewrack_engine::{Share, Work};
+use tokio::{
+    sync::mpsc,
+    task::JoinError,
+    time::{Instant, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -24,6 +29,9 @@ pub const PROTOBUF: &str = "application/x-protobuf";
 
 /// A stream is sent in parts of about this size.
 pub const PART: usize = 2 * QUANTUM;
+
+/// A stream that has waited this long in all for its client gives up its place at the door. Its memory still bounds it.
+const SLOW_CLIENT: Duration = Duration::from_secs(1);
 
 /// Encodes a value that takes about `size` bytes of memory.
 pub async fn encode<T: Serialize + Send + 'static>(work: &Work, size: usize, value: T) -> Result<Bytes> {
@@ -40,7 +48,9 @@ pub async fn encode<T: Serialize + Send + 'static>(work: &Work, size: usize, val
         let mut bytes = Vec::with_capacity(len);
         serde_json::to_writer(&mut bytes, &value).map_err(Error::unavailable)?;
         drop(value);
-        Ok(hold.cover(bytes))
+        // The client may be slow, and other searches should not wait for it.
+        let download = inner.reserve_from(Share::Downloads, len).now_or_never().and_then(|got| got.ok());
+        Ok(download.unwrap_or(hold).cover(bytes))
     });
     tokio::select! {
         biased;
@@ -73,12 +83,23 @@ pub fn json_len(value: &impl Serialize) -> usize {
 }
 
 /// Where the producer of a streamed reply puts its parts.
-pub struct Parts(mpsc::Sender<Bytes>);
+pub struct Parts {
+    sender: mpsc::Sender<Bytes>,
+    /// The request's place, and how much longer it may be kept waiting with that.
+    place: Mutex<Option<(Work, Duration)>>,
+}
 
 impl Parts {
     /// Waits until the client has taken the parts before.
     pub async fn send(&self, part: impl Into<Bytes>) -> Result<()> {
-        self.0.send(part.into()).await.map_err(|_| Error::unavailable("the client has left"))
+        let place = self.place.lock().take();
+        if let Some((work, left)) = place {
+            let since = Instant::now();
+            if timeout(left, self.sender.reserve()).await.is_ok() {
+                *self.place.lock() = Some((work, left.saturating_sub(since.elapsed())));
+            }
+        }
+        self.sender.send(part.into()).await.map_err(|_| Error::unavailable("the client has left"))
     }
 }
 
@@ -88,7 +109,8 @@ where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     let (sender, mut receiver) = mpsc::channel(1);
-    let producer = produce(Parts(sender));
+    let (place, work) = (Mutex::new(Some((work.clone(), SLOW_CLIENT))), { work }.without_place());
+    let producer = produce(Parts { sender, place });
     // A task of its own, since a client that doesn't read leaves the body unpolled.
     let produced = AbortOnDropHandle::new(tokio::spawn(async move {
         tokio::select! {

@@ -177,7 +177,7 @@ async fn whole_outline(team: &Team, trace: TraceId) -> Result<Response> {
             spans = outlined(&work, reader.next_hits().await?).await;
         }
     };
-    Ok(reply::streamed(work.clone(), JSON, |parts| send(work, parts)))
+    Ok(reply::streamed(work.clone(), JSON, |parts| send(work.without_place(), parts)))
 }
 
 /// Starts reading a trace or span, and gets its first chunk.
