@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Fewer quick searches than this at once are not what keeps the store busy.
-const FEW_SEARCHES: usize = 4;
+const FEW_SEARCHES: usize = 8;
 
 /// What a node may use.
 #[derive(Debug, Clone, PartialEq, Eq)]
