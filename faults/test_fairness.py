@@ -1,5 +1,8 @@
 """One team's load costs other teams little, and a burst is served at the pace of its bottleneck."""
 
+import contextlib
+import functools
+import http.client
 import itertools
 import os
 import random
@@ -11,14 +14,13 @@ from collections import deque
 import pytest
 
 from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes
-from rig.client import PROTOBUF, raw_post
+from rig.client import PROTOBUF, open_trace, raw_post
 from rig.load import Quiet, expect_within_2x, flood
 from rig.otlp import prose, random_ids, request, span
 
 MARK = 0x1122334455667788
 
 
-@bug(80)
 @takes(80, cores=4)
 def test_a_burst_that_fills_the_link_to_the_store_is_answered(network, rig):
     """600 searches come within 3 s, obey their hints, and give up after 30 s. The link carries 25 MB/s."""
@@ -124,10 +126,9 @@ def test_a_flood_of_repeated_text_does_not_slow_other_teams(rig):
     expect_within_2x(rig, site, with_new_ids(site, [span(MARK, i, {"text": text}) for i in range(1, 21)]), 96, onset=4)
 
 
-@bug(84)
 @takes(60, cores=3)
 def test_a_slow_download_gets_no_reads_of_other_teams_refused(rig):
-    """A client takes a trace of 150 MB at 1 MB/s, and its reader keeps the memory of the chunks that it has fetched."""
+    """A client takes a trace of 150 MB at 1 MB/s."""
     site = rig.cluster()
     slow, other, node, text = site.team("slow"), site.team("other"), site.at(0), prose(8000)
     for first in range(0, 3000, 100):
@@ -167,6 +168,31 @@ def test_a_slow_download_gets_no_reads_of_other_teams_refused(rig):
     time.sleep(10)
     refused = refused_three_times()
     expect(not refused, f"beside the download, another team was refused at every try: {refused}")
+
+
+@takes(40, cores=3)
+def test_slow_downloads_keep_neither_their_places_nor_the_room_for_a_giant_span(rig):
+    """One team has twenty slow clients, and another has one whose span takes 120 MB to hold."""
+    site = rig.single()
+    many, giant, other = site.teams(3)
+    site.put(many, [span(7, i + 1, {"text": f"{i} {'x' * 50_000}"}) for i in range(600)])
+    site.put(giant, [span(7, 1, {"text": "x" * 60_000_000})])
+    site.put(other, [span(1, 1, {"text": "x" * 20_000_000})])
+    site.flush()
+
+    def download(reply):
+        with contextlib.suppress(OSError, ValueError, AttributeError, http.client.HTTPException):
+            while data := reply.read(16384):
+                time.sleep(len(data) / 1_000_000)
+
+    for key in [giant, *[many] * 20]:
+        reply = rig.enter_context(open_trace(site.port(0), key, 7))
+        background(functools.partial(download, reply))
+        time.sleep(0.3)
+    time.sleep(3)
+    places = site.metric('tidewrack_budget_used{budget="scan_places"}')
+    read = site.trace(other, 1, seconds=6)
+    expect(read.ok and places == 0, f"they kept {places:.0f} places, and another team's trace got {read.status}")
 
 
 @takes(60, cores=4)

@@ -57,5 +57,3 @@ parts are smaller and each visits every row. The largest peak was 603 MiB, with 
 - A first step is not cut up ahead of time. If a segment is merged away before a long one reaches it, that step is taken again. Searchers
   count their smallest sources first to make this rare. A deletion or an expiry together with a move starts the whole request again, which is common for a team that has a retention.
 - The pace that refuses a scan early is judged for each step and for each set of windows, not over all the scans of one request.
-- The simulated burst on a throttled store is near its limit of 11.7 s: over 18 seeds it takes 10.0-12.0 s, with a mean of 10.9-11.1 s whether or
-  not counts take small sources first. So a change that only shifts its timers can fail it.

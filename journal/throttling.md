@@ -70,3 +70,12 @@ about ten. So the throttle has its own test before the door. Its hints are short
 
 A store that refuses a fifth of reads at random can't be told from one that many nodes overload, and gets small windows. At the usual 0.3% no
 window opens. Without a window a read takes one more lock five times.
+
+## Why a burst passed on only some seeds
+
+The simulation's burst took 10.5-12.0 s over ten seeds, against a limit of 11.7. The store was busy throughout, but took 2,050 reads where an open one took 1,740.
+A flight could be joined only while it was in the air, so two reads of the same pages that waited for turns were each sent. A read that waits now joins
+any flight that is launched with its pages: 9.5-9.9 s over twelve seeds. `reads_that_wait_for_the_same_pages_share_one_request` tests it.
+
+The intake also raised its price for a backlog that was there before it had let anyone in. It now waits until that has gone, which took the store that counts by
+the second from 1.38 to 1.26 at a half. The tables above are from before both changes.
