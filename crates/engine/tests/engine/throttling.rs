@@ -13,7 +13,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
-use tidewrack_engine::{Class, Engine, Late, Limits, PAGE, Reuse, Store, StoreError};
+use tidewrack_engine::{Class, Engine, Late, Limits, PAGE, Reuse, Store, StoreError, Work};
 use tokio::time::{Instant, sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,6 +29,11 @@ const BURST: Duration = Duration::from_secs(3);
 
 fn draw(of: impl std::hash::Hash) -> u64 {
     xxh3_64(&std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), of).to_le_bytes())
+}
+
+async fn read_page(work: &Work, page: u64) -> Result<(), StoreError> {
+    let start = page * PAGE as u64;
+    work.read(1, PAGES * PAGE as u64, std::slice::from_ref(&(start..start + 1)), Reuse::Never).await.map(drop)
 }
 
 /// How a store keeps to its limit.
@@ -123,10 +128,7 @@ impl Cluster {
             |late| if let Late::Overloaded(refusal) = late { refusal.retry_after } else { Duration::from_secs(1) };
         let part = async |node: &Engine, reads: u64| {
             let part = node.work(team, Class::Search).inherit(work.past());
-            let read = async |_| {
-                let start = self.reads.fetch_add(1, Relaxed) % PAGES * PAGE as u64;
-                part.read(1, PAGES * PAGE as u64, std::slice::from_ref(&(start..start + 1)), Reuse::Never).await
-            };
+            let read = async |_| read_page(&part, self.reads.fetch_add(1, Relaxed) % PAGES).await;
             let read = part.within(try_join_all((0..reads).map(read))).await.map_err(hint)?;
             work.charge_remote(part.stats());
             read.map_err(|_| Duration::from_secs(1))
@@ -217,8 +219,8 @@ async fn a_crowd_that_fills_the_link_takes_little_longer_than_its_reads_need() {
 async fn one_long_request_that_fills_the_link_is_finished_and_gets_no_search_refused() {
     for (class, team) in [(Class::Search, 1), (Class::Search, 2), (Class::Upkeep, 1)] {
         let cluster = Cluster::new(1, 4, 300.0, Keeping::Queuing).await;
-        let (long, page) = (cluster.nodes[0].work(team, class), PAGE as u64);
-        let read = async |at: u64| long.read(1, PAGES * page, &[at * page..at * page + 1], Reuse::Never).await;
+        let long = cluster.nodes[0].work(team, class);
+        let read = |at| read_page(&long, at);
         let reads = futures::stream::iter((0..PAGES).rev()).map(read).buffer_unordered(512);
         let quick = join_all((0..20).map(async |number| {
             sleep(Duration::from_millis(3_000 + 400 * number)).await;
@@ -271,8 +273,8 @@ async fn a_quiet_team_is_served_beside_a_flood_that_has_the_store_throttling() {
 #[tokio::test(start_paused = true)]
 async fn reads_that_wait_for_the_same_pages_share_one_request() {
     let cluster = Cluster::new(1, 4, 200.0, Keeping::Slowly(0.1)).await;
-    let (work, page) = (cluster.nodes[0].work(1, Class::Upkeep), PAGE as u64);
-    let read = async |at: u64| work.read(1, PAGES * page, &[at * page..at * page + 1], Reuse::Never).await.unwrap();
+    let work = cluster.nodes[0].work(1, Class::Upkeep);
+    let read = async |at: u64| read_page(&work, at).await.unwrap();
     let taken = || cluster.counts[0].load(Relaxed) - cluster.counts[1].load(Relaxed);
     join_all((0..200).map(read)).await;
     assert!(cluster.nodes[0].store().is_pushing_back());

@@ -126,15 +126,16 @@ fn all_that_a_request_held_is_free_once_its_client_leaves() {
     let spans = (1..=40).map(|number| protobuf_span(1, number, BytesValue(vec![number as u8; 1 << 20])));
     assert_eq!(team.export(PROTOBUF, "identity", protobuf_request(spans.collect()).encode_to_vec()).status, 200);
     let used = |name: &str| cluster.metric(&format!(r#"tidewrack_budget_used{{budget="{name}"}}"#));
-    let budgets = || ["scan_places", "search_bytes", "ingest_places", "ingest_bytes"].map(used);
+    let budgets = || ["download_bytes", "ingest_places", "ingest_bytes", "scan_places", "search_bytes"].map(used);
     let stalled_before = cluster.metric("tidewrack_http_stalled_total");
 
     let download = team.raw(&format!("GET {}", trace_path(1)), "");
     let mut upload = team.raw("POST /v1/traces", &format!("content-type: {PROTOBUF}\r\ncontent-length: 900000\r\n"));
     upload.send([0; 1000]);
-    eventually("both to hold something", || budgets().iter().all(|&used| used > 0.0).then_some(()));
+    // A download that is not read keeps its place for only a second.
+    eventually("both to hold something", || budgets()[..3].iter().all(|&used| used > 0.0).then_some(()));
     drop((download, upload));
-    eventually("all to be free", || (budgets() == [0.0; 4]).then_some(()));
+    eventually("all to be free", || (budgets() == [0.0; 5]).then_some(()));
     assert_eq!(cluster.metric("tidewrack_http_stalled_total"), stalled_before, "it took a timeout");
 }
 
