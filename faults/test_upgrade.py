@@ -4,7 +4,7 @@ import shutil
 from contextlib import closing
 from pathlib import Path
 
-from rig import bug, expect, takes
+from rig import expect, takes
 from rig.otlp import span
 from rig.proxies import HOLD, StoreProxy
 
@@ -26,7 +26,6 @@ def write_sample(rig, binary):
     (SAMPLE / "api-key").write_text(key)
 
 
-@bug(89, strict=True)
 @takes(30)
 def test_text_is_searched_before_the_segments_of_the_first_release_are_rewritten(rig):
     """The rewrite takes hours for a terabyte. Here the store holds back its upload instead."""

@@ -63,7 +63,7 @@ impl Source<'_> {
             }
             pause().await;
         }
-        with_reader!(self, io, |reader| search::search(reader, &*self.updated(reader, search)?, &gate).await)
+        with_reader!(self, io, |reader| search::search(reader, &self.updated(reader, search), &gate).await)
     }
 
     /// The snippets of each place. The places come from a search of this source with the same query.

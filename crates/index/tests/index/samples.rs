@@ -117,7 +117,7 @@ fn a_version_1_segment_opens_and_is_rewritten_but_never_merged() {
 }
 
 #[test]
-fn a_large_version_1_segment_refuses_only_what_needs_its_words() {
+fn a_large_version_1_segment_is_searched_by_its_words() {
     let (shelf, mut segment) = (Shelf::default(), record(SEGMENT_RECORD));
     shelf.put(segment.object.id, Bytes::from_static(SEGMENT));
     segment.input_bytes = 1 << 30;
@@ -126,7 +126,8 @@ fn a_large_version_1_segment_refuses_only_what_needs_its_words() {
         shelf.run(Source::Segment(&segment).search(&shelf, &search, &everything())).map(|found| found.hits.len())
     };
     assert_eq!(ask(""), Ok(3));
-    assert!(matches!(ask("NOT café"), Err(Error::Unavailable(cause)) if cause.contains("indexed anew")));
+    let (with, without) = (ask("café").unwrap(), ask("NOT café").unwrap());
+    assert!(with > 0 && with + without == 3, "{with} {without}");
 }
 
 #[test]
