@@ -105,7 +105,10 @@ where
         match step_unless(heavy, work, operation(Arc::new(reader))).await {
             Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),
             Err(index::Error::Outgrown(needed)) => {
-                let cause = format!("one step of this takes {} MiB, more than --memory-limit allows", needed >> 20);
+                let mut cause = format!("one step of this takes {} MiB, more than --memory-limit allows", needed >> 20);
+                if is_search {
+                    cause += "; use fewer conditions, narrow it with start and end or a rarer word, or ask for less";
+                }
                 return Err(Error::Invalid(cause).into());
             }
             outcome => return Ok(outcome?),

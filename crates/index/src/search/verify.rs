@@ -9,11 +9,11 @@ use super::recipes::Recipes;
 use super::round::{Place, Round, Spending, Tried};
 use super::slots::Slot;
 use super::{Blocks, Check, Findings, List, Reader, union};
-use crate::Result;
 use crate::budget::{Claim, Pace, sort, together};
 use crate::recipe::Owner;
 use crate::term::coalesce;
 use crate::threshold::Threshold;
+use crate::{Error, Result};
 
 /// How many of an owner's candidates the first pass tries, if there are many and each may cost a read. The first one
 /// is nearly always a match.
@@ -38,6 +38,8 @@ struct Settling<'a, 'f, R: Reader> {
     /// One for each leaf.
     rounds: Vec<Round>,
     spending: Spending<'a, R::Io>,
+    /// How many leaves make their checks together. Each may hold megabytes of text, so they are fewer once memory has run out.
+    at_once: usize,
 }
 
 /// Leaves no leaf unsure of these slots.
@@ -56,7 +58,8 @@ pub(super) async fn settle<R: Reader>(
         spending.pace.spent(5 * plan.leaves.len()).await;
     }
     let rounds = plan.leaves.iter().map(|_| Round::default()).collect();
-    let (mut settling, mut recipes) = (Settling { reader, plan, findings, rounds, spending }, Recipes::new(&owners));
+    let mut settling = Settling { reader, plan, findings, rounds, spending, at_once: usize::MAX };
+    let mut recipes = Recipes::new(&owners);
     while let Some(group) = recipes.next(reader).await? {
         let tried = group.recipes.iter().map(|(at, runs)| Tried { slot: slots[*at], owner: owners[*at], runs });
         settling.group(&Vec::from_iter(tried)).await?;
@@ -139,14 +142,22 @@ impl<R: Reader> Settling<'_, '_, R> {
 
     /// Makes the checks of all leaves together, and notes what they show.
     async fn end_round(&mut self) -> Result<()> {
-        let Settling { reader, plan, findings, rounds, spending } = self;
+        let Settling { reader, plan, findings, rounds, spending, at_once } = self;
         let busy = Vec::from_iter((0..rounds.len()).filter(|&leaf| !rounds[leaf].is_empty()));
-        let answers = (0..busy.len()).map(|at| {
-            let leaf = busy[at];
-            let proof = findings.leaves[leaf].candidates.proof;
-            answer(*reader, &findings.postings, &plan.leaves[leaf], proof, &rounds[leaf])
-        });
-        let answers = together(reader.io(), answers).await?;
+        let mut answers = Vec::new();
+        while answers.len() < busy.len() {
+            let leaves = (answers.len()..busy.len()).take(*at_once);
+            let count = leaves.len();
+            let some = leaves.map(|at| {
+                let leaf = busy[at];
+                let proof = findings.leaves[leaf].candidates.proof;
+                answer(*reader, &findings.postings, &plan.leaves[leaf], proof, &rounds[leaf])
+            });
+            match together(reader.io(), some).await {
+                Err(Error::Outgrown(_)) if count > 1 => *at_once = count.div_ceil(8),
+                some => answers.extend(some?),
+            }
+        }
         for (leaf, holds) in busy.into_iter().zip(answers) {
             let round = std::mem::take(&mut rounds[leaf]);
             for attempt in round.matches(&holds) {

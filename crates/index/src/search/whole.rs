@@ -5,9 +5,9 @@ use tidewrack_spans::query::{Fields, Picked, Picker};
 
 use super::Reader;
 use super::fetch::messages;
-use crate::Result;
 use crate::budget::{Claim, Pace};
 use crate::recipe::{Owner, Run, SKELETON};
+use crate::{Error, Result};
 
 /// About how many bytes of messages are in memory together.
 const GROUP_BYTES: usize = 16 << 20;
@@ -91,15 +91,24 @@ impl Whole {
         visitor: &mut impl Visitor,
     ) -> Result<Vec<usize>> {
         let (mut index, mut pace, mut lacking) = (0, Pace::default(), Vec::new());
+        // Sizes are guessed from tokens, of which a large value may have few. A group that does not fit makes the rest smaller.
+        let mut most = usize::MAX;
         while let Some(((first, size), later)) = self.0[index..].split_first() {
             let mut bytes = *size;
-            let fitting = later.iter().take_while(|(_, size)| {
+            let fitting = later.iter().take(most - 1).take_while(|(_, size)| {
                 bytes += size;
                 bytes <= GROUP_BYTES
             });
             let owners: Vec<Owner> = std::iter::once(*first).chain(fitting.map(|(owner, _)| *owner)).collect();
             let (mut claim, mut picking) = (Claim::empty(reader.io()), Claim::empty(reader.io()));
-            for (owner, message) in owners.iter().zip(messages(reader, &owners, &mut claim).await?) {
+            let messages = match messages(reader, &owners, &mut claim).await {
+                Err(Error::Outgrown(_)) if owners.len() > 1 => {
+                    most = owners.len().div_ceil(8);
+                    continue;
+                }
+                messages => messages?,
+            };
+            for (owner, message) in owners.iter().zip(messages) {
                 let (span, origin);
                 let mut picker = if let Owner::Span(_) = owner {
                     span = message.into_span(Default::default())?;

@@ -339,6 +339,24 @@ fn a_merge_reads_in_large_ranges() {
 }
 
 #[test]
+fn spans_and_branches_that_do_not_fit_in_memory_together_are_read_in_turn() {
+    let shelf = Shelf::default();
+    // They have so few tokens that they are taken to be small.
+    let answer = |start: u64| {
+        let output = format!("a0 a1 a2 a3 a4 a5 a6 a7 a8 b{start} {}", "-".repeat(200_000));
+        draft(start, start, vec![text("openinference.span.kind", "LLM"), text("output.value", output)])
+    };
+    let segment = sealed(&shelf, spans((0..40).map(answer).collect()), 1);
+    shelf.limit_memory(4 << 20);
+    let branches = Vec::from_iter((0..9).map(|word| format!("(@tool:a{word} @tool:a{})", (word + 1) % 9)));
+    for query in ["NOT @tool:a0".to_owned(), format!("NOT ({})", branches.join(" OR "))] {
+        let search = Search { count: true, ..Search::new(Query::parse(&query).unwrap().with_mixed_fields(), 0) };
+        let found = shelf.run(Source::Segment(&segment).search(&shelf, &search, &everything()));
+        assert_eq!(found.map(|found| found.total), Ok(40));
+    }
+}
+
+#[test]
 fn a_search_that_outgrows_its_memory_says_so() {
     let shelf = Shelf::default();
     let segment = sealed(&shelf, large().batches[0].clone(), 1);
