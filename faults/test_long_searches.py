@@ -3,8 +3,8 @@
 import random
 import time
 
-from rig import background, bug, expect, missed, now, takes
-from rig.otlp import prose, random_words, span
+from rig import background, expect, missed, now, takes
+from rig.otlp import NOW, SECOND, prose, random_ids, random_words, span
 
 SLOW = 'REGEX("[a-m][a-z ]{40}[n-z]{14}[a-z ]{40}[a-m]")'
 """It matches none of the text here, and is dear from either end: about a second for a megabyte."""
@@ -20,7 +20,6 @@ def statuses(site, key, tries, **search):
     return seen
 
 
-@bug(79)
 @takes(50, cores=4)
 def test_a_lone_pattern_does_not_wait_behind_itself(rig):
     """Its page and its count reach a searcher as two calls, and one waits for the pool behind the other."""
@@ -38,7 +37,6 @@ def test_a_lone_pattern_does_not_wait_behind_itself(rig):
     expect(seen.count(429) <= 3, f"alone on an idle cluster the search got {seen}")
 
 
-@bug(79)
 @takes(70, cores=4)
 def test_a_lone_count_of_tool_calls_does_not_wait_behind_itself(rig):
     """Here the two calls wait for memory. The team has 80 answers of 20 MB, which need 2 GB of disk."""
@@ -53,7 +51,6 @@ def test_a_lone_count_of_tool_calls_does_not_wait_behind_itself(rig):
     expect(seen.count(429) <= 2, f"alone on an idle cluster the search got {seen}")
 
 
-@bug(86)
 @takes(60, cores=4)
 def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
     """It starts with the few segments that are slow to match, and takes the hundreds of others to cost the same."""
@@ -66,7 +63,7 @@ def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
     for first in range(0, 45_000, 1500):
         site.put(key, [span(i // 10 + 1, i + 1, statement()) for i in range(first, first + 1500)])
     site.flush()
-    for first in range(50_000, 52_000, 50):
+    for first in range(50_000, 55_000, 50):
         site.put(key, [span(first, i + 1, {"input.value": prose(200, seeded)}) for i in range(first, first + 50)])
     site.flush()
     site.merged(30)
@@ -111,13 +108,12 @@ def test_the_search_command_gets_an_answer_that_takes_over_30_seconds(rig):
     expect(b"no answer" not in done.stderr, f"the API answered in {seconds:.0f} s; the command says {done.stderr}")
 
 
-@bug(87)
 @takes(90, cores=3)
 def test_a_long_count_does_not_start_again_for_a_deletion(rig):
-    """Its pattern reads 9 MB of text. Meanwhile a trace of one span is deleted, and the log is sealed."""
+    """Its pattern reads 24 MB of text. Meanwhile a trace of one span is deleted, and the log is sealed."""
     site = rig.cluster()
     key, q = site.team("acme"), f'"the one report" OR TRACE(@text:{SLOW})'
-    for n in range(3):
+    for n in range(8):
         site.put(key, [span(n + 10, 100 * n + i + 10, {"text": random_words(5000, 5)}) for i in range(100)])
     site.flush()
     site.merged(60)
@@ -136,5 +132,116 @@ def test_a_long_count_does_not_start_again_for_a_deletion(rig):
         missed(f"without a deletion the count got {alone}")
     reply = count_beside_a_seal(2, deletes=True)
     expect(reply.ok, f"the count got {reply.status} after {reply.seconds:.0f} s")
+    print(alone.json["stats"], reply.json["stats"], sep="\n")
     work = reply.json["stats"]["cpu_ms"] / alone.json["stats"]["cpu_ms"]
     expect(work < 1.5, f"it took {work:.2f} times the CPU, and {reply.seconds:.0f} s in place of {alone.seconds:.0f}")
+
+
+@takes(40, cores=2)
+def test_a_count_that_starts_again_has_every_change_or_none(rig):
+    """Its second pass, for the traces of each value, finds the log sealed. Of its segments only one is as it was."""
+    site = rig.single(latency="0", fail=0, flags=["--segment-max-spans", 100])
+    key = site.team("acme")
+    for first in (1000, 2000, 3000):
+        site.put(key, [span(n, n, {"text": b"old " + random_words(2200, 5)}) for n in range(first, first + 100)])
+        site.flush()
+    site.put(key, [span(1, 1, {"text": "old"})])
+    count = background(lambda: site.search(key, q=f"old NOT {SLOW}", count=True, group_by="trace", count_by=["name"]))
+    time.sleep(1)
+    site.put(key, [span(n, n, {"text": "replaced"}, end=NOW + SECOND) for n in (2000, 2001)])
+    site.delete(key, 1000)
+    site.put(key, [span(n, n, {"text": "old"}) for n in range(100, 200)])
+    site.flush()
+    reply = count.result()
+    expect(reply.ok, f"the count got {reply}")
+    seen = {reply.json["total"], *(reply.json["counts"]["name"]["values"][0][of] for of in ("count", "traces"))}
+    print(seen, reply.json["stats"])
+    expect(seen in [{301}, {299}, {298}, {398}], f"it counted {seen}, which the team never had")
+    if seen != {398}:
+        missed("the count did not start again")
+
+
+@takes(30, cores=2)
+def test_the_waits_of_a_counts_steps_add_up(rig):
+    """Each condition is a step. Beside two busy teams it has a third of the one core, and waits for the rest."""
+    site = rig.single(cores=1, latency="0", fail=0)
+    key, *others = site.teams(3)
+    for each in (key, *others):
+        site.put(each, [span(i, i, {"text": prose(200)}) for i in range(1, 401)])
+    q = " OR ".join(f"TRACE({SLOW})".replace("{14}", f"{{{run}}}") for run in range(14, 22))
+    alone = site.search(key, q=q, count=True, limit=0)
+    expect(alone.ok, f"alone the count got {alone}")
+    work = alone.json["stats"]["cpu_ms"] / 1000
+    if work < 2:
+        missed(f"the count took only {work:.1f} s")
+    count = background(lambda: site.search(key, q=q, count=True, limit=0))
+
+    def keep_busy(other):
+        while not count.done():
+            site.search(other, q=SLOW, count=True, limit=0)
+
+    for flood in [background(lambda other=other: keep_busy(other)) for other in others for _ in range(2)]:
+        flood.result()
+    reply = count.result()
+    print(f"alone {alone.seconds:.1f} s; beside others {reply.seconds:.1f} s: {reply}")
+    expect(reply.status == 429, f"{work:.1f} s of work got {reply.status} after {reply.seconds:.1f} s")
+
+
+@takes(60, cores=3)
+def test_a_count_of_a_thousand_trace_conditions_is_answered(rig):
+    """Each is a short wait for the store or a node. In the second query all are narrowed to the same 4,000 traces."""
+    site = rig.cluster(latency="30-50")
+    key = site.team("a")
+    for first in range(0, 6000, 1000):
+        texts = {i: f"w{i % 1500} {'some' if i < 4000 else ''} {prose(60)}" for i in range(first, first + 1000)}
+        site.put(key, [span(i + 1, i + 1, {"text": text}) for i, text in texts.items()])
+        site.flush()
+    conditions = " OR ".join(f"TRACE(w{i})" for i in range(1000))
+    for q, total in [(conditions, 4000), (f"some ({conditions})", 3000)]:
+        reply = site.search(key, 90, q=q, count=True, limit=0)
+        print(reply.seconds, reply)
+        expect(reply.ok and reply.json["total"] == total, f"after {reply.seconds:.1f} s the count got {reply}")
+
+
+@takes(40, cores=2)
+def test_a_long_chain_of_reads_is_progress(rig):
+    """Each condition's word is on a page of its own, so the count does little but wait for one read after another."""
+    site = rig.single(latency="150-200", fail=0, disk_cache="0")
+    key, texts = site.team("a"), [random_ids(1 << 20) for _ in range(20)]
+    site.put(key, [span(n, n, {"text": text}) for n, text in enumerate(texts, 1)])
+    site.flush()
+    site.merged(30)
+    site.stop(0)
+    site.serve(0)
+    q = " OR ".join(f"TRACE({word})" for text in texts[:10] for word in text.split()[:16])
+    reply = site.search(key, q=q, count=True, limit=0)
+    print(reply.seconds, reply)
+    expect(reply.ok and reply.json["total"] == 10, f"after {reply.seconds:.1f} s the count got {reply}")
+
+
+@takes(30, cores=2)
+def test_hundreds_of_branches_on_tool_calls_are_answered(rig):
+    """Each reads the same 4 MB of answers, which they need not all hold at once."""
+    site = rig.single(latency="0", fail=0)
+    key, words = site.team("a"), " ".join(f"a{i} b{i}" for i in range(200))
+    answers = [{"openinference.span.kind": "LLM", "output.value": f"{words} {prose(8000)}"} for _ in range(80)]
+    call = {"openinference.span.kind": "TOOL", "tool.name": "a7", "input.value": "b7"}
+    site.put(key, [span(n, n, fields) for n, fields in enumerate([*answers, call], 1)])
+    site.flush()
+    reply = site.search(key, 90, q=" OR ".join(f"(@tool:a{i} @tool:b{i})" for i in range(200)), count=True, limit=0)
+    print(reply.seconds, reply)
+    expect(reply.ok and reply.json["total"] == 1, f"the count got {reply}")
+
+
+@takes(40, cores=2)
+def test_a_lone_page_near_the_memory_for_results_is_answered_or_refused_for_good(rig):
+    """Results may take 59 MiB. On their way they are held more than once, by the same request."""
+    site = rig.quick_cluster(flags=["--segment-max-spans", 20])
+    key = site.team("a")
+    for first in range(1, 9):
+        site.put(key, [span(i, i, name=f"{i} {'-' * 1_000_000}") for i in range(first, 161, 8)])
+        site.flush()
+    site.merged(30)
+    seen = {limit: site.search(key, limit=limit).status for limit in range(25, 71, 5)}
+    print(seen)
+    expect(set(seen.values()) == {200, 400} and seen[45] == 200, f"by their limits, pages got {seen}")

@@ -19,6 +19,7 @@ use crate::{
     Charge, Meter,
     deadline::{Deadline, WAIT_LIMIT, earned_by},
     fair::{Class, Flow},
+    request::Request,
     shortage::Holding,
 };
 
@@ -100,26 +101,27 @@ struct Tally {
     deadline: Deadline,
     /// Time queued before this node let the request in, here or elsewhere.
     outside: Duration,
-    /// How many pieces are in each phase.
-    pieces: [u32; 2],
-    stalled_since: Option<Instant>,
+    /// How many pieces are waiting, and the request's [unserved](Request::unserved) time when the first began to.
+    waiting: u32,
+    waiting_since: Duration,
     /// Time queued that no longer counts toward the limit.
     forgiven: Duration,
+    request: Arc<Request>,
 }
 
 impl Tally {
-    fn count(&mut self, phase: Phase, change: i32) {
-        self.pieces[phase as usize] = self.pieces[phase as usize].wrapping_add_signed(change);
-        let stalled = self.pieces[Phase::Waiting as usize] > 0 && self.pieces[Phase::Served as usize] == 0;
-        if stalled {
-            self.stalled_since.get_or_insert_with(Instant::now);
-        } else if let Some(since) = self.stalled_since.take() {
-            self.local.queued += since.elapsed();
-        }
+    fn count_waiting(&mut self, change: i32) {
+        let unserved = self.request.unserved();
+        self.local.queued = self.queued_at(unserved);
+        (self.waiting, self.waiting_since) = (self.waiting.wrapping_add_signed(change), unserved);
+    }
+
+    fn queued_at(&self, unserved: Duration) -> Duration {
+        self.local.queued + if self.waiting > 0 { unserved.saturating_sub(self.waiting_since) } else { Duration::ZERO }
     }
 
     fn queued(&self) -> Duration {
-        self.local.queued + self.stalled_since.map_or(Duration::ZERO, |since| since.elapsed())
+        if self.waiting > 0 { self.queued_at(self.request.unserved()) } else { self.local.queued }
     }
 
     fn waited(&self) -> Duration {
@@ -131,6 +133,8 @@ pub(crate) struct Account {
     pub class: Class,
     pub team: u32,
     pub is_seal: AtomicBool,
+    /// What it shares with the other parts of its request on this node.
+    pub request: Arc<Request>,
     number: AtomicU64,
     /// Service had from all budgets, in nanoseconds of CPU or their like.
     attained: AtomicU64,
@@ -146,13 +150,19 @@ pub(crate) struct Account {
 
 impl Account {
     pub fn new(class: Class, team: u32, number: u64) -> Arc<Self> {
-        let (local, outside, pieces, stalled_since, forgiven) = Default::default();
+        Self::within(Request::new(number as u32, None), class, team, number)
+    }
+
+    pub fn within(request: Arc<Request>, class: Class, team: u32, number: u64) -> Arc<Self> {
+        let (local, outside, waiting, waiting_since, forgiven) = Default::default();
         let deadline = Deadline::new(class, Instant::now());
-        let tally = Mutex::new(Tally { local, deadline, outside, pieces, stalled_since, forgiven });
+        let tally =
+            Mutex::new(Tally { local, deadline, outside, waiting, waiting_since, forgiven, request: request.clone() });
         Arc::new(Self {
             class,
             team,
             is_seal: false.into(),
+            request,
             number: number.into(),
             attained: 0.into(),
             tally,
@@ -198,6 +208,7 @@ impl Account {
     pub fn spend_cpu(&self, cpu: Duration, wall: Duration) {
         self.attain(cpu);
         self.meter.get().inspect(|meter| meter.spent(cpu));
+        self.request.cpu.fetch_add(cpu.as_nanos() as u64, Relaxed);
         let mut tally = self.tally.lock();
         tally.local.cpu += cpu;
         tally.deadline.earn(earned_by(cpu, 0, 0).max(2 * wall), Instant::now());
@@ -206,6 +217,11 @@ impl Account {
     /// Moves the deadline for reads that have landed, or bytes that are being moved.
     pub fn progress(&self, reads: u64, bytes: u64) {
         self.tally.lock().deadline.earn(earned_by(Duration::ZERO, reads, bytes), Instant::now());
+    }
+
+    /// Moves the deadline for a round trip that has brought what it was for.
+    pub fn answered(&self, asked: Instant) {
+        self.tally.lock().deadline.answered(asked, Instant::now());
     }
 
     /// The part's time queued includes the [`Past`] that it was given, and overlaps whatever was queued here meanwhile.
@@ -251,8 +267,15 @@ impl Account {
 
     /// Counts one piece of the request as being in `phase` until the guard drops.
     pub fn enter(self: &Arc<Self>, phase: Phase) -> InPhase {
-        self.tally.lock().count(phase, 1);
+        self.count(phase, 1);
         InPhase { account: self.clone(), phase }
+    }
+
+    fn count(&self, phase: Phase, change: i32) {
+        match phase {
+            Phase::Waiting => self.tally.lock().count_waiting(change),
+            Phase::Served => self.request.count_served(change),
+        }
     }
 
     /// This node's part of the cost.
@@ -275,11 +298,6 @@ impl Account {
     /// The time queued that counts toward the limit.
     pub fn waited(&self) -> Duration {
         self.tally.lock().waited()
-    }
-
-    pub fn forgive_waits(&self) {
-        let mut tally = self.tally.lock();
-        tally.forgiven = tally.queued();
     }
 
     /// Goes on as a request that has just arrived, and has this number.
@@ -314,6 +332,6 @@ pub(crate) struct InPhase {
 
 impl Drop for InPhase {
     fn drop(&mut self) {
-        self.account.tally.lock().count(self.phase, -1);
+        self.account.count(self.phase, -1);
     }
 }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Charge, Map, Overloaded, Share, Work,
+    Charge, Late, Map, Overloaded, Share, Work,
     account::{Account, InPhase, Phase},
     fair::{Class, FairQueue, Ticket},
     memory::Root,
@@ -32,6 +32,8 @@ const GRANT_SERVICE: Duration = Duration::from_micros(50);
 const HEADROOM_CANDIDATES: usize = 16;
 /// Holding this little, a permit may always wait for more. Otherwise one team's large requests would get others' refused.
 const TRIFLE: usize = 128 << 10;
+/// A request may borrow so many times a share for what it holds more than once.
+const MOST_LENT: usize = 4;
 
 /// The size of a budget.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -75,6 +77,7 @@ struct State {
     size: Size,
     /// For a share of memory: its root, and how much it may grant without asking that.
     root: Option<(Arc<Root>, usize)>,
+    share: Option<Share>,
     used: Grant,
     held: Map<(Class, u32), usize>,
     queue: FairQueue<Waiter>,
@@ -122,6 +125,7 @@ impl State {
             root.add(grant.total());
             account.holding.reserved.fetch_add(grant.total(), Relaxed);
         }
+        self.share.iter().for_each(|&share| _ = account.request.held[share as usize].fetch_add(grant.total(), Relaxed));
         *self.held.entry((account.class, account.team)).or_default() += grant.total();
     }
 
@@ -129,6 +133,7 @@ impl State {
         self.used.main -= grant.main;
         self.used.headroom -= grant.headroom;
         self.root.iter().for_each(|_| _ = account.holding.reserved.fetch_sub(grant.total(), Relaxed));
+        self.share.iter().for_each(|&share| _ = account.request.held[share as usize].fetch_sub(grant.total(), Relaxed));
         let key = (account.class, account.team);
         match self.held.get_mut(&key) {
             Some(held) if *held > grant.total() => *held -= grant.total(),
@@ -199,6 +204,7 @@ impl Budget {
         let state = State {
             size,
             root: root.clone().map(|(root, _)| (root, floor)),
+            share: root.as_ref().map(|(_, share)| *share),
             used: Grant::default(),
             held: Map::default(),
             queue,
@@ -339,6 +345,28 @@ impl Permit {
         missing == 0 || self.try_grow(missing)
     }
 
+    /// Holds at least `bytes` without waiting. What only its own request's other permits keep from it is borrowed, since
+    /// neither waiting nor trying again would bring that.
+    pub fn try_ensure_beside_own(&mut self, bytes: usize) -> Result<(), Late> {
+        if self.try_ensure(bytes) {
+            return Ok(());
+        }
+        let (request, more) = (&self.account.request, bytes - self.bytes());
+        let busy = Late::Overloaded(Overloaded { retry_after: Duration::from_secs(1) });
+        let (root, share) = self.budget.root.as_ref().ok_or(busy)?;
+        let state = self.budget.state.lock();
+        let (limit, others) = (state.size.main, state.used.total() - request.held[*share as usize].load(Relaxed));
+        drop(state);
+        if others + bytes > limit || !root.has_room(more) {
+            return Err(busy);
+        }
+        if request.lent.load(Relaxed) + more > MOST_LENT * limit {
+            return Err(Late::TooLarge);
+        }
+        self.borrow(bytes);
+        Ok(())
+    }
+
     /// Holds at least `bytes`, or the whole share, for a request that has allocated `in_use` so far.
     ///
     /// Waiting for more while holding some can deadlock. So those who wait that way may together hold an eighth of the
@@ -346,7 +374,9 @@ impl Permit {
     pub async fn ensure(&mut self, work: &Work, bytes: usize, in_use: usize) -> Result<(), Overloaded> {
         let (budget, limit) = (self.budget.clone(), self.limit());
         let (bytes, for_waiters) = (bytes.min(limit), limit / 8);
-        if self.try_ensure(bytes) {
+        // One search may have several replies on their way from a node.
+        let is_reply = matches!(budget.root, Some((_, Share::Replies)));
+        if self.try_ensure(bytes) || is_reply && self.try_ensure_beside_own(bytes).is_ok() {
             return Ok(());
         }
         self.shrink_to(in_use);
@@ -372,6 +402,7 @@ impl Permit {
     fn set_loan(&self, bytes: usize) {
         if let Some(loan) = &self.loan {
             self.account.holding.reserved.fetch_add(bytes.wrapping_sub(loan.bytes()), Relaxed);
+            self.account.request.lent.fetch_add(bytes.wrapping_sub(loan.bytes()), Relaxed);
             loan.set(bytes);
         }
     }

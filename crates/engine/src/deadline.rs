@@ -35,6 +35,8 @@ const _: () = {
 const SLOWEST_CPU: u32 = 16;
 const SLOWEST_READS: u32 = 100;
 const SLOWEST_BYTES: f64 = (8 << 20) as f64;
+/// It also keeps up if half of its time goes on round trips that succeed, however little each brings. One counts for no longer than this.
+const LONGEST_ROUND: Duration = Duration::from_millis(500);
 
 /// Why a request was ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -49,7 +51,7 @@ pub enum Late {
     #[error("this takes longer than the limit of {} s; narrow it with start and end or a rarer word, or ask for less", .0.as_secs())]
     TooLong(Duration),
     /// It held nearly all of a node's memory, and wanted more.
-    #[error("this takes more memory than --memory-limit allows; narrow it")]
+    #[error("this takes more memory than --memory-limit allows; narrow it, or ask for less")]
     TooLarge,
 }
 
@@ -65,12 +67,14 @@ pub(crate) struct Deadline {
     /// The age that its work has earned it so far.
     pub earned: Duration,
     limit: Duration,
+    /// When a round trip last ended. Those that overlap earn their time once.
+    answered: Instant,
 }
 
 impl Deadline {
     pub fn new(class: Class, arrived: Instant) -> Self {
         let limit = if class == Class::Search { LONGEST_READ } else { LONGEST_WRITE };
-        Self { arrived, earned: Duration::ZERO, limit }
+        Self { arrived, earned: Duration::ZERO, limit, answered: arrived }
     }
 
     pub fn at(&self) -> Instant {
@@ -84,6 +88,11 @@ impl Deadline {
 
     pub fn earn(&mut self, time: Duration, now: Instant) {
         self.raise(self.arrived + self.earned + time, now);
+    }
+
+    pub fn answered(&mut self, asked: Instant, now: Instant) {
+        let asked = asked.max(std::mem::replace(&mut self.answered, now));
+        self.earn(2 * now.saturating_duration_since(asked).min(LONGEST_ROUND), now);
     }
 
     /// Takes on a part's deadline if that is later. The usual one was not earned, and later work must not add to it.
@@ -122,6 +131,19 @@ mod tests {
         assert_eq!(end(100, seconds(1)), (USUAL, Late::Stalled), "time can't be saved up");
         assert_eq!(end(10, seconds(20)), (seconds(20) + STALL, Late::Stalled));
         assert_eq!(end(100, seconds(999)), (LONGEST_READ, Late::TooLong(LONGEST_READ)));
+    }
+
+    #[test]
+    fn a_chain_of_round_trips_keeps_up_but_overlapping_or_slow_ones_earn_little() {
+        let age_earned = |rounds: u32, each_ms: u64, at_once: usize| {
+            let (mut deadline, each) = (Deadline::new(Class::Search, Instant::now()), Duration::from_millis(each_ms));
+            for asked in Vec::from_iter((0..rounds).map(|round| deadline.arrived + each * round)) {
+                (0..at_once).for_each(|_| deadline.answered(asked, asked + each));
+            }
+            deadline.at() - deadline.arrived
+        };
+        assert_eq!(age_earned(200, 100, 1), Duration::from_secs(20) + STALL);
+        assert_eq!([age_earned(23, 100, 50), age_earned(2, 2_200, 1)], [USUAL; 2]);
     }
 
     #[test]

@@ -22,6 +22,7 @@ mod overhead;
 mod page;
 mod pool;
 mod read;
+mod request;
 mod restraint;
 mod shares;
 mod shortage;
@@ -40,6 +41,7 @@ pub use memory::Charge;
 pub use overhead::Tab;
 pub use page::PAGE;
 pub use read::{Prefetching, Reuse, Suspect};
+pub use request::{Requests, Served};
 pub use shares::{Share, Shares};
 pub use shortage::Resident;
 pub use store::{

@@ -39,6 +39,7 @@ use crate::{
     fair::{Class, FairQueue, Ticket},
     loop_share::LoopShare,
     overhead::{self, MOST_HELD, Mistakes},
+    request::Served,
     restraint::Restraint,
 };
 
@@ -92,6 +93,9 @@ struct State {
     running: usize,
     /// How many threads are on upkeep. Its slices are long, so it leaves one for searches and writes if there are two.
     on_upkeep: usize,
+    /// Searches that wait only for a thread to wake, or to take its next job. Over thousands of steps that would add up to
+    /// a refusal, with nobody else in the way.
+    unopposed: Vec<Served>,
     waited: Duration,
     spent: [Duration; 3],
     closed: bool,
@@ -100,6 +104,12 @@ struct State {
 impl State {
     fn push(&mut self, job: Job) {
         let (flow, arrived) = (job.waiting.account.flow(), job.arrived);
+        if flow.class == Class::Search
+            && self.running + self.queue.len() < self.cores
+            && self.may_hurry(flow.class, flow.team)
+        {
+            self.unopposed.push(Served::new(&job.waiting.account.request));
+        }
         let ticket = self.queue.insert(flow, job.number, job);
         if flow.class != Class::Upkeep {
             self.by_age.insert((arrived, ticket));
@@ -188,6 +198,7 @@ impl Pool {
             cores,
             running: 0,
             on_upkeep: 0,
+            unopposed: Vec::new(),
             waited,
             spent,
             closed,
@@ -373,16 +384,14 @@ impl Shared {
         if kind == Kind::Bulk {
             lower_priority();
         }
-        while let Some((job, in_turn)) = self.next(kind) {
+        while let Some((job, in_turn, served)) = self.next(kind) {
             let account = job.waiting.account.clone();
-            let served = account.enter(Phase::Served);
             drop(job.waiting);
             let (start, before) = (Instant::now(), thread_cpu());
             let awake = run_slice(job.task).map(|task| Job::new(task, job.number, &account));
             let owed = OWED.take();
             let cpu = thread_cpu().saturating_sub(before) + owed;
             account.spend_cpu(cpu, start.elapsed());
-            drop(served);
             if let Some(chore) = self.after_slice.get() {
                 chore();
             }
@@ -394,6 +403,7 @@ impl Shared {
                 true => state.queue.charge(account.flow(), cpu.as_nanos()),
                 false => state.queue.charge_class(account.class, cpu.as_nanos()),
             }
+            state.unopposed.extend((account.class == Class::Search).then_some(served));
             if let Some(job) = awake {
                 state.push(job);
             }
@@ -419,7 +429,7 @@ impl Shared {
         self.state.lock().restraint.probed(lag);
     }
 
-    fn next(&self, kind: Kind) -> Option<(Job, bool)> {
+    fn next(&self, kind: Kind) -> Option<(Job, bool, Served)> {
         let mut state = self.state.lock();
         loop {
             let now = Instant::now();
@@ -428,11 +438,16 @@ impl Shared {
             if kind == Kind::Express && state.queue.len() > 0 {
                 self.idle[Kind::Bulk as usize].notify_one();
             }
-            if let Some((job, in_turn)) = job {
-                state.running += 1;
+            let served = job.as_ref().map(|(job, _)| Served::new(&job.waiting.account.request));
+            state.running += usize::from(job.is_some());
+            // The latest of them are those that are still queued.
+            let is_opposed = state.running + state.queue.len() > state.cores || job.is_none() && kind == Kind::Bulk;
+            let over = state.unopposed.len().saturating_sub(if is_opposed { 0 } else { state.queue.len() });
+            state.unopposed.drain(..over);
+            if let Some(((job, in_turn), served)) = job.zip(served) {
                 state.on_upkeep += usize::from(job.waiting.account.class == Class::Upkeep);
                 state.waited += now - job.since;
-                return Some((job, in_turn));
+                return Some((job, in_turn, served));
             }
             match state.restraint.resumes(now).filter(|_| kind == Kind::Bulk && state.queue.len() > 0) {
                 Some(until) => _ = self.idle[kind as usize].wait_until(&mut state, until.into_std()),
@@ -460,7 +475,7 @@ pub(crate) fn own_cpu() -> Duration {
     thread_cpu().saturating_sub(IN_PLACE.get())
 }
 
-fn thread_cpu() -> Duration {
+pub(crate) fn thread_cpu() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 

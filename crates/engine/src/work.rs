@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Class, Engine, Late, Overloaded, Past, Permit, Reuse, Share, Stats, StoreError, Upload,
+    Class, Engine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats, StoreError, Upload,
     account::{Account, Phase},
     deadline::{TO_FINISH, WAIT_LIMIT},
     door::Place,
@@ -262,9 +262,34 @@ impl Work {
         self.account.renew(self.engine.next_number());
     }
 
-    /// Lets the next step of a long read wait as long as a new request may. Its deadline and its place in its team's order stay.
-    pub fn forgive_waits(&self) {
-        self.account.forgive_waits();
+    /// A number that the request's [parts](crate::Requests::part) on this node have in common.
+    pub fn request(&self) -> u32 {
+        self.account.request.name
+    }
+
+    /// The CPU time of all its parts on this node.
+    pub fn cpu_of_request(&self) -> Duration {
+        Duration::from_nanos(self.account.request.cpu.load(Relaxed))
+    }
+
+    /// That of the calling thread, to tell what some of its work costs. An inline engine measures none.
+    pub fn thread_cpu(&self) -> Duration {
+        self.engine.0.pool.as_ref().map_or(Duration::ZERO, |_| crate::pool::thread_cpu())
+    }
+
+    /// Whether any of its parts has reserved some of a share.
+    pub fn holds(&self, share: Share) -> bool {
+        self.account.request.held[share as usize].load(Relaxed) > 0
+    }
+
+    /// Keeps the request's waits on this node from counting, while something that they wait for is at work elsewhere.
+    pub fn served(&self) -> Served {
+        Served::new(&self.account.request)
+    }
+
+    /// Earns time for a call to another node that has succeeded, and was served from then on.
+    pub fn answered(&self, asked: Instant) {
+        self.account.answered(asked);
     }
 
     /// When the request came to its first door, or was last [delivered](Self::delivered).

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Past, Work};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep, sleep_until};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Context,
@@ -26,8 +27,15 @@ const COMPARE_EVERY: Duration = Duration::from_millis(250);
 /// Goes with a call that is made on a request's behalf.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Delegation {
+    /// Its upper half is the request's name.
     id: u64,
     pub past: Past,
+}
+
+impl Delegation {
+    pub fn request(&self) -> u32 {
+        (self.id >> 32) as u32
+    }
 }
 
 /// The parts that this node is working on for others.
@@ -63,7 +71,9 @@ impl Context {
         (work, past): (&Work, Past),
         call: impl FnOnce(Delegation) -> F,
     ) -> T {
-        let (id, arrived, mut known) = (self.random.number(), work.arrived(), work.deadline());
+        let name = xxh3_64_with_seed(self.me.as_str().as_bytes(), work.request().into());
+        let id = name << 32 | self.random.number() >> 32;
+        let (arrived, mut known) = (work.arrived(), work.deadline());
         work.pay_for_call();
         let compare = async {
             loop {

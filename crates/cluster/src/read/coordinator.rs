@@ -107,8 +107,9 @@ impl Snapshot {
         };
         let hits = async {
             match matches {
-                // Finding its traces may have taken long, and is not to be done again.
+                // Finding its traces or counting may take long, and is not to be done again for the page's sake.
                 Matches::Parts(_) => self.step(hits_in).boxed().await,
+                Matches::Whole(..) if is_counted => self.step(hits_in).boxed().await,
                 _ => hits_in(self.clone()).await,
             }
         };
@@ -135,7 +136,6 @@ impl Snapshot {
 
     /// For a page that has lost too many of its hits as repeats.
     async fn further_page(self: &Arc<Self>, search: Search) -> Outcome<Vec<(u32, Hit)>> {
-        self.work.forgive_waits();
         Matches::new(self, &search, false).await?.page(self).await
     }
 

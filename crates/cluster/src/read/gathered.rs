@@ -6,7 +6,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use futures::FutureExt;
-use tidewrack_engine::{Engine, Permit, Work};
+use tidewrack_engine::{Engine, Permit, Share, Work};
 use tidewrack_index::{Hit, Scalar, Snippet, Values};
 use tidewrack_spans::otlp::Span;
 
@@ -54,11 +54,11 @@ impl<'a> Room<'a> {
             return Ok(());
         }
         if self.permit.is_none() {
-            // A small start waits its turn. Asking for all at once would be refused for what the same request holds.
-            self.permit = self.work.reserve(needed.min(COVERED.0)).now_or_never().and_then(Result::ok);
+            // A small start waits its turn, unless the request has had one.
+            let start = if self.work.holds(Share::Search) { 0 } else { needed.min(COVERED.0) };
+            self.permit = self.work.reserve(start).now_or_never().and_then(Result::ok);
         }
-        let granted = self.permit.as_mut().is_some_and(|permit| permit.try_ensure(needed));
-        if granted { Ok(()) } else { Err(Error::BUSY.into()) }
+        Ok(self.permit.as_mut().ok_or(Error::BUSY)?.try_ensure_beside_own(needed)?)
     }
 }
 
@@ -129,7 +129,7 @@ fn indivisible(response: &Response) -> usize {
     origin_sizes(&response.spans).max().unwrap_or(0) + response.fields.memory()
 }
 
-fn memory(response: &Response) -> usize {
+pub fn memory(response: &Response) -> usize {
     let snippets = response.snippets.iter().flat_map(|(_, places)| places).flatten();
     hits_memory(&response.hits)
         + origin_sizes(&response.spans).sum::<usize>()
@@ -165,19 +165,20 @@ mod tests {
     #[tokio::test]
     async fn results_are_refused_once_they_outgrow_the_memory_for_searches() {
         let engine = engine();
-        let work = engine.work(1, Class::Search);
-        let gather = |megabytes: u32| {
-            let mut gathered = Gathered::new(&engine, &work, &Operation::Spans, 0);
+        let works = [1, 1].map(|team| engine.work(team, Class::Search));
+        let gather = |request: usize, megabytes: u32| {
+            let mut gathered = Gathered::new(&engine, &works[request], &Operation::Spans, 0);
             let snippets =
                 |source| vec![(source, vec![vec![Snippet { field: "x".repeat(1 << 20), text: String::new() }]])];
             (0..megabytes)
                 .try_for_each(|source| gathered.add(Response { snippets: snippets(source), ..Response::default() }))?;
             Outcome::Ok(gathered)
         };
-        assert!(matches!(gather(200), Err(Fault::Final(Error::Invalid(cause))) if cause.contains("--memory-limit")));
-        let first = gather(40).unwrap();
-        assert!(matches!(gather(40), Err(Fault::Final(Error::Overloaded(_)))), "the first holds its memory");
+        assert!(matches!(gather(0, 200), Err(Fault::Final(Error::Invalid(cause))) if cause.contains("--memory-limit")));
+        let first = gather(0, 40).unwrap();
+        assert!(matches!(gather(1, 40), Err(Fault::Final(Error::Overloaded(_)))), "the first holds its memory");
+        assert!(gather(0, 40).is_ok(), "but does not keep it from its own request");
         assert_eq!(first.finish().snippets.len(), 40);
-        assert!(gather(40).is_ok());
+        assert!(gather(1, 40).is_ok());
     }
 }

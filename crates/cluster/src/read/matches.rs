@@ -112,10 +112,12 @@ impl<'a> Matches<'a> {
         Parts::of(snapshot, search, None).await
     }
 
-    /// The page of hits, each with its source. Only [`Matches::Parts`] may be given a later view than they were made in.
+    /// The page of hits, each with its source. All but [`Matches::Page`] may be given a later view than they were made in.
     pub async fn page(&self, snapshot: &Snapshot) -> Outcome<Hits> {
         match self {
-            Self::Whole(_, search, _) if search.by_trace => snapshot.page((*search).clone()).boxed().await,
+            Self::Whole(own, search, _) if search.by_trace || !std::ptr::eq(&***own, snapshot) => {
+                snapshot.page((*search).clone()).boxed().await
+            }
             Self::Whole(.., plan) => plan.page().await,
             Self::Page(hits) => Ok(hits.clone()),
             Self::Parts(parts) => parts.page(snapshot).boxed().await,
@@ -137,19 +139,13 @@ impl<'a> Parts<'a> {
     async fn of(snapshot: &'a Arc<Snapshot>, search: Search, among: Option<Traces>) -> Outcome<Matches<'a>> {
         let narrowed =
             |query: &Query| Query::And(among.iter().cloned().map(Query::InTraces).chain([query.clone()]).collect());
-        let search = Search { query: narrowed(&search.query.map_conditions(&narrowed)), ..search };
+        let search = Search { query: narrowed(&search.query), ..search };
         // Conditions on all traces may each take all the room for keys.
         let at_once = if among.is_some() { AT_ONCE } else { 2 };
-        let (conditions, mut traces) = (search.query.trace_conditions(), Vec::new());
-        let scans = Vec::from_iter(conditions.iter().map(|condition| snapshot.satisfying(condition)));
-        let mut scans = stream::iter(scans).buffered(at_once).boxed();
-        while let Some(found) = scans.try_next().await? {
-            traces.push(found);
-            if conditions.len() > 1 {
-                snapshot.work.forgive_waits();
-            }
-        }
-        drop(scans);
+        // The query keeps its conditions as they are. They are compared with each other, which their traces would make slow.
+        let scan = async |condition: &Condition| snapshot.satisfying(&condition.map(&narrowed)).await;
+        let scans = Vec::from_iter(search.query.trace_conditions().into_iter().map(scan));
+        let traces = stream::iter(scans).buffered(at_once).boxed().try_collect().await?;
         Ok(Matches::Parts(Box::new(Parts { snapshot, search, traces })))
     }
 
@@ -187,9 +183,6 @@ impl Ranges<'_> {
     /// The search for the matches in the next range, without conditions.
     async fn next(&mut self) -> Outcome<Option<Search>> {
         let (Parts { snapshot, search, .. }, Some(first)) = (self.parts, self.next) else { return Ok(None) };
-        if first != TraceId::default() {
-            snapshot.work.forgive_waits();
-        }
         // Each other node is sent a copy of the traces for its tails, and one for its segments.
         let copies = 1 + 2 * snapshot.placement.roster.members.len().saturating_sub(1);
         let most = (COPIED * snapshot.room_for_keys() / copies / size_of::<TraceId>()).max(FEWEST_TRACES);

@@ -17,6 +17,7 @@ mod listed;
 mod matches;
 mod pace;
 mod plan;
+mod recall;
 mod route;
 mod scan;
 mod scatter;
@@ -56,6 +57,8 @@ pub struct Reading {
     witnesses: fields::Witnesses,
     earlier: former::Earlier,
     routes: route::Routes,
+    requests: tidewrack_engine::Requests,
+    recall: recall::Recall,
     /// The bytes in the temporary files of searches.
     spilled: Arc<std::sync::atomic::AtomicU64>,
     /// How long short searches take at their coordinators, and their calls for segments.
@@ -75,6 +78,8 @@ impl Reading {
             witnesses: fields::Witnesses::default(),
             earlier: former::Earlier::default(),
             routes: route::Routes::default(),
+            requests: Default::default(),
+            recall: recall::Recall::default(),
             spilled: Arc::default(),
             coordinating: hedge::Usual::default(),
             searching: hedge::Usual::default(),

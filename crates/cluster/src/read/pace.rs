@@ -1,15 +1,23 @@
-//! Tells early that a scan can't finish within its limit, from how fast its first sources go.
+//! Tells early that a scan can't finish within its limit.
 //!
-//! What a source costs depends on the query, the text, the caches and the node's other work, so it is measured and not
-//! modelled. The pool serves a request's oldest task first, so sources finish steadily and not all at the end.
+//! What a source costs depends on the query and the text, so it is measured and not modelled. The refusal is final, so it must
+//! not rest on a few dear sources that came first. They are taken in random order, which makes the first ones a sample. If the
+//! scan fits its limit, only so many sources can cost a given amount. It is refused once the sample has far more of those than
+//! chance allows. A scan of a few large sources gives no such sample, and runs to its limit.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    future::poll_fn,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use tidewrack_engine::{Class, Engine, LONGEST_READ, Late, Work};
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, base::fault::Fault};
 
@@ -18,65 +26,183 @@ const FIRST_LOOK: Duration = Duration::from_millis(3_500);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Cold caches and the first rounds of reads may take this long, in which no source finishes.
 const WARM_UP: Duration = Duration::from_millis(1_500);
-/// A busy node is crowded if it spends so many times what one request does. That leaves room for its other steps there.
-const CROWDED: u32 = 6;
-/// What any source counts for, beside its bytes.
-const OVERHEAD: u64 = 16 << 20;
+/// Most reads end before this, and so never pay for measuring their CPU time.
+const UNMEASURED: Duration = Duration::from_millis(100);
+/// How far past the limit a scan must be headed: by its CPU time, and by its speed, which varies more.
+const MARGINS: (f64, f64) = (1.25, 1.5);
+/// The greatest chance that a scan which fits gives a sample that is refused, for each amount that is tried.
+const CHANCE: f64 = 1e-4;
+/// Fewer sources than this give no sample that could be refused, so they keep their order.
+const FEWEST: usize = 6;
 
 /// How much of one node's part of a scan is done.
 pub struct Pace {
     began: Instant,
-    all: u64,
-    /// With an allowance for the sources that are half done.
-    done: AtomicU64,
+    /// How many sources are worked on at once, at best.
+    cores: usize,
+    /// The sources that go first, and the rest. Each group is in random order.
+    groups: [Range<usize>; 2],
+    sources: Vec<Cost>,
+    finished: AtomicUsize,
+}
+
+/// In nanoseconds.
+#[derive(Default)]
+struct Cost {
+    cpu: AtomicU64,
+    is_started: AtomicBool,
+    /// From the start of the scan to its own, if it had to wait for another source to finish.
+    delay: AtomicU64,
 }
 
 impl Pace {
-    /// For sources of these stored sizes, on so many cores.
-    pub fn new(sizes: impl Iterator<Item = u64>, cores: usize) -> Self {
-        let (all, largest) = sizes.fold((0, 0), |(all, largest), size| (all + size + OVERHEAD, size.max(largest)));
-        Self { began: Instant::now(), all, done: (cores as u64 * (largest + OVERHEAD)).into() }
+    /// Puts sources in the order in which they must be started. `describe` says whether one should go first, and numbers it.
+    pub fn order<T>(sources: &mut [T], cores: usize, describe: impl Fn(&T) -> (bool, u64)) -> Arc<Self> {
+        let mut first = 0;
+        if sources.len() >= FEWEST {
+            sources.sort_by_cached_key(|source| {
+                let (is_first, number) = describe(source);
+                (!is_first, xxh3_64(&number.to_le_bytes()))
+            });
+            first = sources.partition_point(|source| describe(source).0);
+        }
+        Arc::new(Self {
+            began: Instant::now(),
+            cores,
+            groups: [0..first, first..sources.len()],
+            sources: sources.iter().map(|_| Cost::default()).collect(),
+            finished: 0.into(),
+        })
     }
 
-    pub fn finished(&self, size: u64) {
-        self.done.fetch_add(size + OVERHEAD, Relaxed);
+    /// Notes that the source at this place in the order has got what it needs to start.
+    pub fn started(&self, at: usize) {
+        if !self.sources[at].is_started.swap(true, Relaxed) && self.finished.load(Relaxed) > 0 {
+            self.sources[at].delay.store(self.began.elapsed().as_nanos() as u64, Relaxed);
+        }
     }
 
-    /// Ends once even a hopeful estimate is past the request's limit. Trying again can help only if other requests have
-    /// had most of the node meanwhile, or the store is limiting reads.
+    /// Does a source's work, and notes its CPU time.
+    pub fn measure<F: Future>(self: Arc<Self>, work: Work, at: usize, operation: F) -> impl Future<Output = F::Output> {
+        let mut operation = Box::pin(operation);
+        poll_fn(move |context| {
+            let before = (self.began.elapsed() > UNMEASURED).then(|| work.thread_cpu());
+            let polled = operation.as_mut().poll(context);
+            let spent = before.map_or(Duration::ZERO, |before| work.thread_cpu().saturating_sub(before));
+            self.sources[at].cpu.fetch_add(spent.as_nanos() as u64, Relaxed);
+            polled
+        })
+    }
+
+    pub fn finished(&self) {
+        self.finished.fetch_add(1, Relaxed);
+    }
+
+    /// Ends once the scan can't finish. Trying again can help if other requests have had most of the node meanwhile, or the
+    /// store is limiting reads, and that refusal needs no more than a hopeful estimate.
     pub async fn too_slow(&self, engine: &Engine, work: &Work) -> Fault {
-        // Most reads end before this, and so never pay for measuring.
         sleep(WARM_UP).await;
-        let spent = || (work.stats().cpu, engine.cpu_spent(Class::Search) + engine.cpu_spent(Class::Ingest));
-        let before = spent();
+        let spent = || (work.cpu_of_request(), engine.cpu_spent(Class::Search) + engine.cpu_spent(Class::Ingest));
+        let (before, limit) = (spent(), work.arrived() + LONGEST_READ);
         sleep(FIRST_LOOK - WARM_UP).await;
         loop {
             // A request that has missed its deadline, as on a node that was paused, has no pace to go by.
-            if work.deadline() <= Instant::now() {
+            if work.deadline() <= Instant::now() && work.deadline() < limit {
                 return Late::Stalled.into();
             }
-            let done = self.done.load(Relaxed);
-            let left = (self.began.elapsed() - WARM_UP).mul_f64(self.all.saturating_sub(done) as f64 / done as f64);
-            if work.arrived().elapsed() + left > LONGEST_READ {
-                let (own, all) = spent();
-                let (own, all) = (own - before.0, all.saturating_sub(before.1));
-                let is_crowded =
-                    all > (CROWDED * own).max(self.began.elapsed() / 4) || engine.store().is_pushing_back();
-                return if is_crowded { Error::BUSY.into() } else { Late::TooLong(LONGEST_READ).into() };
+            let (own, all) = spent();
+            let (own, all) = (own - before.0, all.saturating_sub(before.1));
+            let is_crowded =
+                all.saturating_sub(own) > own.max(self.began.elapsed() / 4) || engine.store().is_pushing_back();
+            if self.computes_beyond(limit) || !is_crowded && self.starts_beyond(limit) {
+                return Late::TooLong(LONGEST_READ).into();
+            }
+            if is_crowded && Instant::now() + self.hoped_for() + 2 * LOOK_EVERY > limit {
+                return Error::BUSY.into();
             }
             sleep(LOOK_EVERY).await;
         }
     }
+
+    /// The time that is left at the pace so far, if the sources under way are as good as done.
+    fn hoped_for(&self) -> Duration {
+        let done = self.finished.load(Relaxed) + self.cores;
+        (self.began.elapsed() - WARM_UP).mul_f64(self.sources.len().saturating_sub(done) as f64 / done as f64)
+    }
+
+    /// Whether all cores can't do the work by then. A source that is unfinished costs at least what it has so far.
+    fn computes_beyond(&self, limit: Instant) -> bool {
+        let budget = (limit - self.began).mul_f64(MARGINS.0 * self.cores as f64);
+        self.groups.iter().any(|group| {
+            let costs = Vec::from_iter(self.sources[group.clone()].iter().map(|cost| cost.cpu.load(Relaxed)));
+            exceeds(&costs, group.len(), budget)
+        })
+    }
+
+    /// Whether the last source can't even start by then, whatever they wait for.
+    fn starts_beyond(&self, limit: Instant) -> bool {
+        self.groups.iter().any(|group| {
+            let delays = self.sources[group.clone()].iter().map(|cost| cost.delay.load(Relaxed));
+            let delays = Vec::from_iter(delays.skip_while(|&delay| delay == 0));
+            let mut last = delays.first().copied().unwrap_or(0);
+            let gaps = delays.iter().skip(1).map(|&delay| {
+                let gap = delay.saturating_sub(last);
+                last += gap;
+                gap
+            });
+            exceeds(&Vec::from_iter(gaps), delays.len(), (limit - self.began).mul_f64(MARGINS.1))
+        })
+    }
+}
+
+/// Whether a random sample of `all` costs, in nanoseconds, shows that their sum is over the budget.
+fn exceeds(sample: &[u64], all: usize, budget: Duration) -> bool {
+    let sample = &sample[..sample.iter().rposition(|&cost| cost > 0).map_or(0, |last| last + 1)];
+    (1..=48).map(|step| 0.5_f64.powf(f64::from(step) / 4.0)).any(|share| {
+        // Within the budget, no more than this share can be so dear.
+        let (dear, mut seen) = (budget.as_nanos() as f64 / (all as f64 * share), 0.0);
+        (1..).zip(sample).filter(|&(_, &cost)| cost as f64 > dear).any(|(among, _)| {
+            seen += 1.0;
+            // Chernoff's bound, which also holds for drawing without replacement.
+            let (expected, among) = (share * f64::from(among), f64::from(among));
+            let term = |seen: f64, expected: f64| if seen > 0.0 { seen * (seen / expected).ln() } else { 0.0 };
+            seen > expected && term(seen, expected) + term(among - seen, among - expected) > -CHANCE.ln()
+        })
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// The seconds of work after which sources of these milliseconds are refused, with a budget of a minute.
+    fn refused_after(costs: &[u64], seed: u64) -> Option<u64> {
+        let mut sources = Vec::from_iter((seed << 32..).zip(costs.iter().map(|cost| cost * 1_000_000)));
+        Pace::order(&mut sources, 1, |&(number, _)| (false, number));
+        let costs = Vec::from_iter(sources.into_iter().map(|(_, cost)| cost));
+        let is_refused = |done: usize| exceeds(&costs[..done], costs.len(), LONGEST_READ);
+        let done = Vec::from_iter(0..=costs.len()).partition_point(|&done| !is_refused(done));
+        Some(costs.get(..done)?.iter().sum::<u64>() / 1_000_000_000)
+    }
+
+    #[test]
+    fn only_a_scan_that_cannot_fit_is_refused_wherever_its_dear_sources_are() {
+        let mixed = |dear: usize, cost: u64| [vec![cost; dear], vec![1; 300 - dear]].concat();
+        for seed in 0..30 {
+            for (dear, cost) in [(1, 55_000), (3, 18_000), (20, 2_800), (150, 380), (300, 195)] {
+                assert_eq!(refused_after(&mixed(dear, cost), seed), None);
+            }
+            for (dear, cost) in [(300, 1_000), (150, 2_000)] {
+                assert!(refused_after(&mixed(dear, cost), seed).is_some_and(|seconds| seconds < 60));
+            }
+        }
+        assert_eq!(refused_after(&[200; 3_000], 0), Some(1));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_scan_on_a_node_that_was_frozen_is_not_refused_for_good() {
         let engine = crate::test_engine();
-        let (work, pace) = (engine.work(1, Class::Search), Pace::new([0, 0].into_iter(), 1));
+        let (work, pace) = (engine.work(1, Class::Search), Pace::order(&mut [0, 1], 1, |&number| (false, number)));
         let freeze = async {
             sleep(2 * WARM_UP).await;
             tokio::time::advance(LONGEST_READ).await;

@@ -118,8 +118,15 @@ impl Scan<'_> {
         let window = self.snapshot.starts(&self.search.filter);
         let windows =
             self.cut(&Rest { window, asked: Breakdown::default(), pages: rest.pages, ..rest }, AT_ONCE).await?;
-        let (ways, pace) = (windows.len().min(AT_ONCE), Pace::new(windows.iter().map(|_| 0), AT_ONCE));
-        let each = Vec::from_iter(windows.into_iter().map(|window| self.drain(window, &rest.asked, ways, &pace)));
+        // The newest spans are the next to be sealed or merged, so their windows go first.
+        let (older, ways) = (windows.len() - windows.len().div_ceil(4), windows.len().min(AT_ONCE));
+        let mut windows = Vec::from_iter(windows.into_iter().enumerate().rev());
+        let (pace, asked) = (&Pace::order(&mut windows, AT_ONCE, |&(at, _)| (at >= older, at as u64)), &rest.asked);
+        let drain = |(at, (_, window))| async move {
+            pace.started(at);
+            self.drain(window, asked, ways).await.inspect(|()| pace.finished())
+        };
+        let each = Vec::from_iter(windows.into_iter().enumerate().map(drain));
         tokio::select! {
             biased;
             done = stream::iter(each).buffer_unordered(AT_ONCE).boxed().try_collect::<()>() => done,
@@ -128,17 +135,14 @@ impl Scan<'_> {
     }
 
     /// Takes all the keys of a window, with one of so many `ways` of the room.
-    async fn drain(&self, window: Window, asked: &Breakdown, ways: usize, pace: &Pace) -> Outcome<()> {
+    async fn drain(&self, window: Window, asked: &Breakdown, ways: usize) -> Outcome<()> {
         let mut steps = vec![(window, asked.clone())];
         while let Some((window, asked)) = steps.pop() {
             let (spans, mut facets) = self.step(&window, self.with_room(&asked, ways)).await?;
-            // Its own steps wait for each other, and those waits must not add up to a refusal.
-            self.snapshot.work.forgive_waits();
             if let Some(rest) = self.into.take(window, &asked, spans, &mut facets).await? {
                 steps.extend(self.cut(&rest, 1).await?.into_iter().map(|window| (window, rest.asked.clone())));
             }
         }
-        pace.finished(0);
         Ok(())
     }
 

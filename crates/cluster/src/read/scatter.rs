@@ -40,7 +40,8 @@ impl Snapshot {
         let ask = async |&(sources, marks): &(&[u32], usize)| {
             let _room = match marks {
                 0 => None,
-                _ => Some(self.work.reserve_from(Share::Marks, marks * size_of::<Mark>()).await?),
+                // The request's other questions may wait for this one's room. Its own waits are counted by its searchers.
+                _ => Some((self.work.reserve_from(Share::Marks, marks * size_of::<Mark>()).await?, self.work.served())),
             };
             self.gather(question, sources.iter().map(|&source| self.target(source)).collect()).await
         };

@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Permit, Share, Stats, Work};
+use tidewrack_engine::{Permit, Share, Stats, Work};
 use tidewrack_index::{self as index, Counts, Facets, Hit, Search, Segment, Snippet, Source, Values, Visible};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
@@ -13,11 +13,13 @@ use tidewrack_spans::{
     otlp::{self, Span},
     query::{Fields, Query},
 };
+use tokio::time::Instant;
 
 use super::{
     Reading,
     gathered::Gathered,
     pace::Pace,
+    recall::Recalling,
     target::{Stored, Target, places},
     warm::is_large,
 };
@@ -158,7 +160,8 @@ impl Call for Asked {
     async fn serve(self, reading: Arc<Reading>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(ask, delegation) = self;
         reading.cx.engine.note_search(ask.question.team);
-        let work = reading.cx.engine.work(ask.question.team, Class::Search).inherit(delegation.past);
+        let work =
+            reading.requests.part(&reading.cx.engine, ask.question.team, delegation.request()).inherit(delegation.past);
         // With so little to gather, a turn on the pool would cost more than it shares out.
         let is_small = ask.targets.len() <= 8 && !ask.is_bulky();
         let (node, inner) = (reading.clone(), work.clone());
@@ -197,8 +200,10 @@ impl Reading {
         }
         let lane = if ask.is_bulky() { Lane::Bulk } else { Lane::Call };
         let call = async |delegation| self.cx.call_for(work, node, lane, &Asked(ask.clone(), delegation)).await;
-        let (Reserved(mut response, _), payload) = self.cx.delegate(node, (work, work.past()), call).await?;
+        let (began, past) = (Instant::now(), work.past());
+        let (Reserved(mut response, _), payload) = self.cx.delegate(node, (work, past), call).await?;
         work.charge_remote(response.remote);
+        work.answered(began + response.remote.queued.saturating_sub(past.waited));
         if !payload.is_empty() {
             response.spans = work.run(async move { otlp::parse_saved(payload) }).await.map_err(Fault::elsewhere)?;
         }
@@ -212,14 +217,18 @@ impl Reading {
             large.for_each(|segment| self.warming.hurry(segment.into()));
         }
         let work = &if ask.is_for_a_page() { work.urgent() } else { work.clone() };
-        let pace = Pace::new(ask.targets.iter().map(|target| target.stored_bytes()), self.cx.config.cores);
         // Small sources are the next to be merged away, so a long count takes them while they are still there.
         let mut targets = Vec::from_iter(&ask.targets);
         if matches!(&ask.question.operation, Operation::Search(search) if search.count) {
             targets.sort_by_key(|target| target.stored_bytes());
         }
-        let each = stream::iter(targets).map(|target| {
-            self.answer_one(&ask.question, target, work).inspect_ok(|_| pace.finished(target.stored_bytes()))
+        let mean = targets.iter().map(|target| target.stored_bytes()).sum::<u64>() / targets.len().max(1) as u64;
+        let describe = |target: &&Arc<Target>| (target.stored_bytes() < mean / 4, target.tag.into());
+        let pace = &Pace::order(&mut targets, self.cx.config.cores, describe);
+        let recalling = &self.recall.of(&self.cx.engine, work, &ask.question);
+        let each = stream::iter(0..targets.len()).map(|at| {
+            let one = self.answer_or_recall(&ask.question, targets[at], work, (pace, at), recalling);
+            one.inspect_ok(|_| pace.finished())
         });
         let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();
         let mut gathered = Gathered::new(&self.cx.engine, work, &ask.question.operation, places(&ask.targets));
@@ -240,11 +249,34 @@ impl Reading {
         }
     }
 
+    async fn answer_or_recall(
+        self: &Arc<Self>,
+        question: &Arc<Question>,
+        target: &Arc<Target>,
+        work: &Work,
+        pace: (&Arc<Pace>, usize),
+        recalling: &Recalling<'_>,
+    ) -> Outcome<Response> {
+        if let Some(earlier) = recalling.earlier(target) {
+            let holds = match recalling.doubt(&earlier) {
+                Some(doubt) => Box::pin(self.answer_one(&doubt, target, work, pace)).await?.hits.is_empty(),
+                None => true,
+            };
+            if holds && let Some(response) = earlier.response(target) {
+                return Ok(response);
+            }
+        }
+        let response = self.answer_one(question, target, work, pace).await?;
+        recalling.keep(target, &response);
+        Ok(response)
+    }
+
     async fn answer_one(
         self: &Arc<Self>,
         question: &Arc<Question>,
         target: &Arc<Target>,
         work: &Work,
+        (pace, at): (&Arc<Pace>, usize),
     ) -> Outcome<Response> {
         let tail = match &target.stored {
             Stored::Extent { id, batches } => {
@@ -254,7 +286,8 @@ impl Reading {
         };
         let operation = |io: Arc<Reader>| {
             let (question, target, tail) = (question.clone(), target.clone(), tail.clone());
-            async move {
+            pace.started(at);
+            let operation = async move {
                 match (&target.stored, tail.as_deref()) {
                     (Stored::Extent { .. }, Some((pinned, saved))) => {
                         let tail = &Lender::default();
@@ -263,7 +296,8 @@ impl Reading {
                     (Stored::Segment(segment), _) => operate(&question, &target, Source::Segment(segment), &io).await,
                     (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
                 }
-            }
+            };
+            pace.clone().measure(work.without_place(), at, operation)
         };
         metered_where(!is_light(&question.operation), work, USUAL_MEMORY, operation).await
     }

@@ -10,9 +10,9 @@ use tidewrack_spans::{
     query::{Query, Traces},
 };
 
-type Set = Arc<[TraceId]>;
+pub type Set = Arc<[TraceId]>;
 
-fn for_each_set(query: &mut Query, visit: &mut impl FnMut(&mut Set)) {
+pub fn for_each_set(query: &mut Query, visit: &mut impl FnMut(&mut Set)) {
     match query {
         Query::InTraces(Traces::Among(set)) => visit(set),
         Query::Not(inner) => for_each_set(inner, visit),

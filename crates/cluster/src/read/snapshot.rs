@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Caller, Error,
     base::fault::{Fault, Outcome},
-    ledger::{Bounds, Extent, Refusal},
+    ledger::{Bounds, Extent, Refusal, Settings, View},
     members::Placement,
     views::{Current, Searchers},
 };
@@ -121,14 +121,28 @@ impl Snapshot {
                 Err(fault) => fault,
                 done => return done,
             };
-            let newer = latest.replan(fault.clone(), replans).await?;
-            // The earlier steps have counted spans that are now gone, so the whole read has to start again.
-            if !newer.has_all_of(self) {
-                return Err(fault);
-            }
+            // If the earlier steps have counted spans that are now gone, the whole read has to start again.
+            let newer = latest.replan(fault.clone(), replans).await?.back_to(self).ok_or(fault)?;
             *self.newer.lock() = Some(Arc::new(newer));
         }
         unreachable!("replanning gives up")
+    }
+
+    /// With the spans of an earlier view, if they are all still stored.
+    fn back_to(mut self, earlier: &Self) -> Option<Self> {
+        if self.has_all_of(earlier) {
+            return Some(self);
+        }
+        let (view, before) = (&self.current.view, &earlier.current.view);
+        if view.deletions != before.deletions || !stores_expired(view, before) {
+            return None;
+        }
+        // Other requests share the catalog, which must come from the real view.
+        self.current.catalog();
+        let settings =
+            Arc::new(Settings { retain_from: before.settings.retain_from, ..Settings::clone(&view.settings) });
+        self.current.view = Arc::new(View { settings, ..View::clone(view) });
+        Some(self)
     }
 
     /// Whether no span has been deleted or has expired since an earlier view.
@@ -158,7 +172,8 @@ impl Snapshot {
             }
             sleep(Duration::from_millis(100)).await;
         }
-        Ok(Self { remote: self.remote.clone(), left_out: self.left_out.clone(), ..newer })
+        // With the same turn it asks the same searchers, who [recall](super::recall) what they have found.
+        Ok(Self { remote: self.remote.clone(), left_out: self.left_out.clone(), turn: self.turn, ..newer })
     }
 
     /// A segment that is gone or corrupt, though the team still has it, is not worth asking for again.
@@ -291,10 +306,46 @@ impl Snapshot {
         self.current.view.marks.starting_at(&(*key, 0)).next().is_some_and(|((marked, _), _)| marked == key)
     }
 
-    /// What the request has cost on all nodes. Of a scan's waits, it has the longest that one step had.
+    /// What the request has cost on all nodes.
     pub fn stats(&self) -> Stats {
         let mut stats = Stats { queued: self.work.past().waited, ..self.work.stats() };
         stats.add(*self.remote.lock());
         stats
+    }
+}
+
+/// Whether the spans that have expired since an earlier view are still stored as they were, and had no marks to lose.
+fn stores_expired(view: &View, earlier: &View) -> bool {
+    let (old, new) = (earlier.settings.retain_from, view.settings.retain_from);
+    let has_none = |Bounds { starts, .. }| starts.1 < old || starts.0 >= new;
+    [view, earlier].iter().all(|view| view.settings.former_cutoffs.is_empty())
+        && earlier.marks.iter().next().is_none_or(|((key, _), _)| key.start >= new)
+        && earlier.extents.iter().all(|(id, extent)| has_none(extent.bounds()) || view.extents.contains_key(id))
+        && earlier.segments.iter().all(|(id, sealed)| has_none(sealed.bounds()) || view.segments.contains_key(id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::Content;
+
+    #[test]
+    fn an_earlier_cutoff_can_be_kept_while_the_spans_between_have_not_moved() {
+        let view = |retain_from, extents: &[u64]| {
+            let extent = |&first_start: &u64| {
+                let content = Content { spans: 2, bytes: 1, first_start, last_start: first_start + 9 };
+                let (replicas, saved, closed, outdated) = (Vec::new(), vec![1], false, false);
+                let extent = Extent { replicas, roster: 0, opened: 0, deletions: 0, closed, saved, content, outdated };
+                (first_start, Arc::new(extent))
+            };
+            let settings = Arc::new(Settings { retain_from, ..Settings::default() });
+            View { settings, extents: extents.iter().map(extent).collect(), ..View::default() }
+        };
+        let mut earlier = view(12, &[0, 10, 20]);
+        assert!(stores_expired(&view(15, &[10]), &earlier));
+        assert!(!stores_expired(&view(15, &[0, 20]), &earlier));
+        assert!(!stores_expired(&view(21, &[10]), &earlier));
+        earlier.marks.insert((SpanKey { start: 13, ..SpanKey::default() }, 1), 2);
+        assert!(!stores_expired(&view(15, &[10]), &earlier));
     }
 }

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Reuse,
-    account::Account,
+    account::{Account, Phase},
     budget::{Budget, Size},
     page::{Run, STORED_PAGE},
 };
@@ -107,6 +107,7 @@ impl DiskCache {
         let (shared, run) = (self.shared.clone(), run.clone());
         let read = async {
             let reader = self.readers.acquire(account, 1).await;
+            let _served = account.enter(Phase::Served);
             // The allocator would keep pages of every size for each blocking thread that made one.
             let mut stored = Vec::with_capacity(run.stored_len());
             let blocking = tokio::task::spawn_blocking(move || {

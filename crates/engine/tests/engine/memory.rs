@@ -149,6 +149,17 @@ async fn waits_on_all_nodes_have_one_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_part_that_waits_for_its_own_request_is_not_overdue() {
+    for (team, name, is_granted) in [(1, 7, true), (1, 8, false), (2, 7, false)] {
+        let (engine, requests) = (engine(limits()), tidewrack_engine::Requests::default());
+        let (first, second) = (requests.part(&engine, 1, 7), requests.part(&engine, team, name));
+        let at_work = (first.reserve_step(engine.shares().steps).await.unwrap(), first.served());
+        let finish = sleep(Duration::from_secs(3)).map(|()| drop(at_work));
+        assert_eq!(tokio::join!(second.reserve_step(50 * MIB), finish).0.is_ok(), is_granted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_teams_streams_take_turns() {
     let engine = engine(limits());
     let stream = async |_| {

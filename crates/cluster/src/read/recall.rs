@@ -1,0 +1,186 @@
+//! Keeps what a long request has found in each segment, in case the request has to start again.
+//!
+//! It starts again at a newer snapshot when data has moved and spans were deleted or have expired too. Most segments hold the
+//! same spans in both snapshots, and a result is given again only for those. So the answer is still that of one instant.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tidewrack_engine::{Charge, Engine, LONGEST_READ, Share, Work};
+use tidewrack_index::{Filter, Search};
+use tidewrack_spans::{
+    SpanKey,
+    query::{Query, Traces},
+};
+use tokio::time::{Instant, sleep_until};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{
+    gathered::memory,
+    searcher::{Operation, Question, Response},
+    shared_traces::{Set, for_each_set},
+    target::{Stored, Target},
+};
+use crate::ledger::TeamId;
+
+/// A request that has been served for less than this loses little by starting again.
+const LONG: Duration = Duration::from_secs(1);
+/// What a result takes beside its bytes.
+const ENTRY: usize = 192;
+
+/// The results of a node's long requests.
+#[derive(Default)]
+pub struct Recall(Arc<Mutex<BTreeMap<(TeamId, u32), Kept>>>);
+
+/// Those of one request.
+struct Kept {
+    results: BTreeMap<u128, Arc<Earlier>>,
+    /// The last that was charged for.
+    asked: Option<Arc<Asked>>,
+    charge: Charge,
+    used: Instant,
+}
+
+/// One segment's result, and what it depends on beside its key.
+pub struct Earlier {
+    until: Option<SpanKey>,
+    asked: Arc<Asked>,
+    response: Vec<u8>,
+}
+
+/// A search, without what may differ when it is asked again.
+struct Asked {
+    digest: u128,
+    /// The deleted traces, and then those that the query names. They matter to a segment only as far as it holds them.
+    sets: Vec<Set>,
+    bytes: usize,
+}
+
+type Doubt = Option<Arc<Question>>;
+
+/// One question's use of them.
+pub struct Recalling<'a> {
+    recall: &'a Recall,
+    engine: &'a Engine,
+    work: &'a Work,
+    question: &'a Question,
+    asked: OnceLock<Arc<Asked>>,
+    /// The last doubt, and the earlier question that it is about. Most segments share one.
+    doubt: Mutex<Option<(Arc<Asked>, Doubt)>>,
+}
+
+fn encoded(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("messages have no type that postcard refuses")
+}
+
+impl Recall {
+    pub fn of<'a>(&'a self, engine: &'a Engine, work: &'a Work, question: &'a Question) -> Recalling<'a> {
+        Recalling { recall: self, engine, work, question, asked: OnceLock::new(), doubt: Mutex::default() }
+    }
+}
+
+impl Recalling<'_> {
+    fn request(&self) -> (TeamId, u32) {
+        (self.question.team, self.work.request())
+    }
+
+    /// All that decides a segment's result, but for the sets of traces and the hint at the page's end, which come with it.
+    fn key(&self, target: &Target) -> Option<(u128, &Arc<Asked>, Option<SpanKey>)> {
+        let (Operation::Search(search), Stored::Segment(segment)) = (&self.question.operation, &target.stored) else {
+            return None;
+        };
+        let asked = self.asked.get_or_init(|| {
+            let filter = Filter { start: 0, ..search.filter.clone() };
+            let mut search = Search { filter, until: None, spacing: 0, ..search.clone() };
+            let mut sets = vec![self.question.deleted.clone()];
+            for_each_set(&mut search.query, &mut |set| sets.push(std::mem::take(set)));
+            let distinct = BTreeSet::from_iter(sets.iter().map(|set| (set.as_ptr(), size_of_val(&**set))));
+            let bytes = size_of_val(&*sets) + distinct.iter().map(|(_, bytes)| bytes).sum::<usize>();
+            Arc::new(Asked { digest: xxh3_128(&encoded(&search)), sets, bytes })
+        });
+        let start = search.filter.start.max(target.retain_from).max(segment.first_start);
+        let changes = [segment.last_saved, segment.last_replaced, segment.dead.last_replaced()];
+        let last_change = target.marks.iter().map(|mark| mark.replaced).chain(changes).max()?;
+        let snapshot = self.question.snapshot.min(last_change);
+        Some((xxh3_128(&encoded(&(asked.digest, segment, &target.marks, start, snapshot))), asked, search.until))
+    }
+
+    /// What the request has found there before. It holds unless its [doubt](Self::doubt) finds a span.
+    pub fn earlier(&self, target: &Target) -> Option<Arc<Earlier>> {
+        if !self.recall.0.lock().contains_key(&self.request()) {
+            return None;
+        }
+        let (key, _, until) = self.key(target)?;
+        let earlier = self.recall.0.lock().get(&self.request())?.results.get(&key)?.clone();
+        (earlier.until.is_none() || earlier.until == until).then_some(earlier)
+    }
+
+    /// Asks for a span of the traces that are in a set now and were not then, or the reverse, if there are any.
+    pub fn doubt(&self, earlier: &Earlier) -> Doubt {
+        let mut last = self.doubt.lock();
+        if let Some((_, doubt)) = last.as_ref().filter(|(asked, _)| Arc::ptr_eq(asked, &earlier.asked)) {
+            return doubt.clone();
+        }
+        let (now, mut seen, mut traces) = (self.asked.get().expect("it has made a key"), BTreeSet::new(), Vec::new());
+        for (old, new) in earlier.asked.sets.iter().zip(&now.sets) {
+            if seen.insert((old.as_ptr(), new.as_ptr())) && old != new {
+                traces.extend(old.iter().filter(|trace| new.binary_search(trace).is_err()));
+                traces.extend(new.iter().filter(|trace| old.binary_search(trace).is_err()));
+            }
+        }
+        traces.sort_unstable();
+        traces.dedup();
+        let doubt = (!traces.is_empty()).then(|| {
+            let operation = Operation::Search(Search::new(Query::InTraces(Traces::Among(traces.into())), 1));
+            Arc::new(Question { deleted: Arc::default(), operation, ..*self.question })
+        });
+        last.insert((earlier.asked.clone(), doubt)).1.clone()
+    }
+
+    /// Keeps a result if the request is long, and there is room once other requests' results have gone.
+    pub fn keep(&self, target: &Target, response: &Response) {
+        let (past, request, room) = (self.work.past(), self.request(), self.engine.shares().search / 2);
+        if past.age.saturating_sub(past.waited) < LONG {
+            return;
+        }
+        let Some((key, asked, until)) = self.key(target) else { return };
+        let held = self.recall.0.lock().get(&request).map_or(0, |kept| kept.charge.bytes());
+        if held + ENTRY + asked.bytes + memory(response) > room {
+            return;
+        }
+        let earlier = Earlier { until, asked: asked.clone(), response: encoded(response) };
+        let mut all = self.recall.0.lock();
+        let kept = all.entry(request).or_insert_with(|| {
+            let (all, end) = (Arc::downgrade(&self.recall.0), self.work.arrived() + LONGEST_READ);
+            tokio::spawn(async move {
+                sleep_until(end).await;
+                all.upgrade().map(|all| all.lock().remove(&request))
+            });
+            let charge = self.engine.charge(Share::Search, 0);
+            Kept { results: BTreeMap::new(), asked: None, charge, used: Instant::now() }
+        });
+        let is_charged = kept.asked.replace(asked.clone()).is_some_and(|last| Arc::ptr_eq(&last, asked));
+        let bytes = ENTRY + earlier.response.capacity() + if is_charged { 0 } else { asked.bytes };
+        kept.charge.set(kept.charge.bytes() + bytes);
+        kept.results.insert(key, Arc::new(earlier));
+        kept.used = Instant::now();
+        while all.values().map(|kept| kept.charge.bytes()).sum::<usize>() > room
+            && let Some((&idlest, _)) = all.iter().filter(|(other, _)| **other != request).min_by_key(|(_, it)| it.used)
+        {
+            all.remove(&idlest);
+        }
+    }
+}
+
+impl Earlier {
+    /// Sources have other numbers in another view.
+    pub fn response(&self, target: &Target) -> Option<Response> {
+        let mut response: Response = postcard::from_bytes(&self.response).ok()?;
+        response.hits.iter_mut().for_each(|(tag, _)| *tag = target.tag);
+        Some(response)
+    }
+}
