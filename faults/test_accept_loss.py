@@ -158,6 +158,7 @@ def test_spans_that_every_holder_has_survive_the_loss_of_the_ledger_nodes(rig):
 
 @takes(45)
 def test_a_loss_is_accepted_through_the_folder_while_up_waits(rig):
+    """The second start has other ports than the first."""
     site = rig.site()
     folder = site.dir / "up"
     site.start_up()
@@ -165,7 +166,7 @@ def test_a_loss_is_accepted_through_the_folder_while_up_waits(rig):
     site.must("flush", "--dir", folder)
     site.stop("up")
     shutil.rmtree(folder / "node-0")
-    site.start_up()
+    site.start_up(base_port=site.port(4))
     assert wait(lambda: "accept-loss" in site.log("up"), 60)
     accepted = site.cli("accept-loss", "--yes", "--dir", folder)
     expect(accepted.returncode == 0, f"accept-loss says: {accepted.stderr!r}")

@@ -111,10 +111,10 @@ class Site(Api, Processes):
             argv = [*under, binary or self.binary, "node", *(word for pair in options.items() for word in pair)]
             self.spawn(node, self.own_cores.get(node, self.lane.node_cores), argv)
 
-    def start_up(self, *flags: object) -> None:
+    def start_up(self, *flags: object, base_port: int = 0) -> None:
         """`tidewrack up` with node 0 and a store of its own, in the folder `up`."""
         small = ["--nodes", 1, "--memory-limit", "1GiB", "--disk-cache", 0]
-        argv = [self.binary, "up", "--dir", self.dir / "up", "--base-port", self.port(0), *small, *flags]
+        argv = [self.binary, "up", "--dir", self.dir / "up", "--base-port", base_port or self.port(0), *small, *flags]
         self.spawn("up", self.lane.node_cores, argv)
 
     def ready(self, *nodes: int, seconds: float = PATIENCE) -> bool:

@@ -22,14 +22,14 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Store {
     pub url: String,
     /// Null for a store that `up` did not start.
     pub pid: Option<u32>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Node {
     pub url: String,
     pub grpc_url: String,
@@ -51,6 +51,11 @@ impl Cluster {
         dir.join("cluster.json")
     }
 
+    /// The same of the nodes that have been started, until they serve.
+    pub fn path_while_starting(dir: &Path) -> PathBuf {
+        dir.join("starting.json")
+    }
+
     /// Waits a little for a cluster that may be starting, so that a command can follow `tidewrack up &` at once. After that, nodes
     /// that only listen will do: they may be waiting for `accept-loss`.
     pub fn once_serving(dir: &Path) -> Result<Cluster> {
@@ -59,7 +64,7 @@ impl Cluster {
             // The file of an earlier start stays until the next one serves.
             match (read::<Cluster>(&Cluster::path(dir))?, began.elapsed() > START_PATIENCE) {
                 (Some(cluster), late) if late || cluster.nodes.iter().any(Node::is_listening) => return Ok(cluster),
-                (None, true) => match read::<Founding>(&dir.join("founding.json"))?.map(Founding::into_cluster) {
+                (None, true) => match read::<Cluster>(&Cluster::path_while_starting(dir))? {
                     Some(waiting) if waiting.nodes.iter().any(Node::is_listening) => return Ok(waiting),
                     _ => bail!("no cluster is serving in {0}; start one with `tidewrack up --dir {0}`", dir.display()),
                 },
@@ -83,15 +88,6 @@ pub struct Founding {
     /// How many nodes have joined.
     pub nodes: u16,
     pub store_url: Option<String>,
-}
-
-impl Founding {
-    /// As much as a client needs, if the nodes have the ports of their first start.
-    fn into_cluster(self) -> Cluster {
-        let ports = (self.base_port..=u16::MAX).step_by(4).take(self.nodes.into());
-        let nodes = ports.map(|port| Node { url: format!("http://127.0.0.1:{port}"), ..Node::default() });
-        Cluster { admin_token: self.admin_token, store: Store::default(), nodes: nodes.collect() }
-    }
 }
 
 /// The JSON in a file, if the file exists.

@@ -70,12 +70,15 @@ pub async fn run_with(args: Args, serving: impl AsyncFnOnce(&Path, &Cluster) -> 
     let mut children = Children::default();
     let supervise = async {
         let cluster = plan.start(&mut children)?;
+        let (starting, record) = (Cluster::path_while_starting(&plan.dir), serde_json::to_vec_pretty(&cluster)?);
+        files::write_private(&starting, &record)?;
         tokio::select! {
             exit = children.next_exit() => return Err(anyhow!(exit)),
             ready = until_serving(&cluster) => ready?,
         }
         plan.remember(plan.founding.store_url.clone())?;
-        files::write_private(&Cluster::path(&plan.dir), &serde_json::to_vec_pretty(&cluster)?)?;
+        files::write_private(&Cluster::path(&plan.dir), &record)?;
+        let _ = fs::remove_file(starting);
         serving(&plan.args.dir, &cluster).await?;
         loop {
             note(&children.next_exit().await);
