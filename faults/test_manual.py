@@ -64,3 +64,17 @@ def test_the_loss_of_a_majority_is_accepted(rig):
     assert paste(site, "failures.md", "A majority is lost for good") == 0
     site.put(key, batch(101, 1))
     assert site.count(key) == 101
+
+
+@takes(30)
+def test_a_single_node_is_moved(rig):
+    site = rig.single(flags=["--seal-after", "10min"])
+    key = site.team("acme")
+    site.put(key, batch(1, 100))
+    site.serve(1)
+    assert paste(site, "deployment.md", "Moving a single node", OLD=site.urls(0), NEW=site.urls(1)) == 0
+    site.kill(0)
+    site.at(1).put(key, batch(101, 1))
+    site.kill(1)
+    site.serve(1)
+    assert site.at(1).count(key) == 101

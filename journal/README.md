@@ -194,6 +194,9 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [114](bug-114-final-400-after-a-pause.md) | A count got a final 400 because its node had been frozen |
 | [116](bug-116-ready-with-three-copies.md) | Five ready nodes kept a span in three copies |
 | [123](bug-123-resend-after-a-given-up-segment.md) | A span that went with a damaged segment could not be sent again |
+| [124](bug-124-folders-mixed-up-at-an-upgrade.md) | Folders that were mixed up at an upgrade lost spans |
+| [125](bug-125-copy-of-the-bucket.md) | A node sealed into a copy of the bucket |
 | [126](bug-126-damaged-deed.md) | One damaged deed stopped sealing, backups and restores |
 | [127](bug-127-changes-before-forming.md) | A restored cluster acknowledged changes that an undo took back |
 | [128](bug-128-dry-run-beside-a-merge.md) | A dry run of `restore` took merged segments for missing |
+| [129](bug-129-moving-a-single-node.md) | A single node could not be moved |

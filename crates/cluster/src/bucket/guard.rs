@@ -1,6 +1,7 @@
 //! Watches whether the bucket is still this cluster's. If not, the node changes nothing there and acknowledges nothing.
 
 pub mod lease;
+pub mod tokens;
 
 use std::{
     sync::{
@@ -14,7 +15,7 @@ use futures::{FutureExt, future::try_join_all};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Addr;
 use tokio::{
-    sync::{Mutex, watch},
+    sync::{Mutex, Notify, watch},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -31,6 +32,7 @@ use crate::base::fault::{Fault, Outcome};
 const BUCKET_CHECK: Duration = Duration::from_secs(10);
 /// A bucket that has answered none of the looks at it for this long is out of reach.
 const SILENT: Duration = Duration::from_secs(10);
+const PEERS_PATIENCE: Duration = Duration::from_secs(4);
 const BETWEEN_PROBES: Duration = Duration::from_millis(500);
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -51,6 +53,10 @@ pub struct Bucket {
     vouched: watch::Sender<Option<Instant>>,
     /// The looks under way that have found the deed changed, and don't know yet how.
     doubts: AtomicUsize,
+    /// Whether it is the one that the other nodes have and not a copy of it, once they have said so.
+    shared: watch::Sender<Option<bool>>,
+    /// A peer whose bucket is shared has shown a token that is not in this one.
+    pub challenged: Notify,
 }
 
 /// What the last look that got an answer found, and when.
@@ -94,11 +100,28 @@ impl Bucket {
             seen: Default::default(),
             vouched: Default::default(),
             doubts: 0.into(),
+            shared: Default::default(),
+            challenged: Notify::new(),
         }
     }
 
     /// Keeps a node from changing a bucket that is not its cluster's, or no longer is after a restore.
     pub async fn check(&self) -> Outcome<()> {
+        self.check_records().await?;
+        if timeout(PEERS_PATIENCE, self.shared.subscribe().wait_for(Option::is_some)).await.is_err() {
+            return Err(Fault::elsewhere("the other nodes have not confirmed yet that they have this node's bucket"));
+        }
+        self.is_kept()
+    }
+
+    /// The same for a node that may have nobody to compare buckets with.
+    pub async fn check_alone(&self) -> Outcome<()> {
+        self.check_records().await?;
+        self.is_kept()
+    }
+
+    /// Succeeds if the bucket is this cluster's, or a copy of that.
+    async fn check_records(&self) -> Outcome<()> {
         let mut checked = self.checked.lock().await;
         if checked.is_none_or(|at| at.elapsed() > BUCKET_CHECK) {
             self.confirm().await?;
@@ -107,7 +130,15 @@ impl Bucket {
             }
             *checked = Some(Instant::now());
         }
-        self.is_kept()
+        refuse_if(self.loss().filter(|&loss| loss != Loss::Copy))
+    }
+
+    pub fn is_shared(&self) -> bool {
+        *self.shared.borrow() == Some(true)
+    }
+
+    pub fn note_shared(&self, is_shared: bool) {
+        self.shared.send_replace(Some(is_shared));
     }
 
     /// Succeeds only if no restore had begun to take the bucket before the call. Any restore then sees the checkpoints
@@ -118,7 +149,7 @@ impl Bucket {
 
     /// What the last looks at the bucket found. A bucket that can't be reached is not lost.
     pub fn loss(&self) -> Option<Loss> {
-        self.owner.loss().or(self.endpoints.loss())
+        self.owner.loss().or(self.endpoints.loss()).or((*self.shared.borrow() == Some(false)).then_some(Loss::Copy))
     }
 
     /// Whether all of the bucket's endpoints have answered lately.

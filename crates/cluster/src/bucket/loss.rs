@@ -36,6 +36,11 @@ pub enum Loss {
          acknowledged spans that are nowhere else, and check the URLs or put the objects back"
     )]
     Endpoint,
+    #[error(
+        "this node and others don't have the same bucket: one is a copy of the other. Start them with the same \
+         --store-url. To move to a copy, stop every node before you make it"
+    )]
+    Copy,
 }
 
 impl Loss {

@@ -17,6 +17,7 @@
 //! | `{cluster}/voters` | the root group's voters, as earlier releases noted them |
 //! | `{cluster}/formed` | nothing; it says that the groups exist and must never be founded again |
 //! | `{cluster}/roll-call`, `{cluster}/present` | while a command asks whether a node runs: the question, and the answer |
+//! | `{cluster}/tokens/{number}` | nothing; for a moment, it shows that two nodes have the same bucket |
 //! | `{cluster}/clock` | nothing; its date tells the store's time |
 //! | `{cluster}/predecessor` | in format 3, the [`Charter`] that a restore replaced with this cluster's |
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
@@ -51,7 +52,7 @@ use std::io;
 use bytes::Bytes;
 pub use charter::Charter;
 pub use endpoints::PLACE;
-pub use guard::Bucket;
+pub use guard::{Bucket, tokens};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::{FORMAT, stored::in_format};

@@ -60,7 +60,7 @@ async fn an_upgrade_takes_no_endpoint_that_the_earlier_release_did_not_use() {
 async fn watched(first: &Endpoint, second: &Endpoint) -> Arc<Bucket> {
     let store = over(&[first, second]);
     let bucket = Arc::new(Bucket::new(founded(&store).await, store));
-    bucket.check().await.unwrap();
+    bucket.check_alone().await.unwrap();
     tokio::spawn(bucket.clone().watch("node".into()));
     sleep(Duration::from_secs(15)).await;
     assert!(bucket.answers() && bucket.loss().is_none());

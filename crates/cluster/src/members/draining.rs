@@ -87,7 +87,10 @@ impl Members {
 
     async fn begin_drain(&self, roster: &Roster, node: &Addr) -> Outcome<()> {
         let others = roster.members.iter().filter(|(other, it)| *other != node && it.takes_work() && !it.profile.sick);
-        if others.count() < self.charter.replicas.unwrap_or(3) {
+        // A pair stops with either node, as a single one does, and is how that is moved.
+        let is_pair = roster.members.values().filter(|member| member.standing != Standing::Left).count() == 2;
+        let others = others.filter(|(_, it)| !is_pair || !it.profile.roles.is_gateway());
+        if others.count() < self.charter.replicas.unwrap_or(if is_pair { 1 } else { 3 }) {
             let cause = "too few working nodes would be left for the replicas; add a node first";
             return Err(Error::Invalid(cause.into()).into());
         }

@@ -5,7 +5,7 @@
 //!
 //! | It can't | It | The others |
 //! |---|---|---|
-//! | reach or write to the bucket, or finish a write to its disk | sends back work that needs the bucket, and hands over what it leads. It still votes and holds logs | pass it over |
+//! | reach or write to the others' bucket, or finish a write to its disk | sends back work that needs the bucket, and hands over what it leads. It still votes and holds logs | pass it over |
 //! | get CPU time, or find room for its journal | hands over what it leads | pass it over |
 //! | pass large messages to half of its peers | withdraws from the network, since any call or connection may get stuck | take it for down |
 
@@ -74,6 +74,8 @@ pub enum Test {
     Name,
     /// That a large message gets to half of the peers that answer, and back.
     Links,
+    /// That its bucket is the others', and not a copy. It is tried when the node starts.
+    Copy,
     /// That this endpoint of the store answers.
     Bucket(usize),
     /// That this endpoint lets it write. It is tried only once a real write has been forbidden, or has kept failing.
@@ -107,7 +109,9 @@ impl Health {
     /// bucket goes through the journal or the disk cache.
     pub fn has_bucket(&self) -> Outcome<()> {
         let failing = self.failing.borrow();
-        let cause = failing.iter().find(|(test, _)| matches!(test, Test::Bucket(_) | Test::Permission(_) | Test::Disk));
+        let cause = failing
+            .iter()
+            .find(|(test, _)| matches!(test, Test::Copy | Test::Bucket(_) | Test::Permission(_) | Test::Disk));
         cause.map_or(Ok(()), |(_, cause)| Err(Fault::elsewhere(cause)))
     }
 
@@ -299,7 +303,7 @@ impl Members {
                 Test::Room if self.health.probe.found_no_room() || !self.cx.space.has_room_for_journal(ROOM.0) => {
                     Err(JournalError::Full.into())
                 }
-                Test::Disk | Test::Room | Test::Name => Ok(()),
+                Test::Disk | Test::Room | Test::Name | Test::Copy => Ok(()),
                 Test::Links => self.echo_from_half(&peers).await,
             }
         };
@@ -390,6 +394,7 @@ impl Test {
             Self::Disk => format!("{node}'s disk does not finish a write, though other nodes' disks do: {how}"),
             Self::Room => format!("{node}'s disk is too full for its journal, though other nodes' disks are not"),
             Self::Name => format!("another machine has taken the name {node}; stop this one"),
+            Self::Copy => format!("{node} has a copy of the other nodes' bucket, and not the same"),
             Self::Cpu => format!("{node} is starved of CPU, though other nodes are not"),
             Self::Links => format!(
                 "large packets don't get through between {node} and the other nodes, though small ones do; check its \

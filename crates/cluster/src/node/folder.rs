@@ -2,7 +2,7 @@
 //!
 //! | file | holds |
 //! |---|---|
-//! | `address` | The peer address under which its votes and its copies of extents count. A folder gets it once the groups have answered the node, so one that is new, damaged or of an earlier release may have none. |
+//! | `address` | The peer address under which its votes and its copies of extents count. A folder gets it once the groups have answered the node and no other address can need it, so one that is new, damaged or of an earlier release may have none. |
 //! | `voters` | The root group's voters as the node last knew them, one a line. Its seeds may be gone, and the bucket down. |
 
 use std::{io, time::Duration};
@@ -11,25 +11,36 @@ use tidewrack_mesh::{Addr, Disk, read_durable};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{StartError, members::Members};
+use crate::{StartError, bucket::FORMED, members::Members};
 
 const ADDRESS: &str = "address";
 const VOTERS: &str = "voters";
 const ROUND: Duration = Duration::from_secs(1);
 
+/// Whose a folder was when its node started.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    /// This node's, or nobody's.
+    Own,
+    /// Some node has served from it, and it does not say which.
+    Unknown,
+}
+
 /// Refuses another node's folder. Otherwise it makes sure of the small files at its top, which may just have been copied.
-pub async fn check(disk: &dyn Disk, me: &Addr) -> Result<(), StartError> {
-    if let Some(owner) = read(disk, ADDRESS).await?.filter(|owner| owner != me.as_str()) {
+pub async fn check(disk: &dyn Disk, me: &Addr) -> Result<Origin, StartError> {
+    let owner = read(disk, ADDRESS).await?;
+    if let Some(owner) = owner.as_ref().filter(|owner| *owner != me.as_str()) {
         return Err(StartError::Mismatch(format!(
             "the data folder belongs to node {owner}, and this node's peer address is {me}, so nothing was changed. Start it \
              with that --host and --peer-port, or give this node its own folder or an empty one"
         )));
     }
-    for file in disk.list().await? {
+    let files = disk.list().await?;
+    for file in &files {
         // Whatever else an operator keeps there need not be writable.
         disk.sync(&file.name).await.ok();
     }
-    Ok(())
+    Ok(if owner.is_none() && files.iter().any(|file| file.name == FORMED) { Origin::Unknown } else { Origin::Own })
 }
 
 /// Makes the folder this node's.

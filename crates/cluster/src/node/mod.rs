@@ -65,7 +65,7 @@ impl Node {
         let Host { disk, network, engine, seed, wall_clock } = host;
         let (random, memory) = (Random::new(&seed), engine.clone());
         network.set_meter(Box::new(move |bytes| Box::new(memory.charge(Share::Calls, bytes))));
-        folder::check(&*disk, network.local()).await?;
+        let origin = folder::check(&*disk, network.local()).await?;
         let charter = members::find_cluster(&config, &network, engine.store(), &disk, &random).await?;
         charter.keep(&disk).await?;
         let cx = Context::new(config, charter.id, network, engine, wall_clock, random);
@@ -106,8 +106,9 @@ impl Node {
         parts.cx.serve::<census::Census>(&parts);
         parts.cx.serve::<Records>(&parts.replica);
         let writing = parts.writing.clone();
-        parts.members.start(join::join(parts.clone()), move || _ = writing.retire_open());
+        parts.members.start(join::join(parts.clone(), origin), move || _ = writing.retire_open());
         parts.cx.tasks.keep_running(parts.bucket.clone().watch(parts.cx.me.clone()));
+        parts.cx.tasks.keep_running(members::compare_buckets(parts.members.clone(), parts.bucket.clone()));
         parts.cx.serve::<Sees>(&parts.lease);
         let members = parts.members.clone();
         let voters = move || members.placement().roster.voters.last().cloned().unwrap_or_default();

@@ -48,7 +48,9 @@ async fn look_again(upkeep: &Upkeep, suspects: &mut BTreeMap<u128, (Suspect, u32
         fails(upkeep, &suspect).await.unwrap_or(false).then_some((id, (suspect, failed + 1)))
     });
     *suspects = looks.buffered(LOOKS_AT_ONCE).filter_map(std::future::ready).collect().boxed().await;
-    if !suspects.is_empty() && !upkeep.bucket.charter.owns(upkeep.cx.engine.store()).await? {
+    let bucket = &upkeep.bucket;
+    // A copy of the bucket lacks what was sealed since.
+    if !bucket.is_shared() || (!suspects.is_empty() && !bucket.charter.owns(upkeep.cx.engine.store()).await?) {
         suspects.clear();
     }
     let mut confirmed = BTreeMap::<TeamId, Vec<u128>>::new();

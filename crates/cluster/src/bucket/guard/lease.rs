@@ -14,14 +14,20 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join_all},
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Store;
 use tidewrack_mesh::{Addr, Network};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Bucket;
+use super::{
+    Bucket,
+    tokens::{Sighting, Token},
+};
 use crate::{
     SUPERSEDED, StartError,
     base::{
@@ -56,18 +62,27 @@ struct Clocks {
     woke: Option<Instant>,
 }
 
-/// Asks a node whether it has lost the bucket. The reply is `None` unless it has lately seen that for itself.
+/// Asks a node what it sees of the bucket, and may have it look for a token there.
 #[derive(Serialize, Deserialize)]
-pub struct Sees;
+pub struct Sees(pub Option<Token>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Sight {
+    /// Whether it has lost the bucket. It is `None` unless it has lately seen that for itself.
+    loss: Option<Option<Loss>>,
+    pub token: Option<Sighting>,
+}
 
 impl Call for Sees {
     const SERVICE: Service = Service::Sees;
     type Server = Lease;
-    type Reply = Option<Option<Loss>>;
+    type Reply = Sight;
 
     async fn serve(self, lease: Arc<Lease>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let token = OptionFuture::from(self.0.map(|token| lease.bucket.look_for(token))).await.transpose()?;
         let seen = *lease.bucket.seen.lock();
-        Ok((lease.is_within(seen, TIME_TO_ANSWER).then(|| lease.bucket.owner.loss()), Vec::new()))
+        let loss = lease.is_within(seen, TIME_TO_ANSWER).then(|| lease.bucket.owner.loss());
+        Ok((Sight { loss, token }, Vec::new()))
     }
 }
 
@@ -114,7 +129,8 @@ impl Lease {
             if self.is_within(seen, OVERDUE) {
                 continue;
             }
-            let ask = async |voter: Addr| timeout(PEER_PATIENCE, self.cx.call(&voter, &Sees)).await.ok()?.ok()?;
+            let ask =
+                async |voter: Addr| timeout(PEER_PATIENCE, self.cx.call(&voter, &Sees(None))).await.ok()?.ok()?.loss;
             let others = Vec::from_iter(voters().into_iter().filter(|voter| *voter != self.cx.me).map(ask));
             let told = join_all(others).boxed().await;
             let taken = told.into_iter().flatten().map(|loss| loss.filter(|loss| loss.is_to_another()));
@@ -143,8 +159,8 @@ pub async fn refuse_if_cut_off(
     let nodes = BTreeSet::from_iter(founders.into_iter().chain(noted.map(|noted| noted.voters)).flatten());
     let is_cut_off = async |node: Addr| {
         for network in networks {
-            if let Ok(seen) = call_from_outside(&**network, charter.id, &node, &Sees).await {
-                return seen.is_none().then_some(node);
+            if let Ok(seen) = call_from_outside(&**network, charter.id, &node, &Sees(None)).await {
+                return seen.loss.is_none().then_some(node);
             }
         }
         None

@@ -102,7 +102,7 @@ impl Call for AcceptLoss {
 
     async fn serve(self, parts: Arc<Parts>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let turn = parts.rescuing.turn.lock().await;
-        parts.bucket.check().await?;
+        parts.bucket.check_alone().await?;
         let mut roll = Roll::of_known(&parts, &self.known).await?;
         // Two at once could each found a group anew, so all go to one node.
         let is_ours = |roll: &Roll| self.hops == 0 || *roll.first() == parts.cx.me;

@@ -1,5 +1,6 @@
 //! A restore takes no bucket from a cluster that is running, and one that has lost its bucket loses nothing more.
 
+mod copies;
 mod given_up;
 mod late;
 mod races;
