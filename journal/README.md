@@ -173,11 +173,16 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [62](bug-62-dashed-region.md) | Hosts like `s3-eu-west-1.amazonaws.com` were signed for another region |
 | [63](bug-63-journal-readable-by-all.md) | Every local user could read the journal |
 | [64](bug-64-revoked-keys.md) | A revoked key still opened `/mcp` and gateways' doors |
+| [79](bug-79-search-waits-for-itself.md) | A lone search waited behind itself |
 | [82](bug-82-work-before-the-door.md) | Searches that never reached a door slowed other teams up to 75x |
 | [83](bug-83-small-writes.md) | A flood of small writes slowed other teams 2.9-5.9x |
+| [86](bug-86-final-400-on-a-guess.md) | A count of 13 s got the final 400 for being too long |
 | [87](bug-87-deletion-breaks-downloads.md) | Deleting any trace broke the download of others |
+| [87](bug-87-count-starts-again.md) | A long count started again after any deletion |
 | [88](bug-88-floods-of-valid-searches.md) | A flood of valid searches slowed other teams past 2x |
 | [88](bug-88-starved-nodes.md) | Starved nodes took each other for dead |
+| [88](bug-88-waits-of-a-count.md) | Each step of a count could wait 2 s |
+| [89](bug-89-text-search-after-upgrade.md) | Text searches got 503s after the upgrade from 0.1.0 |
 | [90](bug-90-dropped-tail-and-any-404.md) | A deflate body's tail was dropped, and `export` took any 404 for a deletion |
 | [91](bug-91-store-url-cut-short.md) | A `?` or `#` in a store URL was cut off |
 | [98](bug-98-two-machines-of-one-name.md) | Two machines of one name split the ledger |
@@ -200,3 +205,5 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [127](bug-127-changes-before-forming.md) | A restored cluster acknowledged changes that an undo took back |
 | [128](bug-128-dry-run-beside-a-merge.md) | A dry run of `restore` took merged segments for missing |
 | [129](bug-129-moving-a-single-node.md) | A single node could not be moved |
+| [136](bug-136-work-that-earned-no-time.md) | A count of a thousand `TRACE(...)` conditions got 503s |
+| [138](bug-138-branches-outgrow-memory.md) | Hundreds of `@tool` branches got a 400 for memory |

@@ -14,7 +14,7 @@ After a move, the reader compared the team's count of deletions.
 
 It looks for the last span that it delivered ([bug 5](bug-05-outline-with-a-hole.md)).
 
-The other half is open: a long scan still starts again after any deletion, if its data has moved.
+The other half was that [a long count started again](bug-87-count-starts-again.md).
 
 ## Cost
 
