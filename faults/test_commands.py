@@ -1,5 +1,6 @@
 """The commands finish what the API can answer, also while one node fails."""
 
+import json
 import random
 import time
 from concurrent.futures import wait as wait_for
@@ -8,9 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from rig import background, expect, missed, now, takes, wait
+from rig import background, expect, missed, now, side_by_side, takes, wait
+from rig.api import PATIENCE
 from rig.otlp import prose, span
-from rig.proxies import Tripwire
+from rig.proxies import LostDeletion, Tripwire
 
 
 def start_export(site, key, nodes, *more):
@@ -104,3 +106,40 @@ def test_a_rotation_that_fails_leaves_the_old_key_working(rig):
             assert site.ready(0, 1, 2)
             if now() > end:
                 missed("no pause fell between the two steps in five minutes")
+
+
+@pytest.mark.parametrize("kind", ["key", "team"])
+def test_a_removal_whose_reply_is_lost_succeeds_and_a_mistyped_one_does_not(rig, kind):
+    site = rig.quick_cluster()
+    made = json.loads(site.must("team", "create", "acme", "--json", node=0))
+    proxy = rig.enter_context(closing(LostDeletion(site.spare_port, site.port(0))))
+
+    def remove(name):
+        command = ("key", "revoke", "acme", name) if kind == "key" else ("team", "delete", name, "--yes")
+        return site.cli(*command, "--url", proxy.url()).returncode
+
+    code = remove(made["key_id"] if kind == "key" else "acme")
+    assert proxy.has_cut and site.search(made["api_key"]).status == 401
+    expect(code == 0, f"it took effect, and exited with {code}")
+    proxy.has_cut = False
+    expect(remove("0123456789ab") != 0, "a mistyped name passed for removed")
+
+
+def test_a_repeated_request_does_not_print_a_revoked_key(rig):
+    site = rig.quick_cluster()
+    site.team("acme")
+    create = ("key", "create", "acme", "--json", "--request-id", "one")
+    site.must("key", "revoke", "acme", json.loads(site.must(*create, node=0))["id"], node=0)
+    again = site.cli(*create, node=0)
+    expect(again.returncode != 0 and b"revoked" in again.stderr, f"it printed {again.stdout!r}")
+
+
+def test_imports_that_start_together_all_get_the_new_team(rig):
+    site, codes = rig.site(), []
+    site.start_up()
+    assert wait((site.dir / "up/cluster.json").exists, PATIENCE)
+    for team in "abc":
+        command = ("import", "-", "--dir", site.dir / "up", "--team", team)
+        side_by_side(4, lambda _, command=command: codes.append(site.cli(*command).returncode))
+    site.stop("up")
+    expect(codes == [0] * 12, f"they exited with {codes}")

@@ -1,5 +1,6 @@
 """`import` saves all that is sound, and its exit status tells whether that was all."""
 
+import gzip
 import json
 import subprocess
 
@@ -55,6 +56,12 @@ def test_import_fails_on_a_file_with_a_block_of_zeros(rig):
     assert b"text" in whole[start - 9 : start] and b"text" in whole[end : end + 9]
     code, total = imported(rig.quick_cluster(), whole[:start] + bytes(end - start) + whole[end:])
     expect(code != 0 or total == 100, f"import exited with {code}, and saved {total} of 100 spans")
+
+
+def test_import_saves_the_last_line_before_a_file_breaks_off(rig):
+    lines = b"".join(line(json_span(i, i, startTimeUnixNano=str(NOW + i))) for i in range(1, 4))
+    code, total = imported(rig.quick_cluster(), gzip.compress(lines.rstrip()) + bytes(512))
+    expect((code, total) == (1, 3), f"import exited with {code}, and saved {total} of 3 spans")
 
 
 def test_import_fails_for_bad_lines_though_its_output_is_closed(rig):

@@ -104,6 +104,22 @@ class Tripwire(Listener):
             client.shutdown(socket.SHUT_RDWR)
 
 
+class LostDeletion(Listener):
+    """Passes small requests and replies on, but cuts the connection in place of the reply to the first DELETE."""
+
+    has_cut = False
+
+    def serve(self, client: socket.socket) -> None:
+        with socket.create_connection(("127.0.0.1", self.target)) as server:
+            while request := client.recv(65536):
+                server.sendall(request)
+                reply = server.recv(65536)
+                if request.startswith(b"DELETE") and not self.has_cut:
+                    self.has_cut = True
+                    return
+                client.sendall(reply)
+
+
 Request = tuple[str, str, dict[str, str], bytes]
 Response = tuple[int, list[tuple[str, str]], bytes]
 HOLD = "hold"

@@ -91,12 +91,16 @@ impl Node {
             other => Err(other.err().unwrap_or_else(Fault::garbled)),
         };
         let created = match team {
-            Ok(team) => parts.add_key(team, parts.new_key(team, Scope::Full, "first", request), None, true).await,
+            Ok(team) => parts
+                .add_key(team, parts.new_key(team, Scope::Full, "first", request), None, true)
+                .await
+                .map(|key| (team, key)),
             Err(fault) => Err(fault),
         };
         match created {
             Err(Fault::Ledger(Refusal::Taken)) => Err(Error::Conflict("a team has that name already".into())),
-            outcome => Ok(outcome?),
+            Ok((team, key)) => parts.unless_revoked(team, key, request).await,
+            Err(fault) => Err(fault.into()),
         }
     }
 
@@ -164,7 +168,8 @@ impl Node {
     pub async fn create_key_once(&self, team: &str, scope: Scope, request: Option<&[u8]>) -> Result<NewKey> {
         let team = self.0.find_team(team).await?;
         let key = self.0.new_key(team, scope, &format!("{scope:?}"), request);
-        Ok(self.0.add_key(team, key, None, false).await?)
+        let key = self.0.add_key(team, key, None, false).await?;
+        self.0.unless_revoked(team, key, request).await
     }
 
     /// Revokes a key. No request that starts after this returns is served with it, on any node.
@@ -300,6 +305,16 @@ impl Parts {
         };
         let api_key = format!("tw_{team}_{secret}");
         NewKey { id: key_id(&hash(&api_key)), api_key, scope }
+    }
+
+    /// The ledger passes over a key that it has revoked, as that of a repeated request may be.
+    async fn unless_revoked(&self, team: TeamId, key: NewKey, request: Option<&[u8]>) -> Result<NewKey> {
+        if request.is_some() && find_key(&self.views.latest(team).await?.view, &key.id).is_none() {
+            return Err(Error::Conflict(
+                "the key that this request made has been revoked; use a new request id".into(),
+            ));
+        }
+        Ok(key)
     }
 
     async fn add_key(&self, team: TeamId, key: NewKey, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_cluster::Scope;
 
@@ -210,7 +210,12 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
             bail!("this deletes {} and its {} for good; add --yes to do it", line(&name), count(team.spans, "span"))
         }
         TeamCommand::Delete { name, yes: true } => {
-            client.send(Method::DELETE, &["admin", "teams", &name], |request| request).await?;
+            // Listing all teams would need every group of the ledger.
+            let existed = match client.get::<KeyList>(&["admin", "teams", &name, "keys"]).await {
+                Err(error) if status_of(&error) == Some(StatusCode::NOT_FOUND) => false,
+                keys => keys.map(|_| true)?,
+            };
+            client.remove(&["admin", "teams", &name], existed).await?;
             common.show(&Done {}, |_| print(&format!("Team {} is deleted.", line(&name))))
         }
         TeamCommand::Retention { name, keep, yes } => {
@@ -251,7 +256,8 @@ async fn key(command: KeyCommand, client: &Client, common: &Common) -> Result<()
             common.show(&list, |list| table(["ID", "SCOPE"], list.keys.iter().map(row)))
         }
         KeyCommand::Revoke { team, id } => {
-            client.send(Method::DELETE, &["admin", "teams", &team, "keys", &id], |request| request).await?;
+            let list: KeyList = client.get(&["admin", "teams", &team, "keys"]).await?;
+            client.remove(&["admin", "teams", &team, "keys", &id], list.keys.iter().any(|key| key.id == id)).await?;
             common.show(&Done {}, |_| print(&format!("Key {} is revoked.", line(&id))))
         }
     }

@@ -13,9 +13,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use prost::Message;
-use reqwest::{Method, RequestBuilder, Response, StatusCode, Url, header};
+use reqwest::{Body, Method, RequestBuilder, Response, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_cluster::SUPERSEDED;
+use tokio::sync::RwLock;
 
 use super::{
     nodes::{Node, Nodes, Silent},
@@ -31,6 +32,10 @@ const DEFAULT_URL: &str = "http://127.0.0.1:4318";
 const SILENCE: Duration = tidewrack_engine::LONGEST_READ.saturating_add(Duration::from_secs(15));
 /// How often a reply may break off, beside once for each node.
 const BREAKS: usize = 2;
+/// An upload adds the time that it takes at so many bytes a second, up to what a node allows it.
+const SLOW_UPLOAD: (u64, Duration) = (100_000, Duration::from_secs(120));
+/// A command's requests share its link. One that has failed after this long, or has broken off so often, goes alone from then on.
+const CROWDED_OUT: (Duration, usize) = (Duration::from_secs(30), 2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// Which cluster to ask.
@@ -116,7 +121,8 @@ impl Target {
         }
         let http = http.connect_timeout(Duration::from_secs(5)).build()?;
         let rescuing = self.may_rescue.then(AtomicBool::default);
-        let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached: AtomicBool::new(false), rescuing });
+        let (reached, link) = Default::default();
+        let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached, rescuing, link });
         Ok(Client { http, shared, token, retry_for: self.retry_for, silence: SILENCE })
     }
 
@@ -132,15 +138,19 @@ impl Target {
             }
         }
         let (admin, id) = (self.client(None)?, request_id()?);
-        let key = match admin.post_once::<Key>(&["admin", "teams", team, "keys"], &NewKey::default(), &id).await {
+        let (keys, scope) = (["admin", "teams", team, "keys"], NewKey::default());
+        let add_key =
+            async || admin.post_once::<Key>(&keys, &scope, &id).await?.api_key.context("the reply holds no key");
+        let key = match add_key().await {
             Err(error) if status_of(&error) == Some(StatusCode::NOT_FOUND) => {
                 ensure!(create, "there is no team {team:?}; name one with --team, or import some traces first");
-                admin
-                    .post_once::<CreatedTeam>(&["admin", "teams"], &NewTeam { name: team.to_owned() }, &id)
-                    .await?
-                    .api_key
+                match admin.post_once::<CreatedTeam>(&keys[..2], &NewTeam { name: team.to_owned() }, &id).await {
+                    // Another command has just made it.
+                    Err(error) if status_of(&error) == Some(StatusCode::CONFLICT) => add_key().await?,
+                    created => created?.api_key,
+                }
             }
-            outcome => outcome?.api_key.context("the reply holds no key")?,
+            key => key?,
         };
         files::write_private(&path, key.as_bytes())?;
         Ok(Client { token: key, ..admin })
@@ -268,6 +278,8 @@ struct Shared {
     reached: AtomicBool,
     /// If it may read a cluster that a restore has replaced: whether it has met one.
     rescuing: Option<AtomicBool>,
+    /// Held by every try, and exclusively by one that goes alone.
+    link: RwLock<()>,
 }
 
 /// Sends requests to a cluster.
@@ -301,55 +313,67 @@ impl Client {
         ensure!(!path.iter().any(|part| matches!(*part, "" | "." | "..")), "a name or id can't be empty, . or ..");
         // The URL would drop tabs and line ends, and so name another team.
         ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
-        let Shared { nodes, reached, rescuing } = &*self.shared;
+        let Shared { nodes, reached, rescuing, link } = &*self.shared;
         let (mut next_node, mut first_failure, mut unanswered, mut breaks) = (nodes.in_turn(), None, 0, 0);
+        let (mut slowest, mut queued) = (Duration::ZERO, Duration::ZERO);
         loop {
-            let node = next_node();
+            let asked = Instant::now();
+            let turn = match slowest >= CROWDED_OUT.0 || breaks >= CROWDED_OUT.1 {
+                true => (None, Some(link.write().await)),
+                false => (Some(link.read().await), None),
+            };
+            queued += first_failure.map_or(Duration::ZERO, |_| asked.elapsed());
+            let (node, sent) = (next_node(), Instant::now());
             let url = node.url(["v1"].into_iter().chain(path.iter().copied()));
             let mut request = with(self.http.request(method.clone(), url).bearer_auth(&self.token)).build()?;
             if rescuing.as_ref().is_some_and(|rescuing| rescuing.load(Relaxed)) {
                 request.headers_mut().insert(RESCUE_HEADER, 1.into());
             }
-            let (error, wait) = match node.wait_for(self.silence, self.http.execute(request)).await {
-                Ok(response) => {
-                    reached.store(true, Relaxed);
-                    let reply = Reply { response, node: node.clone(), silence: self.silence };
-                    if reply.response.status().is_success() {
-                        match read(reply).await {
-                            Err(error) if error.is::<Broken>() => {
-                                breaks += 1;
-                                nodes.pass_over(node);
-                                if breaks < nodes.len() {
-                                    continue;
+            let bytes = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
+            let upload = Duration::from_secs(bytes as u64 / SLOW_UPLOAD.0).min(SLOW_UPLOAD.1);
+            let (error, wait) =
+                match node.wait_for(self.silence.saturating_add(upload), self.http.execute(request)).await {
+                    Ok(response) => {
+                        reached.store(true, Relaxed);
+                        let reply = Reply { response, node: node.clone(), silence: self.silence };
+                        if reply.response.status().is_success() {
+                            match read(reply).await {
+                                Err(error) if error.is::<Broken>() => {
+                                    breaks += 1;
+                                    nodes.pass_over(node);
+                                    if breaks < nodes.len() {
+                                        continue;
+                                    }
+                                    (error, (breaks < nodes.len() + BREAKS).then_some(PAUSE_AFTER_FAILURE))
                                 }
-                                (error, (breaks < nodes.len() + BREAKS).then_some(PAUSE_AFTER_FAILURE))
+                                outcome => return outcome,
                             }
-                            outcome => return outcome,
+                        } else {
+                            let refusal = Refusal::read(reply).await;
+                            if let Some(rescuing) = rescuing.as_ref().filter(|_| refusal.message == SUPERSEDED)
+                                && !rescuing.swap(true, Relaxed)
+                            {
+                                note("A restore has replaced this cluster. What follows is what it had until then.");
+                                continue;
+                            }
+                            let wait = refusal.retry_after;
+                            (refusal.into(), wait)
                         }
-                    } else {
-                        let refusal = Refusal::read(reply).await;
-                        if let Some(rescuing) = rescuing.as_ref().filter(|_| refusal.message == SUPERSEDED)
-                            && !rescuing.swap(true, Relaxed)
-                        {
-                            note("A restore has replaced this cluster. What follows is what it had until then.");
+                    }
+                    Err(error) => {
+                        unanswered += 1;
+                        reached.fetch_or(error.is::<Silent>(), Relaxed);
+                        let error = anyhow::anyhow!("no answer from {}: {error}", node.url([""]));
+                        nodes.pass_over(node);
+                        if unanswered < nodes.len() {
                             continue;
                         }
-                        let wait = refusal.retry_after;
-                        (refusal.into(), wait)
+                        (error, reached.load(Relaxed).then_some(PAUSE_AFTER_FAILURE))
                     }
-                }
-                Err(error) => {
-                    unanswered += 1;
-                    reached.fetch_or(error.is::<Silent>(), Relaxed);
-                    let error = anyhow::anyhow!("no answer from {}: {error}", node.url([""]));
-                    nodes.pass_over(node);
-                    if unanswered < nodes.len() {
-                        continue;
-                    }
-                    (error, reached.load(Relaxed).then_some(PAUSE_AFTER_FAILURE))
-                }
-            };
-            let spent = first_failure.get_or_insert_with(Instant::now).elapsed();
+                };
+            drop(turn);
+            slowest = slowest.max(sent.elapsed());
+            let spent = first_failure.get_or_insert_with(Instant::now).elapsed().saturating_sub(queued);
             match wait {
                 Some(wait) if spent.saturating_add(wait) < self.retry_for => tokio::time::sleep(wait).await,
                 _ => return Err(error),
@@ -366,6 +390,15 @@ impl Client {
         self.ask(method, path, with, Reply::bytes).await
     }
 
+    /// Deletes something. If that takes several tries, a 404 may be the work of an earlier one, and counts as success if the
+    /// thing `existed`. A mistyped name must not.
+    pub async fn remove(&self, path: &[&str], existed: bool) -> Result<()> {
+        match self.send(Method::DELETE, path, |request| request).await {
+            Err(error) if existed && status_of(&error) == Some(StatusCode::NOT_FOUND) => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
     /// Posts a request that makes a key. However often it is sent under one id, it makes the same.
     pub async fn post_once<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize, id: &str) -> Result<T> {
         self.ask(Method::POST, path, |request| request.header("idempotency-key", id).json(body), Reply::json).await
@@ -377,5 +410,47 @@ impl Client {
 
     pub async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
         self.ask(Method::POST, path, |request| request.json(body), Reply::json).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use axum::{Router, extract::State, routing::post};
+    use futures::future::try_join_all;
+    use tokio::{net::TcpListener, time::sleep};
+
+    use super::*;
+
+    async fn client_of(router: Router) -> Client {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = vec![format!("http://{}", listener.local_addr().unwrap())];
+        tokio::spawn(axum::serve(listener, router).into_future());
+        Target { url, dir: None, ..Target::local(Path::new("")) }.client(None).unwrap()
+    }
+
+    #[tokio::test]
+    async fn the_wait_for_a_reply_allows_for_the_upload() {
+        let slow = async |_body: Bytes| sleep(Duration::from_millis(500)).await;
+        let client = client_of(Router::new().route("/v1/slow", post(slow))).await;
+        let client = Client { silence: Duration::from_millis(50), retry_for: Duration::ZERO, ..client };
+        let send = async |len| client.send(Method::POST, &["slow"], |request| request.body(vec![0; len])).await;
+        assert!(send(10).await.is_err());
+        send(2_000_000).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn requests_that_break_each_other_off_go_alone() {
+        // How many requests have begun, and how many have ended.
+        let only_alone = async |State(counts): State<Arc<[AtomicUsize; 2]>>| {
+            let (earlier, ended) = (counts[0].fetch_add(1, Relaxed), counts[1].load(Relaxed));
+            sleep(Duration::from_millis(300)).await;
+            let was_alone = earlier == ended && counts[0].load(Relaxed) == earlier + 1;
+            counts[1].fetch_add(1, Relaxed);
+            if was_alone { "[]" } else { "[" }
+        };
+        let client = client_of(Router::new().route("/v1/read", post(only_alone)).with_state(Arc::default())).await;
+        try_join_all((0..4).map(|_| client.post::<Vec<u8>>(&["read"], &()))).await.unwrap();
     }
 }

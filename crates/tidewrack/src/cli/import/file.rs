@@ -130,6 +130,9 @@ fn without_hole<'a>(source: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
         source.consume(zeros);
     }
     let (head, mut source) = peek(source)?;
+    if head.is_empty() {
+        return Err(io::Error::other(Damage::ZEROS));
+    }
     let mut start = Vec::new();
     for digits in 1..=4 {
         let Some((len, rest)) = head.split_at_checked(digits).filter(|(len, rest)| may_be_record(len, rest)) else {
@@ -272,7 +275,7 @@ mod tests {
             assert_eq!(after_hole(&[b"\0\0{\"", long.as_bytes()].concat()), format!("record 1:{long}"));
             assert_eq!(after_hole(b"\0\0\0\x04\n\x02\x12\0\0\0\0\x02{}"), "record 1:\n\x02\x12\0|record 2:{}");
         }
-        assert_eq!(split(&[0; 4097]), "");
+        assert!(Documents::open(&[0; 4097][..]).is_err_and(|error| error.to_string() == Damage::ZEROS));
     }
 
     #[test]

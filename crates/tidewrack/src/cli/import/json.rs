@@ -19,6 +19,8 @@ pub struct JsonDocuments<R> {
     indent: usize,
     /// How many arrays are open around the documents.
     arrays: usize,
+    /// Why the source ended within the last line, which is used first.
+    failure: Option<io::Error>,
 }
 
 /// Where a document ends, and whether it is closed there.
@@ -29,7 +31,7 @@ struct End {
 
 impl<R: BufRead> JsonDocuments<R> {
     pub fn new(source: R) -> Self {
-        JsonDocuments { source, text: Vec::new(), used: 0, number: 1, indent: 0, arrays: 0 }
+        JsonDocuments { source, text: Vec::new(), used: 0, number: 1, indent: 0, arrays: 0, failure: None }
     }
 
     /// The number of the first line that is not used up.
@@ -39,7 +41,15 @@ impl<R: BufRead> JsonDocuments<R> {
 
     /// Whether the text goes on at this offset, if need be after reading a line.
     fn has(&mut self, at: usize) -> io::Result<bool> {
-        Ok(at < self.text.len() || self.source.read_until(b'\n', &mut self.text)? > 0)
+        if at < self.text.len() {
+            return Ok(true);
+        }
+        self.failure.take().map_or(Ok(()), Err)?;
+        self.failure = self.source.read_until(b'\n', &mut self.text).err();
+        match at < self.text.len() {
+            true => Ok(true),
+            false => self.failure.take().map_or(Ok(false), Err),
+        }
     }
 
     /// Whether anything is left.
