@@ -174,12 +174,15 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [63](bug-63-journal-readable-by-all.md) | Every local user could read the journal |
 | [64](bug-64-revoked-keys.md) | A revoked key still opened `/mcp` and gateways' doors |
 | [79](bug-79-search-waits-for-itself.md) | A lone search waited behind itself |
+| [80](bug-80-full-link.md) | A burst that filled the link to the store collapsed |
 | [82](bug-82-work-before-the-door.md) | Searches that never reached a door slowed other teams up to 75x |
 | [83](bug-83-small-writes.md) | A flood of small writes slowed other teams 2.9-5.9x |
+| [84](bug-84-slow-downloads.md) | One slow download got other teams' reads refused |
 | [86](bug-86-final-400-on-a-guess.md) | A count of 13 s got the final 400 for being too long |
 | [87](bug-87-deletion-breaks-downloads.md) | Deleting any trace broke the download of others |
 | [87](bug-87-count-starts-again.md) | A long count started again after any deletion |
 | [88](bug-88-floods-of-valid-searches.md) | A flood of valid searches slowed other teams past 2x |
+| [88](bug-88-not-shown.md) | Late refusals, gaps after a failure and unreadable giant spans did not show |
 | [88](bug-88-starved-nodes.md) | Starved nodes took each other for dead |
 | [88](bug-88-waits-of-a-count.md) | Each step of a count could wait 2 s |
 | [89](bug-89-text-search-after-upgrade.md) | Text searches got 503s after the upgrade from 0.1.0 |

@@ -9,7 +9,8 @@
 **Fix** (`engine/src/store/throttle/congestion.rs`). Late answers limit the reads in flight, and the throttle's intake lets in as many searches as that serves.
 A read that waits on such a link is ended by its request's deadline, and not after 3 s. One team's long request closes the intake to nobody else.
 
-The tester's script now answers all 600 in 14.5 s. Two replies were still 503s, and 9,702 were 429s.
+The tester's script now answers all 600 in 14.5 s. Two replies were still 503s, and 9,702 were 429s. In another run, ten flushes during the burst took 0.5-2.2 s each,
+and a trace of 61 MB was then read over that link in 2.7 s.
 
 **Failed attempts.** The figures are from `engine/tests/engine/throttling.rs`, as the time over what the reads need.
 

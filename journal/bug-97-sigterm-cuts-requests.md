@@ -13,6 +13,9 @@
 
 The report also named a wait of 32 s while a machine was replaced, and stalls of 6-9 s in bursts. A later tester could not repeat the first, and did not try the second. Nothing here addresses them.
 
+The first was tried once more after [bug 98](bug-98-two-machines-of-one-name.md) was mended. A second machine took a name, and the old one ran on for 15 s and was then killed. Twelve clients sent writes, searches and
+status requests to all four for 45 s. The slowest reply was a 503 from the new machine after 2.8 s, and no other machine took over 1 s. A machine that wakes from a pause was not tried.
+
 **Cost.** A stop takes as long as the slowest reader, and the node hands its work over only then.
 
 **Tests.** `a_stopping_node_finishes_a_trace_that_is_being_read` in `faults/test_starts.py`, and `contract/stopping.rs`.
