@@ -40,6 +40,9 @@ const SPARE_POLL: Duration = Duration::from_millis(100);
 /// When no seal has ended for this long, sealing is stuck, and retired tails may be dropped from memory.
 pub const SEAL_PATIENCE: Duration = Duration::from_secs(20);
 
+/// A busy writer is often full until the seal that is under way ends. One that stays so for this long is stalled.
+const STALLED: Duration = Duration::from_millis(600);
+
 /// Names an extent in the journal and among the tails.
 pub fn stream(team: TeamId, extent: u64) -> u128 {
     u128::from(team) << 64 | u128::from(extent)
@@ -71,6 +74,8 @@ pub struct Tails {
     pub budget: usize,
     entries: Mutex<BTreeMap<u128, Entry>>,
     freed: Notify,
+    /// Since when every write has found them over budget.
+    full_since: Mutex<Option<Instant>>,
     /// A tail is no longer in use. That is far too frequent to wake writes for.
     released: Arc<Notify>,
     replays: Replays,
@@ -86,6 +91,7 @@ impl Tails {
             budget,
             entries: Mutex::default(),
             freed: Notify::new(),
+            full_since: Mutex::default(),
             released: Arc::default(),
             replays: Replays::new(budget),
             growth: Growth::new(engine),
@@ -191,11 +197,10 @@ impl Tails {
 
     /// Whether the team may add to its tails. Past the budget only those with less than their share may.
     fn has_room_for(&self, team: TeamId) -> bool {
-        if self.memory() <= self.budget {
-            return true;
-        }
-        let teams = self.trim();
+        let teams = if self.memory() > self.budget { self.trim() } else { BTreeMap::new() };
         let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
+        let mut full_since = self.full_since.lock();
+        *full_since = (total > self.budget).then(|| full_since.unwrap_or_else(Instant::now));
         total <= self.budget || (own <= self.budget / 4 / teams.len() && total < self.ceiling())
     }
 
@@ -210,9 +215,9 @@ impl Tails {
         }
     }
 
-    /// Ends once it may not.
-    pub async fn no_room_for(&self, team: TeamId) {
-        while self.has_room_for(team) {
+    /// Ends once it may not, and sealing has not kept up for a while.
+    pub async fn stalled_for(&self, team: TeamId) {
+        while self.has_room_for(team) || self.full_since.lock().is_none_or(|since| since.elapsed() < STALLED) {
             sleep(SPARE_POLL).await;
         }
     }

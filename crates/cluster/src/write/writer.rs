@@ -46,7 +46,7 @@ pub struct Write {
     /// The staged request that the part belongs to.
     pub staged: Option<u64>,
     pub again: bool,
-    /// Whether it waits for room among the tails. Otherwise it is refused with [`Fault::NoRoom`].
+    /// Whether it waits for room at a writer that is stalled. Otherwise it is refused with [`Fault::NoRoom`].
     pub may_wait: bool,
 }
 
@@ -204,7 +204,7 @@ impl Writing {
         let mut lane = tokio::select! {
             biased;
             lane = with_room => lane?,
-            () = self.tails.no_room_for(write.team), if !write.may_wait => return Err(Fault::NoRoom),
+            () = self.tails.stalled_for(write.team), if !write.may_wait => return Err(Fault::NoRoom),
         };
         let waited = began.elapsed();
         lane.iter().filter(|own| self.is_broken(own)).for_each(|own| self.retire(own));

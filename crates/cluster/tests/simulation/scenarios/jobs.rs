@@ -110,3 +110,26 @@ fn a_merges_memory_starves_no_large_seal() {
         assert_eq!((machine.counter("merges"), machine.counter("failed_jobs")), (1, 0));
     });
 }
+
+#[test]
+fn a_writer_whose_seals_have_stalled_is_passed_over() {
+    play(3, calm(), async |world| {
+        let machine = world.any();
+        world.add_team().await;
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        let tails = || world.machines().into_iter().map(|machine| machine.metric("budget_used{budget=\"tail_bytes\"}"));
+        // The team's one writer fills its 124 MiB, and the rest has to go to another.
+        let (mut id, mut longest) = (0, Duration::ZERO);
+        while tails().sum::<u64>() < 180 << 20 {
+            id += 1;
+            let (large, began) =
+                (vec![span(id).span_with_long_name(&Arc::default(), (3 << 20) + id as usize)], world.sim.now());
+            let save = async |node: Node, caller: Caller, work| node.ingest(&caller, &work, large).await;
+            assert_eq!(world.request((1, &machine), Class::Ingest, save).await, Some(Ok(0)));
+            longest = longest.max(world.sim.now() - began);
+        }
+        assert!(tails().any(|bytes| bytes > 124 << 20), "no writer was full");
+        assert!(longest < Duration::from_millis(1_500), "a write took {longest:?}");
+        world.bucket.release();
+    });
+}
