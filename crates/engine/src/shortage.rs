@@ -150,6 +150,12 @@ fn choose(candidates: &[Candidate], mut needed: usize, slight: usize, spares_one
 }
 
 impl Engine {
+    /// How much more could be reserved or charged before new work has to wait.
+    pub fn spare_memory(&self) -> usize {
+        let total = self.0.memory.total();
+        total.limit.saturating_sub(total.used)
+    }
+
     /// Makes room if the process is too large. It should be called every few milliseconds while that is near.
     pub fn keep_within(&self, resident: Resident) {
         let (shares, shortage) = (self.shares(), &self.0.memory.shortage);

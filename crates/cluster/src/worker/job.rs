@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::Either;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Work};
+use tidewrack_engine::{Charge, Class, Permit, Share, Work};
 use tidewrack_index::{self as index, Keep, Mark, Source, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +32,8 @@ const REST: Duration = Duration::from_secs(3);
 const AHEAD: Duration = Duration::from_secs(3_600);
 /// How often a job makes sure that the ledger still lists it.
 const LISTED_CHECK: Duration = Duration::from_secs(1);
+/// How often a seal that waits for memory looks whether the node has some to spare.
+const SPARE_POLL: Duration = Duration::from_millis(50);
 const HEAVY_BYTES: u64 = 16 << 20;
 
 /// How segments are written again.
@@ -273,7 +276,7 @@ impl RunningJob {
         }
         // The tail is let go in between, so that it can be dropped while this waits for memory.
         let memory = index::seal_memory(&*tail().await?);
-        let _memory = self.work.reserve_step(memory + UPLOAD_MEMORY.min(memory)).await?;
+        let _memory = self.memory_to_seal(memory + UPLOAD_MEMORY.min(memory)).await?;
         let (tail, mut out) = (tail().await?, self.uploader(job));
         let written = self.work.run(async move {
             let written = index::seal(&tail, &extent.visible(), &keep, &mut out).await?;
@@ -281,6 +284,23 @@ impl RunningJob {
             out.stored().await.map(|()| written)
         });
         Ok(outputs(written.await?, marked_through, view))
+    }
+
+    /// Beside a large merge, upkeep's share has room for one small seal. So that the others don't wait for all of that merge,
+    /// they borrow what the node has to spare, up to the size of the tails that they free.
+    async fn memory_to_seal(&self, bytes: usize) -> Outcome<Either<Permit, Charge>> {
+        let engine = &self.worker.cx.engine;
+        let borrow = async {
+            while engine.charged(Share::Upkeep) + bytes > engine.shares().tails || engine.spare_memory() < bytes {
+                sleep(SPARE_POLL).await;
+            }
+            engine.charge(Share::Upkeep, bytes)
+        };
+        Ok(tokio::select! {
+            biased;
+            own = self.work.reserve_step(bytes) => Either::Left(own?),
+            borrowed = borrow => Either::Right(borrowed),
+        })
     }
 
     /// Seals an extent of an earlier release, in sealing's own memory.

@@ -95,6 +95,9 @@ fn a_merges_memory_starves_no_large_seal() {
         let rest = machine.ask(take_the_rest).await.unwrap();
         save_with_name(5, 3 << 20).await;
         flush().await;
+        // Nor does one that needs more, while the node has memory to spare.
+        save_with_name(7, 24 << 20).await;
+        flush().await;
         assert!(held > 0 && machine.counter("merges") == 0);
         machine.ask(async move |_| drop(rest)).await;
 
