@@ -1,6 +1,6 @@
 # Bug 81: A seal waited for its team's merge, and one stalled writer slowed all
 
-The docs admitted the collapse, and a model tester (overload) repeated it on one machine. Three causes are fixed. That a backlog now drains at the rate that the nodes can take has not been shown.
+The docs admitted the collapse, and a model tester (overload) repeated it on one machine. Three causes are fixed. A backlog now drains in a run where it did not, but the scripts of a fleet have not passed.
 
 ## How it showed
 
@@ -22,7 +22,10 @@ Passing over a writer whenever it was full made about twice as many seals. Under
 
 Six nodes ran on four cores of a machine that was building other things. `9941ae1` fell behind for good at 60 MB/s after a freeze, and at 80 MB/s of one team. With the first and third fix, runs at those rates failed too.
 But the machine's load moved between 20 and 130, and a build without the fixes passed at 60 MB/s in a quiet minute. Side by side at half the size, the builds with and without them passed or failed together.
-So those runs measured the machine. The two tests of a fleet stay marked until they have been judged on nine free cores.
+So those runs measured the machine.
+
+With all three fixes there was one run, side by side at 28 MB/s on two cores each. The backlog was gone 35 s after the nodes returned, with a p99 of 0.7 s from then on. Without them it never went, and the p99 rose to 44 s.
+The script still failed, with 12.4 s where it allows 10. The two tests of a fleet stay marked until they have been judged on nine free cores.
 
 ## Cost
 
