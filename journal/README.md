@@ -148,7 +148,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [33](bug-33-cache-takes-the-ledgers-room.md) | The disk cache took the ledger's room, and the cluster stayed dead |
 | [34](bug-34-names-of-one-span.md) | One request took a node of 1 GiB to 1.8 GiB |
 | [35](bug-35-json-trees.md) | MCP calls of 128 KiB took a node to 2.1 GiB |
-| [36](bug-36-giant-span-through-gateway.md) | Giant spans through a gateway take a node past its memory limit |
+| [36](bug-36-giant-span-through-gateway.md) | Giant spans through a gateway took a node past its memory limit |
 | [37](bug-37-long-service-name.md) | A long `service.name` was stored for each span |
 | [38](bug-38-acknowledged-trace-unreadable.md) | An acknowledged trace could not be read |
 | [39](bug-39-full-node-stays-ready.md) | A node whose disk was too full for its journal stayed ready |
@@ -175,9 +175,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [64](bug-64-revoked-keys.md) | A revoked key still opened `/mcp` and gateways' doors |
 | [79](bug-79-search-waits-for-itself.md) | A lone search waited behind itself |
 | [80](bug-80-full-link.md) | A burst that filled the link to the store collapsed |
+| [81](bug-81-seals-behind-merges.md) | A seal waited for its team's merge, and one stalled writer slowed all |
 | [82](bug-82-work-before-the-door.md) | Searches that never reached a door slowed other teams up to 75x |
 | [83](bug-83-small-writes.md) | A flood of small writes slowed other teams 2.9-5.9x |
 | [84](bug-84-slow-downloads.md) | One slow download got other teams' reads refused |
+| [85](bug-85-giant-replays.md) | Rebuilding giant tails failed other teams' searches |
 | [86](bug-86-final-400-on-a-guess.md) | A count of 13 s got the final 400 for being too long |
 | [87](bug-87-deletion-breaks-downloads.md) | Deleting any trace broke the download of others |
 | [87](bug-87-count-starts-again.md) | A long count started again after any deletion |
@@ -199,6 +201,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [106](bug-106-paging-stops-at-tied-starts.md) | Paging by trace ended in a 400 at tied start times |
 | [107](bug-107-snippet-not-in-its-value.md) | `read_value` denied a snippet's own words |
 | [112](bug-112-tears-and-rot.md) | A tear taken for damage, and rot for a tear |
+| [113](bug-113-overlapping-stages.md) | Overlapping large requests got a team's other writes refused |
 | [114](bug-114-final-400-after-a-pause.md) | A count got a final 400 because its node had been frozen |
 | [116](bug-116-ready-with-three-copies.md) | Five ready nodes kept a span in three copies |
 | [123](bug-123-resend-after-a-given-up-segment.md) | A span that went with a damaged segment could not be sent again |
@@ -208,5 +211,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [127](bug-127-changes-before-forming.md) | A restored cluster acknowledged changes that an undo took back |
 | [128](bug-128-dry-run-beside-a-merge.md) | A dry run of `restore` took merged segments for missing |
 | [129](bug-129-moving-a-single-node.md) | A single node could not be moved |
+| [135](bug-135-runs-of-marks.md) | A run of combining marks took a node past its memory limit |
 | [136](bug-136-work-that-earned-no-time.md) | A count of a thousand `TRACE(...)` conditions got 503s |
+| [137](bug-137-spans-of-no-duration.md) | A large request of spans with no duration got a 413 |
 | [138](bug-138-branches-outgrow-memory.md) | Hundreds of `@tool` branches got a 400 for memory |
