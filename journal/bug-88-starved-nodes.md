@@ -17,6 +17,9 @@ A node keeps the usual lateness of its ticks (`mesh/src/net/turns.rs`). Past 6 m
 
 Only the node's own lateness counts. A peer that is slow beside a healthy caller should still be failed soon, so that its work goes elsewhere. Hedging is unchanged.
 
+The same nodes also called themselves sick, about ten times in that run, as "starved of CPU, though other nodes are not". One lucky try of any witness was enough for that. A witness must now pass five in a row
+(`members/health.rs`), which adds 0.2 s to the verdict.
+
 A thread that only answers pings was not tried. It would vouch for a node whose event loop hangs.
 
 ## Cost
@@ -25,8 +28,9 @@ A node that is short of CPU, or was in the last ten seconds or so, takes up to 2
 
 ## What is left
 
-These nodes still save almost nothing: of about 1,500 writes in 30 s, none was acknowledged in any of seven runs, against 0 to 166 in five runs before.
+These nodes still save almost nothing: of 1,400 to 2,600 writes in 30 s, 0 to 38 were acknowledged in nine runs, against 0 to 166 in five runs before.
 
 ## Test
 
-`starved_nodes_do_not_take_each_other_for_dead` in `faults/test_ingest_overload.py`, and the unit test of `turns.rs`.
+`starved_nodes_do_not_take_each_other_for_dead` in `faults/test_ingest_overload.py`, the unit test of `turns.rs`, and the simulation's
+`sickness::a_starved_node_is_not_sick_for_the_lucky_moments_of_starved_peers`.

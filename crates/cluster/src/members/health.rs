@@ -51,6 +51,8 @@ const NAPS: (u32, Duration) = (5, Duration::from_millis(10));
 const HUNG: Duration = Duration::from_millis(1_500);
 /// The requests that must all pass for a witness. One would pass by chance while the bucket fails most for everyone.
 const WITNESS_TRIES: usize = 8;
+/// The tries of the CPU that a witness must pass one after another. A node that is starved too has lucky moments.
+const WITNESS_SPELLS: usize = 5;
 /// A test that has not passed is started again at this interval.
 const ROUND: Duration = Duration::from_millis(250);
 /// How many peers are asked, and how long they have to answer.
@@ -182,9 +184,16 @@ impl Call for Witness {
             Test::Room => members.cx.space.has_room_for_journal(ROOM.1),
             _ => true,
         };
+        let once = || members.try_once(test, members.witnesses(), read.clone(), test.patience().1);
+        if test == Test::Cpu {
+            for _ in 1..WITNESS_SPELLS {
+                if once().await.is_err() {
+                    return Ok((false, Vec::new()));
+                }
+            }
+        }
         let tries = 0..if matches!(test, Test::Bucket(_) | Test::Permission(_)) { WITNESS_TRIES } else { 1 };
-        let tries = tries.map(|_| members.try_once(test, members.witnesses(), read.clone(), test.patience().1));
-        Ok((has_margin && try_join_all(tries).await.is_ok(), Vec::new()))
+        Ok((has_margin && try_join_all(tries.map(|_| once())).await.is_ok(), Vec::new()))
     }
 }
 

@@ -258,6 +258,22 @@ fn a_fault_that_all_share_makes_no_node_sick() {
 }
 
 #[test]
+fn a_starved_node_is_not_sick_for_the_lucky_moments_of_starved_peers() {
+    play(3, calm(), async |world| {
+        let machines = world.machines();
+        world.sim.starve(&machines[0].addr, 15);
+        for _ in 0..50 {
+            for (slowdown, millis) in [(15, 170), (1, 130)] {
+                machines[1..].iter().for_each(|machine| world.sim.starve(&machine.addr, slowdown));
+                wait(millis).await;
+                assert_eq!(machines[0].ready(), Ok(()));
+            }
+        }
+        world.sim.starve(&machines[0].addr, 1);
+    });
+}
+
+#[test]
 fn a_node_that_is_starved_of_cpu_stands_aside() {
     play_with_cold_segments(3, async |world, victim| {
         let usual = world.load_beside(&victim, seconds(3)).await;
