@@ -185,6 +185,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [87](bug-87-count-starts-again.md) | A long count started again after any deletion |
 | [88](bug-88-floods-of-valid-searches.md) | A flood of valid searches slowed other teams past 2x |
 | [88](bug-88-not-shown.md) | Late refusals, gaps after a failure and unreadable giant spans did not show |
+| [88](bug-88-overload-leads.md) | Stalled uploads got other teams' slow requests closed |
 | [88](bug-88-starved-nodes.md) | Starved nodes took each other for dead |
 | [88](bug-88-waits-of-a-count.md) | Each step of a count could wait 2 s |
 | [89](bug-89-text-search-after-upgrade.md) | Text searches got 503s after the upgrade from 0.1.0 |
