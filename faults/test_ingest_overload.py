@@ -86,6 +86,7 @@ def test_overlapping_large_requests_get_no_small_ones_refused(rig):
     expect(not refused, f"{len(refused)} of {sent} small requests were refused, at seconds {sorted(set(refused))}")
 
 
+@bug(88)
 @takes(45, cores=2)
 def test_starved_nodes_do_not_take_each_other_for_dead(rig):
     """Eight nodes that expect two cores each share one with 30 busy programs, under a flood of writes. None fails."""

@@ -28,7 +28,10 @@ A node that is short of CPU, or was in the last ten seconds or so, takes up to 2
 
 ## What is left
 
-These nodes still save almost nothing: of 1,400 to 2,600 writes in 30 s, 0 to 38 were acknowledged in nine runs, against 0 to 166 in five runs before.
+Nine runs on a busy machine had no verdict of death. One of the next two, on a quieter machine, had one about 4 s into the flood. Its cause was not found; the usual lateness may not have risen yet.
+So the fault test is still expected to fail now and then. In those two runs nodes also still called themselves sick, eight and four times.
+
+These nodes refuse most writes. Of 1,400 to 3,100 in 30 s, 0 to 38 were acknowledged in the nine runs and 243 and 979 in the two, against 0 to 166 in five runs before the change.
 
 ## Test
 
