@@ -284,6 +284,25 @@ async fn reads_that_wait_for_the_same_pages_share_one_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_team_that_reads_nothing_is_let_in_while_others_are_throttled() {
+    let cluster = Cluster::new(1, 4, 100.0, Keeping::Slowly(0.1)).await;
+    let cold = join_all((0..12).map(async |client| {
+        sleep(Duration::from_secs(1)).await;
+        for search in 0.. {
+            cluster.ask(1_000 * search + 10 * client + 1, client as u32 % 3).await;
+        }
+    }));
+    let fresh = async {
+        for number in 0..100 {
+            assert!(cluster.nodes[0].admit(9, Class::Search).await.is_ok(), "search {number}");
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! { () = fresh => {}, _ = cold => unreachable!() }
+    assert!(cluster.nodes[0].store().is_pushing_back());
+}
+
+#[tokio::test(start_paused = true)]
 async fn chance_failures_hold_nothing_back() {
     let cluster = Cluster::new(1, 56, 1e9, Keeping::Slowly(1.0)).await;
     for search in 0..100 {

@@ -22,13 +22,15 @@ use super::{
     window::Window,
 };
 use crate::{
-    Class, Overloaded, Permit,
+    Class, Map, Overloaded, Permit,
     account::{Account, Phase},
     budget::{Budget, Size},
 };
 
 /// The lead, in slots, with which a team's reads are taken to be what fills the store, and the most that it can have.
 const READING: (u32, u32) = (256, 512);
+/// After so many searches without a read, a team's next is taken to need none either.
+const READS_NOTHING: u8 = 3;
 
 pub(crate) struct Throttle {
     state: Mutex<State>,
@@ -46,6 +48,8 @@ struct State {
     intake: Option<Intake>,
     /// The team that reads most for searches, and whether short answers wait for those reads.
     reader: Vote<(u32, bool)>,
+    /// How many searches each team has had let in since its last read.
+    unread: Map<u32, u8>,
     in_flight: usize,
     /// Those of them that began before there was a window.
     unpermitted: usize,
@@ -84,6 +88,7 @@ impl Throttle {
             congestion,
             intake: None,
             reader: Vote::new(READING),
+            unread: Map::default(),
             in_flight,
             unpermitted,
             waiting,
@@ -113,6 +118,7 @@ impl Throttle {
         let is_on = {
             let mut state = self.state.lock();
             if account.class == Class::Search {
+                state.unread.remove(&account.team);
                 state.reader.vote((account.team, is_urgent), slots as u32);
             }
             state.limit(Instant::now()).is_some()
@@ -163,12 +169,15 @@ impl Throttle {
         let admitted = self.change(|state, now| {
             // Reads take fair turns, so nobody waits long behind one team's few large requests.
             let is_aside = |(busiest, is_urgent): (u32, bool)| busiest != team || (is_slight && !is_urgent);
-            match state.limit(now).zip(state.intake.as_mut()) {
-                Some(((_, gap), intake)) if !state.reader.leader().is_some_and(is_aside) => {
-                    intake.admit(team, gap, now).inspect_err(|_| state.congestion.needed = now)
-                }
-                _ => Ok(()),
+            let unread = state.unread.get(&team).copied().unwrap_or(0);
+            if let Some(((_, gap), intake)) = state.limit(now).zip(state.intake.as_mut())
+                && unread < READS_NOTHING
+                && !state.reader.leader().is_some_and(is_aside)
+            {
+                intake.admit(team, gap, now).inspect_err(|_| state.congestion.needed = now)?;
             }
+            state.unread.insert(team, READS_NOTHING.min(unread + 1));
+            Ok(())
         });
         admitted.inspect_err(|_| _ = self.shed.fetch_add(1, Relaxed))
     }
