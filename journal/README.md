@@ -183,6 +183,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [86](bug-86-final-400-on-a-guess.md) | A count of 13 s got the final 400 for being too long |
 | [87](bug-87-deletion-breaks-downloads.md) | Deleting any trace broke the download of others |
 | [87](bug-87-count-starts-again.md) | A long count started again after any deletion |
+| [88](bug-88-deleted-ids.md) | Open: lasting 503s once deleted ids fill a ledger group |
 | [88](bug-88-floods-of-valid-searches.md) | A flood of valid searches slowed other teams past 2x |
 | [88](bug-88-not-shown.md) | Late refusals, gaps after a failure and unreadable giant spans did not show |
 | [88](bug-88-overload-leads.md) | Stalled uploads got other teams' slow requests closed |
@@ -216,3 +217,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [136](bug-136-work-that-earned-no-time.md) | A count of a thousand `TRACE(...)` conditions got 503s |
 | [137](bug-137-spans-of-no-duration.md) | A large request of spans with no duration got a 413 |
 | [138](bug-138-branches-outgrow-memory.md) | Hundreds of `@tool` branches got a 400 for memory |
+| [164](bug-164-throttle-refuses-searches-without-reads.md) | A throttling store got searches refused that read nothing |
