@@ -19,8 +19,7 @@ The same holds for a survivor whose log is behind. Searches wait until it is don
 | Does a deleted trace come back? | Not if the log or checkpoint has the deletion. Otherwise nobody knows of it, and the report says to delete it again |
 | Its team was created in those seconds? | It goes on without keys, under a name that the report gives |
 
-**What nobody can know.** Whether a stray was acknowledged: one of a refused request is saved too, even if it was for a revoked key, or if its other parts are gone. The report says so.
-Two strays of equal end in different extents go by the extents' numbers.
+**What nobody can know.** Whether a stray was acknowledged. Bugs [149](bug-149-timed-out-version-after-a-loss.md) and [161](bug-161-refused-writes-after-a-loss.md) have what is known of it.
 
 **Not done.** Committing the batches where they lie saves the copying, but the repair after a loss must seal those extents first. At first the saving began before the roster had dropped the lost nodes, and its failed extents got a client's write refused. Holding writes back makes the order simpler, but a damaged segment could then stop a team for good.
 

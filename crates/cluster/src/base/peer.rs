@@ -30,6 +30,7 @@ pub const NUMBERINGS: u64 = 2_047;
 pub enum Service {
     RootGroup = 0,
     TeamGroups = 4,
+    Notes = 7,
     Beat = 8,
     Write,
     Append,

@@ -99,7 +99,9 @@ async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Deed, StartE
         return Err(StartError::Mismatch(cause.into()));
     }
     let is_claimed = match endpoints::fit(to).await? {
-        Fit::Unclaimed if is_unused(to).await? => endpoints::claim(to, own, random).await?,
+        Fit::Unclaimed if is_unused(to).await? || endpoints::lacks_only_its_place(to).await? => {
+            endpoints::claim(to, own, random).await?
+        }
         Fit::Unclaimed => {
             return Err(StartError::Mismatch(
                 "nothing shows that the destination's URLs belong together. A backup that an earlier release spread \
@@ -217,7 +219,11 @@ impl Copier<'_> {
             let whole = views.filter(|(view, _)| lacking(&self.present, view).is_empty());
             teams.extend(whole.map(|team| (team.0.team, team)));
             if teams.len() == count {
-                return Ok(Checkpoint { durable: newest.durable, teams: teams.into_values().collect() });
+                return Ok(Checkpoint {
+                    durable: newest.durable,
+                    teams: teams.into_values().collect(),
+                    revoked: newest.revoked,
+                });
             }
             obstacle = "its objects are replaced faster than they are copied".into();
         }

@@ -117,6 +117,12 @@ pub async fn survey(store: &Store, has_fitted: bool, repairs: &mut Vec<Repair>) 
     })
 }
 
+/// Whether a list that is [`Fit::Unclaimed`] is right all the same: a single URL that is no part of a longer list, or several
+/// that share a mark.
+pub async fn lacks_only_its_place(store: &Store) -> Result<bool, StoreError> {
+    Ok(read::<u64>(store, MARK).await?.is_some() == (store.each_endpoint().len() > 1))
+}
+
 /// Succeeds if the list is the cluster's, which it claims if nobody has. That is so only after an upgrade, where the
 /// places rule out a rival's list, and once founders have [agreed](agree_as_founder).
 pub async fn settle(store: &Store, charter: &Charter) -> Outcome<()> {

@@ -88,6 +88,9 @@ pub struct Account {
     /// Objects that the present command has replaced.
     #[serde(skip)]
     pub retired: Vec<u128>,
+    /// And its swaps.
+    #[serde(skip)]
+    pub swaps: Vec<super::unsecured::Swapped>,
 }
 
 impl Account {
@@ -117,10 +120,11 @@ impl Account {
     }
 
     pub fn change(&mut self, change: Change) {
-        self.view.apply(&change);
-        if matches!(change, Change::Swap(_)) {
+        if let Change::Swap(swap) = &change {
             self.dead_bytes.take();
+            self.swaps.push((swap.clone(), swap.extent.and_then(|id| self.view.extents.get(&id).cloned())));
         }
+        self.view.apply(&change);
         if change.marks() > MARKS_KEPT.1 {
             return self.changes.clear();
         }

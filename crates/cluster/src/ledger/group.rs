@@ -1,7 +1,7 @@
 //! A team group's state machine, and the part of it that is checkpointed to the object store.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -54,6 +54,12 @@ pub struct Ledger {
     /// Objects that a late upload may bring back, with the clock when their jobs ended.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub may_return: Arc<VecDeque<(u64, u128)>>,
+    /// The newest checkpoint that a leader has reported to be in the bucket.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub secured: Option<u64>,
+    /// The seals since then.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub(super) unsecured: Vec<Arc<super::unsecured::Unsecured>>,
 }
 
 /// What a cluster can be rebuilt from.
@@ -61,6 +67,9 @@ pub struct Ledger {
 pub struct Checkpoint {
     pub durable: u64,
     pub teams: Vec<(View, Deleted)>,
+    /// The hashes of the keys that were revoked, for the teams that have any.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub revoked: BTreeMap<TeamId, Arc<BTreeSet<[u8; 32]>>>,
 }
 
 impl Ledger {
@@ -90,7 +99,9 @@ impl Ledger {
                 if !view.settings.deleted {
                     Arc::make_mut(&mut self.names).insert(view.settings.name.clone(), (view.team, 0));
                 }
-                self.accounts.insert(view.team, Arc::new(Account::restored(view, deleted)));
+                let mut account = Account::restored(view, deleted);
+                account.revoked = checkpoint.revoked.get(&account.view.team).cloned().unwrap_or_default();
+                self.accounts.insert(account.view.team, Arc::new(account));
             }
         }
         self.list_strays(holdings);
@@ -102,7 +113,9 @@ impl Ledger {
 
     pub fn checkpoint(&self) -> Checkpoint {
         let teams = self.accounts.values().map(|account| (account.view.clone(), account.deleted.clone()));
-        Checkpoint { durable: self.durable, teams: teams.collect() }
+        let revoked = self.accounts.iter().map(|(&team, account)| (team, account.revoked.clone()));
+        let revoked = revoked.filter(|(_, keys)| !keys.is_empty()).collect();
+        Checkpoint { durable: self.durable, teams: teams.collect(), revoked }
     }
 
     /// Each team's view, and how many identities and marks it holds.
@@ -195,6 +208,8 @@ impl Ledger {
         if !account.retired.is_empty() {
             Arc::make_mut(&mut self.retired).extend(account.retired.drain(..).map(|id| (self.clock, id)));
         }
+        let swaps = std::mem::take(&mut account.swaps);
+        self.note_swaps(team, swaps);
         Some(outcome)
     }
 
@@ -349,6 +364,7 @@ impl Machine for Ledger {
             }
             Command::Leap { .. } | Command::GoOn { .. } => {}
             Command::Stopped => self.abandoned += 1,
+            Command::Secured(durable) => self.secure(durable),
             Command::Count => self.durable += 1,
             Command::Compact => self.edit_all(|account| {
                 let sealed = account.view.sealed_through();
@@ -373,8 +389,9 @@ impl Machine for Ledger {
             Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),
             Query::Sealed(extents) => {
                 let extents = extents.iter().copied().filter(|&(team, id)| self.is_sealed(team, id)).collect();
-                Answer::Sealed { extents, durable: self.durable }
+                Answer::Sealed { extents, durable: self.durable, secured: self.secured }
             }
+            Query::Unsecured { team } => Answer::Unsecured(self.unsecured_of(*team)),
             Query::Garbage(objects) => {
                 Answer::Garbage(objects.iter().copied().filter(|&id| self.is_garbage(id)).collect())
             }

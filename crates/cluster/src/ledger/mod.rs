@@ -14,6 +14,7 @@ mod identities;
 mod jobs;
 mod leftovers;
 mod lineage;
+pub mod notes;
 mod paged;
 pub mod policy;
 mod recent;
@@ -26,6 +27,7 @@ pub mod rule;
 mod settle;
 mod spread;
 pub mod strays;
+pub mod unsecured;
 pub mod v1;
 mod view;
 

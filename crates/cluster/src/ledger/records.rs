@@ -61,6 +61,8 @@ pub enum Command {
     },
     /// A job that the ledger had given up has stopped, and may have uploaded until now.
     Stopped,
+    /// The bucket has a checkpoint with this number, and any restore will go on from it or a later one.
+    Secured(u64),
 }
 
 /// A command about one team.
@@ -347,6 +349,9 @@ pub enum Query {
     Rule,
     Revision(Subject),
     Strays,
+    Unsecured {
+        team: TeamId,
+    },
 }
 
 /// The answer to the query of the same name.
@@ -361,10 +366,11 @@ pub enum Answer {
     Teams(Vec<(TeamStatus, bool)>),
     Extents(Vec<ExtentSummary>),
     Durable(u64),
-    /// With the number of a checkpoint that would say the same.
+    /// With the number of a checkpoint that would say the same, and of the last that is known to be in the bucket.
     Sealed {
         extents: Vec<(TeamId, u64)>,
         durable: u64,
+        secured: Option<u64>,
     },
     Garbage(Vec<u128>),
     /// With the holders of each unsealed extent that the rule does not admit.
@@ -374,6 +380,7 @@ pub enum Answer {
     },
     Revision(Revision),
     Strays(Vec<super::strays::StraySummary>),
+    Unsecured(Vec<Arc<super::unsecured::Unsecured>>),
 }
 
 /// An extent, in brief.

@@ -67,7 +67,6 @@ mod tests {
     use super::*;
     use crate::{Scope, ledger::TeamCommand};
 
-    /// A checkpoint has no list of the keys that were revoked.
     #[test]
     fn a_revoked_key_is_not_added_again_after_a_loss() -> Result<(), Refusal> {
         let mut ledger = Ledger::new(0, 1);

@@ -18,6 +18,10 @@ impl Members {
         *self.starting.lock() = None;
     }
 
+    pub fn has_started(&self) -> bool {
+        self.starting.lock().is_none()
+    }
+
     pub fn note_starting(&self, step: String) {
         *self.starting.lock() = Some(step);
     }

@@ -179,9 +179,9 @@ impl Parts {
         for _ in 0..20 {
             let placement = self.members.placement();
             for voter in self.members.healthy_first(&placement, placement.roster.voters[group as usize].clone()) {
-                match self.cx.call(&voter, &Checkpointed { group, durable: Some(durable) }).await {
+                match self.cx.call(&voter, &Checkpointed { group, durable }).await {
                     Err(passing @ Fault::Elsewhere(_)) => fault = passing,
-                    outcome => return outcome.map(|(_, needed)| needed),
+                    outcome => return outcome,
                 }
             }
             sleep(2 * POLL).await;

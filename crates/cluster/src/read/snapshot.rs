@@ -85,9 +85,15 @@ impl Snapshot {
         })
     }
 
-    /// Only its unsealed spans, which can be read without the bucket. Segments that a later view adds may hold them, and others.
-    pub fn unsealed(self) -> Self {
-        Self { left_out: Arc::new(self.current.view.segments.keys().copied().collect()), ..self }
+    /// Only the spans that are unsealed, or whose seals a restore may lack. They can be read without the bucket. If it is
+    /// planned again, the segments that may hold them are read too, and have others.
+    pub async fn unsealed(self) -> Outcome<Self> {
+        let view = &self.current.view;
+        let current = self.reading.views.unsealed_part(view).await?;
+        let extents = Vec::from_iter(current.view.extents.iter().map(|(&id, it)| (id, it.clone(), it.bounds())));
+        let first = extents.iter().filter(|(id, ..)| !view.extents.contains_key(id)).map(|(.., it)| it.saved.0).min();
+        let earlier = view.segments.values().filter(|it| first.is_none_or(|first| it.segment.last_saved < first));
+        Ok(Self { left_out: Arc::new(earlier.map(|sealed| sealed.id()).collect()), extents, current, ..self })
     }
 
     /// Takes a snapshot and reads it, again whenever data has moved meanwhile.

@@ -77,7 +77,8 @@ impl Reading {
 
     /// See [`Node::read_unsealed`](crate::Node::read_unsealed).
     pub async fn read_unsealed(self: &Arc<Self>, caller: &Caller, work: &Work) -> Result<TraceReader> {
-        let snapshot = work.within(Snapshot::take(self, caller, &work.without_place(), None)).await??.unsealed();
+        let snapshot = async { Snapshot::take(self, caller, &work.without_place(), None).await?.unsealed().await };
+        let snapshot = work.within(snapshot).await??;
         Ok(TraceReader::new(snapshot, Query::And(Vec::new()), Filter::default(), Box::new(|_| ())))
     }
 }

@@ -15,7 +15,7 @@ use crate::{
         peer::{Call, Service},
     },
     bucket,
-    ledger::{Checkpoint, Ledger},
+    ledger::{Checkpoint, Command, Ledger},
 };
 
 /// A quiet group's checkpoint is read back this often, since it may be lost, or an older one may land late.
@@ -28,12 +28,11 @@ pub struct Stored {
     seen: Instant,
 }
 
-/// Asks a group's leader to answer once it has seen a whole checkpoint with at least this number in the bucket. Without
-/// a number, it only asks any node for the last that it stored.
+/// Asks a group's leader to answer once it has seen a whole checkpoint with at least this number in the bucket.
 #[derive(Serialize, Deserialize)]
 pub struct Checkpointed {
     pub group: u32,
-    pub durable: Option<u64>,
+    pub durable: u64,
 }
 
 /// A segment that a checkpoint lists.
@@ -47,15 +46,12 @@ pub struct Needed {
 impl Call for Checkpointed {
     const SERVICE: Service = Service::Checkpoint;
     type Server = Upkeep;
-    type Reply = (Option<u64>, Vec<Needed>);
+    type Reply = Vec<Needed>;
 
     async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let arrived = Instant::now();
         let mut stored = upkeep.checkpoints.get(self.group as usize).ok_or_else(Fault::garbled)?.lock().await;
-        let Some(durable) = self.durable else {
-            return Ok(((stored.map(|stored| stored.durable), Vec::new()), Vec::new()));
-        };
-        let ledger = upkeep.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= durable);
+        let ledger = upkeep.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
         let ledger = ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?;
         // Flushes that waited together share one look at the bucket.
         if !stored.is_some_and(|stored| stored.durable == ledger.durable && stored.seen > arrived) {
@@ -63,11 +59,20 @@ impl Call for Checkpointed {
         }
         let segments = ledger.views().flat_map(|(view, _)| view.segments.values());
         let needed = segments.map(|sealed| Needed { object: sealed.segment.object, was_damaged: sealed.damaged });
-        Ok(((Some(ledger.durable), needed.collect()), Vec::new()))
+        Ok((needed.collect(), Vec::new()))
     }
 }
 
 impl Upkeep {
+    /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news.
+    pub(super) async fn report_checkpoint(&self, group: u32) {
+        let stored = self.checkpoints[group as usize].try_lock().ok().and_then(|stored| Some((*stored)?.durable));
+        let is_news = |&stored: &u64| self.ledger.groups.leading(group).is_some_and(|it| it.secured < Some(stored));
+        if let Some(durable) = stored.filter(is_news) {
+            self.ledger.groups.propose(group, Command::Secured(durable)).await.ok();
+        }
+    }
+
     /// Returns once the bucket's newest checkpoint needs no object that this state doesn't.
     pub(super) async fn checkpoint(&self, group: u32, ledger: &Ledger) -> Outcome<()> {
         let mut stored = self.checkpoints[group as usize].lock().await;

@@ -10,16 +10,15 @@ use std::{
 };
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{Checkpointed, Upkeep};
+use super::Upkeep;
 use crate::{
     ledger::{Answer, Query, TeamId, epoch},
     tails::{stream, team_of},
 };
 
 const ROUND: Duration = Duration::from_secs(3);
-const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Streams, each with the number of a checkpoint that has its seal.
 type Sealed = BTreeMap<u128, u64>;
@@ -48,7 +47,7 @@ pub async fn drop_sealed(upkeep: Arc<Upkeep>) {
 impl Upkeep {
     /// Of a group's extents, drops those that were `known` to be sealed and are checkpointed. Returns the other sealed ones.
     async fn drop_checkpointed(&self, group: u32, held: BTreeSet<(TeamId, u64)>, known: &Sealed) -> Sealed {
-        let Ok(Answer::Sealed { extents, durable }) =
+        let Ok(Answer::Sealed { extents, durable, secured }) =
             self.ledger.query(group, Query::Sealed(Vec::from_iter(held))).await
         else {
             return Sealed::new();
@@ -56,10 +55,7 @@ impl Upkeep {
         // A loss may have undone the seal that was seen before it.
         let seen = |stream| known.get(&stream).copied().filter(|&seen| epoch::of(seen) == epoch::of(durable));
         let streams = Vec::from_iter(extents.into_iter().map(|(team, extent)| stream(team, extent)));
-        let stored = match streams.iter().any(|&stream| seen(stream).is_some()) {
-            true => self.last_stored(group).await.filter(|&stored| epoch::of(stored) == epoch::of(durable)),
-            false => None,
-        };
+        let stored = secured.filter(|&stored| epoch::of(stored) == epoch::of(durable));
         let mut left = Sealed::new();
         for stream in streams {
             match seen(stream) {
@@ -68,13 +64,5 @@ impl Upkeep {
             }
         }
         left
-    }
-
-    /// The newest checkpoint that one of the group's voters has stored.
-    async fn last_stored(&self, group: u32) -> Option<u64> {
-        let (placement, call) = (self.members.placement(), Checkpointed { group, durable: None });
-        let voters = placement.roster.voters.get(group as usize)?;
-        let replies = join_all(voters.iter().map(|voter| timeout(PATIENCE, self.cx.call(voter, &call)))).await;
-        replies.into_iter().flatten().flatten().filter_map(|(stored, _)| stored).max()
     }
 }

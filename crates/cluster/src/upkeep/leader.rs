@@ -47,6 +47,7 @@ async fn count_commits(upkeep: Arc<Upkeep>, group: u32) {
     let mut counted = Vec::new();
     loop {
         sleep(TICK).await;
+        upkeep.report_checkpoint(group).await;
         let unsealed = upkeep.ledger.led_views(group).into_iter().filter(|view| view.sealed_through() < view.sequence);
         let now = Vec::from_iter(unsealed.map(|view| (view.team, view.sequence)));
         if now != counted && (now.is_empty() || upkeep.ledger.groups.propose(group, Command::Count).await.is_ok()) {

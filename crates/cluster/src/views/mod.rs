@@ -41,6 +41,10 @@ pub struct Current {
 }
 
 impl Current {
+    fn of(view: View) -> Self {
+        Self { view: Arc::new(view), catalog: Arc::default() }
+    }
+
     pub fn catalog(&self) -> &Catalog {
         self.catalog.get_or_init(|| Catalog::new(&self.view))
     }
@@ -79,6 +83,14 @@ impl Views {
         self.slots.lock().retain(|_, (slot, used)| used.elapsed() < if is_heavy(slot) { HEAVY.0 } else { IDLE });
     }
 
+    /// Only the extents of a view, with those whose seals a restore [may lack](crate::ledger::unsecured).
+    pub async fn unsealed_part(&self, view: &View) -> Outcome<Current> {
+        match self.ledger.query(self.ledger.group_of(view.team), Query::Unsecured { team: view.team }).await? {
+            Answer::Unsecured(seals) => Ok(Current::of(view.unsealing(&seals))),
+            _ => Err(Fault::garbled()),
+        }
+    }
+
     /// The team's view, with every change that was acknowledged before this call.
     pub async fn latest(&self, team: TeamId) -> Outcome<Current> {
         let slot = self.slot(team);
@@ -99,7 +111,7 @@ impl Views {
             let mut current = last.take().map(|(current, _)| current).unwrap_or_default();
             let layout = current.view.layout;
             match answer {
-                Answer::View(view) => current = Current { view: Arc::new(view), catalog: Arc::default() },
+                Answer::View(view) => current = Current::of(view),
                 Answer::Changes(changes) => {
                     changes.iter().for_each(|change| Arc::make_mut(&mut current.view).apply(change))
                 }

@@ -34,7 +34,10 @@ use crate::{
         cpu::cpu_if,
         fault::{Fault, Outcome},
     },
-    ledger::{Advice, Answer, Done, Part, Query, Refusal, TeamCommand, TeamId},
+    ledger::{
+        Advice, Answer, Done, Part, Query, Refusal, TeamCommand, TeamId,
+        notes::{self, Note},
+    },
     members::Placement,
 };
 
@@ -101,7 +104,7 @@ struct Attempt {
     caller: Caller,
     work: Work,
     gate: Arc<Gate>,
-    request: u64,
+    request: notes::Request,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
     /// As far as the floor may rise while it is staged.
@@ -205,7 +208,9 @@ impl Writing {
         }
         let mut again = false;
         loop {
-            let (writing, request) = (self.clone(), self.cx.random.number());
+            let (id, seen, began) =
+                (self.cx.random.number(), gate.advice.lock().sequence, (self.cx.wall_clock)() / 1_000_000);
+            let (writing, request) = (self.clone(), notes::Request { id, key: notes::tag(&caller.key), seen, began });
             let mut attempt = Attempt {
                 writing,
                 caller: *caller,
@@ -268,12 +273,13 @@ impl Attempt {
     async fn save_whole(&mut self, packed: &Packed, slots: &[Slot], writers: &[Addr]) -> Outcome<Saved> {
         let (slot_of, shared) = (split::router(slots), packed.clone());
         let first = if slots.len() > 1 { self.work.step(async move { shared.first_trace() }).await } else { None };
-        let slot = first.map_or(self.request as usize % slots.len(), &slot_of);
+        let slot = first.map_or(self.request.id as usize % slots.len(), &slot_of);
         let plan = PartPlan { slot: slots[slot].clone(), spans: Vec::new(), bytes: packed.inflated };
-        let Written { part, repeats, .. } = self.write(&plan, &Content::Packed(packed.clone()), writers).await?;
+        let Written { part, repeats, .. } =
+            self.write(&plan, self.note(0, 1), &Content::Packed(packed.clone()), writers).await?;
         let spans = part.spans.len();
         self.gate.note_spread(part.spans.iter().filter(|(key, _)| slot_of(key.trace) == slot).count(), spans);
-        let retain_from = self.commit(vec![part.clone()], 0).await?;
+        let retain_from = self.commit(vec![part.clone()], 0, (plan.slot, writers)).await?;
         let expired = part.spans.partition_point(|(key, _)| key.start < retain_from);
         Ok(Saved { retain_from, spans, expired, repeats })
     }
@@ -292,11 +298,13 @@ impl Attempt {
             self.floor = self.stage(spans.len(), Vec::new()).await?;
         }
         let (count, at_once) = (plans.len(), if self.staged { PARTS_AT_ONCE } else { plans.len() });
-        let written = stream::iter(plans).map(|plan| self.save_part(plan, count > 1, spans, writers));
+        let slot = plans[0].slot.clone();
+        let written =
+            stream::iter(plans).enumerate().map(|(at, plan)| self.save_part(plan, (at, count), spans, writers));
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let staged = count - parts.len();
-        let retain_from = self.commit(parts, staged).await?;
+        let retain_from = self.commit(parts, staged, (slot, writers)).await?;
         Ok(Saved {
             retain_from,
             spans: spans.len(),
@@ -305,12 +313,16 @@ impl Attempt {
         })
     }
 
-    /// Returns the cutoff of retention that the spans were judged by.
-    async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<u64> {
+    fn note(&self, at: usize, of: usize) -> Note {
+        Note::Part { request: self.request, at: at as u32, of: of as u32 }
+    }
+
+    /// Returns the cutoff of retention that the spans were judged by. `slot` has taken one of the parts.
+    async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize, (slot, writers): (Slot, &[Addr])) -> Outcome<u64> {
         let began = Instant::now();
-        let mut seen = self.gate.advice.lock().sequence;
+        let mut seen = self.request.seen;
         let retain_from = loop {
-            let (request, key) = (self.request, self.caller.key);
+            let (request, key) = (self.request.id, self.caller.key);
             let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen: Some(seen) };
             match self.writing.ledger.propose(self.caller.team, commit).await? {
                 Done::Saved { advice, retain_from } => {
@@ -326,12 +338,23 @@ impl Attempt {
             tracing::debug!(group = self.writing.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }
         (self.staged, self.is_in_line) = (false, false);
+        // If the ledger's end were lost, nothing else would show that this came after what had overtaken it.
+        if seen > self.request.seen {
+            let (plan, note) =
+                (PartPlan { slot, spans: Vec::new(), bytes: 0 }, Note::Saw { request: self.request.id, seen });
+            self.write(&plan, note, &Content::Spans(Arc::default()), writers).await.map_err(|fault| match fault {
+                // The caller would take a refusal by the ledger for one of the commit.
+                Fault::Ledger(_) => Fault::unavailable(fault.to_string()),
+                other => other,
+            })?;
+        }
         Ok(retain_from)
     }
 
     /// Returns the floor that its parts must be checked through.
     async fn stage(&self, spans: usize, parts: Vec<Arc<Part>>) -> Outcome<u64> {
-        let command = TeamCommand::Stage { request: self.request, spans: spans as u64, parts, lets_floor_rise: true };
+        let command =
+            TeamCommand::Stage { request: self.request.id, spans: spans as u64, parts, lets_floor_rise: true };
         let Done::Write(advice) = self.writing.ledger.propose(self.caller.team, command).await? else {
             return Err(Fault::garbled());
         };
@@ -349,26 +372,27 @@ impl Attempt {
     async fn save_part(
         &self,
         plan: PartPlan,
-        has_others: bool,
+        (at, count): (usize, usize),
         spans: &[Span],
         writers: &[Addr],
     ) -> Outcome<Option<Arc<Part>>> {
         let spans = &Content::Spans(Arc::new(plan.spans.iter().map(|&at| spans[at as usize].clone()).collect()));
+        let note = self.note(at, count);
         if !self.staged {
-            return Ok(Some(self.write(&plan, spans, writers).await?.part));
+            return Ok(Some(self.write(&plan, note, spans, writers).await?.part));
         }
         let beside_others = self.company.read().await;
-        let mut outcome = self.write(&plan, spans, writers).await;
+        let mut outcome = self.write(&plan, note, spans, writers).await;
         drop(beside_others);
         // Giving up would waste all the other parts, and it may be only those that this one waited for.
-        if has_others
+        if count > 1
             && is_refused(&outcome)
             && let Ok(_alone) = self.work.leaving_time(self.company.write()).await
         {
             let until = Instant::now() + PERSISTENCE.0;
             while is_refused(&outcome) && Instant::now() < until {
                 self.work.leaving_time(sleep(PERSISTENCE.1)).await?;
-                outcome = self.write(&plan, spans, writers).await;
+                outcome = self.write(&plan, note, spans, writers).await;
             }
         }
         self.stage(0, vec![outcome?.part]).await?;
@@ -376,15 +400,16 @@ impl Attempt {
     }
 
     /// Offers a part to its own writer, or else the next. It waits for a seal only if none of them has room.
-    async fn write(&self, plan: &PartPlan, content: &Content, writers: &[Addr]) -> Outcome<Written> {
+    async fn write(&self, plan: &PartPlan, note: Note, content: &Content, writers: &[Addr]) -> Outcome<Written> {
         let turn = self.gate.in_flight.acquire_many(plan.bytes.clamp(64 << 10, IN_FLIGHT) as u32);
         let turn = self.work.leaving_time(turn).await?;
         let write = |may_wait| Write {
             team: self.caller.team,
             lane: plan.slot.lane,
             bytes: plan.bytes,
+            note,
             advice: self.advice(),
-            staged: self.staged.then_some(self.request),
+            staged: self.staged.then_some(self.request.id),
             again: self.again,
             may_wait,
         };
@@ -453,7 +478,7 @@ impl Drop for Attempt {
     /// A stage would expire by itself, but until then it holds memory and delays sealing. A place in line holds up others.
     fn drop(&mut self) {
         if let (true, Ok(runtime)) = (self.staged || self.is_in_line, tokio::runtime::Handle::try_current()) {
-            let (writing, team, request) = (self.writing.clone(), self.caller.team, self.request);
+            let (writing, team, request) = (self.writing.clone(), self.caller.team, self.request.id);
             runtime.spawn(async move { writing.ledger.propose(team, TeamCommand::Unstage { request }).await });
         }
     }

@@ -7,6 +7,7 @@ mod extent;
 mod gateway;
 mod inflow;
 mod limits;
+mod notes;
 mod packed;
 mod pressure;
 mod replica;
@@ -20,6 +21,7 @@ mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+pub use notes::Notes;
 pub use packed::{Codec, Packed};
 use parking_lot::Mutex;
 pub use replica::Holds;
@@ -94,6 +96,7 @@ impl Writing {
     pub fn start(self: &Arc<Self>) {
         self.cx.serve::<writer::Forward>(self);
         self.cx.serve::<room::Room>(self);
+        self.cx.serve::<Notes>(self);
         self.cx.serve::<replica::Append>(self);
         self.cx.serve::<Holds>(&self.replica);
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));

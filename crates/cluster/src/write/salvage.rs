@@ -14,7 +14,7 @@ use crate::{
         fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, metered},
     },
-    ledger::{Answer, Query, Refusal, TeamCommand, TeamId, View, epoch},
+    ledger::{Answer, Query, Refusal, TeamCommand, TeamId, View, epoch, notes::Note, strays::Stray},
     tails::{self, Lender},
 };
 
@@ -41,7 +41,7 @@ pub async fn salvage(writing: Arc<Writing>) {
 
 impl Writing {
     /// A team takes no commits until it is repaired. And until the roster has leapt too, the lost nodes would be chosen as holders.
-    fn next_stray(&self, view: &View) -> Option<(u64, u32)> {
+    fn next_stray(&self, view: &View) -> Option<Stray> {
         let has_leapt = || epoch::of(self.members.placement().roster.version) >= view.epoch();
         view.next_stray().filter(|_| view.settings.lost.is_empty() && has_leapt())
     }
@@ -49,11 +49,11 @@ impl Writing {
     async fn salvage_team(self: &Arc<Self>, team: TeamId) -> Outcome<()> {
         loop {
             let view = self.views.latest(team).await?.view;
-            let Some((extent, batch)) = self.next_stray(&view) else { return Ok(()) };
+            let Some(stray @ Stray { extent, batch, .. }) = self.next_stray(&view) else { return Ok(()) };
             let holders = &view.settings.strays[&extent].holders;
             self.replica.complete(&self.cx, tails::stream(team, extent), batch + 1, holders).await?;
             let spans = self.spans_of(team, extent, batch).await?;
-            match self.save_stray(team, (extent, batch), spans).await {
+            match self.save_stray(team, stray, spans).await {
                 Err(Fault::Ledger(Refusal::Holders { rule })) => {
                     self.members.compare_rules(self.ledger.group_of(team), rule).await?
                 }
@@ -87,7 +87,8 @@ impl Writing {
         Ok(spans)
     }
 
-    async fn save_stray(self: &Arc<Self>, team: TeamId, stray: (u64, u32), spans: Vec<Span>) -> Outcome<()> {
+    async fn save_stray(self: &Arc<Self>, team: TeamId, stray: Stray, spans: Vec<Span>) -> Outcome<()> {
+        let (note, stray) = (Note::Copy { seen: stray.seen, turn: stray.turn }, (stray.extent, stray.batch));
         let Answer::Advice(advice) = self.ledger.query(self.ledger.group_of(team), Query::Advice { team }).await?
         else {
             return Err(Fault::garbled());
@@ -96,7 +97,7 @@ impl Writing {
         let (content, mut written) = (Content::Spans(Arc::new(spans)), Err(Fault::unavailable("no node takes writes")));
         for writer in self.members.healthy_first(&placement, placement.writers(team)) {
             let write =
-                Write { team, lane: 0, bytes, advice: advice.clone(), staged: None, again: true, may_wait: true };
+                Write { team, lane: 0, bytes, note, advice: advice.clone(), staged: None, again: true, may_wait: true };
             written = self.write_at(&writer, write, &content, &self.cx.engine.work(team, Class::Ingest)).await;
             if !matches!(written, Err(Fault::Elsewhere(_))) {
                 break;

@@ -29,7 +29,7 @@ use crate::{
         fault::{Fault, Outcome},
         peer::{Call, Service, frame},
     },
-    ledger::{Advice, Part, TeamId, Version},
+    ledger::{Advice, Part, TeamId, Version, notes::Note},
     tails::Turn,
 };
 
@@ -42,6 +42,7 @@ pub struct Write {
     pub team: TeamId,
     pub lane: u32,
     pub bytes: usize,
+    pub note: Note,
     pub advice: Advice,
     /// The staged request that the part belongs to.
     pub staged: Option<u64>,
@@ -223,7 +224,13 @@ impl Writing {
         // A task of its own, because a batch that was begun must reach the tail and the replicas even if its caller
         // leaves: the batches after it refer to its text.
         let (done, outcome) = oneshot::channel();
-        tokio::spawn(self.clone().append_claimed((write.lane, lane), (claim, turn), spans.clone(), work.clone(), done));
+        tokio::spawn(self.clone().append_claimed(
+            (write.lane, lane),
+            (claim, turn),
+            (spans.clone(), write.note),
+            work.clone(),
+            done,
+        ));
         let appended = outcome.await.map_err(Fault::elsewhere)??;
         Ok(Appended { stages: Stages { lane: waited, opening, ..appended.stages }, ..appended })
     }
@@ -232,7 +239,7 @@ impl Writing {
         self: Arc<Self>,
         (number, mut lane): (u32, OwnedMutexGuard<Option<Arc<OwnExtent>>>),
         (claim, turn): (Claim, Turn),
-        spans: Arc<Vec<Span>>,
+        (spans, note): (Arc<Vec<Span>>, Note),
         work: Work,
         done: oneshot::Sender<Outcome<Appended>>,
     ) {
@@ -251,7 +258,7 @@ impl Writing {
                 tail.batches() - 1
             };
             let cut = Instant::now();
-            let replicate = async move { writing.replicate(own, batch, draft.finish().await) };
+            let replicate = async move { writing.replicate(own, batch, draft.finish_with(&note.encode()).await) };
             let index = async move {
                 while !tail.write().await.index_some() {
                     tidewrack_index::pause().await;
@@ -278,7 +285,8 @@ impl Writing {
         drop((tail, lane, turn));
         // The reply waits for both, so a committed batch is always searchable on its writer.
         let outcome = replicating.majority().await;
-        claim.finish(outcome.is_ok().then_some(batch));
+        // A batch that has only a note is never committed.
+        claim.finish((outcome.is_ok() && !matches!(note, Note::Saw { .. })).then_some(batch));
         if batch == 0 {
             self.setbacks.note((own.team, number), &outcome);
         }

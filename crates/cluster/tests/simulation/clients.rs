@@ -70,7 +70,7 @@ impl Clients {
     }
 }
 
-fn version(span: &Span) -> Version {
+pub fn version(span: &Span) -> Version {
     let version = Version { key: span.key, end: span.end, name: span.name().parse().unwrap() };
     assert_eq!(span.body, version.span(&span.origin).body, "a span comes back as it was sent");
     version

@@ -1,7 +1,8 @@
 //! A batch as a log record. It says what the batch added to the tail, so it makes sense only after those before it.
 //!
 //! ```text
-//! record  = version:u8  batch:varint  packed(entries)  packed(loose text)  count stretch*
+//! record  = version:u8  batch:varint  packed(entries)  packed(loose text)  count stretch*  note
+//! note    = any bytes of the caller's, to the end     from format 4 on
 //! packed  = len:varint  (frame length:varint, zstd frame of the next 256 KiB)*
 //! stretch = bytes of loose text before it  length  frame:bytes      all in order are the new texts, end to end
 //! entries = fields:names  labels:names  count text*  count origin*  count span*
@@ -54,6 +55,11 @@ pub struct Draft {
 impl Draft {
     /// The record.
     pub async fn finish(self) -> Bytes {
+        self.finish_with(&[]).await
+    }
+
+    /// The record, with a note that [`Tail::note_of`] finds again.
+    pub async fn finish_with(self, note: &[u8]) -> Bytes {
         let mut pace = Pace::default();
         let mut record = Vec::with_capacity((self.entries.len() + self.texts.len()) / 2 + 128);
         record.push(VERSION);
@@ -63,6 +69,7 @@ impl Draft {
         if let Some(shared) = self.frames {
             shared.set(frames);
         }
+        record.extend_from_slice(note);
         record.shrink_to_fit();
         record.into()
     }
@@ -109,16 +116,13 @@ impl Tail {
 
     /// The same for the text that it adds.
     pub fn text_bytes_of(record: &[u8]) -> usize {
-        let lengths = |record: &mut Cursor| -> Result<usize> {
-            record.byte().and_then(|_| record.u32()).and_then(|_| skip_packed(record))?;
-            let mut text = skip_packed(record)?;
-            for _ in 0..record.count()? {
-                text += record.u32().and_then(|_| record.u32())? as usize;
-                record.bytes()?;
-            }
-            Ok(text)
-        };
-        lengths(&mut Cursor(record)).unwrap_or(0)
+        skip_batch(&mut Cursor(record)).unwrap_or(0)
+    }
+
+    /// The note that a log record was [finished with](Draft::finish_with). Those of earlier formats have an empty one.
+    pub fn note_of(record: &[u8]) -> &[u8] {
+        let mut rest = Cursor(record);
+        skip_batch(&mut rest).map_or(&[], |_| rest.0)
     }
 
     /// Reads the next batch, and checks every number that could make the tail panic later.
@@ -286,6 +290,17 @@ async fn pack(raw: &[u8], out: &mut Vec<u8>, pace: &mut Pace) {
         put_bytes(out, &frame);
         pace.spent(2 * part.len()).await;
     }
+}
+
+/// Returns the length of the text that it adds.
+fn skip_batch(record: &mut Cursor) -> Result<usize> {
+    record.byte().and_then(|_| record.u32()).and_then(|_| skip_packed(record))?;
+    let mut text = skip_packed(record)?;
+    for _ in 0..record.count()? {
+        text += record.u32().and_then(|_| record.u32())? as usize;
+        record.bytes()?;
+    }
+    Ok(text)
 }
 
 /// Returns the length that it would have unpacked.

@@ -29,6 +29,8 @@ impl From<&old::Ledger> for Ledger {
             allowance: old.allowance,
             room: None,
             rule: None,
+            secured: None,
+            unsecured: Vec::new(),
             names: Arc::new(old.names.clone()),
             accounts: old.accounts.iter().map(|(&team, old)| (team, Arc::new(account(old)))).collect(),
         }
@@ -40,6 +42,7 @@ impl From<old::Checkpoint> for Checkpoint {
         Self {
             durable: old.durable,
             teams: old.teams.into_iter().map(|(old, deleted)| (view(&old), deleted)).collect(),
+            revoked: Default::default(),
         }
     }
 }

@@ -40,7 +40,8 @@ fn the_first_release_opens() {
     open::<Vec<Command>>("commands").into_iter().for_each(|command| replayed.replay(command));
     assert_eq!(stored(&replayed), stored(&open::<Ledger>("ledger")));
     let checkpoint: ledger::Checkpoint = bucket::decode("checkpoint", &sample("checkpoint")).unwrap();
-    assert_eq!(replayed.convert().checkpoint(), checkpoint);
+    // Its checkpoints have no revoked keys.
+    assert_eq!(ledger::Checkpoint { revoked: Default::default(), ..replayed.convert().checkpoint() }, checkpoint);
     let view = &checkpoint.teams[0].0;
     assert_eq!((view.settings.name.as_str(), view.extents.len(), view.marks.len()), ("acme", 1, 1));
     assert_eq!(Vec::from_iter(view.segments.values().map(|sealed| sealed.segment.format)), [1]);
@@ -180,4 +181,13 @@ fn commands_do_what_they_did_in_the_first_release() {
         }
     }
     assert_eq!(digest, 15_071_075_527_953_525_731);
+}
+
+#[test]
+fn batches_beyond_a_checkpoint_of_the_first_release_may_have_been_committed() {
+    let checkpoint: ledger::Checkpoint = bucket::decode("checkpoint", &sample("checkpoint")).unwrap();
+    let view = &checkpoint.teams[0].0;
+    let (&id, extent) = view.extents.first_key_value().unwrap();
+    let listed = extent.saved.len() as u32;
+    assert_eq!(view.unlisted(id, listed + 1).last().map(|&(batch, _)| batch), Some(listed));
 }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use tidewrack_mesh::{
     Addr,
     raft::{Left, Machine, Remains},
@@ -19,10 +19,13 @@ use crate::{
     ledger::{
         Answer, Checkpoint, Command, ExtentSummary, Ledger, Query, TeamId, View,
         epoch::{self, Epoch},
-        root::Roster,
+        notes::{self, Evidence, Note, Unlisted},
+        root::{Roster, Standing},
         strays::Holdings,
     },
+    members::Placement,
     tails::{self, team_of},
+    write::Notes,
 };
 
 const GROUPS_AT_ONCE: usize = 8;
@@ -45,6 +48,8 @@ pub struct Group {
     extents: Vec<ExtentSummary>,
     /// What it goes on from, unless it has its majority.
     views: BTreeMap<TeamId, View>,
+    /// The keys that its checkpoint has as revoked. A log's end may have revocations that were never committed.
+    revoked: BTreeMap<TeamId, Arc<BTreeSet<[u8; 32]>>>,
     pub holdings: Holdings,
 }
 
@@ -88,19 +93,74 @@ impl Plan {
             plan.missing += held.batches.saturating_sub(left.map_or(0, |&(batches, _)| batches));
         }
         for (stream, held) in journaled {
-            let (team, number) = (team_of(stream), parts.ledger.group_of(team_of(stream)));
-            let group = &mut plan.groups[number as usize];
-            if group.holdings.has_lost_its_end {
-                plan.unlisted += group.unlisted(team, stream as u64, held.0);
-                if !group.views.contains_key(&team) {
-                    let mut names = (1..).map(|turn| format!("recovered-{team}-{turn}"));
-                    let name = names.find(|name| parts.group_of_name(name) == number);
-                    group.holdings.foundlings.extend(name.map(|name| (team, name)));
-                }
-            }
-            group.holdings.extents.insert((team, stream as u64), held);
+            let group = &mut plan.groups[parts.ledger.group_of(team_of(stream)) as usize];
+            group.holdings.extents.insert((team_of(stream), stream as u64), held);
         }
+        plan.find_strays(parts, roll).boxed().await?;
         Ok(plan)
+    }
+
+    /// Reads the notes of the batches that nothing lists, and keeps those that may have been acknowledged.
+    async fn find_strays(&mut self, parts: &Parts, roll: &Roll<'_>) -> Outcome<()> {
+        let mut teams = BTreeMap::from_iter(self.groups.iter().flat_map(Group::unlisted));
+        let mut asked = Vec::new();
+        for (&team, batches) in &teams {
+            let places = Vec::from_iter(batches.keys().copied());
+            let runs = places.chunk_by(|a, b| (a.0, a.1 + 1) == *b);
+            asked.extend(runs.map(|run| (tails::stream(team, run[0].0), run[0].1..run[0].1 + run.len() as u32)));
+        }
+        let call = Notes(asked);
+        let replies =
+            try_join_all(Vec::from_iter(roll.answering.iter().map(|node| parts.cx.call(node, &call)))).await?;
+        // A disk that has a part of a request is no older than that request.
+        let (mut trusted, mut witnesses) = (BTreeSet::new(), BTreeSet::new());
+        for (node, reply) in roll.answering.iter().zip(replies) {
+            trusted.extend(reply.trusts_its_disk.then_some(node));
+            for (stream, batch, note) in reply.notes {
+                if let Note::Part { request, .. } = note {
+                    witnesses.insert((request.id, node));
+                }
+                let unlisted = teams.get_mut(&team_of(stream)).and_then(|team| team.get_mut(&(stream as u64, batch)));
+                unlisted.ok_or_else(Fault::garbled)?.note = Some(note);
+            }
+        }
+        let (holders, minority) = self.possible_holders(parts, &roll.roster);
+        let doubted = Vec::from_iter(holders.iter().filter(|node| !trusted.contains(node)));
+        for (team, batches) in teams {
+            let number = parts.ledger.group_of(team);
+            let group = &mut self.groups[number as usize];
+            // Holders have dropped what a checkpoint that can't be read had as sealed.
+            let is_sound = group.source != Source::Damaged;
+            let evidence = Evidence {
+                sequence: group.views.get(&team).map_or(0, |view| view.sequence),
+                revoked: group.revoked.get(&team).iter().flat_map(|keys| keys.iter().map(notes::tag)).collect(),
+                would_be_whole: |request| {
+                    is_sound
+                        && doubted.iter().filter(|&&node| !witnesses.contains(&(request, node))).count() <= minority
+                },
+            };
+            let strays = notes::sift(&batches, evidence);
+            self.unlisted += strays.values().flatten().map(|run| run.batches.len() as u32).sum::<u32>();
+            if !strays.is_empty() && !group.views.contains_key(&team) {
+                let mut names = (1..).map(|turn| format!("recovered-{team}-{turn}"));
+                let name = names.find(|name| parts.group_of_name(name) == number);
+                group.holdings.foundlings.extend(name.map(|name| (team, name)));
+            }
+            group.holdings.strays.extend(strays.into_iter().map(|(extent, runs)| ((team, extent), runs)));
+        }
+        Ok(())
+    }
+
+    /// The nodes that may have held the last extents, and how many of them are too few for an acknowledgment.
+    fn possible_holders(&self, parts: &Parts, roster: &Roster) -> (BTreeSet<Addr>, usize) {
+        let copies = Placement::new(roster.clone(), parts.bucket.charter.replicas).replicas;
+        let members = || roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
+        let are_enough = members().filter(|(_, member)| member.up && member.profile.roles.ingest).count() >= copies;
+        let chosen = members().filter(|(_, member)| member.profile.roles.ingest || !are_enough).map(|(node, _)| node);
+        let listed = || self.groups.iter().flat_map(|group| &group.extents).map(|held| &held.replicas);
+        let unknown = self.silent.iter().filter(|node| !roster.members.contains_key(node));
+        let holders = chosen.chain(listed().flatten()).chain(unknown).cloned().collect();
+        (holders, listed().map(Vec::len).fold(copies, usize::min) / 2)
     }
 
     /// The groups that go on from a source.
@@ -138,6 +198,7 @@ impl Group {
                     checkpoint: None,
                     extents,
                     views: BTreeMap::new(),
+                    revoked: BTreeMap::new(),
                     holdings: Holdings::default(),
                 });
             }
@@ -151,20 +212,28 @@ impl Group {
             (false, _) if formed && (!passed || (given_up && checkpoint.is_some())) => Source::Damaged,
             _ => Source::Log,
         };
+        let revoked = checkpoint.as_ref().map(|checkpoint| checkpoint.revoked.clone()).unwrap_or_default();
         let checkpoint = checkpoint.filter(|_| !passed);
         let teams = checkpoint.as_ref().map_or_else(|| state.checkpoint().teams, |checkpoint| checkpoint.teams.clone());
         let views = teams.into_iter().map(|(view, _)| (view.team, view)).collect();
         let holdings = Holdings { has_lost_its_end: true, ..Holdings::default() };
-        let mut planned = Self { remains, source, checkpoint, extents: Vec::new(), views, holdings };
+        let mut planned = Self { remains, source, checkpoint, extents: Vec::new(), views, revoked, holdings };
         state.apply(planned.leap(Epoch::MAX))?;
         planned.extents = state.extents(None);
         Ok(planned)
     }
 
-    /// How many of an extent's first `batches` the group knows nothing of.
-    fn unlisted(&self, team: TeamId, extent: u64, batches: u32) -> u32 {
-        let runs = self.views.get(&team).map(|view| view.unlisted(extent, batches));
-        runs.map_or(batches, |runs| runs.iter().map(|(run, _)| run.end - run.start).sum())
+    /// By team, extent and number, the batches that nodes hold and whose commits may be lost. They have no notes yet.
+    fn unlisted(&self) -> BTreeMap<TeamId, BTreeMap<(u64, u32), Unlisted>> {
+        let mut teams = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (&(team, extent), &(batches, _)) in self.holdings.extents.iter().filter(|_| self.holdings.has_lost_its_end)
+        {
+            let unknown = View::default();
+            for (batch, presumed) in self.views.get(&team).unwrap_or(&unknown).unlisted(extent, batches) {
+                teams.entry(team).or_default().insert((extent, batch), Unlisted { note: None, presumed });
+            }
+        }
+        teams
     }
 
     /// The command that the group goes on with.

@@ -4,6 +4,7 @@
 mod look;
 mod report;
 mod roll;
+mod voters;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -63,6 +64,8 @@ pub(super) struct Rescuing {
     awaited: parking_lot::Mutex<BTreeSet<u64>>,
     /// The nodes that an operator was last told here would be removed.
     named: parking_lot::Mutex<Option<BTreeSet<Addr>>>,
+    /// What the tries found that began to change things here and gave no report. The next finds less, since that is done.
+    untold: parking_lot::Mutex<Vec<String>>,
 }
 
 /// Asks whether an operator still waits for a command, and uses its ticket up. So one that comes late or twice does nothing.
@@ -121,7 +124,13 @@ impl Call for AcceptLoss {
         } else if !unnamed.is_empty() {
             Err(Error::Invalid(report::more_are_silent(&plan, &unnamed)))
         } else if parts.cx.call(&self.asker.0, &StillAsked(self.asker.1)).await? {
-            Ok(report::tell(&plan, parts.carry_out(&plan, &mut roll).await?))
+            parts.rescuing.untold.lock().push(report::begun(&plan));
+            let lost = parts.carry_out(&plan, &mut roll).await?;
+            let short = parts.await_voters(&roll.answering).await;
+            let mut earlier = std::mem::take(&mut *parts.rescuing.untold.lock());
+            earlier.pop();
+            earlier.dedup();
+            Ok(earlier.concat() + &report::tell(&plan, lost, &short))
         } else {
             return Err(Fault::unavailable("nobody waits for this command any more"));
         };

@@ -20,11 +20,31 @@ pub fn foresee(plan: &Plan) -> String {
 }
 
 /// What going on has done.
-pub fn tell(plan: &Plan, lost: u32) -> String {
+/// `short` has the groups that still wait for voters.
+pub fn tell(plan: &Plan, lost: u32, short: &BTreeSet<u32>) -> String {
+    let name = |&group: &u32| if group as usize == plan.groups.len() { "root".into() } else { group.to_string() };
+    let warning = match Vec::from_iter(short.iter().map(name)).join(", ") {
+        none if none.is_empty() => none,
+        groups => format!(
+            "Ledger groups that have too few voters so far: {groups}. Stop no node until all pass /readyz, since one \
+             more failure may stop them again.\n"
+        ),
+    };
     format!(
-        "Removed nodes: {}.\n{}Gave up {lost} unsealed batches that the ledger lists and no remaining node holds.",
+        "Removed nodes: {}.\n{}{warning}Gave up {lost} unsealed batches that the ledger lists and no remaining node holds.",
         list(&plan.silent),
         sources(plan)
+    )
+}
+
+/// What a try had set out to do, for the report of a later one.
+pub fn begun(plan: &Plan) -> String {
+    format!(
+        "An earlier try was broken off, and may have done some or all of this.\nNodes to remove: {}.\n{}\
+         Unsealed batches to give up: {}.\nThe next try did what was left.\n",
+        list(&plan.silent),
+        sources(plan),
+        plan.missing
     )
 }
 
@@ -70,7 +90,7 @@ fn sources(plan: &Plan) -> String {
     if plan.unlisted > 0 {
         lines += &format!(
             "Remaining nodes hold {} batches that no log or checkpoint that is left lists. They may have been acknowledged, \
-             so they are saved again. Some may be of requests that were refused, or of traces that were deleted in the \
+             so they are saved again. Some may be of requests that timed out or got a 503, or of traces that were deleted in the \
              last seconds: delete those again.\n",
             plan.unlisted
         );

@@ -216,3 +216,44 @@ fn a_node_that_the_report_did_not_name_is_not_removed_unawares() {
         world.assert_all_is_kept().await;
     });
 }
+
+#[test]
+fn any_node_may_fail_once_the_command_has_returned() {
+    for failing in 3..6 {
+        play_with_ledger_nodes(async |world, machines| {
+            world.seal_each([1]).await;
+            machines[..3].iter().for_each(|voter| world.switch_off(voter));
+            let report = world.accept_loss_via(&machines[3], true).await.unwrap();
+            assert!(!report.contains("too few voters"), "{report}");
+            world.switch_off(&machines[failing]);
+            assert_eq!(world.spans().await, [span(1)]);
+        });
+    }
+}
+
+#[test]
+fn the_report_names_the_groups_that_could_not_get_their_voters() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.seal_each([1]).await;
+        machines[..3].iter().for_each(|voter| world.switch_off(voter));
+        world.sim.intercept(|message| only_if(is(message, Service::Beat), Verdict::Lose));
+        let report = world.accept_loss_via(&machines[3], true).await.unwrap();
+        assert!(report.contains("too few voters so far: 0."), "{report}");
+    });
+}
+
+#[test]
+fn a_second_try_reports_what_the_first_had_done() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.seal_each([1]).await;
+        world.save(TEAM, &[span(2)]).await;
+        wait(7_000).await;
+        machines[..3].iter().for_each(|voter| world.switch_off(voter));
+        // The last step asks the holders of an extent. The earlier calls of that kind are about none.
+        world.sim.intercept(|message| only_if(is(message, Service::Holds) && message.body.len() > 12, Verdict::Lose));
+        world.accept_loss_via(&machines[3], true).await.unwrap_err();
+        world.let_everything_pass();
+        let report = world.admin("the loss is accepted", async |node| node.accept_loss(true).await).await;
+        assert!(report.contains("earlier try") && report.contains("go on from their checkpoints"), "{report}");
+    });
+}

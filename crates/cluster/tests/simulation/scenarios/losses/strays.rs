@@ -177,3 +177,150 @@ fn the_spans_of_a_team_that_only_the_lost_voters_knew_go_on_under_a_new_name() {
         assert!(world.audit(2).await.contains(&span(1)));
     });
 }
+
+#[test]
+fn a_request_that_was_given_up_undoes_no_copy_that_overtook_an_earlier_batch() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.save(TEAM, &[span(1)]).await;
+        let (slow, gone, quick) = (&machines[3], &machines[4], &machines[5]);
+        for via in [slow, gone, quick] {
+            world.save_via(via, &[span(2)]).await;
+        }
+        // Two batches are written, and their commits held up. Only the first of them ever arrives.
+        let hold_commits_of = |nodes: Vec<_>| {
+            world.sim.intercept(move |message| {
+                only_if(is(message, Service::TeamGroups) && nodes.contains(&message.from), Verdict::Hold)
+            })
+        };
+        hold_commits_of(vec![slow.addr.clone(), gone.addr.clone()]);
+        let others = async {
+            wait(100).await;
+            let give_up = async |node: tidewrack_cluster::Node, caller, work| {
+                let older = vec![renamed(span(4), 70).span(&Default::default())];
+                Ok(tokio::time::timeout(Duration::from_millis(100), node.ingest(&caller, &work, older)).await.is_err())
+            };
+            assert!(world.request((TEAM, gone), tidewrack_engine::Class::Ingest, give_up).await.unwrap().unwrap());
+            world.save_via(quick, &[renamed(span(4), 71)]).await;
+            hold_commits_of(vec![gone.addr.clone()]);
+        };
+        let first = [span(3)];
+        tokio::join!(world.save_via(slow, &first), others);
+        world.sim.intercept({
+            let gone = gone.addr.clone();
+            move |message| only_if(is(message, Service::TeamGroups) && message.from == gone, Verdict::Lose)
+        });
+        wait(500).await;
+        world.let_everything_pass();
+        world.checkpoint_no_more().await;
+        world.lose_the_voters(&machines).await;
+        assert_eq!(world.spans().await, [span(1), span(2), span(3), renamed(span(4), 71)]);
+    });
+}
+
+/// Each gateway knows only of the commits that went through it. Extents are older or newer than the copies they replace.
+#[test]
+fn the_last_acknowledged_version_stands_whichever_gateways_and_writers_took_them() {
+    play_with_ledger_nodes(async |world, machines| {
+        let versions = |name| Vec::from_iter((1..20).map(|id| renamed(Version::new(id, id, 1_000 * id), name)));
+        for (name, via) in (70..).zip(&machines[3..]) {
+            world.save_via(via, &versions(name)).await;
+        }
+        world.flush().await;
+        world.checkpoint_no_more().await;
+        world.save_via(&machines[3], &versions(80)).await;
+        world.save_via(&machines[4], &versions(81)[..10]).await;
+        world.lose_the_voters(&machines).await;
+        assert_eq!(world.spans().await, [&versions(81)[..10], &versions(80)[10..]].concat());
+    });
+}
+
+#[test]
+fn a_second_loss_keeps_what_was_acknowledged_while_strays_waited() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.save(TEAM, &[span(1)]).await;
+        world.flush().await;
+        world.save(TEAM, &[span(2)]).await;
+        world.checkpoint_no_more().await;
+        world.save(TEAM, &[span(3)]).await;
+        // The node that leads next is an empty one, which can't fetch the stray.
+        let (leader, holders) = (&machines[0], &machines[3..]);
+        machines[1..3].iter().for_each(|voter| world.switch_off(voter));
+        world.sim.disk(&leader.addr).wipe();
+        world.boot(leader);
+        world.sim.intercept(|message| only_if(is(message, Service::Records), Verdict::Hold));
+        wait(2_000).await;
+        world.accept_loss_via(&holders[0], true).await.unwrap();
+        world.bucket.release();
+        world.checkpoint_no_more().await;
+        world.save_via(&holders[0], &[span(4)]).await;
+        world.switch_off(leader);
+        world.sim.intercept(|_| Verdict::Pass);
+        world.accept_loss_via(&holders[0], true).await.unwrap();
+        assert_eq!(world.spans().await, [1, 2, 3, 4].map(span));
+    });
+}
+
+#[test]
+fn what_a_revoked_key_was_refused_is_not_saved() {
+    play_with_ledger_nodes(async |world, machines| {
+        let (via, name) = (&machines[3], world.team_statuses().await.remove(0).name);
+        let team = name.clone();
+        let key = via.ask(async move |node| node.create_key(&team, Default::default()).await).await.unwrap().unwrap();
+        let send = async |id| {
+            let key = key.api_key.clone();
+            let ingest = async move |node: tidewrack_cluster::Node| {
+                let caller = node.authenticate(&key, Default::default()).await?;
+                let spans = vec![span(id).span(&Default::default())];
+                node.ingest(&caller, &node.admit_write(&caller).await?, spans).await
+            };
+            via.ask(ingest).await.unwrap()
+        };
+        world.save(TEAM, &[span(1)]).await;
+        send(1).await.unwrap();
+        let id = key.id.clone();
+        machines[4].ask(async move |node| node.revoke_key(&name, &id).await).await.unwrap().unwrap();
+        assert!(matches!(send(2).await, Err(tidewrack_cluster::Error::Unauthorized(_))));
+        let report = world.lose_the_voters(&machines).await;
+        assert!(!report.contains("saved again"), "{report}");
+        assert_eq!(world.spans().await, [span(1)]);
+    });
+}
+
+#[test]
+fn a_request_that_was_cut_short_is_not_saved_in_part() {
+    play(3, Config { part_spans: 2, ..calm() }, async |world| {
+        let machines = world.machines();
+        world.save(TEAM, &[span(1)]).await;
+        let spans = Vec::from_iter((2..400).map(span));
+        let cut = tokio::time::timeout(Duration::from_millis(100), world.write(TEAM, &machines[0], &spans)).await;
+        assert!(cut.is_err());
+        world.cut_the_power();
+        world.switch_off(&machines[2]);
+        machines[..2].iter().for_each(|machine| world.boot(machine));
+        wait(2_000).await;
+        world.accept_loss_via(&machines[0], true).await.unwrap();
+        assert_eq!(world.spans().await, [span(1)]);
+    });
+}
+
+#[test]
+fn every_part_of_an_acknowledged_request_is_saved_again() {
+    play(3, Config { part_spans: 2, ..calm() }, async |world| {
+        let machines = world.machines();
+        world.seal_each([1]).await;
+        world.hold_checkpoints();
+        let behind = machines[2].addr.clone();
+        world
+            .sim
+            .intercept(move |message| only_if(is(message, Service::TeamGroups) && message.to == behind, Verdict::Hold));
+        world.save_via(&machines[0], &Vec::from_iter((2..20).map(span))).await;
+        wait(1_000).await;
+        world.cut_the_power();
+        machines[..2].iter().for_each(|machine| world.switch_off(machine));
+        world.sim.intercept(|_| Verdict::Pass);
+        world.boot(&machines[2]);
+        wait(2_000).await;
+        world.accept_loss_via(&machines[2], true).await.unwrap();
+        assert_eq!(world.spans().await, Vec::from_iter((1..20).map(span)));
+    });
+}

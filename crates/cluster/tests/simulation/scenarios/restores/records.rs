@@ -307,3 +307,23 @@ fn a_look_at_a_bucket_takes_no_segment_for_missing_that_a_merge_has_replaced() {
         assert!(report.contains("in 1 segments"), "{report}");
     });
 }
+
+#[test]
+fn a_backup_whose_place_has_decayed_is_updated() {
+    for is_gone in [false, true] {
+        play(1, calm(), async |world| {
+            let kept = Bucket::new(world.sim.rng());
+            world.seal_each([1]).await;
+            world.try_backup(&kept).await.unwrap();
+            let place = named(&kept, "place").await;
+            if is_gone {
+                drop(take_away(&kept, place).await)
+            } else {
+                spoil(&kept, &place).await
+            }
+            world.seal_each([2]).await;
+            world.try_backup(&kept).await.unwrap();
+            assert_eq!(world.spans_in(&kept).await, [1, 2].map(span));
+        });
+    }
+}

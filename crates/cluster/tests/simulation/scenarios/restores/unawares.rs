@@ -134,3 +134,34 @@ fn an_outage_of_the_bucket_holds_up_no_write_and_after_a_pause_only_the_first() 
         });
     }
 }
+
+#[test]
+fn the_rescue_has_the_seals_that_no_checkpoint_had() {
+    play(3, Config { seal_after: seconds(10), ..calm() }, async |world| {
+        let (renamed, deleted) = (Version { name: 70, ..span(2) }, Version::new(2, 9, 9_000));
+        world.seal_each([1]).await;
+        wait(3_000).await;
+        world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Put && path.contains("checkpoints"));
+        world.save(TEAM, &[span(2), span(3), deleted]).await;
+        world.save(TEAM, &[renamed]).await;
+        assert!(world.delete(TEAM, &world.any(), trace(2)).await);
+        world.until_segments(2).await;
+        world.save(TEAM, &[span(4)]).await;
+        world.pause_all_after(0).await;
+        world.bucket.hold(|_, _| false);
+        world.replace().await;
+        world.resume_all();
+        drop(take_away(&world.bucket, named(&world.bucket, "data/").await).await);
+        wait(30_000).await;
+        world.clients.rescuing.set(true);
+        let read = async |node: tidewrack_cluster::Node, caller, work| {
+            let (mut reader, mut spans) = (node.read_unsealed(&caller, &work).await?, Vec::new());
+            while let Some(chunk) = reader.next().await? {
+                spans.extend(chunk.spans.iter().map(crate::clients::version).filter(|it| !Version::is_marker(&it.key)));
+            }
+            Ok(spans)
+        };
+        let rescue = async || world.request((TEAM, &world.any()), tidewrack_engine::Class::Search, read).await;
+        assert_eq!(world.until("the rescue is answered", rescue).await.unwrap(), [renamed, span(3), span(4)]);
+    });
+}

@@ -1,0 +1,71 @@
+//! The seals that no checkpoint in the bucket is known to have.
+//!
+//! A restore does not bring them back, and its cluster deletes their segments. So the ledger remembers their extents, which
+//! holders keep for as long, and a rescue reads those as if they were unsealed.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_index::Mark;
+use tidewrack_spans::TraceId;
+
+use super::{Extent, Ledger, Swap, TeamId, View};
+
+/// An extent that was sealed, with what hid some of its copies and has left the view.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Unsecured {
+    team: TeamId,
+    /// The number of the first checkpoint that has the seal.
+    durable: u64,
+    id: u64,
+    extent: Arc<Extent>,
+    marks: Vec<Mark>,
+    purging: Arc<BTreeMap<TraceId, u64>>,
+}
+
+/// A swap, and the extent that it sealed.
+pub type Swapped = (Arc<Swap>, Option<Arc<Extent>>);
+
+impl Ledger {
+    /// Notes the swaps of a command, once a leader has said that it will tell of checkpoints.
+    pub(super) fn note_swaps(&mut self, team: TeamId, swaps: Vec<Swapped>) {
+        for (swap, sealed) in swaps.into_iter().filter(|_| self.secured.is_some()) {
+            if let Some((id, extent)) = swap.extent.zip(sealed).filter(|_| !swap.new_segments.is_empty()) {
+                let (durable, purging) = (self.durable, self.accounts[&team].view.purging.clone());
+                self.unsecured.push(Arc::new(Unsecured { team, durable, id, extent, marks: Vec::new(), purging }));
+            }
+            for seal in self.unsecured.iter_mut().filter(|seal| seal.team == team && !swap.marks.is_empty()) {
+                let (first, last) = seal.extent.bounds().saved;
+                let mut marks = swap.marks.iter().filter(|mark| (first..=last).contains(&mark.saved)).peekable();
+                if marks.peek().is_some() {
+                    Arc::make_mut(seal).marks.extend(marks);
+                }
+            }
+        }
+    }
+
+    /// The bucket has a checkpoint with this number.
+    pub(super) fn secure(&mut self, durable: u64) {
+        self.secured = self.secured.max(Some(durable));
+        self.unsecured.retain(|seal| seal.durable > durable);
+    }
+
+    pub(super) fn unsecured_of(&self, team: TeamId) -> Vec<Arc<Unsecured>> {
+        self.unsecured.iter().filter(|seal| seal.team == team).cloned().collect()
+    }
+}
+
+impl View {
+    /// Only the spans that are unsealed here, or were until these seals.
+    pub fn unsealing(&self, seals: &[Arc<Unsecured>]) -> Self {
+        let mut view = Self { segments: Arc::default(), directories: Arc::default(), ..self.clone() };
+        for seal in seals {
+            view.extents.entry(seal.id).or_insert_with(|| seal.extent.clone());
+            seal.marks.iter().for_each(|mark| view.marks.insert((mark.key, mark.saved), mark.replaced));
+            Arc::make_mut(&mut view.purging).extend(seal.purging.iter());
+        }
+        // Only segments have dead rows.
+        Arc::make_mut(&mut view.settings).buried_through = 0;
+        view
+    }
+}

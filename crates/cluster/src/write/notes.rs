@@ -1,0 +1,54 @@
+//! Reads the [notes](crate::ledger::notes) of the batches that this node holds.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewrack_index::Tail;
+
+use super::Writing;
+use crate::{
+    base::{
+        fault::Outcome,
+        peer::{Call, Service},
+    },
+    ledger::notes::Note,
+};
+
+/// How much of the journal is read at a time.
+const READ_BYTES: usize = 1 << 20;
+
+/// Asks a node for the notes of these batches of these streams, as far as it can read them.
+#[derive(Serialize, Deserialize)]
+pub struct Notes(pub Vec<(u128, Range<u32>)>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Noted {
+    pub notes: Vec<(u128, u32, Note)>,
+    /// Whether it has made sure, since its start, that its disk lacks nothing that it had confirmed.
+    pub trusts_its_disk: bool,
+}
+
+impl Call for Notes {
+    const SERVICE: Service = Service::Notes;
+    type Server = Writing;
+    type Reply = Noted;
+
+    async fn serve(self, writing: Arc<Writing>, _: Bytes) -> Outcome<(Noted, Vec<u8>)> {
+        let (journal, mut notes) = (&writing.replica.journal, Vec::new());
+        let mut trusts_its_disk = writing.members.has_started();
+        for (stream, mut batches) in self.0 {
+            batches.end = batches.end.min(journal.len(stream));
+            while !batches.is_empty() {
+                let records = journal.read(stream, batches.start, READ_BYTES).await.unwrap_or_default();
+                if records.is_empty() {
+                    (batches.start, trusts_its_disk) = (batches.start + 1, false);
+                }
+                for (record, batch) in records.iter().zip(&mut batches) {
+                    notes.extend(Note::decode(Tail::note_of(record)).map(|note| (stream, batch, note)));
+                }
+            }
+        }
+        Ok((Noted { notes, trusts_its_disk }, Vec::new()))
+    }
+}
