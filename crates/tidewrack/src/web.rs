@@ -14,7 +14,7 @@ macro_rules! script {
 }
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 20] = [
+const FILES: [(&str, &str, &str); 23] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../web/page/style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("../web/page/icon.svg")),
@@ -24,10 +24,13 @@ const FILES: [(&str, &str, &str); 20] = [
     script!("evidence.js"),
     script!("highlight.js"),
     script!("histogram.js"),
+    script!("json.js"),
     script!("key.js"),
     script!("main.js"),
+    script!("marker.js"),
     script!("marks.js"),
     script!("messages.js"),
+    script!("needles.js"),
     script!("query.js"),
     script!("route.js"),
     script!("search.js"),

@@ -34,7 +34,7 @@ pub use log::Record;
 pub use losses::Losses;
 pub use request::{Parser, Request, count_spans, encode, parse, parse_as, parse_file, parse_saved};
 pub use span::{Origin, Span};
-pub use values::{STATUS_MESSAGE, Value, Values};
+pub use values::{Part, STATUS_MESSAGE, Value, Values};
 
 /// The largest request, after decompression.
 pub const MAX_REQUEST_BYTES: usize = 256 << 20;

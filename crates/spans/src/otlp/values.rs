@@ -63,6 +63,30 @@ impl From<Number> for Value<'_> {
 /// attribute has the same key. Instead, a span without any value of this field counts as having an empty one.
 pub const STATUS_MESSAGE: &str = "status.message";
 
+/// Where in a span a value is. The values of one part have the same order in protobuf and in JSON.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    /// The span's name.
+    Name,
+    /// Its status message.
+    Status,
+    /// Its own attributes.
+    Attributes,
+    /// Its events' names.
+    EventNames,
+    /// Its events' attributes.
+    Events,
+    /// Its links' attributes.
+    Links,
+    /// Its resource's attributes.
+    Resource,
+}
+
+impl Part {
+    /// How many there are.
+    pub const COUNT: usize = Part::Resource as usize + 1;
+}
+
 /// The key and the AnyValue of a KeyValue.
 #[inline]
 pub(super) fn key_value(entry: &[u8]) -> (&str, &[u8]) {
@@ -180,6 +204,22 @@ impl<'a> Values<'a> {
     #[inline]
     pub fn new_field(&self) -> Option<&str> {
         self.is_new.then(|| self.field())
+    }
+
+    /// The part that the last value is in.
+    #[inline]
+    pub fn part(&self) -> Part {
+        match &self.open[..] {
+            [Open { kind: Kind::Resource, .. }, ..] => Part::Resource,
+            [_, Open { kind: Kind::Any, .. }, ..] => Part::Attributes,
+            [_, Open { kind: Kind::Event, .. }, _, ..] => Part::Events,
+            [_, Open { kind: Kind::Link, .. }, ..] => Part::Links,
+            _ => match self.field() {
+                "name" => Part::Name,
+                STATUS_MESSAGE => Part::Status,
+                _ => Part::EventNames,
+            },
+        }
     }
 
     /// The name of the span's event that the last value is in, if it is in one.

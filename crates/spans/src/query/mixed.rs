@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use super::calls::{Calls, Member, Role};
 use super::fields::{Fields, Keys, is_listed};
 use super::{Phrase, Query};
-use crate::otlp::{Origin, STATUS_MESSAGE, Span, Value, Values};
+use crate::otlp::{Origin, Part, STATUS_MESSAGE, Span, Value, Values};
 
 /// Where a GenAI event has its message. A log record's is its body.
 pub(super) const EVENT_KEYS: &[&str] = &["body", "content", "message", "tool_calls", "gen_ai.event.content"];
@@ -168,6 +168,8 @@ pub struct Picker<'a> {
     /// The value in hand, and how many of the shares have had it.
     value: Value<'a>,
     served: usize,
+    /// How many values of each part have been in hand.
+    counts: [usize; Part::COUNT],
     /// How far the next share has come in its calls, and the last member that it took.
     calls: Option<Calls<'a>>,
     member: Cow<'a, str>,
@@ -195,6 +197,7 @@ impl<'a> Picker<'a> {
             shares: Vec::new(),
             value: Value::Omitted,
             served: 0,
+            counts: [0; Part::COUNT],
             calls: None,
             member: Cow::default(),
             lacks_status_message: true,
@@ -204,6 +207,12 @@ impl<'a> Picker<'a> {
     /// Whether it has read a span that counts as having an empty [`STATUS_MESSAGE`].
     pub fn lacks_status_message(&self) -> bool {
         self.lacks_status_message
+    }
+
+    /// The part that the last pick is in, and how many of that part's values come before it, selected or not.
+    pub fn place(&self) -> (Part, usize) {
+        let part = self.values.part();
+        (part, self.counts[part as usize].saturating_sub(1))
     }
 
     /// What it holds beside the span.
@@ -231,6 +240,7 @@ impl<'a> Picker<'a> {
     /// Takes the next value in hand, and returns about how many nanoseconds that took.
     fn next_value(&mut self) -> Option<usize> {
         (self.value, self.served) = (self.values.next_value()?, 0);
+        self.counts[self.values.part() as usize] += 1;
         let mut nanos = 0;
         if let Some(field) = self.values.new_field() {
             let mixed = |fields: &Fields| {

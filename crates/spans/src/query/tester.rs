@@ -9,6 +9,9 @@ use crate::text::{Key, Mode, Reading, Tokenizer, around, first_match, likely_phr
 /// About how many nanoseconds it takes to decode a byte, and to split one into tokens.
 const DECODING: usize = 2;
 const SPLITTING: usize = 4;
+/// The bytes after a match in which the next is first looked for, and those at their end that may read otherwise uncut.
+const NEARBY: usize = 4096;
+const RAGGED: usize = 256;
 
 /// A test with its buffers. Keep one and use it again.
 pub struct Tester<'a> {
@@ -155,9 +158,16 @@ impl Finder<'_> {
             _ => Vec::new(),
         };
         for phrase in phrases {
-            pacer.spent(100 + SPLITTING * (text.len() - from), 0).await?;
-            if let Some(found) = first_match(&text[from..], phrase) {
-                return Ok(Some(from + found.start..from + found.end));
+            // A try costs all of the text that it is given, so a further match is first looked for nearby.
+            let mut reach = if from == 0 { text.len() } else { NEARBY };
+            loop {
+                let end = text.floor_char_boundary(from + reach);
+                pacer.spent(100 + SPLITTING * (end - from), 0).await?;
+                match first_match(&text[from..end], phrase).map(|found| from + found.start..from + found.end) {
+                    Some(found) if end == text.len() || found.end + RAGGED <= end => return Ok(Some(found)),
+                    _ if end == text.len() => break,
+                    _ => reach *= 4,
+                }
             }
         }
         Ok(None)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Charge, Share};
 use tidewrack_index::pause;
 use tidewrack_spans::{
-    otlp::Span,
+    otlp::{Part, Span},
     query::{Inspection, Pacer, Picked, Picker, Query, Tester},
 };
 use utoipa::ToSchema;
@@ -59,6 +59,10 @@ struct MatchList {
 struct Match {
     /// The field of the value.
     field: String,
+    /// Where the value is: `name`, `status`, `attributes`, `event_names`, `events`, `links` or `resource`.
+    part: &'static str,
+    /// How many strings, numbers and booleans come before the value in that part, at any depth. Every event has a name.
+    index: usize,
     /// The 150 characters before it, or all that there are.
     before: String,
     /// What matched, or its first 400 characters if it has over 800.
@@ -142,7 +146,10 @@ impl MatchList {
                 slices.spent(nanos, memory).await?;
                 let Some(picked) = picked else { continue };
                 let most = MAX_IN_VALUE.min(full - self.matches.len());
+                let before = self.matches.len();
                 tester.matches(picked.value, most, slices, |text, found| self.push(picked, text, found)).await?;
+                let (part, index) = picker.place();
+                self.matches[before..].iter_mut().for_each(|one| (one.part, one.index) = (name_of(part), index));
             }
         }
         Ok(())
@@ -160,12 +167,26 @@ impl MatchList {
         self.bytes += size_of::<Match>() + parts.map(str::len).iter().sum::<usize>();
         self.matches.push(Match {
             field: picked.field.into(),
+            part: "",
+            index: 0,
             before: before.into(),
             text: text.into(),
             end: end.map(Into::into),
             after: after.into(),
             in_call: picked.is_member(),
         });
+    }
+}
+
+fn name_of(part: Part) -> &'static str {
+    match part {
+        Part::Name => "name",
+        Part::Status => "status",
+        Part::Attributes => "attributes",
+        Part::EventNames => "event_names",
+        Part::Events => "events",
+        Part::Links => "links",
+        Part::Resource => "resource",
     }
 }
 

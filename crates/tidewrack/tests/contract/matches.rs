@@ -56,6 +56,26 @@ fn every_match_of_every_condition_is_listed_in_its_place() {
 }
 
 #[test]
+fn a_match_says_which_value_it_is_in() {
+    let team = SHARED.team();
+    let values = json!([{"intValue": 1}, {"bytesValue": "AA=="}, {}, {"stringValue": "no"}, {"stringValue": "go"}]);
+    let both = [json!({"key": "name", "value": {"arrayValue": {"values": values}}}), text("event.name", "go")];
+    let events = json!([{"attributes": both}, {"name": "go", "attributes": [text("a", "go")]}]);
+    let links = json!([{"traceId": "1".repeat(32), "spanId": "1".repeat(16), "attributes": [text("a", "go")]}]);
+    let parts =
+        json!({"name": "go", "attributes": both, "events": events, "links": links, "status": {"message": "go"}});
+    team.save([with(span(1, 1, ""), parts)]);
+    let found = matches(&team, json!({"q": "go"}));
+    let mut places =
+        Vec::from_iter(found.iter().map(|one| format!("{} {}", one["part"].as_str().unwrap(), one["index"])));
+    places.sort();
+    assert_eq!(
+        places.join(", "),
+        "attributes 2, attributes 3, event_names 1, events 2, events 3, events 4, links 0, name 0, status 0"
+    );
+}
+
+#[test]
 fn a_reply_is_short_however_much_matches() {
     let team = SHARED.team();
     team.save([span(1, 1, &format!("<{}>", "é o ".repeat(100_000)))]);

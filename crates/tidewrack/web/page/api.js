@@ -15,7 +15,8 @@ import { savedKey } from "./key.js";
  * @property {{field: string, text: string}[]} [snippets]
  * @property {Record<string, unknown[]>} [fields]
  *
- * @typedef {{field: string, before: string, text: string, end?: string, after: string, in_call: boolean}} Match
+ * @typedef {{part: string, index: number}} Place which of a span's values
+ * @typedef {Place & {field: string, before: string, text: string, end?: string, after: string, in_call: boolean}} Match
  * @typedef {{start_time_unix_nano: string, count: number}} Bucket
  * @typedef {{values: {value: string, count: number, traces?: number}[], other: number}} Counts
  *

@@ -8,6 +8,8 @@ import { searchResults } from "./search.js";
 import { showTrace } from "./waterfall.js";
 
 const CONTROLS = /** @type {const} */ (["q", "since", "status", "group", "order"]);
+/** The first of the signs for control characters, such as ␊. */
+const CONTROL_PICTURES = 0x2400;
 
 const form = find("search", HTMLFormElement);
 const signIn = find("sign-in", HTMLFormElement);
@@ -24,6 +26,28 @@ let tracing;
 let results;
 /** @type {string | null} */
 let keyInUse = null;
+/** @type {[string, string][]} each kind of line break in the query, and the sign for it in the box, which would drop it */
+let standIns = [];
+
+/** @param {import("./route.js").Route} route */
+function fillForm(route) {
+  let q = route.q;
+  standIns = [];
+  for (const lineBreak of ["\n", "\r"].filter((one) => q.includes(one))) {
+    let code = CONTROL_PICTURES + lineBreak.charCodeAt(0);
+    while (q.includes(String.fromCodePoint(code))) code++;
+    standIns.push([lineBreak, String.fromCodePoint(code)]);
+    q = q.replaceAll(lineBreak, String.fromCodePoint(code));
+  }
+  for (const name of CONTROLS) form[name].value = name === "q" ? q : route[name];
+}
+
+/** What the form says. A menu says nothing while the address has a value that is not among its choices. */
+function formValues() {
+  const told = CONTROLS.filter((name) => form[name].selectedIndex !== -1).map((name) => [name, form[name].value]);
+  const q = standIns.reduce((text, [lineBreak, sign]) => text.replaceAll(sign, lineBreak), String(form.q.value));
+  return { ...Object.fromEntries(told), q };
+}
 
 function dropResults() {
   results?.work.abort();
@@ -33,7 +57,7 @@ function dropResults() {
 function show() {
   tracing?.abort();
   const route = currentRoute();
-  for (const name of CONTROLS) form[name].value = route[name];
+  fillForm(route);
   const subject = route.trace ? `Trace ${route.trace}` : route.q;
   document.title = subject ? `${clip(subject, 60)} · Tidewrack` : "Tidewrack";
   const link = linkTo({ trace: "", span: "" });
@@ -58,12 +82,7 @@ function show() {
 
 /** @param {Partial<import("./route.js").Route>} changes */
 function submit(changes) {
-  const link = linkTo({
-    ...Object.fromEntries(CONTROLS.map((name) => [name, form[name].value])),
-    trace: "",
-    span: "",
-    ...changes,
-  });
+  const link = linkTo({ ...formValues(), trace: "", span: "", ...changes });
   if (link !== (location.hash || "#")) history.pushState(null, "", link);
   dropResults();
   show();

@@ -3,8 +3,11 @@
  * node's reading of the value, or be only a part of the value. So a match is known by its words and those around it.
  */
 
+import { startsOf } from "./needles.js";
+
 /** @import { Match } from "./api.js" */
 /** @typedef {[number, number]} Mark a range of a text */
+/** @typedef {{mark: Mark, at: number}} Found with where its first letter is, or its start if it has none */
 
 /** A colour code; an escape, perhaps with its character's code; or letters. */
 const LEXEME =
@@ -18,7 +21,12 @@ const [OPENS, CLOSES] = [/(^|["':\n])[^\p{L}\p{N}]*$/v, /^[^\p{L}\p{N}]*(["'\n]|
 const [GIVEN, COMPARED] = [150, 40];
 /** So much at the far end of what is given may be part of a word or of an escape. */
 const RAGGED = 8;
-const MAX_PLACES = 1000;
+/** The most places of one match in a text, and of all its matches. */
+const [MAX_PLACES, MAX_IN_TEXT] = [1000, 400_000];
+/** What the views add or drop between words. */
+const LAYOUT = /(?<=\s)-(?=\s)|[\s"{}[\],:]/g;
+/** Escapes and indentation make a match at most about so many times longer. */
+const STRETCH = 16;
 
 /** A text's words with their escapes decoded, as in `^ one two $`, and the way between places in that and in the text. */
 class Words {
@@ -85,7 +93,7 @@ class Words {
  * @param {number[]} sorted
  * @param {number} limit
  */
-function countUpTo(sorted, limit) {
+export function countUpTo(sorted, limit) {
   let [low, high] = [0, sorted.length];
   while (low < high) {
     const middle = (low + high) >> 1;
@@ -95,26 +103,48 @@ function countUpTo(sorted, limit) {
   return low;
 }
 
-/** @typedef {(shown: string, words: Words) => Mark[]} Finder */
+/**
+ * What a text has beside its words and its layout.
+ * @param {string} text
+ */
+const signsOf = (text) =>
+  text
+    .replace(LEXEME, (_lexeme, _colour, long, short, plain) => {
+      const code = long ?? short;
+      return code ? String.fromCharCode(Number.parseInt(code, 16)).replace(LETTER, '"') : plain ? '"' : " ";
+    })
+    .replace(LAYOUT, "");
+
+/**
+ * What finds one match. `find` is given the places of each of its needles among the words.
+ * @typedef {{needles: string[], find: (shown: string, words: Words, places: number[][]) => Found[]}} Finder
+ */
 
 /**
  * @param {Match} match
  * @returns {Finder}
  */
-function finderOf(match) {
+export function finderOf(match) {
   const { before, text, end, after, in_call } = match;
   if (!before && !after && !in_call && NUMBER.test(text)) {
     // The node and the browser spell doubles differently, and integers may be too long to be read as numbers.
     const isDouble = (/** @type {string} */ number) => NUMBER.test(number) && /[.e]/.test(number);
-    return (shown) =>
-      shown === text || (isDouble(shown) && isDouble(text) && +shown === +text) ? [[0, shown.length]] : [];
+    const isSame = (/** @type {string} */ shown) =>
+      shown === text || (isDouble(shown) && isDouble(text) && +shown === +text);
+    return { needles: [], find: (shown) => (isSame(shown) ? [{ mark: [0, shown.length], at: 0 }] : []) };
   }
   if (!end) return finderByWords(match);
   const heads = finderByWords({ ...match, text: text.slice(0, GIVEN), after: text.slice(GIVEN) });
   const tails = finderByWords({ ...match, before: end.slice(0, -GIVEN), text: end.slice(-GIVEN) });
-  return (shown, words) => {
-    const last = tails(shown, words);
-    return heads(shown, words).map(([start]) => [start, last.find(([from]) => from > start)?.[1] ?? shown.length]);
+  return {
+    needles: [...heads.needles, ...tails.needles],
+    find(shown, words, places) {
+      const last = tails.find(shown, words, places.slice(1)).map(({ mark }) => mark);
+      const starts = last.sort((a, b) => a[0] - b[0]).map(([start]) => start);
+      return heads
+        .find(shown, words, places)
+        .map(({ mark: [start], at }) => ({ mark: [start, last[countUpTo(starts, start)]?.[1] ?? shown.length], at }));
+    },
   };
 }
 
@@ -133,15 +163,21 @@ function finderByWords({ before, text, after, in_call }) {
   const right = own.line.slice(to, Math.min(to + COMPARED, own.line.length - spare(after)));
   const [lead, trail] = [given.slice(before.length, own.startOf(from)), text.slice(own.endOf(to) - before.length)];
 
-  /** @type {(shown: string, words: Words, place: number) => Mark[]} */
+  const signs = signsOf(text);
+  /** @param {string} marked */
+  const hasItsSigns = (marked) =>
+    marked === text || (marked.length <= STRETCH * text.length && signsOf(marked) === signs);
+
+  /** @type {(shown: string, words: Words, place: number) => Found[]} */
   const markAt = (shown, words, place) => {
     let start = words.startOf(place);
     if (!middle) {
       const gap = shown.slice(words.endOf(place), start);
       const spelt = [text, JSON.stringify(text).slice(1, -1)].find((form) => form && gap.includes(form));
       start += gap.indexOf(spelt ?? "") - gap.length;
-      return spelt ? [[start, start + spelt.length]] : [];
+      return spelt ? [{ mark: [start, start + spelt.length], at: start }] : [];
     }
+    const at = start;
     let stop = words.endOf(place + middle.length);
     for (let i = lead.length - 1; i >= 0 && shown[start - 1] === lead[i]; i--) start--;
     for (let i = 0; i < trail.length && shown[stop] === trail[i]; i++) stop++;
@@ -149,19 +185,29 @@ function finderByWords({ before, text, after, in_call }) {
     const isMisplaced =
       (!before && !OPENS.test(shown.slice(Math.max(0, start - COMPARED), start))) ||
       (!after && !CLOSES.test(shown.slice(stop, stop + COMPARED)));
-    return in_call && isMisplaced ? [] : [[start, stop]];
+    return in_call && isMisplaced ? [] : [{ mark: [start, stop], at }];
   };
-  return (shown, words) => placesOf(words.line, left, middle, right).flatMap((place) => markAt(shown, words, place));
+  return {
+    needles: [left + middle + right],
+    find(shown, words, [whole = []]) {
+      const places = new Set([
+        ...whole.map((at) => at + left.length),
+        ...placesAtEdges(words.line, left, middle, right),
+      ]);
+      const found = [...places].flatMap((place) => markAt(shown, words, place));
+      // The same words may stand elsewhere with other signs between them.
+      const alike = found.length > 1 ? found.filter(({ mark }) => hasItsSigns(shown.slice(...mark))) : [];
+      return alike.length ? alike : found;
+    },
+  };
 }
 
 /**
- * Where `middle` stands between `left` and `right`, or between as much of them as there is room for.
+ * Where `middle` stands near the start or the end, between as much of `left` and `right` as there is room for.
  * @type {(line: string, left: string, middle: string, right: string) => number[]}
  */
-function placesOf(line, left, middle, right) {
-  const [places, all, inner] = [new Set(), left + middle + right, line.slice(1, -1)];
-  for (let at = line.indexOf(all); all && at >= 0 && places.size < MAX_PLACES; at = line.indexOf(all, at + 1))
-    places.add(at + left.length);
+function placesAtEdges(line, left, middle, right) {
+  const [places, inner] = [new Set(), line.slice(1, -1)];
   for (let i = 0; i <= COMPARED; i++) {
     for (const at of [1 + i, inner.length - middle.length - i]) {
       if (at < 1 || !inner.startsWith(middle, at)) continue;
@@ -177,7 +223,7 @@ function placesOf(line, left, middle, right) {
  * The same ranges in order, with those that overlap joined.
  * @param {Mark[]} marks
  */
-function joined(marks) {
+export function joined(marks) {
   /** @type {Mark[]} */
   const result = [];
   for (const [start, end] of marks.sort((a, b) => a[0] - b[0])) {
@@ -188,36 +234,21 @@ function joined(marks) {
   return result;
 }
 
-/** The matches in one span. */
-export class Marker {
-  /** @type {Map<string, Finder[]>} by field */
-  #finders = new Map();
-  /** @type {Map<string, Words>} */
-  #words = new Map();
-
-  /** @param {Match[]} matches */
-  constructor(matches) {
-    for (const match of new Map(matches.map((match) => [JSON.stringify(match), match])).values())
-      this.#finders.set(match.field, [...(this.#finders.get(match.field) ?? []), finderOf(match)]);
-  }
-
-  /**
-   * The fields with matches among a key and the entries of its key-value list.
-   * @param {string} key
-   */
-  fieldsUnder(key) {
-    return [...this.#finders.keys()].filter((field) => field === key || field.startsWith(`${key}.`));
-  }
-
-  /**
-   * @param {string} shown a value of one of the fields, or a part of one
-   * @param {string[]} fields
-   */
-  marks(shown, fields) {
-    const finders = fields.flatMap((field) => this.#finders.get(field) ?? []);
-    if (!finders.length) return [];
-    const words = this.#words.get(shown) ?? new Words(shown);
-    this.#words.set(shown, words);
-    return joined(finders.flatMap((find) => find(shown, words)));
-  }
+/**
+ * Runs finders on a text, which is read once for them all.
+ * @param {string} shown
+ * @param {Finder[]} finders
+ * @returns {(Found & {finder: Finder})[]}
+ */
+export function findAll(shown, finders) {
+  if (!finders.length) return [];
+  const words = new Words(shown);
+  const needles = finders.flatMap((finder) => finder.needles);
+  const places = startsOf(words.line, needles, Math.min(MAX_PLACES, Math.ceil(MAX_IN_TEXT / finders.length)));
+  let taken = 0;
+  return finders.flatMap((finder) => {
+    const own = places.slice(taken, taken + finder.needles.length);
+    taken += own.length;
+    return finder.find(shown, words, own).map(({ mark, at }) => ({ mark, at, finder }));
+  });
 }

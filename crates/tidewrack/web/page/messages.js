@@ -1,176 +1,121 @@
-/** Reads a span's attributes as conversations and as plain text, whichever convention wrote them. */
+/** Reads a span's attributes as conversations, whichever convention wrote them. */
+
+import { parsed, readable } from "./json.js";
+import { asSent } from "./values.js";
+
+/** @import { Json } from "./json.js" */
+/** @import { AnyValue, KeyValue } from "./values.js" */
 
 /**
- * @typedef {{verb?: string, label: string, text: string, field?: string}} Part The field is given if it is not the conversation's.
- * @typedef {{role: string, parts: Part[]}} Message
+ * @typedef {{text: string, value?: AnyValue, start?: number, end?: number}} Quote A text to show. If it was made from an
+ *   attribute's value, it has that, and the range of it as it was sent.
+ * @typedef {{verb?: string, label: Quote, body: Quote}} Part
+ * @typedef {{role: Quote, parts: Part[]}} Message
  * @typedef {{field: string, messages: Message[]}} Conversation
- * @typedef {[string, string]} Attribute a key, and its value as it was sent
+ * @typedef {(from: Json, text?: string) => Quote} Quoter
  */
 
-const MAX_DEPTH = 24;
 /** Messages written one attribute at a time, by OpenInference and OpenLLMetry. */
 const NUMBERED = /^(llm\.(?:in|out)put_messages|gen_ai\.(?:prompt|completion))\.(\d+)\.(?:message\.)?(.+)$/s;
-// biome-ignore lint/suspicious/noControlCharactersInRegex: a colour code starts with ESC.
-const COLOUR_CODE = /\x1b\[[0-9;:?]*[A-Za-z]/g;
-const ESCAPE = /\\(u[0-9a-fA-F]{4}|["\\/nrt])/g;
 /** The members that may hold the body of a message's part, or the input of a call. */
 const BODIES = ["text", "content", "thinking", "response", "result"];
 const INPUTS = ["arguments", "input", "args"];
-const STARTS_LIKE_JSON = /^\s*(\{\s*"|\[\s*["[{])/;
-/** In valid JSON: a string, with its colon if it is a key; a number; or a brace. */
-const JSON_LEXEME = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|-?\d[\d.eE+-]*|[{}]/g;
-/** Follows a key that an object would overwrite or move. It ends in a lone surrogate, which no recorded text has. */
-const KEY_SUFFIX = /#\d+\udfff$/;
+/** Those that hold a message's parts. */
+const CONTENTS = ["parts", "content", "tool_calls", "function_call"];
+const NOTHING = { text: "" };
+
+/** @type {(object: Json, name: string) => Json | undefined} */
+const member = ({ members }, name) => members?.find(({ key }) => key?.text === name);
 
 /**
- * @param {unknown} value
- * @returns {value is Record<string, unknown>}
+ * @param {Json | undefined} value
+ * @returns {value is Json}
  */
-const isObject = (value) => typeof value === "object" && value !== null && !Array.isArray(value);
-
-/**
- * The structure in a string of JSON; any other value as it is. Numbers stay as written, and all members in order.
- * @param {unknown} value
- * @returns {unknown}
- */
-function parsed(value) {
-  if (typeof value !== "string" || !STARTS_LIKE_JSON.test(value)) return value;
-  /** @type {Set<string>[]} the keys of the open objects */
-  const open = [];
-  /** @type {(lexeme: string, string: string | undefined, colon: string | undefined, at: number) => string} */
-  const keep = (lexeme, string, colon, at) => {
-    if (lexeme === "{") open.push(new Set());
-    else if (lexeme === "}") open.pop();
-    else if (!string) return `"${lexeme}"`;
-    else if (colon) {
-      const key = JSON.parse(string);
-      if (open.at(-1)?.has(key) || /^\d+$/.test(key)) return `${string.slice(0, -1)}#${at}\\udfff":`;
-      open.at(-1)?.add(key);
-    }
-    return lexeme;
-  };
-  try {
-    JSON.parse(value);
-    return JSON.parse(value.replace(JSON_LEXEME, keep));
-  } catch {
-    return value;
-  }
-}
-
-/** @type {(text: string) => string} */
-const unescaped = (text) => text.replace(ESCAPE, (one) => JSON.parse(`"${one}"`));
-
-/**
- * A value as indented text, with nested JSON opened up and escapes decoded, also in JSON that was cut short.
- * @param {unknown} raw
- * @param {number} depth
- * @returns {string}
- */
-export function readable(raw, depth = 0) {
-  const value = parsed(raw);
-  if (typeof value !== "object" || value === null) {
-    const text = String(value);
-    return (STARTS_LIKE_JSON.test(text) ? unescaped(text) : text).replace(COLOUR_CODE, "");
-  }
-  if (depth === MAX_DEPTH) return "… (nested deeper; see the raw view)";
-  const lines = Object.entries(value).map(([unique, item]) => {
-    const key = unique.replace(KEY_SUFFIX, "");
-    const text = readable(item, depth + 1);
-    const indented = text.replaceAll("\n", "\n  ");
-    if (Array.isArray(value)) return `- ${indented}`;
-    return text.includes("\n") || (item && typeof item === "object") ? `${key}:\n  ${indented}` : `${key}: ${text}`;
-  });
-  return lines.join("\n") || JSON.stringify(value);
-}
-
-/** @type {(value: unknown) => boolean} */
-const isPresent = (value) => value !== undefined && value !== null && value !== "";
+const isPresent = (value) => Boolean(value?.text || value?.elements || value?.members);
 
 /**
  * Every member that has no place of its own, under its name.
- * @param {Record<string, unknown>} members
- * @param {(string | undefined)[]} placed
- * @returns {Part[]}
+ * @type {(object: Json, quote: Quoter, ...placed: (Json | undefined)[]) => Part[]}
  */
-const remaining = (members, ...placed) =>
-  Object.entries(members)
-    .filter(([name, value]) => !placed.includes(name) && isPresent(value))
-    .map(([label, value]) => ({ label: label.replace(KEY_SUFFIX, ""), text: readable(value) }));
+const remaining = ({ members = [] }, quote, ...placed) =>
+  members
+    .filter((one) => !placed.includes(one) && isPresent(one))
+    .map((one) => ({ label: one.key ? quote(one.key, one.key.text) : NOTHING, body: quote(one) }));
 
-/**
- * @param {unknown} part
- * @returns {Part[]}
- */
-function partsOf(part) {
-  if (!isObject(part)) return [{ label: "", text: readable(part) }];
-  if (isObject(part.function))
-    return [...partsOf(part.function), ...remaining(part, "function", part.type === "function" ? "type" : undefined)];
+/** @type {(part: Json, quote: Quoter) => Part[]} */
+function partsOf(part, quote) {
+  if (!part.members) return [{ label: NOTHING, body: quote(part) }];
+  const [type, inner] = [member(part, "type"), member(part, "function")];
+  if (inner?.members)
+    return [...partsOf(inner, quote), ...remaining(part, quote, inner, type?.text === "function" ? type : undefined)];
   const [name, input, body] = [["name", "toolName"], INPUTS, BODIES].map((keys) =>
-    keys.find((key) => isPresent(part[key])),
+    keys.map((key) => member(part, key)).find(isPresent),
   );
   if (name && input)
-    return [
-      { verb: "calls ", label: readable(part[name]), text: readable(part[input]) },
-      ...remaining(part, name, input, "type"),
-    ];
-  if (!body) return remaining(part);
-  const type = typeof part.type === "string" ? part.type : undefined;
-  const label = type && type !== "text" ? type.replaceAll(/[_-]/g, " ") : "";
-  return [{ label, text: readable(part[body]) }, ...remaining(part, body, type && "type")];
+    return [{ verb: "calls ", label: quote(name), body: quote(input) }, ...remaining(part, quote, name, input, type)];
+  if (!body) return remaining(part, quote);
+  const label = type?.text && type.text !== "text" ? quote(type, type.text.replaceAll(/[_-]/g, " ")) : NOTHING;
+  return [{ label, body: quote(body) }, ...remaining(part, quote, body, type?.text ? type : undefined)];
 }
+
+/** @type {(content: Json | undefined, quote: Quoter) => Part[]} */
+const partsIn = (content, quote) =>
+  (content?.elements ?? [content]).filter(isPresent).flatMap((part) => partsOf(part, quote));
 
 /**
  * The messages in a value, if it is a message, a list of them, or a request that holds such a list.
- * @param {unknown} raw
- * @returns {Message[] | undefined}
+ * @type {(value: Json, quote: Quoter) => Message[] | undefined}
  */
-function messagesIn(raw) {
-  const value = parsed(raw);
-  const list = [isObject(value) ? (value.messages ?? value) : value].flat();
-  if (!list.length || !list.every(isObject) || !list.every((item) => typeof item.role === "string")) return;
-  return list.map(({ role, parts, content, tool_calls, function_call, ...rest }) => ({
-    role: String(role),
-    parts: [
-      ...[parts, content, tool_calls, function_call].flat().filter(isPresent).flatMap(partsOf),
-      ...remaining(rest),
-    ],
-  }));
+function messagesIn(value, quote) {
+  const held = [member(value, "messages")].find(isPresent) ?? value;
+  /** @type {Message[]} */
+  const messages = [];
+  for (const message of held.elements ?? [held]) {
+    const [role, contents] = [member(message, "role"), CONTENTS.map((name) => member(message, name))];
+    if (role?.text === undefined) return;
+    const parts = contents.flatMap((content) => partsIn(content, quote));
+    messages.push({ role: quote(role, role.text), parts: [...parts, ...remaining(message, quote, role, ...contents)] });
+  }
+  return messages.length ? messages : undefined;
 }
 
 /**
- * Splits attributes into conversations, inputs before outputs, and the indexes of those to be shown by themselves.
- * @param {Attribute[]} attributes
- * @param {(field: string, shown: Message[]) => boolean} hidesMatch
+ * Splits attributes into conversations, inputs before outputs, and those to be shown by themselves.
+ * @param {KeyValue[]} attributes
+ * @param {(attribute: KeyValue, shown: Message[]) => boolean} hidesMatch
  */
 export function conversations(attributes, hidesMatch) {
   /** @type {Conversation[]} */
   const found = [];
   /** @type {Map<string, Map<number, Message>>} */
   const numbered = new Map();
-  /** @type {number[]} */
+  /** @type {KeyValue[]} */
   const others = [];
-  for (const [index, [field, value]] of attributes.entries()) {
+  for (const attribute of attributes) {
+    const { key: field = "", value = {} } = attribute;
+    const sent = asSent(value);
+    /** @type {Quoter} */
+    const quote = (from, text = readable(from)) => ({ text, value, start: from.start, end: from.end });
     const [, list, number, name] = field.match(NUMBERED) ?? [];
     if (list && name) {
       const messages = numbered.get(list) ?? new Map();
-      const message = messages.get(Number(number)) ?? { role: "", parts: [] };
+      const message = messages.get(Number(number)) ?? { role: NOTHING, parts: [] };
       numbered.set(list, messages.set(Number(number), message));
-      const label = name.replace(/^content$|^contents\..*\.text$|tool_call\.function\./, "");
-      const isRole = name === "role" && !message.role;
-      const piece = isRole
-        ? { role: readable(value), parts: [] }
-        : { role: "", parts: [{ label, text: readable(value), field }] };
-      message.role += piece.role;
-      message.parts.push(...piece.parts);
-      if (hidesMatch(field, [piece])) others.push(index);
+      const label = { text: name.replace(/^content$|^contents\..*\.text$|tool_call\.function\./, "") };
+      const body = quote({ start: 0, end: sent.length, text: sent });
+      if (name === "role" && !message.role.text) message.role = body;
+      else message.parts.push({ label, body });
+      if (hidesMatch(attribute, [{ role: body, parts: [] }])) others.push(attribute);
       continue;
     }
-    const isSystem = field === "gen_ai.system_instructions";
-    const messages = messagesIn(isSystem ? { role: "system", parts: parsed(value) } : value);
+    const messages =
+      field === "gen_ai.system_instructions"
+        ? [{ role: { text: "system" }, parts: partsIn(parsed(sent), quote) }]
+        : messagesIn(parsed(sent), quote);
     if (messages) found.push({ field, messages });
     // A request or reply has more in it than its messages.
-    const hasMore = /^\s*\{/.test(value);
-    if (!messages || hasMore || hidesMatch(field, messages)) others.push(index);
+    const hasMore = /^\s*\{/.test(sent);
+    if (!messages || hasMore || hidesMatch(attribute, messages)) others.push(attribute);
   }
   for (const [field, messages] of numbered) {
     found.push({ field, messages: [...messages].sort((a, b) => a[0] - b[0]).map(([, message]) => message) });

@@ -3,13 +3,13 @@
 import { call, matchesIn, tracePath } from "./api.js";
 import { attempt, button, clip, count, div, duration, instant, make, paged, span } from "./dom.js";
 import { highlighted } from "./highlight.js";
-import { Marker } from "./marks.js";
+import { Marker } from "./marker.js";
 import { conversations } from "./messages.js";
 import { linkTo } from "./route.js";
-import { asSent, marked, rawPieces, readablePieces } from "./values.js";
+import { marked, rawPieces, readablePieces } from "./values.js";
 
 /** @import { Mark } from "./marks.js" */
-/** @import { Message, Part } from "./messages.js" */
+/** @import { Message, Part, Quote } from "./messages.js" */
 /** @import { KeyValue } from "./values.js" */
 
 /**
@@ -63,7 +63,7 @@ export function showSpan(place, trace, id, queriesOf, signal) {
         failure = make("p", { className: "error", role: "alert" }, `Its matches can't be marked: ${error.message}`);
         return [];
       });
-      spans.push({ ...copy, marker: new Marker(matches.flat()) });
+      spans.push({ ...copy, marker: new Marker(matches.flat(), copy.one, copy.resource) });
     }
     signal.throwIfAborted();
     const draw = () => {
@@ -86,20 +86,19 @@ export function showSpan(place, trace, id, queriesOf, signal) {
 }
 
 /** @type {(entry: KeyValue, look: Look) => {text: string, marks: Mark[]}} */
-const shownValue = ({ key = "", value = {} }, { marker, raw }) =>
-  marked(raw ? rawPieces(value, key) : readablePieces(value, key, marker), marker);
+const shownValue = ({ value = {} }, { marker, raw }) =>
+  marked(raw ? rawPieces(value) : readablePieces(value, marker), marker);
 
 /** @type {(entry: KeyValue, look: Look) => boolean} */
-const entryHasMatch = (entry, look) =>
-  look.marker.fieldsUnder(entry.key ?? "").length > 0 && shownValue(entry, look).marks.length > 0;
+const entryHasMatch = (entry, look) => look.marker.hasInside(entry.value) && shownValue(entry, look).marks.length > 0;
 
-/** @type {(field: string, part: Part, look: Look) => boolean} */
-const partHasMatch = (field, part, { marker }) =>
-  [part.label, part.text].some((text) => marker.marks(text, marker.fieldsUnder(part.field ?? field)).length > 0);
+/** @type {(part: Part, look: Look) => boolean} */
+const partHasMatch = ({ label, body }, { marker }) =>
+  [label, body].some((quote) => marker.marksInQuote(quote).length > 0);
 
-/** @type {(field: string, message: Message, look: Look) => boolean} */
-const messageHasMatch = (field, { role, parts }, look) =>
-  [{ label: "", text: role }, ...parts].some((part) => partHasMatch(field, part, look));
+/** @type {(message: Message, look: Look) => boolean} */
+const messageHasMatch = ({ role, parts }, look) =>
+  look.marker.marksInQuote(role).length > 0 || parts.some((part) => partHasMatch(part, look));
 
 /**
  * @param {Span} one
@@ -112,22 +111,24 @@ function spanView(one, resource, scope, look) {
   const failed = one.status?.code === STATUS_ERROR;
   /** @type {<T extends Owner & {name?: string}>(heading: string, items: T[] | undefined, render: (item: T) => Node) => Node | undefined} */
   const section = (heading, items, render) => {
-    /** @param {Owner & {name?: string}} item */
-    const isWanted = ({ name = "", attributes = [] }) =>
-      look.marker.marks(name, ["event.name"]).length > 0 || attributes.some((entry) => entryHasMatch(entry, look));
+    /** @param {Owner} item */
+    const isWanted = (item) =>
+      look.marker.has(item) || (item.attributes ?? []).some((entry) => entryHasMatch(entry, look));
     return items?.length ? div("", make("h2", {}, heading), paged(items, 50, render, isWanted)) : undefined;
   };
+  /** @type {(text: string, holder: object) => [string, Mark[]]} */
+  const withMarks = (text, holder) => [text, look.marker.marks(text, holder)];
   return div(
     "span",
-    make("h1", {}, title(["name", "event.name"], one.name || "(no name)", look), " ", failed && span("badge", "error")),
+    make("h1", {}, title(...withMarks(one.name || "(no name)", one)), " ", failed && span("badge", "error")),
     div("faint", `${instant(start)} UTC, ${duration(Number(BigInt(one.endTimeUnixNano ?? 0) - start))}`),
-    one.status?.message && div(failed ? "error" : "", passage(["status.message"], one.status.message, look)),
+    one.status?.message && div(failed ? "error" : "", excerpt(...withMarks(one.status.message, one.status))),
     contents(one, "Attributes", look),
     section("Events", one.events, (event) => {
       const when = span("faint", ` +${duration(Number(BigInt(event.timeUnixNano ?? 0) - start))}`);
       return div(
         "event",
-        make("h3", {}, title(["event.name"], event.name ?? "", look), when),
+        make("h3", {}, title(...withMarks(event.name ?? "", event)), when),
         contents(event, "", look),
       );
     }),
@@ -157,25 +158,18 @@ function scopeView({ name, version, attributes = [] }) {
  * @param {Look} look
  */
 function contents({ attributes = [] }, heading, look) {
-  /** @type {(key: string, shown: Message[]) => boolean} */
-  const hidesMatch = (key, shown) =>
-    look.marker.fieldsUnder(key).length > 0 &&
-    !shown.some((message) => messageHasMatch(key, message, look)) &&
-    attributes.some((entry) => entry.key === key && entryHasMatch(entry, look));
-  const split = look.raw
-    ? undefined
-    : conversations(
-        attributes.map(({ key = "", value }) => [key, asSent(value)]),
-        hidesMatch,
-      );
-  const others = split ? split.others.flatMap((index) => attributes[index] ?? []) : attributes;
+  /** @type {(entry: KeyValue, shown: Message[]) => boolean} */
+  const hidesMatch = (entry, shown) =>
+    !shown.some((message) => messageHasMatch(message, look)) && entryHasMatch(entry, look);
+  const split = look.raw ? undefined : conversations(attributes, hidesMatch);
+  const others = split?.others ?? attributes;
   return div(
     "",
     paged(
       split?.conversations ?? [],
       20,
       (conversation) => conversationView(conversation, look),
-      ({ field, messages }) => messages.some((message) => messageHasMatch(field, message, look)),
+      ({ messages }) => messages.some((message) => messageHasMatch(message, look)),
     ),
     heading && others.length > 0 && make("h2", {}, heading),
     paged(
@@ -196,7 +190,7 @@ function attributeView(entry, look) {
   const key = entry.key ?? "";
   return div(
     text.length > SHORT_VALUE ? "attribute wide" : "attribute",
-    span("field", look.raw ? title([], key, look) : clip(key)),
+    span("field", look.raw ? title(key, []) : clip(key)),
     excerpt(text, marks),
   );
 }
@@ -206,38 +200,33 @@ function attributeView(entry, look) {
  * @param {Look} look
  */
 function conversationView({ field, messages }, look) {
+  /** @type {(quote: Quote) => [string, Mark[]]} */
+  const withMarks = (quote) => [quote.text, look.marker.marksInQuote(quote)];
   /** @param {Part} part */
-  const partView = ({ verb, label, text, field: own = field }) => {
-    const fields = look.marker.fieldsUnder(own);
-    return div(label && "part", label && span("field", verb, title(fields, label, look)), passage(fields, text, look));
-  };
+  const partView = ({ verb, label, body }) =>
+    div(
+      label.text && "part",
+      label.text && span("field", verb, title(...withMarks(label))),
+      excerpt(...withMarks(body)),
+    );
   /** @param {Message} message */
   const bubble = ({ role, parts }) => {
-    const kind = ["system", "user", "assistant", "tool"].includes(role) ? role : "";
-    const list = paged(parts, 50, partView, (part) => partHasMatch(field, part, look));
-    return div(`message ${kind}`, div("role", title(look.marker.fieldsUnder(field), role, look)), list);
+    const kind = ["system", "user", "assistant", "tool"].includes(role.text) ? role.text : "";
+    const list = paged(parts, 50, partView, (part) => partHasMatch(part, look));
+    return div(`message ${kind}`, div("role", title(...withMarks(role))), list);
   };
   return div(
     "conversation",
     make("h2", {}, clip(field), span("faint", ` ${count(messages.length, "message")}`)),
-    paged(messages, 200, bubble, (message) => messageHasMatch(field, message, look)),
+    paged(messages, 200, bubble, (message) => messageHasMatch(message, look)),
   );
 }
 
 /**
- * A value of one of these fields, or a part of one.
- * @type {(fields: string[], text: string, look: Look) => Node}
+ * A name or label, which is seldom long.
+ * @type {(text: string, marks: Mark[]) => Node}
  */
-const passage = (fields, text, { marker }) => excerpt(text, marker.marks(text, fields));
-
-/**
- * The same for a name or label, which is seldom long.
- * @type {typeof passage}
- */
-const title = (fields, text, look) =>
-  text.length > SHORT_VALUE
-    ? passage(fields, text, look)
-    : span("", highlighted(text, look.marker.marks(text, fields)));
+const title = (text, marks) => (text.length > SHORT_VALUE ? excerpt(text, marks) : span("", highlighted(text, marks)));
 
 /**
  * A long text's start, or the part around its first match, with buttons for what lies before and after.

@@ -1,13 +1,15 @@
 /** An attribute's value as text, with the marks of each value inside it. */
 
-import { readable } from "./messages.js";
+import { readable } from "./json.js";
 
 /**
  * @typedef {{key?: string, value?: AnyValue}} KeyValue
  * @typedef {{arrayValue?: {values?: AnyValue[]}, kvlistValue?: {values?: KeyValue[]}}} Nested
  * @typedef {Nested & {stringValue?: string, intValue?: string, doubleValue?: number | string}} AnyValue
- * @typedef {{text: string, field?: string}} Piece The field is given if it is a value, and not what stands between them.
+ * @typedef {{text: string, holder?: AnyValue}} Piece The holder is given if it is a value, and not what stands between them.
  */
+
+const SEARCHED = ["stringValue", "intValue", "doubleValue", "boolValue"];
 
 /**
  * A value with nothing inside it. A number keeps its type and digits.
@@ -19,57 +21,67 @@ function scalar(value) {
 }
 
 /**
- * What is inside an array or a key-value list, each with its key and its field.
+ * What is inside an array or a key-value list, each with its key.
  * @param {AnyValue} value
- * @param {string} field
- * @returns {{key?: string, value: AnyValue, field: string}[] | undefined}
+ * @returns {{key?: string, value: AnyValue}[] | undefined}
  */
-function itemsOf({ arrayValue, kvlistValue }, field) {
-  if (arrayValue) return (arrayValue.values ?? []).map((value) => ({ value, field }));
-  return (
-    kvlistValue &&
-    (kvlistValue.values ?? []).map(({ key = "", value = {} }) => ({ key, value, field: `${field}.${key}` }))
-  );
+function itemsOf({ arrayValue, kvlistValue }) {
+  if (arrayValue) return (arrayValue.values ?? []).map((value) => ({ value }));
+  return kvlistValue && (kvlistValue.values ?? []).map(({ key = "", value = {} }) => ({ key, value }));
+}
+
+/**
+ * The strings, numbers and booleans in a value, in order.
+ * @type {(value: AnyValue, found?: AnyValue[]) => AnyValue[]}
+ */
+export function searchedIn(value, found = []) {
+  if (SEARCHED.some((kind) => kind in value)) found.push(value);
+  for (const item of itemsOf(value) ?? []) searchedIn(item.value, found);
+  return found;
 }
 
 /**
  * A string as it is, and any other value as JSON.
- * @type {(value: AnyValue, field: string, isNested?: boolean) => Piece[]}
+ * @type {(value: AnyValue, isNested?: boolean) => Piece[]}
  */
-export function rawPieces(value, field, isNested = false) {
-  const items = itemsOf(value, field);
+export function rawPieces(value, isNested = false) {
+  const items = itemsOf(value);
   if (!items) {
     const isQuoted = isNested && ("stringValue" in value || "bytesValue" in value);
     const quote = { text: isQuoted ? '"' : "" };
-    return [quote, { text: isQuoted ? JSON.stringify(scalar(value)).slice(1, -1) : scalar(value), field }, quote];
+    return [
+      quote,
+      { text: isQuoted ? JSON.stringify(scalar(value)).slice(1, -1) : scalar(value), holder: value },
+      quote,
+    ];
   }
-  const inner = items.flatMap(({ key, value, field }, i) => [
+  const inner = items.flatMap(({ key, value }, i) => [
     { text: `${i ? "," : ""}${key === undefined ? "" : `${JSON.stringify(key)}:`}` },
-    ...rawPieces(value, field, true),
+    ...rawPieces(value, true),
   ]);
   return [{ text: value.arrayValue ? "[" : "{" }, ...inner, { text: value.arrayValue ? "]" : "}" }];
 }
 
 /** @type {(value?: AnyValue) => string} */
 export const asSent = (value = {}) =>
-  rawPieces(value, "")
+  rawPieces(value)
     .map(({ text }) => text)
     .join("");
 
 /**
  * Indented text. A string whose matches that would hide stays as it was sent.
- * @type {(value: AnyValue, field: string, marker: import("./marks.js").Marker, indent?: string) => Piece[]}
+ * @type {(value: AnyValue, marker: import("./marker.js").Marker, indent?: string) => Piece[]}
  */
-export function readablePieces(value, field, marker, indent = "\n") {
-  const items = itemsOf(value, field);
+export function readablePieces(value, marker, indent = "\n") {
+  const items = itemsOf(value);
   if (!items) {
     const [sent, opened] = [scalar(value), readable(scalar(value))];
-    const hidesMatch = !marker.marks(opened, [field]).length && marker.marks(sent, [field]).length > 0;
-    return [{ text: (hidesMatch ? sent : opened).replaceAll("\n", indent), field }];
+    const hidesMatch = !marker.marks(opened, value).length && marker.marks(sent, value).length > 0;
+    return [{ text: (hidesMatch ? sent : opened).replaceAll("\n", indent), holder: value }];
   }
-  if (!items.length) return rawPieces(value, field);
-  return items.flatMap(({ key, value, field }, i) => {
-    const inner = readablePieces(value, field, marker, `${indent}  `);
+  if (!items.length) return rawPieces(value);
+  return items.flatMap(({ key, value }, i) => {
+    const inner = readablePieces(value, marker, `${indent}  `);
     const isBelow = inner.length > 1 || inner[0]?.text.includes("\n");
     const label = key === undefined ? "- " : `${key}:${isBelow ? `${indent}  ` : " "}`;
     return [{ text: (i ? indent : "") + label }, ...inner];
@@ -78,15 +90,14 @@ export function readablePieces(value, field, marker, indent = "\n") {
 
 /**
  * @param {Piece[]} pieces
- * @param {import("./marks.js").Marker} marker
+ * @param {import("./marker.js").Marker} marker
  */
 export function marked(pieces, marker) {
   let text = "";
   /** @type {import("./marks.js").Mark[]} */
   const marks = [];
-  for (const { text: own, field } of pieces) {
-    for (const [start, end] of field === undefined ? [] : marker.marks(own, [field]))
-      marks.push([text.length + start, text.length + end]);
+  for (const { text: own, holder } of pieces) {
+    for (const [start, end] of marker.marks(own, holder)) marks.push([text.length + start, text.length + end]);
     text += own;
   }
   return { text, marks };

@@ -264,3 +264,122 @@ pageTest("an address may have its times in RFC 3339", async (page, open) => {
   await open("#q=puffin&start=2023-11-14T23:13:20.002+01:00");
   assert.match((await page.locator(".slot").getAttribute("title")) ?? "", /: 1 span$/);
 });
+
+pageTest("a query keeps its line breaks, and the address its time range, when the form changes", async (page, open) => {
+  const note = "one\r\ntwo ␊\nthree";
+  await demo.send([span(29, 1, 0, "razorbill", { note })]);
+  await open("#q=razorbill&field=note&since=99999999");
+  await page.locator(".facet a[href]", { hasText: "three" }).click();
+  await page.locator(".summary code", { hasText: "three" }).waitFor();
+  const inAddress = () => ["q", "since"].map((name) => new URLSearchParams(page.url().split("#")[1]).get(name));
+  const [q] = inAddress();
+  assert.ok(q?.includes(note));
+  await page.getByLabel("Order").selectOption("oldest");
+  assert.deepEqual(inAddress(), [q, "99999999"]);
+  const box = page.locator("[name=q]");
+  await box.fill(`${await box.inputValue()} razorbill`);
+  await box.press("Enter");
+  assert.deepEqual(inAddress(), [`${q} razorbill`, "99999999"]);
+  assert.equal((await texts(page, ".hit")).length, 1);
+});
+
+/** @type {(value: unknown) => object} a value in OTLP JSON */
+function anyValue(value) {
+  if (Array.isArray(value)) return { arrayValue: { values: value.map(anyValue) } };
+  if (value instanceof Buffer) return { bytesValue: value.toString("base64") };
+  if (typeof value === "object") return value ? { kvlistValue: { values: entries(value) } } : {};
+  if (typeof value === "number") return Number.isInteger(value) ? { intValue: value } : { doubleValue: value };
+  return typeof value === "boolean" ? { boolValue: value } : { stringValue: value };
+}
+
+/** @type {(values: object) => object[]} */
+const entries = (values) => Object.entries(values).map(([key, value]) => ({ key, value: anyValue(value) }));
+
+/** @type {<T>(length: number, make: (i: number) => T) => T[]} */
+const many = (length, make) => Array.from({ length }, (_, i) => make(i));
+
+pageTest("a value is marked only for its own matches", async (page, open) => {
+  const siblings = [null, Buffer.from("x"), false, 0.5, "x = 1", ["x == 1"], "a b", "a-b", "7", 7];
+  const chat = many(21, (i) => ({ role: "user", content: i === 10 ? "y == 1" : "y = 1" }));
+  const link = (/** @type {string} */ w) => ({ traceId: hex(1, 32), spanId: hex(1, 16), attributes: entries({ w }) });
+  await demo.send([
+    {
+      ...span(30, 1, 0, "w = 1"),
+      attributes: entries({ v: siblings, list: chat, json: JSON.stringify(chat), name: "w == 1", w: "w = 1" }),
+      events: [{ attributes: entries({ w: "w = 1" }) }, { name: "w = 1" }, { name: "w == 1" }],
+      links: ["w = 1", "w == 1"].map(link),
+      status: { message: "w == 1" },
+    },
+  ]);
+  await open("");
+  for (const [q, readable, raw = readable] of /** @type {[string, string[], string[]?][]} */ ([
+    ['REGEX("x == 1")', ["- «x == 1»"], ['["«x == 1»']],
+    ['@v:="a-b"', ["- «a-b»"], [',"«a-b»']],
+    ["@v:>5", ["- «7»"], ['",«7»']],
+    ['@list.content:REGEX("y == 1")', ["«y == 1»"], [':"«y == 1»']],
+    ['@json:REGEX("y == 1")', ["«y == 1»"], [':"«y == 1»']],
+    ['REGEX("w == 1")', many(4, () => "«w == 1»")],
+    ["@service.name:test", ["«test»"]],
+  ])) {
+    await visit(page, { q, trace: hex(30, 32), span: hex(1, 16) });
+    assert.deepEqual(await marksInBothViews(page), [readable, raw], q);
+  }
+});
+
+pageTest("the node lists the matches of a giant value in about the time of one", async () => {
+  // Some of the longer words lie across the ends of the stretches that the node tries.
+  const start = many(200, (i) => `auk ${" ".repeat(i)}${"auklet ".repeat(600)}`).join("");
+  await demo.send([span(31, 1, 0, "log", { text: `${start}${"-".repeat(15e6)}` })]);
+  /** @param {number} limit */
+  const fastest = async (limit) => {
+    let least = Number.POSITIVE_INFINITY;
+    for (let tries = 0; tries < 3; tries++) {
+      const began = performance.now();
+      const reply = await fetch(`${demo.url}v1/traces/${hex(31, 32)}/spans/${hex(1, 16)}/matches`, {
+        method: "POST",
+        headers: { authorization: `Bearer ${demo.key}`, "content-type": "application/json" },
+        body: JSON.stringify({ q: "auk", limit }),
+      });
+      const { matches } = /** @type {{matches: {after: string}[]}} */ (await reply.json());
+      assert.deepEqual(
+        matches.map(({ after }) => after[0]),
+        many(limit, () => " "),
+      );
+      least = Math.min(least, performance.now() - began);
+    }
+    return least;
+  };
+  const [one, all] = [await fastest(1), await fastest(200)];
+  assert.ok(all < 5 * one + 300, `200 matches took ${all} ms, and one ${one} ms`);
+});
+
+const WORDS = many(10, (i) => `src${i}`);
+const path = (/** @type {number} */ i) => `${WORDS[i % 10]}/module${i}/index.ts`;
+const message = (/** @type {number} */ i) => ({ role: "user", content: many(50, (j) => path(50 * i + j)) });
+const numbered = (/** @type {number} */ i) => [`llm.input_messages.${i}.message.content`, path(i)];
+for (const [i, [shape, values]] of Object.entries({
+  "many elements": () => ({ files: many(5000, path) }),
+  "many attributes": () => Object.fromEntries(many(50000, numbered)),
+  "many messages": () => ({ chat: many(200, message) }),
+  "many messages in JSON": () => ({ chat: JSON.stringify(many(200, message)) }),
+  "one giant value": () => ({ log: `${many(2000, path).join(" 1 1 ".repeat(20))}${" 1".repeat(1e6)}` }),
+}).entries()) {
+  pageTest(`2,000 matches take little longer to mark than one, in ${shape}`, async (page, open) => {
+    await demo.send([{ ...span(40 + i, 1, 0, "ls"), attributes: entries(values()) }]);
+    await open("");
+    const devTools = await page.context().newCDPSession(page);
+    /** @param {string} q The thread's own time does not grow when the machine is busy. */
+    const secondsToOpen = async (q) => {
+      await visit(page, { q: "nothing" });
+      await page.locator(".results").waitFor();
+      await devTools.send("Performance.enable", { timeDomain: "threadTicks" });
+      await page.goto(demo.url + firstSpan(40 + i, q));
+      await page.locator(".detail mark").first().waitFor({ timeout: 120_000 });
+      const { metrics } = await devTools.send("Performance.getMetrics");
+      await devTools.send("Performance.disable");
+      return metrics.find(({ name }) => name === "TaskDuration")?.value ?? Number.NaN;
+    };
+    const [one, all] = [await secondsToOpen("module7"), await secondsToOpen(WORDS.join(" "))];
+    assert.ok(all < 2 * one + 1, `the span took ${all} s to open, and with one match ${one} s`);
+  });
+}
