@@ -217,9 +217,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [136](bug-136-work-that-earned-no-time.md) | A count of a thousand `TRACE(...)` conditions got 503s |
 | [137](bug-137-spans-of-no-duration.md) | A large request of spans with no duration got a 413 |
 | [138](bug-138-branches-outgrow-memory.md) | Hundreds of `@tool` branches got a 400 for memory |
+| [147](bug-147-page-freezes-on-many-matches.md) | The page froze on an array with many matches, and marked their siblings |
 | [149](bug-149-timed-out-version-after-a-loss.md) | `accept-loss` put a timed-out version over an acknowledged one |
 | [160](bug-160-last-seals-before-a-restore.md) | The rescue after a restore missed the last seals |
 | [161](bug-161-refused-writes-after-a-loss.md) | `accept-loss` saved writes that had got a 401, and part of a request |
 | [162](bug-162-held-spans-of-the-first-release.md) | From a checkpoint of 0.1.0, `accept-loss` dropped spans that all holders had |
 | [163](bug-163-one-voter-after-a-loss.md) | `accept-loss` returned while one node was the only voter |
 | [164](bug-164-throttle-refuses-searches-without-reads.md) | A throttling store got searches refused that read nothing |
+| [170](bug-170-query-box-drops-line-breaks.md) | The page's query box dropped line breaks |
