@@ -248,8 +248,10 @@ impl World {
             inline: true,
             seed: random,
         };
-        let store = bucket.store(Some(run.process.clone()));
+        let bucket = bucket.clone();
         drop(run.process.clone().run(async move {
+            // A store notes the time, which must be its node's.
+            let store = bucket.store(Some(run.process.clone()));
             let (disk, network, engine) = (run.process.disk(), run.process.net(), Engine::new(limits, store).unwrap());
             match Node::start(config, Host { disk, network, engine, seed, wall_clock }).await.map(Arc::new) {
                 Ok(node) => {
