@@ -237,26 +237,30 @@ fn the_last_acknowledged_version_stands_whichever_gateways_and_writers_took_them
 #[test]
 fn a_second_loss_keeps_what_was_acknowledged_while_strays_waited() {
     play_with_ledger_nodes(async |world, machines| {
+        let (survivor, holders) = (&machines[0], &machines[3..]);
         world.save(TEAM, &[span(1)]).await;
-        world.flush().await;
-        world.save(TEAM, &[span(2)]).await;
         world.checkpoint_no_more().await;
-        world.save(TEAM, &[span(3)]).await;
-        // The node that leads next is an empty one, which can't fetch the stray.
-        let (leader, holders) = (&machines[0], &machines[3..]);
-        machines[1..3].iter().for_each(|voter| world.switch_off(voter));
-        world.sim.disk(&leader.addr).wipe();
-        world.boot(leader);
-        world.sim.intercept(|message| only_if(is(message, Service::Records), Verdict::Hold));
+        world.sim.crash(&survivor.addr);
+        world.save_via(&holders[0], &[span(2)]).await;
+        for voter in &machines[1..3] {
+            world.sim.crash(&voter.addr);
+            world.sim.disk(&voter.addr).wipe();
+        }
+        machines[..3].iter().for_each(|voter| world.boot(voter));
+        // The voters can't fetch the stray.
+        world.sim.intercept(|message| only_if(is(message, Service::Records), Verdict::Lose));
         wait(2_000).await;
-        world.accept_loss_via(&holders[0], true).await.unwrap();
+        let report = world.accept_loss_via(&holders[0], true).await.unwrap();
+        assert!(report.contains("node's log: 0.") && report.contains("hold 1 batches"), "{report}");
         world.bucket.release();
         world.checkpoint_no_more().await;
-        world.save_via(&holders[0], &[span(4)]).await;
-        world.switch_off(leader);
+        world.save_via(&holders[0], &[span(3)]).await;
+        machines[..3].iter().for_each(|voter| world.switch_off(voter));
         world.sim.intercept(|_| Verdict::Pass);
-        world.accept_loss_via(&holders[0], true).await.unwrap();
-        assert_eq!(world.spans().await, [1, 2, 3, 4].map(span));
+        wait(2_000).await;
+        let report = world.accept_loss_via(&holders[0], true).await.unwrap();
+        assert!(report.contains("their checkpoints: 0."), "{report}");
+        assert_eq!(world.spans().await, [1, 2, 3].map(span));
     });
 }
 
