@@ -6,7 +6,7 @@ import shutil
 import threading
 import time
 
-from rig import background, expect, takes, wait
+from rig import background, bug, expect, takes, wait
 from rig.api import ADMIN
 from rig.client import call
 from rig.otlp import NOW, SECOND, batch, request, span
@@ -171,3 +171,33 @@ def test_a_loss_is_accepted_through_the_folder_while_up_waits(rig):
     accepted = site.cli("accept-loss", "--yes", "--dir", folder)
     expect(accepted.returncode == 0, f"accept-loss says: {accepted.stderr!r}")
     assert b"acme" in site.must("status", "--dir", folder)
+
+
+@bug(149)
+@takes(60)
+def test_a_timed_out_version_does_not_undo_a_later_resend_after_a_loss(rig):
+    """Version 2 times out, and version 1 is then sent again. A checkpoint does not say what that resend had repeated."""
+    site = rig.site(disk_cache="0", flags=["--replicas", 3, "--memory-cache", 0])
+    site.start(0, 1, 2, flags=["--roles", "ledger"])
+    site.start(3, 4, 5, flags=["--roles", "ingest,search,compact"])
+    assert site.ready(*range(6))
+    time.sleep(3)
+    key, node, sealed = site.team("acme"), site.at(3), batch(1, 50)
+    node.put(key, sealed)
+    site.flush()
+    time.sleep(8)
+    first, second = (span(5000, 5000, {"text": text}) for text in ("first", "second"))
+    node.put(key, [first])
+    # The check of a sealed span waits for the bucket.
+    site.pause("store0")
+    failed = node.post(key, [sealed[0], second], timeout=0.4)
+    time.sleep(0.2)
+    resent = node.post(key, [first])
+    site.resume("store0")
+    assert not failed.ok and resent.ok
+    time.sleep(7)
+    assert node.count(key, "first") == 1
+    site.kill(0, 1, 2)
+    time.sleep(2)
+    site.must("accept-loss", "--yes", node=3)
+    expect(node.count(key, "first") == 1, "the version that timed out stands")

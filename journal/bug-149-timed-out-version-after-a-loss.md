@@ -18,10 +18,10 @@ writes a batch with only that number before it is acknowledged. So a stray is se
 
 **Not taken.** Dropping all strays if most voters survive: an old disk looks whole, and the holders are then all that has the spans. Reading the ledger before each write: a round trip for every request.
 
-**What nobody can know.** A request that failed has no commit to order it by.
+**Still open.** A request that failed has no commit to order it by.
 
 - If its lost seconds also have a later, acknowledged version at another writer, and that one's gateway knew of fewer commits, the failed one stands.
-- A failed request may replace a version that was sent again, unchanged, after it.
+- A failed request may replace a version that was sent again, unchanged, after it. Checkpoints would have to list such resends. `faults/test_accept_loss.py` has a test that is expected to fail.
 - If a request commits and still fails, and its retry goes through a gateway that is behind, both may yield to the version before.
 
 **Cost.** About 35 bytes in each log record, in format 4. An update of equal end that is overtaken waits for one more write to the journals. `accept-loss` reads the unlisted records once more.
