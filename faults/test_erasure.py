@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 
-from rig import background, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
 from rig.api import PATIENCE
 from rig.clock import FastClock
 from rig.files import holding, matches, overwrite
@@ -350,6 +350,24 @@ def test_later_pages_judge_traces_as_the_first_did(rig, traces):
             hits += page["hits"]
         listed = [int(hit["trace_id"], 16) for hit in hits]
         expect(listed == wanted, f"{body} listed {listed}")
+
+
+@takes(70)
+@pytest.mark.parametrize("word", ["fresh", pytest.param("", marks=bug(166))], ids=["narrow", "broad"])
+def test_a_cursor_outlasts_the_expiry_of_very_many_traces(rig, word):
+    site = rig.quick_cluster()
+    key, start = site.team("acme"), time.time_ns() + (45 - 3600) * SECOND
+    site.retain("acme", 3600)
+    for first in range(1, 70_001, 10_000):
+        site.put(key, [span(t, 1, name="step", start=start + t) for t in range(first, first + 10_000)])
+    site.put(key, [span(t, 1, name="fresh step", start=time.time_ns()) for t in range(80_000, 80_010)])
+    body = {"q": f"{word} TRACE(step)", "limit": 4}
+    page = site.ask("POST", "/v1/search", key, body).json
+    if site.count(key) != 70_010:
+        missed("the spans expired before the first page")
+    assert wait(lambda: site.count(key) == 10, PATIENCE)
+    later = site.ask("POST", "/v1/search", key, {**body, "cursor": page["next_cursor"]})
+    expect(later.ok and len(later.json["hits"]) == 4, f"the second page got {later}")
 
 
 @takes(100)

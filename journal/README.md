@@ -168,11 +168,29 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [53](bug-53-restore-beside-earlier-release.md) | `restore` took the bucket from a running cluster of an earlier release |
 | [54](bug-54-mistyped-second-store.md) | A mistyped second store URL was adopted |
 | [55](bug-55-second-store-unwatched.md) | Only the first store was watched |
+| [56](bug-56-rescue-by-export.md) | The rescue by `export --since` got nothing out, or too little |
+| [57](bug-57-restoring-one-team.md) | The recipe for one team imported nothing, or stripped live spans |
+| [58](bug-58-repair-after-a-loss.md) | After a loss, one missing segment stopped a team's writes, and status counted too few |
 | [59](bug-59-large-checkpoint.md) | `backup` never got a checkpoint that took over 4 s to read |
 | [60](bug-60-deletion-without-bucket.md) | A cluster without its bucket acknowledged a team's deletion |
+| [61](bug-61-slips-at-the-first-start.md) | A slip at the first start blocked later ones |
 | [62](bug-62-dashed-region.md) | Hosts like `s3-eu-west-1.amazonaws.com` were signed for another region |
 | [63](bug-63-journal-readable-by-all.md) | Every local user could read the journal |
 | [64](bug-64-revoked-keys.md) | A revoked key still opened `/mcp` and gateways' doors |
+| [65](bug-65-open-by-default.md) | Traffic between nodes, and the store of `up`, were open by default |
+| [66](bug-66-token-in-the-log.md) | A store's error put the session token in the log |
+| [67](bug-67-unrewritable-segments.md) | Deleted text stayed for good in a segment that took too much memory to rewrite |
+| [68](bug-68-unfinished-and-late-uploads.md) | Deleted text stayed in unfinished uploads, or returned with a late one |
+| [69](bug-69-slow-erasure.md) | A deleted team's text, and segments that expired in an outage, stayed longer than stated |
+| [70](bug-70-export-refused.md) | An exported trace could be neither imported nor posted |
+| [71](bug-71-import-exits-0.md) | `import` exited with 0 though spans were lost |
+| [72](bug-72-sound-lines-dropped.md) | `import` dropped sound lines |
+| [73](bug-73-paused-node.md) | One paused node hung the commands |
+| [74](bug-74-long-searches.md) | The commands could not finish what the API answers |
+| [75](bug-75-grpc-window-too-narrow.md) | The gRPC exporter dropped a large span from afar |
+| [76](bug-76-page-shows-wrong-event.md) | The page showed the wrong event, marked what did not match, and changed numbers |
+| [77](bug-77-pattern-freezes-the-page.md) | A pattern froze the page |
+| [78](bug-78-missing-marks-and-labels.md) | The page left matches unmarked or out of sight, and had misleading labels |
 | [79](bug-79-search-waits-for-itself.md) | A lone search waited behind itself |
 | [80](bug-80-full-link.md) | A burst that filled the link to the store collapsed |
 | [81](bug-81-seals-behind-merges.md) | A seal waited for its team's merge, and one stalled writer slowed all |
@@ -192,6 +210,12 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [89](bug-89-text-search-after-upgrade.md) | Text searches got 503s after the upgrade from 0.1.0 |
 | [90](bug-90-dropped-tail-and-any-404.md) | A deflate body's tail was dropped, and `export` took any 404 for a deletion |
 | [91](bug-91-store-url-cut-short.md) | A `?` or `#` in a store URL was cut off |
+| [92](bug-92-replaced-nodes-answer.md) | Nodes that missed a `restore` went on acknowledging and answering |
+| [93](bug-93-expired-during-a-stop.md) | After a stop, expired spans were served |
+| [94](bug-94-revived-keys-and-lost-teams.md) | A loss revived revoked keys, and a lost team's objects stayed |
+| [95](bug-95-decayed-backup.md) | `backup` trusted a copy that had decayed, and a damaged segment's 503 said to retry |
+| [96](bug-96-status-counts.md) | The status counted deleted, expired and replaced spans |
+| [97](bug-97-sigterm-cuts-requests.md) | SIGTERM cut requests after 10 s |
 | [98](bug-98-two-machines-of-one-name.md) | Two machines of one name split the ledger |
 | [99](bug-99-override-of-a-live-majority.md) | `accept-loss` overwrote a group that had a live majority |
 | [100](bug-100-founders-groups-revived.md) | Two old disks started the founders' groups again |
@@ -202,10 +226,21 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [105](bug-105-grpc-final-error-after-pause.md) | After a pause, waiting gRPC exports got a final error |
 | [106](bug-106-paging-stops-at-tied-starts.md) | Paging by trace ended in a 400 at tied start times |
 | [107](bug-107-snippet-not-in-its-value.md) | `read_value` denied a snippet's own words |
+| [108](bug-108-key-lost-with-its-reply.md) | A retried `key rotate` lost the new key |
+| [109](bug-109-restart-without-seeds.md) | A node whose seeds were drained could not restart while the bucket was down |
+| [110](bug-110-cut-reply.md) | The commands gave up on a reply that was cut |
+| [111](bug-111-retry-of-damaged-segments.md) | Restarts kept a mended segment `damaged` |
 | [112](bug-112-tears-and-rot.md) | A tear taken for damage, and rot for a tear |
 | [113](bug-113-overlapping-stages.md) | Overlapping large requests got a team's other writes refused |
 | [114](bug-114-final-400-after-a-pause.md) | A count got a final 400 because its node had been frozen |
+| [115](bug-115-cursor-expires-early.md) | A cursor by trace got a 410 within seconds |
 | [116](bug-116-ready-with-three-copies.md) | Five ready nodes kept a span in three copies |
+| [117](bug-117-event-names-of-format-2.md) | `@event.name` missed some log records of format 2 |
+| [118](bug-118-late-logs-in-an-outage.md) | Late log records got a 503 while the bucket was down |
+| [119](bug-119-updates-starve.md) | Updates of one span with equal ends starved each other |
+| [120](bug-120-replicas-refused-after-growth.md) | `--replicas` was accepted, and then refused after growth |
+| [121](bug-121-field-cursor-skips-names.md) | The cursor of MCP's `list_fields` skipped names |
+| [122](bug-122-votes-for-a-full-disk.md) | A node with a full disk was given votes that it could never take up |
 | [123](bug-123-resend-after-a-given-up-segment.md) | A span that went with a damaged segment could not be sent again |
 | [124](bug-124-folders-mixed-up-at-an-upgrade.md) | Folders that were mixed up at an upgrade lost spans |
 | [125](bug-125-copy-of-the-bucket.md) | A node sealed into a copy of the bucket |
@@ -213,15 +248,31 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [127](bug-127-changes-before-forming.md) | A restored cluster acknowledged changes that an undo took back |
 | [128](bug-128-dry-run-beside-a-merge.md) | A dry run of `restore` took merged segments for missing |
 | [129](bug-129-moving-a-single-node.md) | A single node could not be moved |
+| [130](bug-130-unready-for-new-votes.md) | All nodes failed `/readyz` while they could not take over votes |
+| [131](bug-131-failing-uploads.md) | A node whose uploads all failed stayed ready |
+| [132](bug-132-fifth-node.md) | A fifth node made the other four unready |
+| [133](bug-133-empty-disk-in-an-outage.md) | A node with an empty disk exited during an outage of the bucket |
+| [134](bug-134-flush-without-writes.md) | `flush` waited a minute for a bucket that refused only writes |
 | [135](bug-135-runs-of-marks.md) | A run of combining marks took a node past its memory limit |
 | [136](bug-136-work-that-earned-no-time.md) | A count of a thousand `TRACE(...)` conditions got 503s |
 | [137](bug-137-spans-of-no-duration.md) | A large request of spans with no duration got a 413 |
 | [138](bug-138-branches-outgrow-memory.md) | Hundreds of `@tool` branches got a 400 for memory |
+| [139](bug-139-flush-before-strays.md) | After `accept-loss`, a flush left out the spans that were yet to be saved again |
+| [140](bug-140-dropped-before-checkpoint.md) | Holders dropped an extent whose seal no checkpoint had |
+| [141](bug-141-wide-windows-starve-siblings.md) | Wide HTTP/2 windows starved a connection's other uploads |
+| [142](bug-142-resends-starve-updates.md) | Large resends starved the update of another span |
+| [143](bug-143-clocks-behind-at-boot.md) | Clocks that were behind at the start switched retention off |
+| [144](bug-144-trace-verdicts-expire.md) | Later pages judged `TRACE(...)` without the spans that had expired |
+| [145](bug-145-export-crowds-itself-out.md) | `export` got its own downloads broken off |
+| [146](bug-146-import-on-a-slow-uplink.md) | `import` gave up on an upload of over 75 s |
 | [147](bug-147-page-freezes-on-many-matches.md) | The page froze on an array with many matches, and marked their siblings |
+| [148](bug-148-dead-gateway-stops-expiry.md) | A single node's dead gateway stopped all expiry |
 | [149](bug-149-timed-out-version-after-a-loss.md) | `accept-loss` put a timed-out version over an acknowledged one |
 | [160](bug-160-last-seals-before-a-restore.md) | The rescue after a restore missed the last seals |
 | [161](bug-161-refused-writes-after-a-loss.md) | `accept-loss` saved writes that had got a 401, and part of a request |
 | [162](bug-162-held-spans-of-the-first-release.md) | From a checkpoint of 0.1.0, `accept-loss` dropped spans that all holders had |
 | [163](bug-163-one-voter-after-a-loss.md) | `accept-loss` returned while one node was the only voter |
 | [164](bug-164-throttle-refuses-searches-without-reads.md) | A throttling store got searches refused that read nothing |
+| [165](bug-165-small-faults-of-the-commands.md) | Small faults of the commands |
+| [166](bug-166-broad-trace-cursors.md) | A broad `TRACE(...)` search of a large team can lose its cursor early |
 | [170](bug-170-query-box-drops-line-breaks.md) | The page's query box dropped line breaks |

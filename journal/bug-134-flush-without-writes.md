@@ -17,3 +17,7 @@ They also try a write whose condition can't hold, every 0.4 s (`node/flush.rs`).
 ## Test
 
 `a_flush_is_refused_in_time_by_a_bucket_that_takes_no_writes` in the simulation.
+
+## What stays
+
+A store that refuses only segments, or only checkpoints, passes that write. A flush then takes 60 or 30 s to fail.

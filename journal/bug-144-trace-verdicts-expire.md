@@ -22,3 +22,8 @@ Under a retention, the first page of such a query now reads the team's oldest se
 ## Test
 
 `test_later_pages_judge_traces_as_the_first_did` in `faults/test_erasure.py`.
+
+## What the next tester found
+
+With 90,000 traces near the cutoff, a search for 50 fresh ones took 190 ms of CPU in place of 2, and its cursor got a 410 after 43 s. The page now first asks which traces it could list, and looks only at those
+if they are under 4,096. A broad search of such a team can still lose its cursor early, which is [bug 166](bug-166-broad-trace-cursors.md).

@@ -17,3 +17,7 @@ A gateway that is listed as down is no witness (`members/clocks.rs`).
 ## Test
 
 `a_single_node_tells_the_time_without_its_gateway` in the simulation.
+
+## A regression
+
+At first that also held for setting a retention. The next tester lost all spans to one clock that was 40 days ahead. Setting one needs two clocks again, which the same test checks.

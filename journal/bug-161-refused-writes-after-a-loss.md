@@ -11,7 +11,10 @@
 | A batch is dropped if | Why it was never acknowledged |
 |---|---|
 | The checkpoint has its key as revoked | An earlier commit would be listed, and a later one refused. The end of a log does not count, since its revocation may never have been committed |
-| A part of its request is nowhere, and at most a minority of the possible holders is in doubt | A majority had each part. A node is in doubt unless it has checked its disk since its start, or has another part of that request |
+| A part of its request is nowhere, and at most a minority of the possible holders is in doubt | A majority had each part. A node is in doubt if it is silent or has a new disk, unless it has another part of that request |
+
+At first a node that had merely restarted was in doubt too. Three of 300 seeds of the random simulation then saved half a request, with only a minority of disks lost. In return, if more than a minority
+has lost records, some of them to an old disk that nothing gives away, an acknowledged request that has lost a part is now dropped whole.
 
 **What can't be mended.** Each of these looks, on all that remains, exactly like an acknowledged request, so it is saved:
 

@@ -20,3 +20,7 @@ Founding takes one more write and one more listing.
 ## Test
 
 `a_cluster_is_founded_once_a_mistyped_seed_is_corrected` and `up_forgets_a_store_url_that_it_refused` in `faults/test_starts.py`.
+
+## A regression
+
+A new cluster's `up --store-url`, stopped before it served, forgot the URL though its nodes had taken the bucket. Until a node has a charter, the URL is now saved at once and ignored by the next start. No test covers that.

@@ -9,4 +9,4 @@
 
 **Not attempted.** A fix has to keep the ids in the bucket, and consult them when spans arrive. That is a new stored format, and there was no time for it.
 
-**Test.** None fails for it, since filling the room takes six minutes. `a_team_that_fills_the_ledger_leaves_the_others_their_shares` checks who is refused.
+**Test.** `a_team_can_go_on_deleting_traces` is expected to fail. It shrinks the room, since filling a real one takes six minutes. `a_team_that_fills_the_ledger_leaves_the_others_their_shares` checks who is refused.

@@ -1,8 +1,8 @@
 # What the correctness fixes cost in speed
 
-`9941ae1` (*before*) was timed against `ac43755` (*after*), which has the fixes of format 4 up to that commit. Later fixes, some of them to patterns and resends, were not timed.
+`9941ae1` (*before*) was timed against `ac43755` (*after*), which has the fixes of format 4 up to that commit. [A later commit](#later-fixes-and-encryption) was timed for bursts and ingest only.
 
-- **Bursts and ingest** show no cost that three runs can tell from noise.
+- **Bursts and ingest** showed no cost that three runs can tell from noise. With the later fixes both take 13-14% more CPU, and a burst's p99 is the same.
 - **Patterns without a literal are slower.** By the medians, `\w{20}` takes 17% longer and `\d{16}` 56%.
 - **Paging by trace, oldest first, is slower.** It takes 17-39% longer by the medians, and reports 1.6-3.6 ms more CPU a page.
 - **No answer was wrong.** The harness checked 10,980 searches of each commit, and none failed or was refused.
@@ -116,3 +116,23 @@ Each search gave the same total and the same hits in the same order all 36 times
   the nodes used about 2 of 32 cores in the bursts, so a small rise in a search's CPU would not show.
 - The load of 1 GB lasts a second. Its figures compare the two commits, and can't be compared with those in [Performance](../docs/performance.md), which have other sizes and machines.
 - Nothing here times faults, overload, cold bursts, large teams or separate machines.
+
+## Later fixes, and encryption
+
+`9941ae1` (*before*) against `fb9b4c8` (*after*), which has most fixes of overload, on such a machine and in the same way. The commands were `tidewrack-harness ingest --size 4GB`, the same with
+`--up-arg=--peer-tls`, and `tidewrack-harness burst --size 1GB`. The notes in log records, and the last fixes of merges' memory and of throttling, came later and were not timed.
+
+| | before | after |
+|---|---|---|
+| ingest: MB per CPU-second | 67.7, 60.0, 66.4 | 62.6, 58.0, 57.1 |
+| the same with `--peer-tls` | 64.5, 56.7, 59.0 | 54.3, 57.5, 53.7 |
+| ingest: MB/s | 1,152, 990, 1,033 | 1,080, 988, 1,017 |
+| the same with `--peer-tls` | 1,135, 915, 1,005 | 935, 1,035, 1,012 |
+| burst: p99 of the top 20, ms | 174, 177, 174 | 175, 174, 174 |
+| p99 with a count | 193, 204, 178 | 186, 197, 197 |
+| **burst: CPU-seconds** | 17.7, 18.6, 18.3 | 22.2, 20.7, 20.0 |
+| acknowledgments: p99, ms | 20, 21, 21 | 24, 21, 21 |
+| wrong, of 1,920 | 0, 0, 0 | 0, 0, 0 |
+
+- Encryption took 1% to 15% more CPU for ingest than the run beside it, and about 6% by the median of the six pairs.
+- The cores waited for the host's for 0.4, 10.6 and 1.1 s *before*, and 12.7, 10.2 and 4.9 s *after*. In the one pair with equal waits, ingest took 3% more CPU and the burst 11%.

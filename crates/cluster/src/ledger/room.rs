@@ -104,6 +104,19 @@ mod tests {
         ledger.apply(Command::Team(teams[1], open())).map(drop)
     }
 
+    /// Known issue 88.
+    #[test]
+    #[should_panic(expected = "a deletion is refused for good")]
+    fn a_team_can_go_on_deleting_traces() {
+        let mut ledger = Ledger::new(0, 1);
+        ledger.apply(Command::Room(Records { catalog: 1 << 20, deleted: 1 << 20 })).unwrap();
+        let team = create(&mut ledger, 1).unwrap();
+        for id in 0..50_000_u128 {
+            let delete = TeamCommand::Delete { key: KEY, trace: TraceId(id.to_be_bytes()) };
+            assert_ne!(ledger.apply(Command::Team(team, delete)), Err(Refusal::Full), "a deletion is refused for good");
+        }
+    }
+
     #[test]
     fn dead_rows_take_room_until_their_segment_is_rewritten() {
         let mut account = Account::new(1, String::new());

@@ -79,8 +79,6 @@ pub struct Stray {
 pub struct StraySummary {
     pub holders: Vec<Addr>,
     pub batches: u32,
-    /// Its team has a damaged segment, which may keep them from being saved for good.
-    pub is_blocked: bool,
 }
 
 impl View {
@@ -126,11 +124,10 @@ impl View {
 
 impl Ledger {
     pub(super) fn strays(&self) -> Vec<StraySummary> {
-        let all = self.views().flat_map(|(view, _)| view.settings.strays.values().map(move |strays| (view, strays)));
-        Vec::from_iter(all.map(|(view, Strays { holders, runs })| StraySummary {
+        let all = self.views().flat_map(|(view, _)| view.settings.strays.values());
+        Vec::from_iter(all.map(|Strays { holders, runs }| StraySummary {
             holders: holders.clone(),
             batches: runs.iter().map(|run| run.batches.len() as u32).sum(),
-            is_blocked: view.segments.values().any(|sealed| sealed.damaged),
         }))
     }
 

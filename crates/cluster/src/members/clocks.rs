@@ -47,22 +47,25 @@ impl Call for ReadClock {
     }
 }
 
+/// A single node needs its gateways for nothing else, and its cutoffs move on while they are down.
+fn is_needed(member: &Member) -> bool {
+    member.up || !member.profile.roles.is_gateway()
+}
+
 impl Members {
     /// What most of a few members' clocks vouch for.
     pub async fn now(&self) -> Option<Now> {
-        self.read_clocks(ReadClock::Wall).await
+        self.read_clocks(ReadClock::Wall, is_needed).await
     }
 
     /// A time that most of them have reached without a jump while their nodes ran.
     pub async fn steady_time(&self) -> Option<u64> {
-        Some(self.read_clocks(ReadClock::Steady).await?.earliest)
+        Some(self.read_clocks(ReadClock::Steady, is_needed).await?.earliest)
     }
 
-    async fn read_clocks(&self, clock: ReadClock) -> Option<Now> {
+    async fn read_clocks(&self, clock: ReadClock, is_witness: fn(&Member) -> bool) -> Option<Now> {
         let placement = self.placement();
-        // A single node needs its gateways for nothing else.
-        let counts =
-            |member: &Member| member.standing != Standing::Left && (member.up || !member.profile.roles.is_gateway());
+        let counts = |member: &Member| member.standing != Standing::Left && is_witness(member);
         let members = placement.roster.members.iter().filter(|(_, member)| counts(member));
         let mut witnesses = self.healthy_first(&placement, members.map(|(node, _)| node.clone()).collect());
         witnesses.truncate(WITNESSES);
@@ -72,9 +75,12 @@ impl Members {
         Now::agreed(readings, witnesses.len().min(2)).filter(|_| placement.roster.version > 0)
     }
 
-    /// Like [`Self::now`], if that leaves no doubt about the time.
+    /// Like [`Self::now`], if that leaves no doubt about the time. It can expire all spans at once, so any member is a witness.
     pub async fn agreed_now(&self) -> Outcome<Now> {
-        let now = self.now().await.ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
+        let now = self
+            .read_clocks(ReadClock::Wall, |_| true)
+            .await
+            .ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
         if now.latest - now.earliest > SKEW {
             let apart = (now.latest - now.earliest) / 1_000_000_000;
             return Err(Fault::unavailable(format!("the clocks of the nodes that answer are {apart} s apart")));

@@ -28,6 +28,7 @@ pub use founding::find_cluster;
 pub use load::Load;
 use parking_lot::{Mutex, MutexGuard};
 pub use placement::{Placement, mix};
+pub use readiness::ADDRESS;
 pub use same_bucket::compare_buckets;
 use tidewrack_mesh::{Addr, Disk, Journal};
 use tokio::{sync::watch, time::Instant};

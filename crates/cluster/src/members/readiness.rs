@@ -9,6 +9,8 @@ use super::{Members, Placement, founding::other_setting, health::Echo};
 
 /// How long a voter has to answer. Probes of `/readyz` often give up after a second.
 const PATIENCE: Duration = Duration::from_millis(400);
+/// The file in which a data folder names its node.
+pub const ADDRESS: &str = "address";
 const WATCH: Duration = Duration::from_millis(500);
 const LOST: &str = "if a majority has lost its data for good, see `tidewrack accept-loss`, and if every data folder is \
                     lost, `tidewrack restore`";
@@ -18,8 +20,9 @@ impl Members {
         *self.starting.lock() = None;
     }
 
-    pub fn has_started(&self) -> bool {
-        self.starting.lock().is_none()
+    /// Whether the node has ever joined with this data folder, which is thus no new disk in place of a lost one.
+    pub async fn has_joined_with_its_disk(&self) -> bool {
+        self.disk.read(ADDRESS, 0..u64::MAX).await.is_ok()
     }
 
     pub fn note_starting(&self, step: String) {

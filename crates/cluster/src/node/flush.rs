@@ -27,8 +27,12 @@ impl Node {
     pub async fn flush(&self) -> Result<()> {
         let parts = &self.0;
         parts.bucket.is_kept()?;
-        parts.while_writable(parts.seal_all()).await?;
+        let left = parts.while_writable(parts.seal_all()).await?;
+        // First, since a damaged segment may be what holds those up.
         parts.while_writable(parts.vouch_for_bucket()).await?;
+        if left > 0 {
+            return Err(Fault::unavailable(format!("{left} batches from before a loss are not saved again yet")).into());
+        }
         Ok(parts.bucket.is_kept()?)
     }
 
@@ -69,26 +73,19 @@ impl Parts {
     }
 
     /// Seals all that has been saved until now. That includes the batches that a loss left with their holders, once they are
-    /// saved again, as far as no damage stops that.
-    async fn seal_all(&self) -> Outcome<()> {
-        let count = async || {
-            let strays = self.ledger.strays().await?;
-            Outcome::Ok(strays.iter().filter(|it| !it.is_blocked).map(|it| it.batches).sum::<u32>())
-        };
+    /// saved again. Returns how many of those are stuck.
+    async fn seal_all(&self) -> Outcome<u32> {
+        let count = async || Outcome::Ok(self.ledger.strays().await?.iter().map(|it| it.batches).sum::<u32>());
         let (mut fewest, mut progress) = (count().await?, Instant::now());
         self.seal_extents().await?;
         if fewest == 0 {
-            return Ok(());
+            return Ok(0);
         }
         loop {
             match count().await? {
-                0 => return self.seal_extents().await,
+                0 => return self.seal_extents().await.map(|()| 0),
                 left if left < fewest => (fewest, progress) = (left, Instant::now()),
-                left if progress.elapsed() > WRITE_PATIENCE => {
-                    return Err(Fault::unavailable(format!(
-                        "{left} batches from before a loss are not saved again yet"
-                    )));
-                }
+                left if progress.elapsed() > WRITE_PATIENCE => return Ok(left),
                 _ => {}
             }
             sleep(POLL).await;

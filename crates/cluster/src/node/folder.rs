@@ -11,9 +11,12 @@ use tidewrack_mesh::{Addr, Disk, read_durable};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{StartError, bucket::FORMED, members::Members};
+use crate::{
+    StartError,
+    bucket::FORMED,
+    members::{ADDRESS, Members},
+};
 
-const ADDRESS: &str = "address";
 const VOTERS: &str = "voters";
 const ROUND: Duration = Duration::from_secs(1);
 

@@ -64,7 +64,7 @@ impl Reading {
                 let page = reply.hits.iter().map(|(hit, _)| hit).collect();
                 listed = listed.after(&snapshot, &search, page).boxed().await?;
             }
-            let witnessed = witnessed.renewed(&snapshot, &search.query).boxed().await?;
+            let witnessed = witnessed.renewed(&snapshot, &search).boxed().await?;
             let next_cursor =
                 Some(signer.sign(&Cursor { snapshot: snapshot.sequence, after: last.key, listed, witnessed }));
             Ok(SearchReply { next_cursor, stats: snapshot.stats(), ..reply })

@@ -63,9 +63,7 @@ impl Snapshot {
         if !(view.settings.horizon..=view.sequence).contains(&sequence) {
             return Err(Error::CursorExpired.into());
         }
-        // A damaged segment may keep strays from being saved for good.
-        let awaits_strays = !view.settings.strays.is_empty() && !view.segments.values().any(|sealed| sealed.damaged);
-        if !view.settings.lost.is_empty() || awaits_strays {
+        if !view.settings.lost.is_empty() || !view.settings.strays.is_empty() {
             return Err(Refusal::Repairing.into());
         }
         Ok(Self {

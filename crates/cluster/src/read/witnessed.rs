@@ -3,7 +3,7 @@
 //! Every page finds those traces anew, but the spans that showed them to the first page may have expired since, and their rows
 //! been dropped. So the cursor names the traces that owe their verdict to a span which may expire while it lasts.
 
-use std::{borrow::Cow, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -78,7 +78,7 @@ impl Witnessed {
     }
 
     /// What the next page needs.
-    pub async fn renewed(&self, snapshot: &Arc<Snapshot>, query: &Query) -> Outcome<Self> {
+    pub async fn renewed(&self, snapshot: &Arc<Snapshot>, Search { query, filter, .. }: &Search) -> Outcome<Self> {
         let (conditions, cutoff) = (query.trace_conditions(), snapshot.cutoff());
         if conditions.is_empty() {
             return Ok(Self::default());
@@ -91,10 +91,15 @@ impl Witnessed {
             return Ok(unchanged);
         }
         let _memory = snapshot.work.reserve(3 * MOST * size_of::<TraceId>()).await?;
+        // Only the verdicts of traces that a page can list matter. Often those are few.
+        let listable = snapshot.firsts(&query.within_spans(), filter.clone(), AT_A_TIME).await?;
+        let among = listable.cut_at.is_none().then(|| Vec::from_iter(BTreeSet::from_iter(listable.traces)));
+        let among = among.map(|traces| Query::InTraces(Traces::Among(traces.into())));
         let (mut until, mut first, mut news) = (cutoff.saturating_add(AHEAD.0), self.first, Vec::new());
         for condition in conditions {
             let mut found = Vec::new();
             for side in condition.queries() {
+                let side = &Query::And(among.iter().chain([side]).cloned().collect());
                 let filter = Filter { start: from, end: Some(until), ..Filter::default() };
                 let firsts = snapshot.firsts(side, filter, MOST.saturating_sub(count + found.len()).max(1)).await?;
                 first = first.into_iter().chain(firsts.start).min();

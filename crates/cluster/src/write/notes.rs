@@ -25,7 +25,7 @@ pub struct Notes(pub Vec<(u128, Range<u32>)>);
 #[derive(Serialize, Deserialize)]
 pub struct Noted {
     pub notes: Vec<(u128, u32, Note)>,
-    /// Whether it has made sure, since its start, that its disk lacks nothing that it had confirmed.
+    /// Whether its disk is neither new nor unreadable in part. A restart alone raises no doubt.
     pub trusts_its_disk: bool,
 }
 
@@ -36,7 +36,7 @@ impl Call for Notes {
 
     async fn serve(self, writing: Arc<Writing>, _: Bytes) -> Outcome<(Noted, Vec<u8>)> {
         let (journal, mut notes) = (&writing.replica.journal, Vec::new());
-        let mut trusts_its_disk = writing.members.has_started();
+        let mut trusts_its_disk = writing.members.has_joined_with_its_disk().await;
         for (stream, mut batches) in self.0 {
             batches.end = batches.end.min(journal.len(stream));
             while !batches.is_empty() {

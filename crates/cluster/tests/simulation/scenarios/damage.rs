@@ -16,7 +16,7 @@ impl World {
     }
 
     /// Seals a span, and returns its segment and directory.
-    async fn seal_objects(&self, id: u64) -> [Path; 2] {
+    pub(super) async fn seal_objects(&self, id: u64) -> [Path; 2] {
         let before = self.bucket.data().await;
         self.seal_each([id]).await;
         let new = self.bucket.data().await.into_iter().filter(|object| !before.contains(object));

@@ -210,11 +210,15 @@ fn a_single_node_tells_the_time_without_its_gateway() {
         let gateway = world.add_machine();
         gateway.roles.set(tidewrack_cluster::Roles::default());
         world.start_all().await;
+        world.offer(&[span(1)]).await;
+        assert_eq!(world.set_retention(TEAM, &world.any(), Some(seconds(60))).await, Some(Ok(())));
         world.switch_off(&gateway);
         wait(5_000).await;
-        world.offer(&[aged(1, 31), aged(2, 29)]).await;
-        world.retain_days(&world.any(), Some(30)).await;
-        assert_eq!(world.retained().await, [aged(2, 29)]);
+        assert_eq!(world.retained().await, [span(1)]);
+        let set = world.set_retention(TEAM, &world.any(), Some(seconds(1))).await;
+        assert!(matches!(set, Some(Err(_))), "one clock of two expired spans at once: {set:?}");
+        wait(60_000).await;
+        assert_eq!(world.retained().await, []);
     });
 }
 

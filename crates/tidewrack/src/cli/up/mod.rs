@@ -100,7 +100,7 @@ struct Plan {
     dir: PathBuf,
     base_port: u16,
     founding: Founding,
-    /// The bucket that the cluster last served from. Another is remembered only once the nodes have taken it.
+    /// The bucket that the nodes are tied to, or are about to be. Another is remembered only once they have served from it.
     proven_url: Option<String>,
     /// Keeps a second `up` out of the folder.
     _lock: File,
@@ -113,9 +113,13 @@ impl Plan {
         tidewrack_mesh::LocalDisk::keep_private(&dir).with_context(unusable)?;
         let lock = File::create(dir.join("up.lock")).with_context(unusable)?;
         ensure!(lock.try_lock().is_ok(), "another `tidewrack up` is running in {}", dir.display());
+        // A node keeps a charter once it has taken a bucket. Until one has, a saved URL may be a slip.
+        let is_tied = (0..3).any(|node| dir.join(format!("node-{node}/charter")).exists());
         let saved: Option<Founding> = files::read(&dir.join("founding.json"))?;
-        let proven_url = saved.as_ref().and_then(|saved| saved.store_url.clone());
+        let saved = saved.map(|saved| Founding { store_url: saved.store_url.filter(|_| is_tied), ..saved });
+        let earlier_url = saved.as_ref().and_then(|saved| saved.store_url.clone());
         let founding = founding(&args, saved)?;
+        let proven_url = if is_tied { earlier_url } else { founding.store_url.clone() };
         let base_port = args.base_port.unwrap_or(founding.base_port);
         let highest = u32::from(base_port.max(founding.base_port)) + 4 * u32::from(founding.nodes);
         ensure!(highest <= u16::MAX.into(), "--base-port leaves no room for {} nodes", founding.nodes);

@@ -1,5 +1,8 @@
 //! What holders have is saved again, though only lost voters knew that it was committed.
 
+use object_store::ObjectStoreExt;
+use tidewrack_index::Filter;
+
 use super::*;
 use crate::spans::trace;
 
@@ -66,6 +69,34 @@ fn holders_keep_an_extent_until_a_checkpoint_has_its_seal() {
             assert_eq!(world.spans().await, [1, 2, 3].map(span));
         });
     }
+}
+
+#[test]
+fn strays_hold_up_searches_and_flushes_beside_a_damaged_segment() {
+    play_with_ledger_nodes(async |world, machines| {
+        let [segment, _] = world.seal_objects(1).await;
+        let (objects, recent) = (world.bucket.objects(), Filter { start: span(2).key.start, ..Filter::default() });
+        let whole = objects.get(&segment).await.unwrap().bytes().await.unwrap();
+        objects.delete(&segment).await.unwrap();
+        world.restart_all().await;
+        assert_eq!(world.spans_via(&machines[3]).await, None);
+        wait(10_000).await;
+        world.checkpoint_no_more().await;
+        world.save(TEAM, &[span(2)]).await;
+        machines[1..3].iter().for_each(|voter| world.switch_off(voter));
+        world.sim.crash(&machines[0].addr);
+        world.sim.disk(&machines[0].addr).wipe();
+        world.boot(&machines[0]);
+        world.sim.intercept(|message| only_if(is(message, Service::Records), Verdict::Hold));
+        wait(2_000).await;
+        world.accept_loss_via(&machines[3], true).await.unwrap();
+        world.bucket.release();
+        objects.put(&segment, whole.into()).await.unwrap();
+        assert_eq!(world.search(TEAM, &machines[3], Question { filter: recent, ..Question::everything() }).await, None);
+        assert!(machines[3].ask(async |node| node.flush().await).await.unwrap().is_err());
+        world.let_everything_pass();
+        assert_eq!(world.spans().await, [1, 2].map(span));
+    });
 }
 
 #[test]
